@@ -1,0 +1,58 @@
+package tessera.api;
+
+import java.util.List;
+import java.util.Map;
+
+/** How a {@link Request} ended. */
+public sealed interface Answer {
+  /** Final: durable, and applied at these sequence numbers. */
+  record Confirmed(Map<String, Long> seqs) implements Answer {}
+
+  /** Final: applied nowhere, for a reason that was true of {@code board} at {@code seq}. */
+  record Rejected(String board, long seq, String reason, String message) implements Answer {}
+
+  /** This attempt had no effect, and never will. */
+  record Refused(Refused.Reason reason, String message, int retryAfterMillis) implements Answer {
+    /** Clients see these in lower case. */
+    public enum Reason {
+      NO_MAJORITY,
+      OVERLOADED,
+      CATCHING_UP
+    }
+  }
+
+  /** It may or may not take effect. */
+  record Unknown(String message) implements Answer {}
+
+  /** This attempt had no effect, and the same request would fail again. */
+  record Invalid(Invalid.Reason reason, String message) implements Answer {
+    /** Clients see these in lower case. */
+    public enum Reason {
+      MALFORMED,
+      UNAUTHORIZED,
+      FORBIDDEN,
+      NO_SUCH_BOARD,
+      TOO_LARGE,
+      EXPIRED,
+      SETTLED,
+      /** The board exists with other settings. */
+      CONFLICT,
+      /** That part of the history is no longer kept. */
+      GONE,
+      /** A local watch was asked of a server that is not on the roster. */
+      NOT_A_REPLICA
+    }
+  }
+
+  /** A read's answer. */
+  record Found(Event.Snapshot snapshot) implements Answer {}
+
+  /** Consecutive edits from a board's history. */
+  record Edits(List<Event.Edit> events) implements Answer {}
+
+  /** The board or the cluster is there and takes edits; {@code fresh} if this request made it. */
+  record Created(boolean fresh) implements Answer {}
+
+  /** The watch has begun. */
+  record Watching() implements Answer {}
+}

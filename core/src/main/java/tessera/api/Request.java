@@ -1,0 +1,45 @@
+package tessera.api;
+
+import java.util.List;
+import java.util.OptionalLong;
+import tessera.base.ServerId;
+
+/** Something that a client wants done. The gateway has checked its form and its rights. */
+public sealed interface Request {
+  /** One board's share of an edit. */
+  record Part(String board, byte[] opsJson) {}
+
+  /**
+   * An edit, named by {@code subject}, {@code client} and {@code n}.
+   *
+   * @param atMillis when it was first sent; the gateway stamps an edit that does not say
+   * @param settled the client will never resend an {@code n} up to this one; 0 if it does not say
+   */
+  record Edit(String subject, String client, long n, long atMillis, long settled, List<Part> parts)
+      implements Request {}
+
+  /** A read: linearizable, or with {@code atLeast} from any replica that has come so far. */
+  record Read(String board, OptionalLong atLeast) implements Request {}
+
+  /** Up to {@code limit} applied edits, from {@code after + 1} on. */
+  record History(String board, long after, int limit) implements Request {}
+
+  /**
+   * Makes a board.
+   *
+   * @param affinity empty for none
+   * @param servers the pinned roster, or empty
+   * @param initJson with the keys of every object sorted, so that equal settings have equal bytes
+   */
+  record CreateBoard(
+      String board,
+      String app,
+      int replicas,
+      String affinity,
+      List<ServerId> servers,
+      byte[] initJson)
+      implements Request {}
+
+  /** Founds the cluster on its seeds, unless it is founded. */
+  record FoundCluster() implements Request {}
+}

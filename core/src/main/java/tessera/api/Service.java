@@ -1,0 +1,61 @@
+package tessera.api;
+
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.app.StateHash;
+import tessera.base.Address;
+import tessera.base.ServerId;
+
+/**
+ * One server as its clients see it. Every call and callback is on the server's own thread, and a
+ * callback may come before its call returns.
+ */
+public interface Service {
+  /** A stream of events. */
+  interface Watch {
+    /** No event follows. */
+    void cancel();
+  }
+
+  /** A server of the cluster. Its status is {@code up}, {@code down} or {@code unknown}. */
+  record ServerInfo(ServerId id, Address address, String zone, String status) {}
+
+  /** One of this server's own replicas. Its status is {@code member} in a working view. */
+  record ReplicaInfo(
+      String board,
+      long view,
+      List<ServerId> members,
+      @Nullable ServerId sequencer,
+      long seq,
+      StateHash hash,
+      String status) {}
+
+  /** Answers exactly once, within the timeout, forwarding the request if it must. */
+  void submit(Request request, long timeoutMillis, Consumer<Reply> reply);
+
+  /**
+   * Answers exactly once. Events follow the answer, and only if it is {@link Answer.Watching}.
+   *
+   * @param after the last edit that the watcher has; without it the watch starts with a snapshot
+   * @param local whether events must be this very server's deliveries
+   */
+  Watch watch(
+      String board,
+      OptionalLong after,
+      boolean local,
+      Consumer<Reply> reply,
+      Consumer<Event> events);
+
+  /** Whether this server has joined the cluster and its replicas have caught up. */
+  boolean isReady();
+
+  List<ServerInfo> servers();
+
+  /** Each board's roster as this server knows it, the likely sequencer first. */
+  Map<String, List<ServerId>> placement();
+
+  List<ReplicaInfo> replicas();
+}

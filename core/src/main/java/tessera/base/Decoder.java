@@ -1,0 +1,105 @@
+package tessera.base;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * Reads what an {@link Encoder} wrote. Any other input gives some value or a {@link
+ * MalformedException}, and never an allocation larger than the input warrants.
+ */
+public final class Decoder {
+  private final byte[] buffer;
+  private final int end;
+  private int offset;
+
+  public Decoder(byte[] bytes) {
+    this(bytes, 0, bytes.length);
+  }
+
+  public Decoder(byte[] bytes, int offset, int length) {
+    this.buffer = bytes;
+    this.offset = offset;
+    this.end = offset + length;
+  }
+
+  public long number() {
+    long value = 0;
+    for (int shift = 0; shift < Long.SIZE; shift += 7) {
+      require(1);
+      byte next = buffer[offset++];
+      value |= (next & 0x7fL) << shift;
+      if (next >= 0) {
+        return value;
+      }
+    }
+    throw new MalformedException("a number is longer than 64 bits");
+  }
+
+  /** A number that is a non-negative {@code int}. */
+  public int int31() {
+    long value = number();
+    if (value < 0 || value > Integer.MAX_VALUE) {
+      throw new MalformedException(value + " is out of range");
+    }
+    return (int) value;
+  }
+
+  public long fixed64() {
+    require(Long.BYTES);
+    long value = 0;
+    for (int shift = 0; shift < Long.SIZE; shift += Byte.SIZE) {
+      value |= (buffer[offset++] & 0xffL) << shift;
+    }
+    return value;
+  }
+
+  public boolean flag() {
+    return number() != 0;
+  }
+
+  public <E extends Enum<E>> E choice(E[] values) {
+    int ordinal = int31();
+    if (ordinal >= values.length) {
+      throw new MalformedException("unknown choice " + ordinal);
+    }
+    return values[ordinal];
+  }
+
+  public byte[] bytes() {
+    int length = int31();
+    require(length);
+    offset += length;
+    return Arrays.copyOfRange(buffer, offset - length, offset);
+  }
+
+  public String string() {
+    int length = int31();
+    require(length);
+    offset += length;
+    return new String(buffer, offset - length, length, UTF_8);
+  }
+
+  public <T> List<T> list(Function<Decoder, T> reader) {
+    int count = int31();
+    require(count);
+    var items = new ArrayList<T>(count);
+    for (int i = 0; i < count; i++) {
+      items.add(reader.apply(this));
+    }
+    return items;
+  }
+
+  public int remaining() {
+    return end - offset;
+  }
+
+  private void require(int bytes) {
+    if (bytes > remaining()) {
+      throw new MalformedException("the input ends too soon");
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package tessera.base;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.function.BiConsumer;
+
+/**
+ * Writes the fields of a message or a log record, for a {@link Decoder} to read in the same order.
+ * Readers ignore bytes after the fields that they know, so a later version may add fields at the
+ * end.
+ */
+public final class Encoder {
+  private byte[] buffer;
+  private int size;
+
+  public Encoder() {
+    this(64);
+  }
+
+  public Encoder(int expectedBytes) {
+    buffer = new byte[expectedBytes];
+  }
+
+  /** Seven bits to a byte, so small numbers are short. A negative one takes ten bytes. */
+  public Encoder number(long value) {
+    reserve(10);
+    while ((value & ~0x7fL) != 0) {
+      buffer[size++] = (byte) (value | 0x80);
+      value >>>= 7;
+    }
+    buffer[size++] = (byte) value;
+    return this;
+  }
+
+  /** For values that are never small, such as hashes. */
+  public Encoder fixed64(long value) {
+    reserve(Long.BYTES);
+    for (int shift = 0; shift < Long.SIZE; shift += Byte.SIZE) {
+      buffer[size++] = (byte) (value >>> shift);
+    }
+    return this;
+  }
+
+  public Encoder flag(boolean value) {
+    return number(value ? 1 : 0);
+  }
+
+  /** Writes the ordinal, so new constants go last. */
+  public Encoder choice(Enum<?> value) {
+    return number(value.ordinal());
+  }
+
+  public Encoder bytes(byte[] value) {
+    number(value.length);
+    reserve(value.length);
+    System.arraycopy(value, 0, buffer, size, value.length);
+    size += value.length;
+    return this;
+  }
+
+  public Encoder string(String value) {
+    return bytes(value.getBytes(UTF_8));
+  }
+
+  public <T> Encoder list(Collection<T> items, BiConsumer<T, Encoder> writer) {
+    number(items.size());
+    for (T item : items) {
+      writer.accept(item, this);
+    }
+    return this;
+  }
+
+  public int size() {
+    return size;
+  }
+
+  public byte[] toBytes() {
+    return Arrays.copyOf(buffer, size);
+  }
+
+  private void reserve(int bytes) {
+    if (buffer.length - size < bytes) {
+      buffer = Arrays.copyOf(buffer, Math.max(2 * buffer.length, size + bytes + 16));
+    }
+  }
+}

@@ -1,0 +1,22 @@
+package tessera.base;
+
+/** A server's name, which outlasts its restarts and its disk. */
+public record ServerId(String name) implements Comparable<ServerId> {
+  public static ServerId read(Decoder in) {
+    return new ServerId(in.string());
+  }
+
+  public void write(Encoder out) {
+    out.string(name);
+  }
+
+  @Override
+  public int compareTo(ServerId other) {
+    return name.compareTo(other.name);
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+}

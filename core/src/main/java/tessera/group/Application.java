@@ -1,0 +1,37 @@
+package tessera.group;
+
+/**
+ * What a group delivers to. Every member's application is given the same messages and views at the
+ * same positions, and only once they are safe. A new one is in the state of position 0.
+ *
+ * <p>Recovery restores and delivers too, from the member's own log. An application may call its
+ * {@link Group} from any of these methods; the effects follow after the method returns.
+ */
+public interface Application {
+  /** The ticket of a message that this replica did not multicast. */
+  long NO_TICKET = 0;
+
+  /**
+   * Delivers a message.
+   *
+   * @param ticket what {@link Group#multicast} returned for it here, or {@link #NO_TICKET}
+   */
+  void onMessage(long position, byte[] message, long ticket);
+
+  void onView(long position, View view);
+
+  /** All that the deliveries so far have made. */
+  byte[] snapshot();
+
+  /**
+   * Jumps ahead to a snapshot. Every ticket still open is void: its message may be in the snapshot,
+   * may come later without a ticket, or may never come.
+   */
+  void restore(byte[] snapshot);
+
+  /** A cheap summary of the state, which members compare at equal positions all the time. */
+  long digest();
+
+  /** Something that {@link Group#status} reports has changed. */
+  void onStatusChanged();
+}

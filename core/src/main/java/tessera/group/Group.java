@@ -1,0 +1,59 @@
+package tessera.group;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.base.ServerId;
+
+/** This server's replica of one group, as its {@link Application} uses it. */
+public interface Group {
+  /** What a replica is good for at the moment. */
+  enum Status {
+    /** In a working view. */
+    MEMBER,
+    /** In touch with a majority, and briefly between views. What it is given waits for the next. */
+    CHANGING_VIEW,
+    /** Out of touch with a working majority. What it has delivered is right, but may be old. */
+    STALLED,
+    /** Restarted, empty or damaged, and not yet level with its group. It must answer nothing. */
+    CATCHING_UP,
+    /** Its state is not known to be the majority's. It must answer nothing until that is mended. */
+    DIVERGED
+  }
+
+  GroupId id();
+
+  Roster roster();
+
+  Status status();
+
+  /** The view that was delivered last. */
+  View view();
+
+  /** Who holds the ordering token, as far as this replica knows. */
+  @Nullable ServerId sequencer();
+
+  /** The servers that are missing or unfit, and whose return would let a stalled group go on. */
+  List<ServerId> waitingFor();
+
+  /** False while too much awaits delivery, or the disks of this replica or a majority are full. */
+  boolean hasRoom();
+
+  /**
+   * Multicasts a message of up to 512 KiB. It is delivered at most once, after this replica's
+   * earlier ones, and is sent again in each new view until it is. Callers that can turn work away
+   * look at {@link #status} and {@link #hasRoom} first.
+   *
+   * @return a ticket, by which the message is known when it is delivered here
+   */
+  long multicast(byte[] message);
+
+  /**
+   * Runs the action once this replica has delivered all that any member had delivered when the call
+   * was made. If the replica stalls first, {@code stalled} runs instead.
+   */
+  void afterBarrier(Runnable action, Runnable stalled);
+
+  /** Reads back a delivered message. The callback comes later, with null if it is not kept. */
+  void readMessage(long position, Consumer<byte @Nullable []> done);
+}

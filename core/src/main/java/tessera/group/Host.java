@@ -1,0 +1,13 @@
+package tessera.group;
+
+/** Supplies the applications of a server's groups. */
+public interface Host {
+  /** False for a group that is known to be dissolved, so that a late peer does not revive it. */
+  boolean admits(GroupId id);
+
+  /**
+   * A replica has come to be: recovered, founded, or named by a peer. The group must not be called
+   * before this returns, except for its id and roster.
+   */
+  Application open(Group group);
+}

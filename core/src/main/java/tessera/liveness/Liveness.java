@@ -1,0 +1,39 @@
+package tessera.liveness;
+
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import tessera.base.ServerId;
+
+/** What a server believes of its neighbours. It may ask about itself too, which judges its disk. */
+public interface Liveness {
+  /** A server's state as seen from here. */
+  enum Verdict {
+    /** Not monitored, or not for long enough to tell. */
+    UNKNOWN,
+    /** It answers both ways, and its disk completes writes. */
+    ALIVE,
+    /** Not alive for a few hundred milliseconds: long enough to replace a sequencer. */
+    SUSPECTED,
+    /** Not alive for many seconds: long enough to drop it from views. */
+    GONE
+  }
+
+  /** Starts judging a server. Calls are counted, and each is undone by one {@link #release}. */
+  void monitor(ServerId server);
+
+  void release(ServerId server);
+
+  Verdict verdict(ServerId server);
+
+  /** Whether it has been alive for a time that doubles with each recent flap. */
+  boolean isSteady(ServerId server);
+
+  /** False if it last said that its disk is full. */
+  boolean hasRoom(ServerId server);
+
+  /** What its wall clock reads now, judged by its last heartbeat, if it is alive. */
+  OptionalLong wallMillis(ServerId server);
+
+  /** The listener is told of each change in a server's verdict, steadiness or room. */
+  void addListener(Consumer<ServerId> listener);
+}

@@ -1,0 +1,61 @@
+package tessera.log;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One owner's part of the log: a small <em>state</em>, a <em>checkpoint</em> that stands for the
+ * records up to some index, and consecutively indexed <em>records</em>. Those after the checkpoint
+ * are kept for certain, and those before it while the disk budget allows.
+ */
+public interface Ledger {
+  /**
+   * Whether recovery found that something synced here is lost. The ledger then holds what it held
+   * at some earlier time, perhaps nothing, and every recovery says so until {@link #putState}.
+   */
+  boolean wasDamaged();
+
+  byte @Nullable [] state();
+
+  /** Replaces the state. The log carries it forward by itself when it frees segments. */
+  void putState(byte[] state);
+
+  /** The oldest record that can be read, or {@code lastIndex() + 1} if none can. */
+  long firstIndex();
+
+  /** The newest record; else the checkpoint's index; else 0. */
+  long lastIndex();
+
+  /**
+   * Adds a record, first dropping any at or after {@code index}, in one atomic step. The index is
+   * beyond the checkpoint and leaves no gap, except on the history shelf, where a gap drops all
+   * that came before it.
+   */
+  void append(long index, byte[] record);
+
+  /**
+   * Atomically sets the checkpoint and writes the records after it afresh, so that nothing older
+   * pins a segment. Records up to {@code index} stay readable for as long as there is room.
+   */
+  void checkpoint(long index, byte[] checkpoint, List<byte[]> recordsAfter);
+
+  /** As {@link #checkpoint}, for one that came from elsewhere: all earlier records are dropped. */
+  void replace(long index, byte[] checkpoint, List<byte[]> recordsAfter);
+
+  /** Says whom to ask for a checkpoint when this ledger pins a segment that is to be freed. */
+  void onCheckpointWanted(Runnable checkpointer);
+
+  /**
+   * Reads records from {@code index} on, synced or not: at least one, and no more once they make
+   * {@code maxBytes}. They are those that the ledger held at the time of the call. The callback
+   * comes later, with an empty list if the first is not kept or fails its checksum.
+   */
+  void read(long index, int maxBytes, Consumer<List<byte[]>> done);
+
+  /** Gives the checkpoint, if any, then each record after it, and waits. Only for recovery. */
+  void replay(Consumer<byte[]> checkpoint, Consumer<byte[]> records);
+
+  /** Drops everything, state included. */
+  void erase();
+}

@@ -1,0 +1,88 @@
+package tessera.runtime;
+
+import java.util.TreeSet;
+
+/** The time as the runtime last told it, and the timers that wait for it. */
+public final class Clock {
+  public static final long NEVER = Long.MAX_VALUE;
+
+  private final TreeSet<Timer> armed =
+      new TreeSet<>(
+          (a, b) ->
+              a.dueNanos != b.dueNanos
+                  ? Long.compare(a.dueNanos, b.dueNanos)
+                  : Long.compare(a.order, b.order));
+  private long nanos;
+  private long wallMillis;
+  private long timersSet;
+
+  /** Monotonic time since this server started. */
+  public long nanos() {
+    return nanos;
+  }
+
+  /** Unix time, which may jump. No answer's correctness depends on it. */
+  public long wallMillis() {
+    return wallMillis;
+  }
+
+  public Timer timer(Runnable action) {
+    return new Timer(action);
+  }
+
+  public void advance(long nanos, long wallMillis) {
+    this.nanos = Math.max(this.nanos, nanos);
+    this.wallMillis = wallMillis;
+  }
+
+  /** Runs the timers that are due. One that is set meanwhile waits for the next call. */
+  public void runDueTimers() {
+    long setBefore = timersSet;
+    while (nextDueNanos() <= nanos && armed.first().order < setBefore) {
+      Timer timer = armed.first();
+      timer.cancel();
+      timer.action.run();
+    }
+  }
+
+  public long nextDueNanos() {
+    return armed.isEmpty() ? NEVER : armed.first().dueNanos;
+  }
+
+  /** An action that runs once each time that it is set and falls due. */
+  public final class Timer {
+    private final Runnable action;
+    private long dueNanos = NEVER;
+    private long order;
+
+    private Timer(Runnable action) {
+      this.action = action;
+    }
+
+    /** Replaces any earlier setting. */
+    public void setAfter(long delayNanos) {
+      cancel();
+      dueNanos = nanos + Math.max(0, delayNanos);
+      order = timersSet++;
+      armed.add(this);
+    }
+
+    /** Keeps an earlier setting if that is sooner. */
+    public void setWithin(long delayNanos) {
+      if (nanos + delayNanos < dueNanos) {
+        setAfter(delayNanos);
+      }
+    }
+
+    public void cancel() {
+      if (isSet()) {
+        armed.remove(this);
+        dueNanos = NEVER;
+      }
+    }
+
+    public boolean isSet() {
+      return dueNanos != NEVER;
+    }
+  }
+}
