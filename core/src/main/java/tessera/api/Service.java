@@ -23,7 +23,7 @@ public interface Service {
   /** A server of the cluster. Its status is {@code up}, {@code down} or {@code unknown}. */
   record ServerInfo(ServerId id, Address address, String zone, String status) {}
 
-  /** One of this server's own replicas. Its status is {@code member} in a working view. */
+  /** One of this server's own replicas. Its status is "member" in a working view. */
   record ReplicaInfo(
       String board,
       long view,
