@@ -4,9 +4,14 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Numbered segment files. Changes are carried out in the order asked, off the caller's thread, and
- * callbacks come later, never from within the call. A failed write or sync stops the server: the
- * kernel may have dropped the pages, so trying again proves nothing (Rebello et al., ATC 2020).
+ * Numbered segment files. The work is done off the caller's thread, and callbacks come later, never
+ * from within the call.
+ *
+ * <p>Writes are carried out in the order asked. So are creations and deletions, but apart from the
+ * writes, which must not wait behind them. A read is not affected by a deletion asked for after it.
+ *
+ * <p>A failed write or sync stops the server: the kernel may have dropped the pages, so trying
+ * again proves nothing (Rebello et al., ATC 2020).
  */
 public interface Disk {
   /** The segments that exist, ascending, with all that they hold synced. Only for recovery. */
@@ -15,16 +20,19 @@ public interface Disk {
   /** The size of a segment, in bytes. Only for recovery. */
   int sizeOf(long segment);
 
-  /** Reads and waits. Only for recovery. */
+  /** Reads and waits; what cannot be read is given as zeros. Only for recovery. */
   byte[] readNow(long segment, int offset, int length);
 
-  /** Durably makes a segment of zeros. The callback is told false if the disk is full. */
+  /**
+   * Durably makes a segment of zeros; a crash leaves all of it or nothing. The callback is told
+   * false if the disk is full.
+   */
   void create(long segment, int bytes, Consumer<Boolean> done);
 
   /** Writes and syncs. A crash before {@code synced} runs may keep any part of the bytes. */
   void write(long segment, int offset, byte[] bytes, Runnable synced);
 
-  /** Reads bytes that were synced earlier. */
+  /** Reads bytes that were synced earlier; what cannot be read is given as zeros. */
   void read(long segment, int offset, int length, Consumer<byte[]> done);
 
   /** Durably removes a segment. */

@@ -1,0 +1,336 @@
+package tessera.sim.world;
+
+import static tessera.base.Invariants.invariant;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import tessera.runtime.Disk;
+
+/**
+ * A disk in memory that does the worst that {@link Disk} allows, and on request some things that it
+ * does not. It outlives the servers that use it.
+ */
+public final class SimulatedDisk implements Disk {
+  /** Runs a completion on the server's thread, later. */
+  public interface Scheduler {
+    void after(long delayNanos, Runnable completion);
+  }
+
+  /** What the disk durably held at one moment. */
+  public static final class Image {
+    private final TreeMap<Long, File> files = new TreeMap<>();
+    private final Extent lastWrite;
+
+    private Image(TreeMap<Long, File> files, Extent lastWrite) {
+      files.forEach((number, file) -> this.files.put(number, file.copy()));
+      this.lastWrite = lastWrite;
+    }
+  }
+
+  private record Extent(long segment, int offset, int length) {
+    static final Extent NONE = new Extent(-1, 0, 0);
+  }
+
+  /** Work under way: how it ends, and what a power loss in the middle of it leaves. */
+  private record Operation(Runnable finish, Runnable interrupt) {}
+
+  private static final long TYPICAL_NANOS = 200_000;
+  private static final int ONE_SLOW_IN = 50;
+  private static final int SLOW_FACTOR = 20;
+
+  private final RandomGenerator random;
+  private final Scheduler scheduler;
+  private final TreeMap<Long, File> files = new TreeMap<>();
+  private final Lane writes = new Lane();
+  private final Lane directory = new Lane();
+  private final Lane reads = new Lane();
+  private final List<Lane> lanes = List.of(writes, directory, reads);
+  private Extent lastWrite = Extent.NONE;
+  private long crashes;
+  private boolean stalled;
+  private boolean full;
+  private long capacityBytes = Long.MAX_VALUE;
+
+  public SimulatedDisk(RandomGenerator random, Scheduler scheduler) {
+    this.random = random;
+    this.scheduler = scheduler;
+  }
+
+  @Override
+  public List<Long> segments() {
+    return new ArrayList<>(files.keySet());
+  }
+
+  @Override
+  public int sizeOf(long segment) {
+    return file(segment).size;
+  }
+
+  @Override
+  public byte[] readNow(long segment, int offset, int length) {
+    return file(segment).get(offset, length);
+  }
+
+  @Override
+  public void create(long segment, int bytes, Consumer<Boolean> done) {
+    directory.add(
+        () -> done.accept(allocate(segment, bytes)), maybe(() -> allocate(segment, bytes)));
+  }
+
+  private boolean allocate(long segment, int bytes) {
+    invariant(!files.containsKey(segment), "a segment is created once");
+    if (full || usedBytes() + bytes > capacityBytes) {
+      return false;
+    }
+    files.put(segment, new File(bytes));
+    return true;
+  }
+
+  @Override
+  public void write(long segment, int offset, byte[] bytes, Runnable synced) {
+    File file = file(segment);
+    invariant(offset + bytes.length <= file.size, "a write stays inside its segment");
+    writes.add(
+        () -> {
+          file.put(offset, bytes, 0, bytes.length);
+          file.syncedEnd = Math.max(file.syncedEnd, offset + bytes.length);
+          lastWrite = new Extent(segment, offset, bytes.length);
+          synced.run();
+        },
+        () -> tear(file, offset, bytes));
+  }
+
+  /** Keeps nothing, everything, or pieces: a device writes its sectors in any order. */
+  private void tear(File file, int offset, byte[] bytes) {
+    switch (random.nextInt(4)) {
+      case 0 -> {}
+      case 1 -> file.put(offset, bytes, 0, bytes.length);
+      case 2 -> file.put(offset, bytes, 0, random.nextInt(bytes.length + 1));
+      default -> {
+        int piece = 1 + random.nextInt(1 + bytes.length / 2);
+        for (int from = 0; from < bytes.length; from += piece) {
+          if (random.nextBoolean()) {
+            file.put(offset + from, bytes, from, Math.min(piece, bytes.length - from));
+          }
+        }
+      }
+    }
+  }
+
+  @Override
+  public void read(long segment, int offset, int length, Consumer<byte[]> done) {
+    byte[] bytes = readNow(segment, offset, length);
+    reads.add(() -> done.accept(bytes), () -> {});
+  }
+
+  @Override
+  public void delete(long segment, Runnable done) {
+    directory.add(
+        () -> {
+          files.remove(segment);
+          done.run();
+        },
+        maybe(() -> files.remove(segment)));
+  }
+
+  /** Cuts the power: work under way is left half done, and its callbacks never run. */
+  public void crash() {
+    crashes++;
+    lanes.forEach(Lane::interrupt);
+  }
+
+  /** While stalled the disk takes work and finishes none. A crash does not end the stall. */
+  public void stall(boolean stalled) {
+    this.stalled = stalled;
+    lanes.forEach(Lane::start);
+  }
+
+  /** While full, as if others had taken all the room there is, no segment can be created. */
+  public void setFull(boolean full) {
+    this.full = full;
+  }
+
+  /** Limits the segments' total size. Unlike with {@link #setFull}, deleting one makes room. */
+  public void setCapacity(long bytes) {
+    capacityBytes = bytes;
+  }
+
+  public long usedBytes() {
+    long bytes = 0;
+    for (File file : files.values()) {
+      bytes += file.size;
+    }
+    return bytes;
+  }
+
+  /**
+   * Flips a bit of synced data that a later synced write vouches for, so recovery can tell that the
+   * disk is damaged. Returns false if there is no such data.
+   *
+   * @see #flipBitInLastWrite
+   */
+  public boolean flipBit() {
+    long candidates = 0;
+    for (long segment : files.keySet()) {
+      candidates += vouchedBytes(segment);
+    }
+    if (candidates == 0) {
+      return false;
+    }
+    long chosen = random.nextLong(candidates);
+    for (long segment : files.keySet()) {
+      if (chosen < vouchedBytes(segment)) {
+        flipBit(segment, (int) chosen);
+        break;
+      }
+      chosen -= vouchedBytes(segment);
+    }
+    return true;
+  }
+
+  private int vouchedBytes(long segment) {
+    return segment == lastWrite.segment ? lastWrite.offset : file(segment).syncedEnd;
+  }
+
+  /**
+   * Flips a bit of the newest synced write, if any. Unless another write follows it, no recovery
+   * can tell this from a torn tail, and the write is lost silently: count the disk as an old one.
+   */
+  public boolean flipBitInLastWrite() {
+    if (!files.containsKey(lastWrite.segment)) {
+      return false;
+    }
+    flipBit(lastWrite.segment, lastWrite.offset + random.nextInt(lastWrite.length));
+    return true;
+  }
+
+  /** Flips a bit of one chosen byte. */
+  public void flipBit(long segment, int offset) {
+    byte[] one = readNow(segment, offset, 1);
+    one[0] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+    file(segment).put(offset, one, 0, 1);
+  }
+
+  /** Removes a segment behind the log's back. */
+  public void lose(long segment) {
+    files.remove(segment);
+  }
+
+  /** Shortens a segment behind the log's back. */
+  public void truncate(long segment, int size) {
+    File file = file(segment);
+    file.size = size;
+    file.syncedEnd = Math.min(file.syncedEnd, size);
+    file.bytes = Arrays.copyOf(file.bytes, Math.min(file.bytes.length, size));
+  }
+
+  public Image image() {
+    return new Image(files, lastWrite);
+  }
+
+  /** Crashes, and comes back as the old disk of that image. */
+  public void restore(Image image) {
+    wipe();
+    image.files.forEach((number, file) -> files.put(number, file.copy()));
+    lastWrite = image.lastWrite;
+  }
+
+  /** Crashes, and comes back empty. */
+  public void wipe() {
+    crash();
+    files.clear();
+    lastWrite = Extent.NONE;
+  }
+
+  private File file(long segment) {
+    return Objects.requireNonNull(files.get(segment), "no such segment");
+  }
+
+  private Runnable maybe(Runnable effect) {
+    return () -> {
+      if (random.nextBoolean()) {
+        effect.run();
+      }
+    };
+  }
+
+  /** Operations that are carried out one at a time. */
+  private final class Lane {
+    private final ArrayDeque<Operation> queue = new ArrayDeque<>();
+    private boolean busy;
+
+    void add(Runnable finish, Runnable interrupt) {
+      queue.add(new Operation(finish, interrupt));
+      start();
+    }
+
+    void start() {
+      if (busy || stalled || queue.isEmpty()) {
+        return;
+      }
+      busy = true;
+      long crashesBefore = crashes;
+      long typical = random.nextInt(ONE_SLOW_IN) == 0 ? SLOW_FACTOR * TYPICAL_NANOS : TYPICAL_NANOS;
+      scheduler.after(
+          typical / 2 + random.nextLong(typical),
+          () -> {
+            if (crashes == crashesBefore) {
+              finish();
+            }
+          });
+    }
+
+    private void finish() {
+      busy = false;
+      if (!stalled) {
+        queue.remove().finish.run();
+        start();
+      }
+    }
+
+    void interrupt() {
+      if (!queue.isEmpty()) {
+        queue.element().interrupt.run();
+      }
+      queue.clear();
+      busy = false;
+    }
+  }
+
+  /** A segment's bytes. The zeros at its end take no memory. */
+  private static final class File {
+    int size;
+    int syncedEnd;
+    byte[] bytes = new byte[0];
+
+    File(int size) {
+      this.size = size;
+    }
+
+    void put(int offset, byte[] source, int from, int length) {
+      if (bytes.length < offset + length) {
+        bytes = Arrays.copyOf(bytes, Math.min(size, 2 * (offset + length)));
+      }
+      System.arraycopy(source, from, bytes, offset, length);
+    }
+
+    byte[] get(int offset, int length) {
+      return offset < bytes.length
+          ? Arrays.copyOfRange(bytes, offset, offset + length)
+          : new byte[length];
+    }
+
+    File copy() {
+      var copy = new File(size);
+      copy.syncedEnd = syncedEnd;
+      copy.bytes = bytes.clone();
+      return copy;
+    }
+  }
+}
