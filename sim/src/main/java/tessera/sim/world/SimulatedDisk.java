@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -27,7 +28,7 @@ public final class SimulatedDisk implements Disk {
     private final TreeMap<Long, File> files = new TreeMap<>();
     private final Extent lastWrite;
 
-    private Image(TreeMap<Long, File> files, Extent lastWrite) {
+    private Image(Map<Long, File> files, Extent lastWrite) {
       files.forEach((number, file) -> this.files.put(number, file.copy()));
       this.lastWrite = lastWrite;
     }
