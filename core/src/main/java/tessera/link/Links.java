@@ -16,7 +16,8 @@ public interface Links {
   interface Source {
     /**
      * The next message for {@code peer}, of any size up to {@link #MAX_MESSAGE_BYTES}, or null to
-     * rest until the next {@link Channel#wake}. Never called from within a call to the links.
+     * rest until the next {@link Channel#wake}. Never called from within a call to the links. The
+     * array is not copied, so it must not change afterwards.
      */
     byte @Nullable [] poll(Member peer);
   }

@@ -4,6 +4,11 @@
  * <p>A <em>session</em> joins two incarnations and lasts as long as both do. Within it each stream
  * is reliable and in order, and streams do not wait for each other.
  *
+ * <p>{@code Handshakes} begins sessions. On the way out, {@code Scheduler} picks a channel, {@code
+ * Outbox} cuts its message into frames, and {@code Session} seals them into a datagram while the
+ * {@code CongestionWindow} has room; {@code Recovery} finds the lost ones. On the way in, {@code
+ * Arrivals} refuses replays and makes the acks, and {@code Inbox} puts each stream in order.
+ *
  * <p>The server's one thread owns everything here.
  */
 @NullMarked

@@ -1,0 +1,76 @@
+package tessera.link;
+
+import tessera.runtime.Network;
+
+/**
+ * How many bytes may be in flight, new and repaired together.
+ *
+ * <p>This is NewReno (RFC 9002, section 7) with a floor. NewReno takes every loss for congestion,
+ * and at a steady 5% would keep about five datagrams in flight. Here light loss can't push the
+ * window below {@link #LIGHT_LOSS_FLOOR_BYTES}; heavy loss can.
+ */
+final class CongestionWindow {
+  static final int MIN_BYTES = 4 * Network.MAX_DATAGRAM_BYTES;
+  static final int LIGHT_LOSS_FLOOR_BYTES = 32 * Network.MAX_DATAGRAM_BYTES;
+  static final int MAX_BYTES = 512 << 10;
+
+  private static final double DECREASE = 0.7;
+  private static final double HEAVY_LOSS_RATE = 0.15;
+
+  /** The loss rate is a moving average over about this many datagrams. */
+  private static final int LOSS_RATE_DATAGRAMS = 64;
+
+  private long limitBytes = LIGHT_LOSS_FLOOR_BYTES;
+  private long slowStartEndBytes = MAX_BYTES;
+  private long inFlightBytes;
+  private double lossRate;
+  private long newestSent;
+  private long newestAtDecrease;
+  private long newestWhenInUse;
+
+  boolean hasRoom() {
+    return inFlightBytes < limitBytes;
+  }
+
+  long limitBytes() {
+    return limitBytes;
+  }
+
+  boolean wouldFill(int bytes) {
+    return inFlightBytes + bytes >= limitBytes;
+  }
+
+  void onSent(long number, int bytes) {
+    inFlightBytes += bytes;
+    newestSent = number;
+    if (2 * inFlightBytes >= limitBytes) {
+      newestWhenInUse = number;
+    }
+  }
+
+  void onAcked(long number, int bytes) {
+    inFlightBytes -= bytes;
+    lossRate -= lossRate / LOSS_RATE_DATAGRAMS;
+    // A window that was not in use has not been shown to be too small.
+    if (number > newestAtDecrease && number <= newestWhenInUse) {
+      boolean slowStart = limitBytes < Math.max(slowStartEndBytes, floorBytes());
+      long growth = slowStart ? bytes : (long) bytes * Network.MAX_DATAGRAM_BYTES / limitBytes;
+      limitBytes = Math.min(limitBytes + growth, MAX_BYTES);
+    }
+  }
+
+  void onLost(long number, int bytes) {
+    inFlightBytes -= bytes;
+    lossRate += (1 - lossRate) / LOSS_RATE_DATAGRAMS;
+    // Once a round trip: what was sent before the last decrease could not have heeded it.
+    if (number > newestAtDecrease) {
+      newestAtDecrease = newestSent;
+      limitBytes = Math.max((long) (limitBytes * DECREASE), Math.min(limitBytes, floorBytes()));
+      slowStartEndBytes = limitBytes;
+    }
+  }
+
+  private long floorBytes() {
+    return lossRate < HEAVY_LOSS_RATE ? LIGHT_LOSS_FLOOR_BYTES : MIN_BYTES;
+  }
+}

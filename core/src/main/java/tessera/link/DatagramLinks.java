@@ -1,0 +1,154 @@
+package tessera.link;
+
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import tessera.base.Address;
+import tessera.base.Member;
+import tessera.base.Metrics;
+import tessera.base.ServerId;
+import tessera.runtime.Clock;
+import tessera.runtime.Network;
+
+/** A server's links over datagrams. It sorts what arrives, and is flushed at the end of a turn. */
+public final class DatagramLinks implements Links {
+  private final Endpoint endpoint;
+  private final Listeners listeners;
+  private final Handshakes handshakes;
+  private final Peers peers;
+  private final Seeds seeds;
+  private final Prompts prompts;
+
+  public DatagramLinks(
+      Member self,
+      Address advertised,
+      byte[] secret,
+      Network network,
+      Clock clock,
+      RandomGenerator random,
+      Metrics metrics) {
+    var keys = new Keys(secret);
+    endpoint = new Endpoint(self, advertised, network, new LinkMetrics(metrics));
+    listeners = new Listeners(endpoint.metrics.malformedMessages);
+    handshakes = new Handshakes(endpoint, keys, listeners, clock, random);
+    peers = handshakes.peers();
+    seeds = handshakes.seeds();
+    prompts = new Prompts(endpoint, keys, peers, clock);
+    metrics.gauge("peers", "Servers with which there is a session.", peers::sessions);
+    metrics.gauge("link_unacked_bytes", "Bytes that links hold for sending.", this::heldBytes);
+  }
+
+  @Override
+  public void register(Protocol protocol, Receiver receiver) {
+    listeners.register(protocol, receiver);
+  }
+
+  public void register(Signals signals) {
+    listeners.register(signals);
+  }
+
+  @Override
+  public Channel channel(ServerId peer, Protocol protocol, int stream, Source source) {
+    return peers.linkTo(peer).scheduler().channel(StreamKey.of(protocol, stream), source);
+  }
+
+  @Override
+  public @Nullable Member sessionWith(ServerId peer) {
+    Session session = peers.sessionWith(peer);
+    return session == null ? null : session.peer();
+  }
+
+  /** Has a signal sent in this turn. Without a session, one attempt is made to open it instead. */
+  public void sendSignal(ServerId peer) {
+    peers.linkTo(peer).sendSignal();
+  }
+
+  /** Has a signal ride on the next datagram that goes to {@code peer} for some other reason. */
+  public void offerSignal(ServerId peer) {
+    peers.linkTo(peer).offerSignal();
+  }
+
+  /** Takes anything that arrived. {@code from} is never taken to tell who sent it. */
+  public void onDatagram(Address from, byte[] datagram) {
+    if (datagram.length < Wire.MIN_DATAGRAM_BYTES || datagram.length > Network.MAX_DATAGRAM_BYTES) {
+      endpoint.metrics.count(Drop.MALFORMED);
+    } else if (datagram[0] != Wire.VERSION) {
+      endpoint.metrics.count(Drop.UNKNOWN_VERSION);
+    } else {
+      switch (datagram[1]) {
+        case Wire.SEALED -> onSealed(from, datagram);
+        case Wire.HELLO -> handshakes.onHello(datagram);
+        case Wire.PROMPT -> prompts.onPrompt(datagram);
+        default -> endpoint.metrics.count(Drop.MALFORMED);
+      }
+    }
+  }
+
+  /** Polls sources and sends, on just the links where something has happened. */
+  public void flush() {
+    peers.flush();
+  }
+
+  public boolean wantsFlush() {
+    return peers.wantsFlush();
+  }
+
+  /** Says where to look for a peer when it has no session, or does not answer in the one it has. */
+  public void learn(ServerId peer, Address address) {
+    if (!peer.equals(endpoint.self.server())) {
+      peers.linkTo(peer).learn(address);
+    }
+  }
+
+  /** Keeps trying to open a session with whoever is there. */
+  public void greet(Address seed) {
+    seeds.add(seed);
+  }
+
+  /** Who answered at a greeted address: this server itself, if the address is its own. */
+  public @Nullable ServerId serverAt(Address address) {
+    Seeds.Occupant occupant = seeds.occupantOf(address);
+    return occupant == null ? null : occupant.server();
+  }
+
+  /** The address that a peer advertised in its handshake, or else the one that was learned. */
+  public @Nullable Address addressOf(ServerId peer) {
+    if (peer.equals(endpoint.self.server())) {
+      return endpoint.advertised;
+    }
+    Link link = peers.find(peer);
+    return link == null ? null : link.address();
+  }
+
+  /** Zero until known. Servers with different non-zero ids have no session. */
+  public void setCluster(long clusterId) {
+    if (clusterId != endpoint.cluster()) {
+      endpoint.setCluster(clusterId);
+      peers.all().forEach(handshakes::endIfForeign);
+    }
+  }
+
+  /** Whether the server that answered there holds our secret but belongs to another cluster. */
+  public boolean isForeign(Address address) {
+    Seeds.Occupant occupant = seeds.occupantOf(address);
+    return occupant != null && endpoint.isForeign(occupant.cluster());
+  }
+
+  private void onSealed(Address from, byte[] datagram) {
+    Link link = peers.findBySession(Wire.session(datagram));
+    if (link == null) {
+      prompts.onUnknownSession(from, datagram);
+    } else {
+      link.onSealed(datagram);
+      handshakes.endIfForeign(link);
+    }
+  }
+
+  private long heldBytes() {
+    long bytes = 0;
+    for (Link link : peers.all()) {
+      Session session = link.session();
+      bytes += session == null ? 0 : session.heldBytes();
+    }
+    return bytes;
+  }
+}

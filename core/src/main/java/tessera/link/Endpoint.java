@@ -1,0 +1,45 @@
+package tessera.link;
+
+import tessera.base.Address;
+import tessera.base.Member;
+import tessera.runtime.Network;
+
+/** This server's end of every link: who it is, and its way out to the network. */
+final class Endpoint {
+  final Member self;
+  final Address advertised;
+  final LinkMetrics metrics;
+
+  // Scratch space: one datagram is written, and one read, at a time.
+  final PayloadWriter writer = new PayloadWriter();
+  final byte[] plaintext = new byte[Network.MAX_DATAGRAM_BYTES];
+
+  private final Network network;
+  private long cluster;
+
+  Endpoint(Member self, Address advertised, Network network, LinkMetrics metrics) {
+    this.self = self;
+    this.advertised = advertised;
+    this.network = network;
+    this.metrics = metrics;
+  }
+
+  /** Zero until known. */
+  long cluster() {
+    return cluster;
+  }
+
+  void setCluster(long cluster) {
+    this.cluster = cluster;
+  }
+
+  boolean isForeign(long otherCluster) {
+    return cluster != 0 && otherCluster != 0 && cluster != otherCluster;
+  }
+
+  void send(Address to, byte[] datagram) {
+    metrics.datagramsSent.increment();
+    metrics.sentBytes.add(datagram.length);
+    network.send(to, datagram);
+  }
+}

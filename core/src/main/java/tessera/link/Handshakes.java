@@ -1,0 +1,162 @@
+package tessera.link;
+
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import tessera.base.Address;
+import tessera.base.MalformedException;
+import tessera.link.Hello.Echo;
+import tessera.runtime.Clock;
+
+/**
+ * Decides when sessions begin and end. Both ends follow one rule, so it does not matter who spoke
+ * first: <em>answer each hello, echoing its challenge, until both ends are in session.</em>
+ *
+ * <p>Incarnations are random, so nothing in a hello tells which of two is the later. Time does. A
+ * session begins only on a hello that echoes the present challenge for that peer, and beginning it
+ * draws a new challenge. An earlier incarnation was dead by then and never saw the new one, so none
+ * of its datagrams, however delayed or replayed, can bring it back.
+ *
+ * <p>Nothing is stored for a peer before it has met a challenge.
+ */
+final class Handshakes {
+  private final Endpoint endpoint;
+  private final Keys keys;
+  private final Listeners listeners;
+  private final RandomGenerator random;
+  private final Peers peers;
+  private final Seeds seeds;
+
+  Handshakes(
+      Endpoint endpoint, Keys keys, Listeners listeners, Clock clock, RandomGenerator random) {
+    this.endpoint = endpoint;
+    this.keys = keys;
+    this.listeners = listeners;
+    this.random = random;
+    this.peers = new Peers(random.nextLong(), clock, this::open);
+    this.seeds = new Seeds(clock, this::isMet, this::greet);
+    seeds.onOwnAddress(endpoint.advertised, endpoint.self.server());
+  }
+
+  Peers peers() {
+    return peers;
+  }
+
+  Seeds seeds() {
+    return seeds;
+  }
+
+  void onHello(byte[] datagram) {
+    if (datagram.length != Hello.DATAGRAM_BYTES) {
+      endpoint.metrics.count(Drop.MALFORMED);
+    } else if (!keys.isSigned(datagram)) {
+      endpoint.metrics.count(Drop.UNAUTHENTIC);
+    } else {
+      Hello hello;
+      try {
+        hello = Hello.read(datagram);
+      } catch (MalformedException e) {
+        endpoint.metrics.count(Drop.MALFORMED);
+        return;
+      }
+      onHello(hello);
+    }
+  }
+
+  /** Ends a session whose ends have since learned that they are of different clusters. */
+  void endIfForeign(Link link) {
+    Session session = link.session();
+    if (session != null && session.isForeign()) {
+      end(link);
+    }
+  }
+
+  private void onHello(Hello hello) {
+    Link link = peers.find(hello.sender().server());
+    if (hello.sender().equals(endpoint.self)) {
+      seeds.onAnswer(hello, hello.greeting());
+    } else if (endpoint.isForeign(hello.cluster())) {
+      onForeignHello(hello, link);
+    } else if (hello.sender().server().equals(endpoint.self.server())
+        || (link != null && link.hasRetired(hello.sender()))) {
+      endpoint.metrics.count(Drop.SUPERSEDED);
+    } else if (link == null && peers.isFull()) {
+      endpoint.metrics.count(Drop.TOO_MANY_PEERS);
+    } else {
+      onPeersHello(hello, link);
+    }
+  }
+
+  private void onPeersHello(Hello hello, @Nullable Link link) {
+    long challenge = link == null ? peers.firstChallenge() : link.challenge();
+    boolean wasInSession = link != null && link.isInSessionWith(hello.sender());
+    boolean begins = !wasInSession && answersUs(hello) && hello.echo().challenge() == challenge;
+    boolean inSession = wasInSession || begins;
+    if (answersUs(hello)) {
+      seeds.onAnswer(hello, hello.echo().greeting());
+    }
+    if (!(inSession && answersUs(hello) && hello.inSession())) {
+      send(hello.advertised(), challenge, 0, hello.toEcho(), inSession);
+    }
+    if (begins) {
+      begin(hello);
+    }
+  }
+
+  private void onForeignHello(Hello hello, @Nullable Link link) {
+    endpoint.metrics.count(Drop.FOREIGN);
+    if (link != null && link.isInSessionWith(hello.sender())) {
+      end(link);
+    }
+    if (answersUs(hello)) {
+      seeds.onAnswer(hello, hello.echo().greeting());
+    } else {
+      // Answered once, so that it can tell its operator what is wrong.
+      send(hello.advertised(), 0, 0, hello.toEcho(), false);
+    }
+  }
+
+  private void begin(Hello hello) {
+    Link link = peers.linkTo(hello.sender().server());
+    SessionCipher cipher = keys.cipher(endpoint.self, hello.sender());
+    var session = new Session(hello, cipher, link.scheduler(), endpoint, listeners);
+    peers.begin(link, session, random.nextLong());
+    endpoint.metrics.sessions.increment();
+    listeners.onSession(hello.sender());
+  }
+
+  private void end(Link link) {
+    peers.endSession(link);
+    seeds.review();
+  }
+
+  private boolean answersUs(Hello hello) {
+    return hello.echo().incarnation() == endpoint.self.incarnation();
+  }
+
+  private boolean isMet(Seeds.Occupant occupant) {
+    return !endpoint.isForeign(occupant.cluster())
+        && (occupant.server().equals(endpoint.self.server())
+            || peers.sessionWith(occupant.server()) != null);
+  }
+
+  private void open(Link link, Address address) {
+    send(address, link.challenge(), 0, Echo.NONE, false);
+  }
+
+  private void greet(Address seed, int greeting) {
+    send(seed, peers.firstChallenge(), greeting, Echo.NONE, false);
+  }
+
+  private void send(Address to, long challenge, int greeting, Echo echo, boolean inSession) {
+    var hello =
+        new Hello(
+            endpoint.self,
+            endpoint.advertised,
+            endpoint.cluster(),
+            challenge,
+            greeting,
+            echo,
+            inSession);
+    endpoint.send(to, keys.sign(hello.toDatagram()));
+  }
+}

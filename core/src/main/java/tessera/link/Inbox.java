@@ -1,0 +1,99 @@
+package tessera.link;
+
+import java.io.ByteArrayOutputStream;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongHashSet;
+import tessera.base.Counter;
+
+/**
+ * Turns a session's frames, which come in any order and any number of times, back into each
+ * stream's messages. It remembers nothing of a stream that has no frame outstanding.
+ */
+final class Inbox {
+  /** Takes each message once, in its stream's order. */
+  interface Delivery {
+    void deliver(long stream, byte[] message);
+  }
+
+  /** What the pieces of unfinished messages can add up to, from a sender that keeps its limits. */
+  private static final int MAX_PIECES_BYTES =
+      Outbox.MAX_SPLIT_BYTES + Outbox.WINDOW_BYTES + 2 * Links.MAX_MESSAGE_BYTES;
+
+  private final Delivery delivery;
+  private final Counter malformed;
+
+  // Both hold fewer than Frame.WINDOW entries, and are empty unless a frame is missing.
+  private final LongHashSet deliveredEarly = new LongHashSet();
+  private final Long2ObjectHashMap<Frame> waitingByPrevious = new Long2ObjectHashMap<>();
+
+  private final Long2ObjectHashMap<ByteArrayOutputStream> piecesByStream =
+      new Long2ObjectHashMap<>();
+  private long piecesBytes;
+  private long deliveredBelow = 1;
+
+  Inbox(Delivery delivery, Counter malformed) {
+    this.delivery = delivery;
+    this.malformed = malformed;
+  }
+
+  /** Every lower frame has been delivered. */
+  long deliveredBelow() {
+    return deliveredBelow;
+  }
+
+  /** Whether the sender has kept to the limits that bound this inbox's memory. */
+  boolean hasRoomFor(Frame frame) {
+    return frame.number() - deliveredBelow < Frame.WINDOW && piecesBytes <= MAX_PIECES_BYTES;
+  }
+
+  void onFrame(Frame frame) {
+    if (isDelivered(frame.number())) {
+      return;
+    }
+    if (!isDelivered(frame.previous())) {
+      waitingByPrevious.put(frame.previous(), frame);
+      return;
+    }
+    for (Frame next = frame; next != null; next = waitingByPrevious.remove(next.number())) {
+      markDelivered(next.number());
+      assemble(next);
+    }
+  }
+
+  private boolean isDelivered(long number) {
+    return number < deliveredBelow || deliveredEarly.contains(number);
+  }
+
+  private void markDelivered(long number) {
+    if (number != deliveredBelow) {
+      deliveredEarly.add(number);
+      return;
+    }
+    do {
+      deliveredBelow++;
+    } while (deliveredEarly.remove(deliveredBelow));
+  }
+
+  private void assemble(Frame frame) {
+    ByteArrayOutputStream pieces = piecesByStream.get(frame.stream());
+    if (pieces == null && frame.last()) {
+      delivery.deliver(frame.stream(), frame.bytes());
+      return;
+    }
+    if (pieces == null) {
+      pieces = new ByteArrayOutputStream(2 * frame.length());
+      piecesByStream.put(frame.stream(), pieces);
+    }
+    pieces.writeBytes(frame.bytes());
+    piecesBytes += frame.length();
+    if (frame.last()) {
+      piecesByStream.remove(frame.stream());
+      piecesBytes -= pieces.size();
+      if (pieces.size() <= Links.MAX_MESSAGE_BYTES) {
+        delivery.deliver(frame.stream(), pieces.toByteArray());
+      } else {
+        malformed.increment();
+      }
+    }
+  }
+}

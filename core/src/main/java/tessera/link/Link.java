@@ -1,0 +1,181 @@
+package tessera.link;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import tessera.base.Address;
+import tessera.base.Member;
+import tessera.link.Session.Signal;
+import tessera.runtime.Clock;
+
+/** All that concerns one peer across its incarnations: its channels, address and sessions. */
+final class Link {
+  /**
+   * After this long without an answer, hellos go along with whatever is sent. The peer may have
+   * restarted at another address, or behind a proxy that does not pass its prompts back.
+   */
+  private static final long DOUBT_NANOS = MILLISECONDS.toNanos(150);
+
+  private static final int MAX_RETIRED = 64;
+
+  private final Clock clock;
+  private final Queue<Link> ready;
+  private final BiConsumer<Link, Address> sayHello;
+  private final Scheduler scheduler = new Scheduler(this::markReady);
+  private final Backoff hellos = new Backoff();
+  private final Clock.Timer timer;
+
+  /**
+   * Challenges keep dead incarnations out. This list keeps out one that still runs, as when two
+   * servers were given one name: its session must not begin a second time under the same keys.
+   */
+  private final ArrayDeque<Member> retired = new ArrayDeque<>();
+
+  private @Nullable Session session;
+  private @Nullable Address learned;
+  private long challenge;
+  private boolean isReady;
+  private boolean wantsHello;
+
+  /** A link puts itself in {@code ready} whenever it should be flushed. */
+  Link(long challenge, Clock clock, Queue<Link> ready, BiConsumer<Link, Address> sayHello) {
+    this.challenge = challenge;
+    this.clock = clock;
+    this.ready = ready;
+    this.sayHello = sayHello;
+    this.timer = clock.timer(this::markReady);
+  }
+
+  Scheduler scheduler() {
+    return scheduler;
+  }
+
+  @Nullable Session session() {
+    return session;
+  }
+
+  @Nullable Address address() {
+    return session != null ? session.address() : learned;
+  }
+
+  /** What a new incarnation of the peer must echo. */
+  long challenge() {
+    return challenge;
+  }
+
+  boolean isInSessionWith(Member peer) {
+    return session != null && session.peer().equals(peer);
+  }
+
+  boolean hasRetired(Member peer) {
+    return retired.contains(peer);
+  }
+
+  void learn(Address address) {
+    if (!address.equals(learned)) {
+      learned = address;
+      hellos.reset(clock.nanos());
+      markReady();
+    }
+  }
+
+  void begin(Session next, long nextChallenge) {
+    session = next;
+    challenge = nextChallenge;
+    wantsHello = false;
+    hellos.reset(clock.nanos());
+    markReady();
+  }
+
+  void end(Session ended) {
+    if (retired.size() == MAX_RETIRED) {
+      retired.removeFirst();
+    }
+    retired.addLast(ended.peer());
+    session = null;
+    markReady();
+  }
+
+  void offerSignal() {
+    if (session != null) {
+      session.ask(Signal.OFFERED);
+    }
+  }
+
+  void sendSignal() {
+    if (session != null) {
+      session.ask(Signal.DUE);
+    } else {
+      wantsHello = true;
+    }
+    markReady();
+  }
+
+  void onSealed(byte[] datagram) {
+    if (session != null && session.onDatagram(datagram, clock.nanos())) {
+      hellos.reset(clock.nanos());
+      markReady();
+    }
+  }
+
+  /** False if the prompt is stale. */
+  boolean onPrompt(long number) {
+    if (session == null || !session.acceptPrompt(number)) {
+      return false;
+    }
+    // Somebody with the secret listens there, so the hellos' long back-off no longer fits.
+    hellos.reset(clock.nanos());
+    wantsHello = true;
+    markReady();
+    return true;
+  }
+
+  void flush() {
+    long nowNanos = clock.nanos();
+    long dueNanos = Clock.NEVER;
+    Session current = session;
+    boolean seeking = wantsHello;
+    if (current != null) {
+      // Wakes from within the sources' polls are served by this same call.
+      current.flush(nowNanos);
+      dueNanos = current.dueNanos();
+      seeking |= current.unansweredSinceNanos() <= nowNanos - DOUBT_NANOS;
+    } else {
+      seeking |= !scheduler.isIdle();
+    }
+    isReady = false;
+
+    if (seeking && hellos.tryNow(nowNanos)) {
+      wantsHello = false;
+      sayHelloEverywhere();
+    }
+    if (wantsHello || (seeking && current == null && learned != null)) {
+      dueNanos = Math.min(dueNanos, hellos.dueNanos());
+    }
+    if (dueNanos == Clock.NEVER) {
+      timer.cancel();
+    } else {
+      timer.setWithin(dueNanos - nowNanos);
+    }
+  }
+
+  private void sayHelloEverywhere() {
+    Address advertised = session == null ? null : session.address();
+    if (advertised != null) {
+      sayHello.accept(this, advertised);
+    }
+    if (learned != null && !learned.equals(advertised)) {
+      sayHello.accept(this, learned);
+    }
+  }
+
+  private void markReady() {
+    if (!isReady) {
+      isReady = true;
+      ready.add(this);
+    }
+  }
+}

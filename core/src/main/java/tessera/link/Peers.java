@@ -1,0 +1,91 @@
+package tessera.link;
+
+import static tessera.base.Invariants.invariant;
+
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+import tessera.base.Address;
+import tessera.base.ServerId;
+import tessera.runtime.Clock;
+
+/** The table of links, by name and by session, and the queue of those that have work. */
+final class Peers {
+  /** Links are never forgotten, since each holds a challenge. Handshakes add none beyond this. */
+  static final int MAX_PEERS = 1 << 14;
+
+  private final Map<ServerId, Link> byName = new LinkedHashMap<>();
+  private final Long2ObjectHashMap<Link> bySession = new Long2ObjectHashMap<>();
+  private final ArrayDeque<Link> ready = new ArrayDeque<>();
+  private final long firstChallenge;
+  private final Clock clock;
+  private final BiConsumer<Link, Address> sayHello;
+
+  Peers(long firstChallenge, Clock clock, BiConsumer<Link, Address> sayHello) {
+    this.firstChallenge = firstChallenge;
+    this.clock = clock;
+    this.sayHello = sayHello;
+  }
+
+  /** The challenge for every peer that has had no session, so strangers need no entry. */
+  long firstChallenge() {
+    return firstChallenge;
+  }
+
+  Link linkTo(ServerId peer) {
+    return byName.computeIfAbsent(peer, unused -> new Link(firstChallenge, clock, ready, sayHello));
+  }
+
+  @Nullable Link find(ServerId peer) {
+    return byName.get(peer);
+  }
+
+  @Nullable Link findBySession(long id) {
+    return bySession.get(id);
+  }
+
+  @Nullable Session sessionWith(ServerId peer) {
+    Link link = byName.get(peer);
+    return link == null ? null : link.session();
+  }
+
+  Iterable<Link> all() {
+    return byName.values();
+  }
+
+  boolean isFull() {
+    return byName.size() >= MAX_PEERS;
+  }
+
+  int sessions() {
+    return bySession.size();
+  }
+
+  void begin(Link link, Session session, long nextChallenge) {
+    invariant(!link.isInSessionWith(session.peer()), "a session is never reset");
+    endSession(link);
+    link.begin(session, nextChallenge);
+    bySession.put(session.id(), link);
+  }
+
+  void endSession(Link link) {
+    Session session = link.session();
+    if (session != null) {
+      bySession.remove(session.id());
+      link.end(session);
+    }
+  }
+
+  boolean wantsFlush() {
+    return !ready.isEmpty();
+  }
+
+  void flush() {
+    while (!ready.isEmpty()) {
+      ready.removeFirst().flush();
+    }
+  }
+}

@@ -1,0 +1,119 @@
+package tessera.link;
+
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+import tessera.base.Member;
+import tessera.link.Links.Channel;
+import tessera.link.Links.Source;
+import tessera.runtime.Network;
+
+/**
+ * Shares one link among its woken channels by deficit round robin (Shreedhar and Varghese, 1995).
+ * An urgent wake buys one quantum ahead of the round, so urgency can't be used to take the link.
+ */
+final class Scheduler {
+  private static final int QUANTUM_BYTES = Network.MAX_DATAGRAM_BYTES;
+
+  private final Runnable onWake;
+
+  // A lane is in each at most once. One that has gone to rest is skipped when its turn comes.
+  private final ArrayDeque<Lane> urgent = new ArrayDeque<>();
+  private final ArrayDeque<Lane> round = new ArrayDeque<>();
+
+  Scheduler(Runnable onWake) {
+    this.onWake = onWake;
+  }
+
+  Channel channel(long stream, Source source) {
+    return new Lane(stream, source);
+  }
+
+  boolean isIdle() {
+    return urgent.isEmpty() && round.isEmpty();
+  }
+
+  /** The lane whose turn it is. That stays so until it rests or has spent its quantum. */
+  @Nullable Lane next() {
+    while (!urgent.isEmpty()) {
+      Lane lane = urgent.getFirst();
+      if (lane.awake && lane.deficitBytes > 0) {
+        return lane;
+      }
+      urgent.removeFirst().inUrgent = false;
+      if (lane.awake) {
+        lane.joinRound();
+      }
+    }
+    while (!round.isEmpty()) {
+      Lane lane = round.getFirst();
+      if (lane.awake && lane.deficitBytes > 0) {
+        return lane;
+      }
+      round.removeFirst().inRound = false;
+      if (lane.awake) {
+        lane.joinRound();
+      }
+    }
+    return null;
+  }
+
+  /** A channel, as the link sees it. It outlasts sessions. */
+  final class Lane implements Channel {
+    private final long stream;
+    private final Source source;
+    private int deficitBytes;
+    private boolean awake;
+    private boolean inUrgent;
+    private boolean inRound;
+
+    private Lane(long stream, Source source) {
+      this.stream = stream;
+      this.source = source;
+    }
+
+    @Override
+    public void wake() {
+      awake = true;
+      if (!inUrgent && !inRound) {
+        joinRound();
+      }
+      onWake.run();
+    }
+
+    @Override
+    public void wakeUrgently() {
+      awake = true;
+      if (!inUrgent) {
+        inUrgent = true;
+        deficitBytes = QUANTUM_BYTES;
+        urgent.addLast(this);
+      }
+      onWake.run();
+    }
+
+    long stream() {
+      return stream;
+    }
+
+    byte @Nullable [] poll(Member peer) {
+      // Cleared first, so that a wake from within the poll is not lost.
+      awake = false;
+      byte[] message = source.poll(peer);
+      awake |= message != null;
+      return message;
+    }
+
+    void charge(int bytes) {
+      deficitBytes -= bytes;
+    }
+
+    private void joinRound() {
+      // A debt is carried over, but credit is not saved up.
+      deficitBytes = Math.min(deficitBytes, 0) + QUANTUM_BYTES;
+      if (!inRound) {
+        inRound = true;
+        round.addLast(this);
+      }
+    }
+  }
+}

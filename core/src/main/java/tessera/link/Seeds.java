@@ -1,0 +1,79 @@
+package tessera.link;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import tessera.base.Address;
+import tessera.base.ServerId;
+import tessera.runtime.Clock;
+
+/** Greets addresses whose servers are not known by name, and remembers who answered where. */
+final class Seeds {
+  /** Who answered at an address. */
+  record Occupant(ServerId server, long cluster) {}
+
+  private record Seed(Address address, Backoff hellos) {}
+
+  private final List<Seed> seeds = new ArrayList<>();
+  private final Map<Address, Occupant> occupants = new HashMap<>();
+  private final Clock clock;
+  private final Clock.Timer timer;
+  private final Predicate<Occupant> isMet;
+  private final ObjIntConsumer<Address> sayHello;
+
+  /** A seed is greeted, under its number, until its occupant {@code isMet}. */
+  Seeds(Clock clock, Predicate<Occupant> isMet, ObjIntConsumer<Address> sayHello) {
+    this.clock = clock;
+    this.isMet = isMet;
+    this.sayHello = sayHello;
+    this.timer = clock.timer(this::greetUnmet);
+  }
+
+  void add(Address address) {
+    if (seeds.stream().noneMatch(seed -> seed.address().equals(address))) {
+      seeds.add(new Seed(address, new Backoff()));
+      review();
+    }
+  }
+
+  /** To be called when an occupant may no longer be met. */
+  void review() {
+    timer.setWithin(0);
+  }
+
+  @Nullable Occupant occupantOf(Address address) {
+    return occupants.get(address);
+  }
+
+  /** Records the sender of a hello that was caused by our greeting of that number, if not zero. */
+  void onAnswer(Hello hello, int greeting) {
+    var occupant = new Occupant(hello.sender().server(), hello.cluster());
+    if (occupants.size() < Peers.MAX_PEERS || occupants.containsKey(hello.advertised())) {
+      occupants.put(hello.advertised(), occupant);
+    }
+    if (greeting >= 1 && greeting <= seeds.size()) {
+      occupants.put(seeds.get(greeting - 1).address(), occupant);
+    }
+  }
+
+  void onOwnAddress(Address address, ServerId self) {
+    occupants.put(address, new Occupant(self, 0));
+  }
+
+  private void greetUnmet() {
+    for (int i = 0; i < seeds.size(); i++) {
+      Seed seed = seeds.get(i);
+      Occupant occupant = occupants.get(seed.address());
+      if (occupant == null || !isMet.test(occupant)) {
+        if (seed.hellos().tryNow(clock.nanos())) {
+          sayHello.accept(seed.address(), i + 1);
+        }
+        timer.setWithin(seed.hellos().dueNanos() - clock.nanos());
+      }
+    }
+  }
+}

@@ -1,0 +1,247 @@
+package tessera.link;
+
+import java.util.ArrayList;
+import java.util.List;
+import tessera.base.Address;
+import tessera.base.Decoder;
+import tessera.base.MalformedException;
+import tessera.base.Member;
+import tessera.link.Outbox.Sent;
+import tessera.runtime.Clock;
+
+/** Fills and empties the datagrams between two incarnations. It is never reset. */
+final class Session {
+  /** Whether the next datagram is to carry a signal. */
+  enum Signal {
+    NONE,
+    /** If one leaves anyway. */
+    OFFERED,
+    /** Alone, if need be. */
+    DUE
+  }
+
+  /** With less room than this, a datagram counts as full. */
+  private static final int MIN_PIECE_BYTES = 32;
+
+  private final Member peer;
+  private final Address address;
+  private final SessionCipher cipher;
+  private final Endpoint endpoint;
+  private final Listeners listeners;
+  private final Arrivals arrivals = new Arrivals();
+  private final CongestionWindow window = new CongestionWindow();
+  private final Recovery recovery = new Recovery(window);
+  private final Inbox inbox;
+  private final Outbox outbox;
+
+  private long peerCluster;
+  private long nextNumber = 1;
+  private long highestPrompted;
+  private long unansweredSinceNanos = Clock.NEVER;
+  private Signal signal = Signal.NONE;
+
+  Session(
+      Hello hello,
+      SessionCipher cipher,
+      Scheduler scheduler,
+      Endpoint endpoint,
+      Listeners listeners) {
+    this.peer = hello.sender();
+    this.address = hello.advertised();
+    this.peerCluster = hello.cluster();
+    this.cipher = cipher;
+    this.endpoint = endpoint;
+    this.listeners = listeners;
+    this.outbox = new Outbox(peer, scheduler);
+    this.inbox =
+        new Inbox(
+            (stream, message) -> listeners.onMessage(hello.sender(), stream, message),
+            endpoint.metrics.malformedMessages);
+  }
+
+  long id() {
+    return cipher.id();
+  }
+
+  Member peer() {
+    return peer;
+  }
+
+  Address address() {
+    return address;
+  }
+
+  boolean isForeign() {
+    return endpoint.isForeign(peerCluster);
+  }
+
+  long heldBytes() {
+    return outbox.heldBytes();
+  }
+
+  /** When the first frame or signal left after the peer was last heard, if any has. */
+  long unansweredSinceNanos() {
+    return unansweredSinceNanos;
+  }
+
+  /** When {@link #flush} will have something to do by the mere passing of time. */
+  long dueNanos() {
+    return Math.min(arrivals.ackDueNanos(), recovery.dueNanos());
+  }
+
+  void ask(Signal wanted) {
+    if (wanted.compareTo(signal) > 0) {
+      signal = wanted;
+    }
+  }
+
+  /** Whether a prompt is about a datagram that may really have gone unread, and is no replay. */
+  boolean acceptPrompt(long number) {
+    if (number <= Math.max(highestPrompted, recovery.highestAcked()) || number >= nextNumber) {
+      return false;
+    }
+    highestPrompted = number;
+    return true;
+  }
+
+  /** False if the datagram was dropped. */
+  boolean onDatagram(byte[] datagram, long nowNanos) {
+    long number = Wire.number(datagram);
+    if (!arrivals.isNew(number)) {
+      return drop(Drop.REPLAYED);
+    }
+    int length = cipher.open(datagram, endpoint.plaintext);
+    if (length < 0) {
+      return drop(Drop.UNAUTHENTIC);
+    }
+    Payload payload;
+    try {
+      payload = Payload.read(new Decoder(endpoint.plaintext, 0, length));
+    } catch (MalformedException e) {
+      return drop(Drop.MALFORMED);
+    }
+    if (payload.cluster() != 0) {
+      peerCluster = payload.cluster();
+    }
+    if (isForeign()) {
+      return drop(Drop.FOREIGN);
+    }
+    if (!isPossible(payload)) {
+      return drop(Drop.MALFORMED);
+    }
+    accept(number, payload, nowNanos);
+    return true;
+  }
+
+  /**
+   * Sends all that the congestion window has room for, and any probe, signal or ack that is due.
+   */
+  void flush(long nowNanos) {
+    recovery.detectLosses(nowNanos);
+    while (window.hasRoom()) {
+      List<Sent> frames = fill(nowNanos);
+      if (frames.isEmpty()) {
+        break;
+      }
+      // A sender that must now wait for the ack does not want it delayed.
+      send(frames, window.wouldFill(endpoint.writer.size() + Wire.MIN_DATAGRAM_BYTES), nowNanos);
+    }
+    if (recovery.isProbeDue(nowNanos)) {
+      probe(nowNanos);
+    }
+    if (signal == Signal.DUE || arrivals.ackDueNanos() <= nowNanos) {
+      if (signal == Signal.NONE) {
+        endpoint.metrics.acksSent.increment();
+      }
+      begin(nowNanos);
+      send(List.of(), false, nowNanos);
+    }
+  }
+
+  private boolean isPossible(Payload payload) {
+    for (Frame frame : payload.frames()) {
+      if (!inbox.hasRoomFor(frame)) {
+        return false;
+      }
+    }
+    Ack ack = payload.ack();
+    return ack.highest() < nextNumber && outbox.hasSentFramesBelow(ack.framesBelow());
+  }
+
+  private void accept(long number, Payload payload, long nowNanos) {
+    unansweredSinceNanos = Clock.NEVER;
+    arrivals.add(number, payload.callsForAck(), payload.ackNow(), nowNanos);
+    recovery.onAck(payload.ack(), nowNanos);
+    outbox.release(payload.ack().framesBelow());
+    if (payload.signal() != null) {
+      listeners.onSignal(peer, payload.signal());
+    }
+    for (Frame frame : payload.frames()) {
+      inbox.onFrame(frame);
+    }
+  }
+
+  /** Writes repairs, and then new frames, for as long as there are any and they fit. */
+  private List<Sent> fill(long nowNanos) {
+    PayloadWriter writer = begin(nowNanos);
+    var frames = new ArrayList<Sent>();
+    while (writer.room() >= MIN_PIECE_BYTES) {
+      boolean repairing = recovery.hasRepairs();
+      Sent sent = repairing ? recovery.nextRepair(writer.room()) : outbox.next(writer.room());
+      if (sent == null) {
+        break;
+      }
+      if (repairing) {
+        endpoint.metrics.resentBytes.add(sent.frame.length());
+      }
+      writer.frame(sent.frame);
+      frames.add(sent);
+    }
+    return frames;
+  }
+
+  private void probe(long nowNanos) {
+    PayloadWriter writer = begin(nowNanos);
+    var frames = new ArrayList<Sent>();
+    for (Sent sent : recovery.probe(nowNanos)) {
+      if (!sent.acked && sent.frame.length() <= writer.room()) {
+        endpoint.metrics.resentBytes.add(sent.frame.length());
+        writer.frame(sent.frame);
+        frames.add(sent);
+      }
+    }
+    endpoint.metrics.probesSent.increment();
+    send(frames, true, nowNanos);
+  }
+
+  private PayloadWriter begin(long nowNanos) {
+    endpoint.writer.begin(endpoint.cluster(), arrivals.ack(inbox.deliveredBelow(), nowNanos));
+    return endpoint.writer;
+  }
+
+  private void send(List<Sent> frames, boolean ackNow, long nowNanos) {
+    PayloadWriter writer = endpoint.writer;
+    if (ackNow || signal != Signal.NONE || !frames.isEmpty()) {
+      unansweredSinceNanos = Math.min(unansweredSinceNanos, nowNanos);
+    }
+    if (signal != Signal.NONE) {
+      signal = Signal.NONE;
+      writer.signal(listeners.composeSignal(peer));
+    }
+    if (ackNow) {
+      writer.ackNow();
+    }
+    long number = nextNumber++;
+    byte[] datagram = writer.seal(cipher, number);
+    if (!frames.isEmpty()) {
+      recovery.onSent(number, datagram.length, frames, nowNanos);
+    }
+    arrivals.onAckSent();
+    endpoint.send(address, datagram);
+  }
+
+  private boolean drop(Drop reason) {
+    endpoint.metrics.count(reason);
+    return false;
+  }
+}

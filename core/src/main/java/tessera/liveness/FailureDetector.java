@@ -1,0 +1,260 @@
+package tessera.liveness;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.base.Counter;
+import tessera.base.Member;
+import tessera.base.Metrics;
+import tessera.base.ServerId;
+import tessera.link.DatagramLinks;
+import tessera.link.Signals;
+import tessera.runtime.Clock;
+
+/**
+ * Judges a server's neighbours by heartbeats, and the server itself by its disk, on one timer.
+ *
+ * <p>Good news takes effect when it arrives. A verdict gets worse only on a tick, and only if the
+ * ticks have been on time: after a pause of its own, a server would otherwise blame everyone else.
+ */
+public final class FailureDetector implements Liveness {
+  private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
+
+  private static final long TICK_NANOS = Neighbour.BEAT_NANOS / 2;
+
+  /** While a beat is overdue. Some nine probes must then fail in a row to raise a suspicion. */
+  private static final long PROBING_TICK_NANOS = TICK_NANOS / 2;
+
+  /** A tick this late shows that this server was paused. */
+  private static final long PAUSE_NANOS = MILLISECONDS.toNanos(100);
+
+  /** How long it then listens before it judges again. */
+  private static final long LISTEN_NANOS = MILLISECONDS.toNanos(250);
+
+  private static final long DISK_STALL_NANOS = SECONDS.toNanos(1);
+
+  private final ServerId self;
+  private final DatagramLinks links;
+  private final DiskHealth disk;
+  private final Clock clock;
+  private final Clock.Timer timer;
+  private final Counter suspicions;
+  private final Counter pauses;
+  private final Reputation own = new Reputation();
+  private final List<Consumer<ServerId>> listeners = new ArrayList<>();
+
+  /** One for each link at most. */
+  private final Map<ServerId, Neighbour> known = new HashMap<>();
+
+  private final Map<ServerId, Neighbour> monitored = new LinkedHashMap<>();
+  private final Set<ServerId> restarted = new LinkedHashSet<>();
+  private long tickDueNanos;
+  private long listeningUntilNanos;
+  private boolean hadRoom = true;
+
+  public FailureDetector(
+      ServerId self,
+      DatagramLinks links,
+      DiskHealth disk,
+      Clock clock,
+      RandomGenerator random,
+      Metrics metrics) {
+    this.self = self;
+    this.links = links;
+    this.disk = disk;
+    this.clock = clock;
+    this.timer = clock.timer(this::onTick);
+    this.suspicions = metrics.counter("suspicions_total", "Times that a server became suspected.");
+    this.pauses = metrics.counter("pauses_total", "Times that this server found itself paused.");
+    metrics.gauge("neighbours", "Servers that this one monitors.", monitored::size);
+    links.register(new Heartbeats());
+    own.onAlive(clock.nanos());
+    // Servers that start together should not beat together.
+    tickAfter(random.nextLong(TICK_NANOS));
+  }
+
+  @Override
+  public void monitor(ServerId server) {
+    if (!server.equals(self) && neighbour(server).monitor(clock.nanos())) {
+      monitored.put(server, neighbour(server));
+      links.sendSignal(server);
+    }
+  }
+
+  @Override
+  public void release(ServerId server) {
+    if (!server.equals(self) && neighbour(server).release(clock.nanos())) {
+      monitored.remove(server);
+    }
+  }
+
+  @Override
+  public Verdict verdict(ServerId server) {
+    Neighbour neighbour = known.get(server);
+    if (neighbour != null) {
+      return neighbour.reputation().verdict();
+    }
+    return server.equals(self) ? own.verdict() : Verdict.UNKNOWN;
+  }
+
+  @Override
+  public boolean isSteady(ServerId server) {
+    Neighbour neighbour = known.get(server);
+    if (neighbour != null) {
+      return neighbour.reputation().isSteady();
+    }
+    return server.equals(self) && own.isSteady();
+  }
+
+  @Override
+  public boolean hasRoom(ServerId server) {
+    Neighbour neighbour = known.get(server);
+    if (neighbour != null) {
+      return neighbour.hasRoom();
+    }
+    return !server.equals(self) || disk.hasRoom();
+  }
+
+  @Override
+  public OptionalLong wallMillis(ServerId server) {
+    if (verdict(server) != Verdict.ALIVE) {
+      return OptionalLong.empty();
+    }
+    return server.equals(self)
+        ? OptionalLong.of(clock.wallMillis())
+        : neighbour(server).wallMillis(clock.nanos());
+  }
+
+  @Override
+  public void addListener(Consumer<ServerId> listener) {
+    listeners.add(listener);
+  }
+
+  private void onTick() {
+    long nowNanos = clock.nanos();
+    if (nowNanos - tickDueNanos >= PAUSE_NANOS) {
+      pauses.increment();
+      listeningUntilNanos = nowNanos + LISTEN_NANOS;
+    }
+    var changed = new LinkedHashSet<>(restarted);
+    restarted.clear();
+    boolean ownNews = judgeSelf();
+    if (ownNews) {
+      changed.add(self);
+    }
+    boolean probing = false;
+    for (Neighbour neighbour : monitored.values()) {
+      if (judge(neighbour)) {
+        changed.add(neighbour.server());
+      }
+      if (neighbour.onTick(nowNanos, PROBING_TICK_NANOS / 2) || ownNews) {
+        links.sendSignal(neighbour.server());
+      } else {
+        links.offerSignal(neighbour.server());
+      }
+      probing |= neighbour.isInQuestion(nowNanos);
+    }
+    tickAfter(probing ? PROBING_TICK_NANOS : TICK_NANOS);
+    // Last, so that listeners see all of this tick's verdicts, and may monitor and release.
+    changed.forEach(this::announce);
+  }
+
+  private boolean judgeSelf() {
+    boolean roomChanged = hadRoom != disk.hasRoom();
+    hadRoom ^= roomChanged;
+    boolean stalled = disk.pendingForNanos() >= DISK_STALL_NANOS;
+    boolean judged = stalled ? miss(self, own) : credit(self, own);
+    return judged || roomChanged;
+  }
+
+  private boolean judge(Neighbour neighbour) {
+    if (neighbour.isMissed(clock.nanos())) {
+      return miss(neighbour.server(), neighbour.reputation());
+    }
+    return neighbour.isAlive(clock.nanos()) && credit(neighbour.server(), neighbour.reputation());
+  }
+
+  private boolean credit(ServerId server, Reputation reputation) {
+    if (reputation.verdict() == Verdict.SUSPECTED || reputation.verdict() == Verdict.GONE) {
+      LOG.info("{} finds {} alive", self, server);
+    }
+    return reputation.onAlive(clock.nanos());
+  }
+
+  private boolean miss(ServerId server, Reputation reputation) {
+    if (clock.nanos() < listeningUntilNanos || !reputation.onMissed(clock.nanos())) {
+      return false;
+    }
+    if (reputation.verdict() == Verdict.SUSPECTED) {
+      suspicions.increment();
+    }
+    LOG.info("{} finds {} {}", self, server, reputation.verdict());
+    return true;
+  }
+
+  private void tickAfter(long delayNanos) {
+    tickDueNanos = clock.nanos() + delayNanos;
+    timer.setAfter(delayNanos);
+  }
+
+  private Neighbour neighbour(ServerId server) {
+    return known.computeIfAbsent(server, Neighbour::new);
+  }
+
+  private void announce(ServerId server) {
+    for (Consumer<ServerId> listener : List.copyOf(listeners)) {
+      listener.accept(server);
+    }
+  }
+
+  /** The detector's side of the links' signals. */
+  private final class Heartbeats implements Signals {
+    @Override
+    public void onSession(Member peer) {
+      Neighbour neighbour = neighbour(peer.server());
+      // Told on the next tick, not now: the other layers have yet to hear of this session.
+      if (neighbour.onSession(clock.nanos())) {
+        restarted.add(peer.server());
+      }
+      if (neighbour.isMonitored()) {
+        links.sendSignal(peer.server());
+      }
+    }
+
+    @Override
+    public byte[] compose(Member peer) {
+      boolean stalled = own.verdict() != Verdict.ALIVE;
+      return neighbour(peer.server())
+          .compose(clock.nanos(), clock.wallMillis(), stalled, disk.hasRoom())
+          .toBytes();
+    }
+
+    @Override
+    public void onSignal(Member from, byte[] signal) {
+      Neighbour neighbour = neighbour(from.server());
+      boolean neighbourHadRoom = neighbour.hasRoom();
+      if (neighbour.onHeartbeat(Heartbeat.read(signal), clock.nanos())) {
+        links.sendSignal(from.server());
+      }
+      boolean improved =
+          neighbour.isMonitored()
+              && neighbour.isAlive(clock.nanos())
+              && credit(from.server(), neighbour.reputation());
+      if (improved || neighbourHadRoom != neighbour.hasRoom()) {
+        announce(from.server());
+      }
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package tessera.liveness;
+
+import tessera.base.Decoder;
+import tessera.base.Encoder;
+
+/**
+ * The signal that neighbours exchange.
+ *
+ * @param stampNanos the sender's clock, which means nothing to anyone else
+ * @param echoNanos the recipient's latest stamp that the sender has seen, or {@link #NO_STAMP}
+ * @param heldNanos how long ago the sender saw it
+ */
+record Heartbeat(
+    Kind kind,
+    long stampNanos,
+    long echoNanos,
+    long heldNanos,
+    long wallMillis,
+    boolean diskStalled,
+    boolean hasRoom) {
+
+  static final long NO_STAMP = -1;
+
+  /** What a heartbeat asks of its recipient. */
+  enum Kind {
+    /** Nothing: the sender does not monitor the recipient. */
+    ANSWER,
+    /** To be answered only by a recipient that has no beats of its own going the other way. */
+    BEAT,
+    /** To be answered at once. */
+    PROBE
+  }
+
+  private static final Kind[] KINDS = Kind.values();
+
+  static Heartbeat read(byte[] signal) {
+    var in = new Decoder(signal);
+    return new Heartbeat(
+        in.choice(KINDS), in.number(), in.number(), in.number(), in.number(), in.flag(), in.flag());
+  }
+
+  byte[] toBytes() {
+    return new Encoder()
+        .choice(kind)
+        .number(stampNanos)
+        .number(echoNanos)
+        .number(heldNanos)
+        .number(wallMillis)
+        .flag(diskStalled)
+        .flag(hasRoom)
+        .toBytes();
+  }
+}

@@ -1,0 +1,158 @@
+package tessera.liveness;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static tessera.base.Invariants.invariant;
+
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import tessera.base.ServerId;
+import tessera.liveness.Heartbeat.Kind;
+import tessera.liveness.Liveness.Verdict;
+
+/**
+ * The exchange of heartbeats with one server, and the evidence that it gives.
+ *
+ * <p>The only evidence is the echo of one of our own stamps. It shows that the path works both
+ * ways, and it is dated by our own clock, so a heartbeat that sat in a queue can't pass for news.
+ */
+final class Neighbour {
+  static final long BEAT_NANOS = MILLISECONDS.toNanos(100);
+
+  /** A beat has gone missing, so it is time to probe. */
+  static final long OVERDUE_NANOS = MILLISECONDS.toNanos(130);
+
+  static final long SUSPECT_AFTER_NANOS = MILLISECONDS.toNanos(375);
+
+  private final ServerId server;
+  private final Reputation reputation = new Reputation();
+  private int monitors;
+
+  /** When it was last known to be in touch, or else when monitoring began. */
+  private long inTouchNanos;
+
+  private boolean hasEvidence;
+  private boolean hadSession;
+  private @Nullable Heartbeat latest;
+  private long heardNanos;
+  private long sentNanos;
+  private boolean probing;
+
+  Neighbour(ServerId server) {
+    this.server = server;
+  }
+
+  ServerId server() {
+    return server;
+  }
+
+  Reputation reputation() {
+    return reputation;
+  }
+
+  boolean isMonitored() {
+    return monitors > 0;
+  }
+
+  /** True for the first monitor. */
+  boolean monitor(long nowNanos) {
+    if (monitors++ > 0) {
+      return false;
+    }
+    inTouchNanos = nowNanos;
+    hasEvidence = false;
+    probing = true;
+    return true;
+  }
+
+  /** True for the last monitor. */
+  boolean release(long nowNanos) {
+    invariant(monitors > 0, "each release undoes one call to monitor");
+    if (--monitors > 0) {
+      return false;
+    }
+    reputation.forget(nowNanos);
+    return true;
+  }
+
+  boolean hasRoom() {
+    return latest == null || latest.hasRoom();
+  }
+
+  /** Its wall clock, if the present incarnation has been heard. */
+  OptionalLong wallMillis(long nowNanos) {
+    return latest == null
+        ? OptionalLong.empty()
+        : OptionalLong.of(latest.wallMillis() + NANOSECONDS.toMillis(nowNanos - heardNanos));
+  }
+
+  /** True if that changed its steadiness or room. */
+  boolean onSession(long nowNanos) {
+    boolean changed = !hasRoom();
+    changed |= hadSession && reputation.flap(nowNanos);
+    hadSession = true;
+    // The stamps of another incarnation's clock must be neither echoed nor compared.
+    latest = null;
+    hasEvidence = false;
+    probing = true;
+    return changed;
+  }
+
+  /** True if the heartbeat should be answered at once. */
+  boolean onHeartbeat(Heartbeat beat, long nowNanos) {
+    if (latest != null && beat.stampNanos() < latest.stampNanos()) {
+      return false;
+    }
+    boolean endsSilence = latest == null || nowNanos - heardNanos > OVERDUE_NANOS;
+    latest = beat;
+    heardNanos = nowNanos;
+    if (beat.echoNanos() != Heartbeat.NO_STAMP) {
+      // The wait for its next regular beat is not held against it. A longer wait means that it has
+      // stopped hearing us.
+      long provenNanos = beat.echoNanos() + Math.min(beat.heldNanos(), BEAT_NANOS);
+      inTouchNanos = Math.max(inTouchNanos, Math.min(provenNanos, nowNanos));
+      hasEvidence |= nowNanos - provenNanos < SUSPECT_AFTER_NANOS;
+    }
+    if (!isMonitored()) {
+      return beat.kind() != Kind.ANSWER;
+    }
+    // Only after silence, or two servers with a very slow path would probe each other without end.
+    boolean probeBack = endsSilence && lacksEvidence(nowNanos);
+    probing |= probeBack;
+    return probeBack || beat.kind() == Kind.PROBE;
+  }
+
+  /** Whether a verdict is about to turn on the next few heartbeats. */
+  boolean isInQuestion(long nowNanos) {
+    Verdict verdict = reputation.verdict();
+    return (verdict == Verdict.ALIVE || verdict == Verdict.UNKNOWN) && lacksEvidence(nowNanos);
+  }
+
+  /** True if a heartbeat must leave now, allowing for ticks that are {@code slackNanos} off. */
+  boolean onTick(long nowNanos, long slackNanos) {
+    probing = lacksEvidence(nowNanos);
+    return isInQuestion(nowNanos) || nowNanos - sentNanos >= BEAT_NANOS - slackNanos;
+  }
+
+  boolean isAlive(long nowNanos) {
+    return hasEvidence && !isMissed(nowNanos);
+  }
+
+  boolean isMissed(long nowNanos) {
+    return nowNanos - inTouchNanos >= SUSPECT_AFTER_NANOS
+        || (latest != null && latest.diskStalled());
+  }
+
+  Heartbeat compose(long nowNanos, long wallMillis, boolean diskStalled, boolean hasRoom) {
+    Kind kind = !isMonitored() ? Kind.ANSWER : probing ? Kind.PROBE : Kind.BEAT;
+    probing = false;
+    sentNanos = nowNanos;
+    long echoNanos = latest == null ? Heartbeat.NO_STAMP : latest.stampNanos();
+    long heldNanos = Math.min(nowNanos - heardNanos, BEAT_NANOS);
+    return new Heartbeat(kind, nowNanos, echoNanos, heldNanos, wallMillis, diskStalled, hasRoom);
+  }
+
+  private boolean lacksEvidence(long nowNanos) {
+    return !hasEvidence || nowNanos - inTouchNanos > OVERDUE_NANOS;
+  }
+}
