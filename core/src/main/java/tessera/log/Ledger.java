@@ -12,7 +12,9 @@ import org.jspecify.annotations.Nullable;
 public interface Ledger {
   /**
    * Whether recovery found that something synced here is lost. The ledger then holds what it held
-   * at some earlier time, perhaps nothing, and every recovery says so until {@link #putState}.
+   * at some earlier time, perhaps nothing, and every recovery says so until {@link #putState}. On
+   * the history shelf it keeps the records after the damage instead. A ledger of which no trace at
+   * all is left cannot be told from a new one, so an empty ledger proves nothing.
    */
   boolean wasDamaged();
 

@@ -20,7 +20,7 @@ public interface Disk {
   /** The size of a segment, in bytes. Only for recovery. */
   int sizeOf(long segment);
 
-  /** Reads and waits; what cannot be read is given as zeros. Only for recovery. */
+  /** Reads and waits. Only for recovery. */
   byte[] readNow(long segment, int offset, int length);
 
   /**

@@ -1,0 +1,173 @@
+package tessera.log;
+
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import tessera.log.Part.Kind;
+
+/**
+ * Lays changes out as frames, in batches, in segments. A frame gets its final position at once,
+ * even if its segment has yet to be created, so nothing is patched when the batch is written.
+ */
+final class BatchBuilder {
+  /** The bytes of one write. */
+  record Batch(long position, byte[] bytes, BatchHeader header) {
+    long end() {
+      return position + bytes.length;
+    }
+  }
+
+  private final long salt;
+  private final Checksum checksum;
+  private final int segmentBytes;
+  private final int maxFramesBytes;
+  private final LongSupplier oldestPinned;
+  private final Consumer<Batch> onClosed;
+  private final Manifest manifest = new Manifest();
+  private byte[] buffer = new byte[BatchHeader.BYTES];
+  private byte[] previousManifest;
+  private long previousEnd;
+  private long serial;
+  private long position;
+  private int size;
+  private int limit;
+  private int framesDigest;
+  private long changeStart = Position.NONE;
+  private boolean inChange;
+
+  BatchBuilder(Tail tail, int batchBytes, LongSupplier oldestPinned, Consumer<Batch> onClosed) {
+    this.salt = tail.salt();
+    this.checksum = new Checksum(salt);
+    this.segmentBytes = tail.segmentBytes();
+    this.maxFramesBytes = Math.min(batchBytes, segmentBytes / 4);
+    this.oldestPinned = oldestPinned;
+    this.onClosed = onClosed;
+    this.previousManifest = tail.manifest();
+    this.previousEnd = tail.syncedThrough();
+    this.serial = tail.serial();
+    this.position = tail.position();
+  }
+
+  /**
+   * Adds a part, and returns its places.
+   *
+   * @param bounds whether it {@link Frame#OPENS} its change, {@link Frame#CLOSES} it, or both
+   */
+  long[] add(long key, Kind kind, int bounds, long index, byte[] payload) {
+    long[] places = new long[1];
+    int flags = bounds & Frame.OPENS;
+    for (int from = 0; ; flags = 0) {
+      int left = payload.length - from;
+      if (room() < Math.min(left, smallestPiece())) {
+        startBatch();
+      }
+      int piece = Math.min(left, room());
+      flags |= piece < left ? Frame.CONTINUES : bounds & Frame.CLOSES;
+      reserve(Frame.HEADER_BYTES + piece);
+      System.arraycopy(payload, from, buffer, size + Frame.HEADER_BYTES, piece);
+      places[places.length - 1] = addFrame(key, kind, flags, index, Frame.HEADER_BYTES + piece);
+      if (piece == left) {
+        return places;
+      }
+      from += piece;
+      places = Arrays.copyOf(places, places.length + 1);
+    }
+  }
+
+  private long addFrame(long key, Kind kind, int flags, long index, int length) {
+    long at = end();
+    var frame = new Frame(buffer, size);
+    frame.complete(checksum, at, length, key, kind, flags, index);
+    framesDigest = Checksum.fold(framesDigest, frame.checksum());
+    manifest.add(key, length);
+    size += length;
+    if (frame.has(Frame.OPENS)) {
+      changeStart = at;
+    }
+    inChange = !frame.has(Frame.CLOSES);
+    return Place.of(at, length);
+  }
+
+  /** Payloads up to this size are never split. */
+  private int smallestPiece() {
+    return maxFramesBytes / 4;
+  }
+
+  private int room() {
+    return limit - size - Frame.HEADER_BYTES;
+  }
+
+  private void startBatch() {
+    if (size > 0) {
+      close();
+    }
+    int prefix = BatchHeader.BYTES + previousManifest.length;
+    if (Position.offset(position) + prefix + Frame.HEADER_BYTES + smallestPiece() > segmentBytes) {
+      position = Position.of(Position.segment(position) + 1, 0);
+    }
+    reserve(prefix);
+    System.arraycopy(previousManifest, 0, buffer, BatchHeader.BYTES, previousManifest.length);
+    size = prefix;
+    limit = Math.min(prefix + maxFramesBytes, segmentBytes - Position.offset(position));
+  }
+
+  /** Hands over the open batch, or one without frames if none is open. */
+  void close() {
+    if (size == 0) {
+      startBatch();
+    }
+    // A base pins its segment only when it is complete, and its start must live until then.
+    long floor =
+        Math.min(oldestPinned.getAsLong(), Position.segment(inChange ? changeStart : position));
+    var header =
+        new BatchHeader(
+            salt,
+            segmentBytes,
+            serial++,
+            previousEnd,
+            floor,
+            previousManifest.length,
+            checksum.of(position, previousManifest, 0, previousManifest.length),
+            size - BatchHeader.BYTES - previousManifest.length,
+            framesDigest);
+    header.write(buffer, position);
+    var batch = new Batch(position, Arrays.copyOf(buffer, size), header);
+    position = batch.end();
+    previousEnd = batch.end();
+    previousManifest = manifest.toBytes();
+    manifest.clear();
+    size = 0;
+    limit = 0;
+    framesDigest = 0;
+    onClosed.accept(batch);
+  }
+
+  private void reserve(int bytes) {
+    if (buffer.length - size < bytes) {
+      buffer = Arrays.copyOf(buffer, Math.max(2 * buffer.length, size + bytes));
+    }
+  }
+
+  /** The serial of the open batch, or of the next. */
+  long serial() {
+    return serial;
+  }
+
+  int openBytes() {
+    return size;
+  }
+
+  long end() {
+    return position + size;
+  }
+
+  /** The position of the latest change. */
+  long changeStart() {
+    return changeStart;
+  }
+
+  byte[] copyFromOpenBatch(long from, int length) {
+    int offset = (int) (from - position);
+    return Arrays.copyOfRange(buffer, offset, offset + length);
+  }
+}

@@ -1,0 +1,96 @@
+package tessera.log;
+
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The start of a batch, which is one write: this header, the {@link Manifest} of the batch before,
+ * and {@link Frame}s. Every version of the format keeps the size of the header and its first four
+ * fields: magic, checksum, version and salt.
+ *
+ * @param salt the log's secret random number. A client may put anything in a payload, but cannot
+ *     imitate a header without it
+ * @param serial one more than that of the batch before
+ * @param syncedThrough the end of the batch before, which was synced before this one was written
+ * @param floor the oldest segment that is needed once this batch is synced
+ * @param framesDigest of the frames' checksums, so that two torn writes can't make up a whole one
+ */
+record BatchHeader(
+    long salt,
+    int segmentBytes,
+    long serial,
+    long syncedThrough,
+    long floor,
+    int manifestBytes,
+    int manifestChecksum,
+    int framesBytes,
+    int framesDigest) {
+
+  static final int VERSION = 1;
+  static final int BYTES = 64;
+
+  private static final int MAGIC = 0xb7e55e7a;
+  private static final int CHECKSUM = 4;
+  private static final int CHECKED = 8;
+  private static final int SALT = 12;
+
+  int batchBytes() {
+    return BYTES + manifestBytes + framesBytes;
+  }
+
+  void write(byte[] batch, long position) {
+    write(batch, position, VERSION);
+  }
+
+  void write(byte[] batch, long position, int version) {
+    ByteBuffer.wrap(batch)
+        .putInt(MAGIC)
+        .putInt(0)
+        .putInt(version)
+        .putLong(salt)
+        .putInt(segmentBytes)
+        .putLong(serial)
+        .putLong(syncedThrough)
+        .putLong(floor)
+        .putInt(manifestBytes)
+        .putInt(manifestChecksum)
+        .putInt(framesBytes)
+        .putInt(framesDigest)
+        .putInt(CHECKSUM, new Checksum(salt).of(position, batch, CHECKED, BYTES - CHECKED));
+  }
+
+  /** The salt of the header that some log wrote at this position, or null if there is none. */
+  static @Nullable Long saltAt(byte[] bytes, int offset, long position) {
+    if (bytes.length - offset < BYTES || bytes[offset] != (byte) (MAGIC >>> 24)) {
+      return null;
+    }
+    ByteBuffer header = ByteBuffer.wrap(bytes, offset, BYTES).slice();
+    long salt = header.getLong(SALT);
+    boolean sound =
+        header.getInt(0) == MAGIC
+            && header.getInt(CHECKSUM)
+                == new Checksum(salt).of(position, bytes, offset + CHECKED, BYTES - CHECKED);
+    return sound ? salt : null;
+  }
+
+  /** Reads a header that {@link #saltAt} has found. */
+  static BatchHeader read(byte[] bytes, int offset) {
+    ByteBuffer header = ByteBuffer.wrap(bytes, offset + CHECKED, BYTES - CHECKED);
+    int version = header.getInt();
+    if (version != VERSION) {
+      throw new UnreadableLogException(
+          "the log has format version %d, but this release knows only version %d: run a newer one"
+              .formatted(version, VERSION));
+    }
+    return new BatchHeader(
+        header.getLong(),
+        header.getInt(),
+        header.getLong(),
+        header.getLong(),
+        header.getLong(),
+        header.getInt(),
+        header.getInt(),
+        header.getInt(),
+        header.getInt());
+  }
+}

@@ -1,0 +1,29 @@
+package tessera.log;
+
+import java.util.zip.CRC32C;
+
+/**
+ * CRC32C, tied to one log and to one position in it, so that a misdirected write or a copy of good
+ * bytes does not pass.
+ */
+final class Checksum {
+  private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
+
+  private final CRC32C crc = new CRC32C();
+  private final long salt;
+
+  Checksum(long salt) {
+    this.salt = salt;
+  }
+
+  int of(long position, byte[] bytes, int offset, int length) {
+    crc.reset();
+    crc.update(bytes, offset, length);
+    return (int) crc.getValue() ^ (int) (((salt ^ position) * GOLDEN_RATIO) >>> Integer.SIZE);
+  }
+
+  /** Folds one more checksum into a digest of a sequence of them. */
+  static int fold(int digest, int checksum) {
+    return digest * (int) GOLDEN_RATIO + checksum;
+  }
+}

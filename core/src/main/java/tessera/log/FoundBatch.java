@@ -1,0 +1,59 @@
+package tessera.log;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A sound header that recovery has found, and what it could read behind it.
+ *
+ * @param manifest of the batch before; null if it fails its checksum
+ * @param frames null unless all of them are sound
+ */
+record FoundBatch(
+    long position, BatchHeader header, byte @Nullable [] manifest, @Nullable List<Frame> frames) {
+
+  static FoundBatch read(byte[] segment, long position, Checksum checksum) {
+    BatchHeader header = BatchHeader.read(segment, Position.offset(position));
+    int manifestStart = Position.offset(position) + BatchHeader.BYTES;
+    int framesStart = manifestStart + header.manifestBytes();
+    byte[] manifest = Arrays.copyOfRange(segment, manifestStart, framesStart);
+    boolean sound =
+        checksum.of(position, manifest, 0, manifest.length) == header.manifestChecksum();
+    return new FoundBatch(
+        position,
+        header,
+        sound ? manifest : null,
+        readFrames(segment, Position.segment(position), framesStart, header, checksum));
+  }
+
+  private static @Nullable List<Frame> readFrames(
+      byte[] bytes, long segment, int start, BatchHeader header, Checksum checksum) {
+    var frames = new ArrayList<Frame>();
+    int end = start + header.framesBytes();
+    int digest = 0;
+    for (int offset = start; offset < end; ) {
+      var frame = new Frame(bytes, offset);
+      if (!frame.isSound(checksum, Position.of(segment, offset), Math.min(end, bytes.length))) {
+        return null;
+      }
+      frames.add(frame);
+      digest = Checksum.fold(digest, frame.checksum());
+      offset += frame.length();
+    }
+    return digest == header.framesDigest() ? frames : null;
+  }
+
+  boolean isWhole() {
+    return manifest != null && frames != null;
+  }
+
+  long serial() {
+    return header.serial();
+  }
+
+  long end() {
+    return position + header.batchBytes();
+  }
+}

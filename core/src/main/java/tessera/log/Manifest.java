@@ -1,0 +1,40 @@
+package tessera.log;
+
+import java.util.List;
+import org.agrona.collections.LongArrayList;
+import tessera.base.Decoder;
+import tessera.base.Encoder;
+
+/**
+ * The owner and length of each frame of a batch. It is stored in the <em>next</em> batch, since a
+ * damaged frame cannot be trusted to say whose it is, or where its neighbour starts.
+ */
+final class Manifest {
+  /** Stands for the manifest of a batch that recovery could not make out. */
+  static final byte[] UNKNOWN = {};
+
+  record Line(long key, int length) {}
+
+  private final LongArrayList numbers = new LongArrayList();
+
+  void add(long key, int length) {
+    numbers.addLong(key);
+    numbers.addLong(length);
+  }
+
+  void clear() {
+    numbers.clear();
+  }
+
+  byte[] toBytes() {
+    var out = new Encoder(16 + 3 * numbers.size()).number(numbers.size() / 2);
+    for (int i = 0; i < numbers.size(); i++) {
+      out.number(numbers.getLong(i));
+    }
+    return out.toBytes();
+  }
+
+  static List<Line> read(byte[] bytes) {
+    return new Decoder(bytes).list(in -> new Line(in.number(), in.int31()));
+  }
+}

@@ -1,0 +1,120 @@
+package tessera.log;
+
+import java.util.ArrayDeque;
+import java.util.Collection;
+import tessera.base.Counter;
+import tessera.base.Metrics;
+import tessera.runtime.Clock;
+
+/**
+ * Frees segments, strictly oldest first: a change that dropped data thus always outlives that data,
+ * and no recovery can bring it back. Ledgers that pin the oldest segment are moved forward a few at
+ * a time, so that edits never wait behind thousands of checkpoints.
+ */
+final class Reclaimer {
+  private static final int MAX_MOVES_PER_STEP = 8;
+
+  private final Segments segments;
+  private final Writer writer;
+  private final Pins pins;
+  private final Collection<StoredLedger> ledgers;
+  private final LogSettings settings;
+  private final Clock clock;
+  private final Clock.Timer timer;
+  private final Counter reclaimed;
+  private final Counter moves;
+
+  /** Those that pinned the oldest segment when this round began, and have not been asked yet. */
+  private final ArrayDeque<StoredLedger> round = new ArrayDeque<>();
+
+  private long nextRoundNanos;
+
+  Reclaimer(
+      Segments segments,
+      Writer writer,
+      Pins pins,
+      Collection<StoredLedger> ledgers,
+      LogSettings settings,
+      Clock clock,
+      Metrics metrics) {
+    this.segments = segments;
+    this.writer = writer;
+    this.pins = pins;
+    this.ledgers = ledgers;
+    this.settings = settings;
+    this.clock = clock;
+    this.timer = clock.timer(this::step);
+    this.reclaimed = metrics.counter("log_segments_reclaimed_total", "Segments deleted.");
+    this.moves =
+        metrics.counter("log_ledgers_moved_total", "Times a ledger was asked to free a segment.");
+  }
+
+  /** Something has changed that may call for reclaiming, or allow it. */
+  void wake() {
+    if (segments.hasTooMany()) {
+      timer.setWithin(settings.reclaimPauseNanos());
+    }
+  }
+
+  private void step() {
+    if (!segments.hasTooMany()) {
+      return;
+    }
+    long oldest = segments.oldest();
+    // The pins count too: after damage, a ledger may have gone back to a base below the floor.
+    if (oldest < Math.min(writer.syncedFloor(), pins.oldestSegment())) {
+      free(oldest);
+    } else if (pins.oldestSegment() <= oldest && isMostlyGarbage()) {
+      moveSome(oldest);
+    }
+  }
+
+  private void free(long oldest) {
+    for (StoredLedger ledger : ledgers) {
+      ledger.dropOldest(oldest);
+    }
+    segments.deleteOldest();
+    reclaimed.increment();
+    round.clear();
+    nextRoundNanos = 0;
+    wake();
+  }
+
+  /** Otherwise the log would chase its own tail, rewriting live data for ever to no gain. */
+  private boolean isMostlyGarbage() {
+    long filledSegments = Position.segment(writer.end()) - segments.oldest();
+    return (filledSegments - 1) * segments.segmentBytes() > 2 * pins.baseBytes();
+  }
+
+  private void moveSome(long oldest) {
+    if (round.isEmpty()) {
+      if (clock.nanos() < nextRoundNanos) {
+        timer.setAfter(nextRoundNanos - clock.nanos());
+        return;
+      }
+      round.addAll(pins.pinning(oldest));
+      nextRoundNanos = clock.nanos() + settings.retryNanos();
+    }
+    if (writer.backlogBytes() > settings.backlogBytes() / 2) {
+      return; // The next sync wakes us.
+    }
+    long enough = writer.backlogBytes() + settings.batchBytes() / 8;
+    for (int i = 0; i < MAX_MOVES_PER_STEP && !round.isEmpty(); i++) {
+      StoredLedger ledger = round.remove();
+      if (pins.isPinning(ledger, oldest) && canAfford(ledger)) {
+        moves.increment();
+        ledger.moveForward();
+      }
+      if (writer.backlogBytes() >= enough) {
+        break;
+      }
+    }
+    wake();
+  }
+
+  /** On a full disk, half a segment of the reserve is left to view changes. */
+  private boolean canAfford(StoredLedger ledger) {
+    return !segments.isFull()
+        || ledger.baseBytes() + segments.segmentBytes() / 2 <= segments.roomAfter(writer.end());
+  }
+}

@@ -1,0 +1,261 @@
+package tessera.log;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import tessera.runtime.Disk;
+
+/**
+ * Reads the whole log once, and tells a torn tail from damage (Alagappan et al., FAST 2018).
+ *
+ * <p>Each batch is judged when the next is found. If that one calls it synced, whatever is wrong
+ * with it is damage, and the manifest says whose. If none does, it was never acknowledged: it
+ * counts if it is whole, and is cut off otherwise.
+ */
+final class Scanner {
+  /** Told what the log holds, in order. */
+  interface Listener {
+    void onFrame(Frame frame, long position);
+
+    /** One frame of this ledger's is lost. */
+    void onFlaw(long key);
+
+    /** Something is lost here, and it may have been anybody's. */
+    void onBlindFlaw();
+
+    /** The oldest segments are gone too soon. Told last, though it comes before all the rest. */
+    void onHeadMissing();
+
+    void onTornTail();
+  }
+
+  private final Disk disk;
+  private final Listener listener;
+  private final List<Long> segments;
+  private final Manifest manifest = new Manifest();
+  private boolean manifestIsKnown;
+  private long judgedSerial = -1;
+  private @Nullable FoundBatch latest;
+  private boolean debrisAfterLatest;
+
+  Scanner(Disk disk, Listener listener) {
+    this.disk = disk;
+    this.listener = listener;
+    this.segments = disk.segments();
+  }
+
+  /** Scans. The arguments are for a log that turns out to be new. */
+  Tail scan(long newSalt, int newSegmentBytes) {
+    OptionalLong salt = findSalt();
+    if (salt.isEmpty()) {
+      long start = segmentAfterHoles(oldestSegment(), newSegmentBytes);
+      if (start > 0) {
+        listener.onBlindFlaw();
+      }
+      return tail(newSalt, newSegmentBytes, Position.of(start, 0), Position.NONE, oldestSegment());
+    }
+    var checksum = new Checksum(salt.getAsLong());
+    for (long segment : segments) {
+      scanSegment(segment, salt.getAsLong(), checksum);
+    }
+    return judgeLast(Objects.requireNonNull(latest));
+  }
+
+  /** Only a header at the start of a segment is certain not to be some payload's imitation. */
+  private OptionalLong findSalt() {
+    long[] salts =
+        segments.stream()
+            .filter(segment -> disk.sizeOf(segment) >= BatchHeader.BYTES)
+            .map(segment -> saltAt(disk.readNow(segment, 0, BatchHeader.BYTES), segment, 0))
+            .filter(Objects::nonNull)
+            .mapToLong(Long::longValue)
+            .distinct()
+            .toArray();
+    if (salts.length > 1) {
+      throw new UnreadableLogException("the data directory mixes segments of different logs");
+    }
+    return salts.length == 1 ? OptionalLong.of(salts[0]) : searchForSalt();
+  }
+
+  private OptionalLong searchForSalt() {
+    for (long segment : segments) {
+      byte[] bytes = readSegment(segment);
+      for (int offset = skipZeros(bytes, 0);
+          offset < bytes.length;
+          offset = skipZeros(bytes, offset + 1)) {
+        Long salt = saltAt(bytes, segment, offset);
+        if (salt != null) {
+          return OptionalLong.of(salt);
+        }
+      }
+    }
+    return OptionalLong.empty();
+  }
+
+  private void scanSegment(long segment, long salt, Checksum checksum) {
+    byte[] bytes = readSegment(segment);
+    for (int offset = skipZeros(bytes, 0); offset < bytes.length; ) {
+      Long found = saltAt(bytes, segment, offset);
+      if (found != null && found == salt) {
+        FoundBatch batch = FoundBatch.read(bytes, Position.of(segment, offset), checksum);
+        onBatch(batch, checksum);
+        offset = skipZeros(bytes, Position.offset(batch.end()));
+      } else {
+        debrisAfterLatest = true;
+        offset = skipZeros(bytes, offset + 1);
+      }
+    }
+  }
+
+  private void onBatch(FoundBatch next, Checksum checksum) {
+    if (next.serial() <= judgedSerial) {
+      return; // Stale: the log has since gone on from an earlier place.
+    }
+    long syncedThrough = next.header().syncedThrough();
+    if (latest == null) {
+      boolean previousIsGone = Position.segment(syncedThrough) < oldestSegment();
+      judgedSerial = next.serial() - (previousIsGone ? 1 : 2);
+    } else if (syncedThrough == latest.end()
+        || (latest.isWhole() && next.serial() > latest.serial() + 1)) {
+      accept(latest);
+    }
+    if (judgedSerial < next.serial() - 2) {
+      loseBlindly();
+    }
+    if (judgedSerial < next.serial() - 1) {
+      salvage(next.manifest(), syncedThrough, checksum);
+    }
+    judgedSerial = next.serial() - 1;
+    latest = next;
+    debrisAfterLatest = false;
+  }
+
+  /** Takes a batch's frames if all are sound. If not, it is left to be salvaged. */
+  private void accept(FoundBatch batch) {
+    List<Frame> frames = batch.frames();
+    if (frames == null) {
+      return;
+    }
+    startManifest();
+    for (Frame frame : frames) {
+      manifest.add(frame.key(), frame.length());
+      listener.onFrame(frame, Position.of(Position.segment(batch.position()), frame.offset()));
+    }
+    judgedSerial = batch.serial();
+  }
+
+  /** Reads a damaged batch frame by frame, by the manifest that its successor holds. */
+  private void salvage(byte @Nullable [] encoded, long end, Checksum checksum) {
+    if (encoded == null || Arrays.equals(encoded, Manifest.UNKNOWN)) {
+      loseBlindly();
+      return;
+    }
+    List<Manifest.Line> lines = Manifest.read(encoded);
+    long position = end - lines.stream().mapToInt(Manifest.Line::length).sum();
+    startManifest();
+    for (Manifest.Line line : lines) {
+      var frame = new Frame(readIfThere(position, line.length()), 0);
+      if (frame.isSound(checksum, position, frame.bytes().length)
+          && frame.key() == line.key()
+          && frame.length() == line.length()) {
+        listener.onFrame(frame, position);
+      } else {
+        listener.onFlaw(line.key());
+      }
+      manifest.add(line.key(), line.length());
+      position += line.length();
+    }
+  }
+
+  private Tail judgeLast(FoundBatch last) {
+    BatchHeader header = last.header();
+    if (last.isWhole()) {
+      accept(last);
+    }
+    if (!last.isWhole() || debrisAfterLatest) {
+      listener.onTornTail();
+    }
+    // Writing over a torn batch might, in another crash, supply just the bytes that it lacked.
+    long position = last.end();
+    long sound = segmentAfterHoles(Position.segment(position), header.segmentBytes());
+    if (sound > Position.segment(position)) {
+      // The skipped serial shows this flaw to later recoveries, which will look at another tail.
+      loseBlindly();
+      judgedSerial++;
+      position = Position.of(sound, 0);
+    }
+    if (last.isWhole() && header.floor() < oldestSegment()) {
+      listener.onHeadMissing();
+    }
+    return last.isWhole()
+        ? tail(header.salt(), header.segmentBytes(), position, last.end(), header.floor())
+        : tail(header.salt(), header.segmentBytes(), position, header.syncedThrough(), 0);
+  }
+
+  /** The first segment, from this one on, after which none is missing or cut short. */
+  private long segmentAfterHoles(long from, int segmentBytes) {
+    long sound = from;
+    for (long segment = from; segment < endSegment(); segment++) {
+      if (!segments.contains(segment) || disk.sizeOf(segment) != segmentBytes) {
+        sound = segment + 1;
+      }
+    }
+    return sound;
+  }
+
+  private Tail tail(long salt, int segmentBytes, long position, long syncedThrough, long floor) {
+    return new Tail(
+        salt,
+        segmentBytes,
+        oldestSegment(),
+        endSegment(),
+        position,
+        judgedSerial + 1,
+        syncedThrough,
+        manifestIsKnown ? manifest.toBytes() : Manifest.UNKNOWN,
+        floor);
+  }
+
+  private void startManifest() {
+    manifest.clear();
+    manifestIsKnown = true;
+  }
+
+  private void loseBlindly() {
+    manifestIsKnown = false;
+    listener.onBlindFlaw();
+  }
+
+  private long oldestSegment() {
+    return segments.isEmpty() ? 0 : segments.get(0);
+  }
+
+  private long endSegment() {
+    return segments.isEmpty() ? 0 : segments.get(segments.size() - 1) + 1;
+  }
+
+  private byte[] readSegment(long segment) {
+    return disk.readNow(segment, 0, disk.sizeOf(segment));
+  }
+
+  private byte[] readIfThere(long position, int length) {
+    long segment = Position.segment(position);
+    int offset = Position.offset(position);
+    return segments.contains(segment) && offset + length <= disk.sizeOf(segment)
+        ? disk.readNow(segment, offset, length)
+        : Part.NO_PAYLOAD;
+  }
+
+  private static @Nullable Long saltAt(byte[] bytes, long segment, int offset) {
+    return BatchHeader.saltAt(bytes, offset, Position.of(segment, offset));
+  }
+
+  private static int skipZeros(byte[] bytes, int from) {
+    while (from < bytes.length && bytes[from] == 0) {
+      from++;
+    }
+    return from;
+  }
+}

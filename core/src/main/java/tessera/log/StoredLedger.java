@@ -1,0 +1,223 @@
+package tessera.log;
+
+import static tessera.base.Invariants.invariant;
+import static tessera.log.Frame.CLOSES;
+import static tessera.log.Frame.OPENS;
+import static tessera.log.Part.NO_PAYLOAD;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.log.Log.Shelf;
+import tessera.log.Part.Kind;
+
+/**
+ * Turns a ledger's operations into changes in the log.
+ *
+ * <p>Its first change, and each checkpoint, is a <em>base</em>: all that the ledger must keep,
+ * state included. Nothing before the latest base is needed, and no damage before it matters.
+ */
+final class StoredLedger implements Ledger {
+  private static final int REPLAY_BYTES = 1 << 20;
+
+  private final long key;
+  private final Contents contents;
+  private final Writer writer;
+  private final Reader reader;
+  private final Pins pins;
+  private @Nullable Runnable checkpointer;
+
+  StoredLedger(long key, Contents contents, Writer writer, Reader reader, Pins pins) {
+    this.key = key;
+    this.contents = contents;
+    this.writer = writer;
+    this.reader = reader;
+    this.pins = pins;
+  }
+
+  @Override
+  public boolean wasDamaged() {
+    return contents.isDamaged();
+  }
+
+  @Override
+  public byte @Nullable [] state() {
+    return contents.state();
+  }
+
+  @Override
+  public void putState(byte[] state) {
+    if (needsCheckpointToMove()) {
+      write(Kind.STATE, OPENS | CLOSES, 0, state);
+    } else {
+      writeBareBase(state, false);
+    }
+  }
+
+  @Override
+  public long firstIndex() {
+    return contents.records().isEmpty() ? lastIndex() + 1 : contents.records().first();
+  }
+
+  @Override
+  public long lastIndex() {
+    return contents.records().isEmpty() ? contents.checkpointIndex() : contents.records().last();
+  }
+
+  @Override
+  public void append(long index, byte[] record) {
+    if (!isHistory()) {
+      invariant(index > contents.checkpointIndex(), "a record goes after the checkpoint");
+      invariant(index <= lastIndex() + 1, "records leave no gap");
+    }
+    if (isHistory() || needsCheckpointToMove()) {
+      write(Kind.RECORD, OPENS | CLOSES, index, record);
+    } else {
+      openBase(Kind.ERASE, state(), wasDamaged());
+      write(Kind.RECORD, 0, index, record);
+      closeBase();
+    }
+  }
+
+  @Override
+  public void checkpoint(long index, byte[] checkpoint, List<byte[]> recordsAfter) {
+    writeCheckpoint(Kind.REBASE, index, checkpoint, recordsAfter);
+  }
+
+  @Override
+  public void replace(long index, byte[] checkpoint, List<byte[]> recordsAfter) {
+    writeCheckpoint(Kind.ERASE, index, checkpoint, recordsAfter);
+  }
+
+  @Override
+  public void erase() {
+    openBase(Kind.ERASE, null, false);
+    closeBase();
+  }
+
+  @Override
+  public void onCheckpointWanted(Runnable checkpointer) {
+    this.checkpointer = checkpointer;
+  }
+
+  @Override
+  public void read(long index, int maxBytes, Consumer<List<byte[]>> done) {
+    reader.read(placesFrom(index, maxBytes), done);
+  }
+
+  @Override
+  public void replay(Consumer<byte[]> checkpoint, Consumer<byte[]> records) {
+    long[] places = contents.checkpoint();
+    if (places != null) {
+      reader.readNow(List.of(places)).forEach(checkpoint);
+    }
+    long last = lastIndex();
+    for (long index = isHistory() ? firstIndex() : contents.checkpointIndex() + 1;
+        index <= last; ) {
+      List<byte[]> some = reader.readNow(placesFrom(index, REPLAY_BYTES));
+      invariant(!some.isEmpty(), "the records after a checkpoint are kept");
+      some.forEach(records);
+      index += some.size();
+    }
+  }
+
+  private List<long[]> placesFrom(long index, int maxBytes) {
+    var wanted = new ArrayList<long[]>();
+    long bytes = 0;
+    while (contents.records().has(index) && (wanted.isEmpty() || bytes < maxBytes)) {
+      long[] places = contents.records().placesOf(index++);
+      wanted.add(places);
+      bytes += Place.payloadBytes(places);
+    }
+    return wanted;
+  }
+
+  /** Tries to move the base to the log's end. The owner may decline. */
+  void moveForward() {
+    if (!needsCheckpointToMove()) {
+      writeBareBase(state(), wasDamaged());
+    } else if (checkpointer != null) {
+      checkpointer.run();
+    }
+  }
+
+  /** Tells later recoveries what this one made of a flaw, so that they come to the same. */
+  void recordDamage(long lastChangeKept) {
+    if (needsCheckpointToMove()) {
+      write(Kind.RESUME, OPENS | CLOSES, lastChangeKept, NO_PAYLOAD);
+    } else {
+      writeBareBase(state(), true);
+    }
+  }
+
+  void updatePin() {
+    if (needsCheckpointToMove() || state() != null || wasDamaged()) {
+      pins.pin(this, Position.segment(contents.basePosition()), contents.baseBytes());
+    } else {
+      pins.unpin(this);
+    }
+  }
+
+  void dropOldest(long segment) {
+    contents.records().dropOldest(segment);
+  }
+
+  boolean isBlank() {
+    return state() == null
+        && !wasDamaged()
+        && contents.checkpoint() == null
+        && contents.records().isEmpty();
+  }
+
+  long key() {
+    return key;
+  }
+
+  long baseBytes() {
+    return contents.baseBytes();
+  }
+
+  private boolean isHistory() {
+    return Key.isOn(key, Shelf.HISTORY);
+  }
+
+  private boolean needsCheckpointToMove() {
+    return !isHistory() && (contents.checkpoint() != null || !contents.records().isEmpty());
+  }
+
+  private void writeCheckpoint(Kind kind, long index, byte[] checkpoint, List<byte[]> records) {
+    invariant(!isHistory(), "the history shelf has no checkpoints");
+    openBase(kind, state(), wasDamaged());
+    write(Kind.CHECKPOINT, 0, index, checkpoint);
+    for (byte[] record : records) {
+      write(Kind.RECORD, 0, ++index, record);
+    }
+    closeBase();
+  }
+
+  private void writeBareBase(byte @Nullable [] state, boolean damaged) {
+    openBase(isHistory() ? Kind.REBASE : Kind.ERASE, state, damaged);
+    closeBase();
+  }
+
+  private void openBase(Kind kind, byte @Nullable [] state, boolean damaged) {
+    write(kind, OPENS, 0, NO_PAYLOAD);
+    if (state != null) {
+      write(Kind.STATE, 0, 0, state);
+    }
+    if (damaged) {
+      write(Kind.DAMAGED, 0, 0, NO_PAYLOAD);
+    }
+  }
+
+  private void closeBase() {
+    write(Kind.END, CLOSES, 0, NO_PAYLOAD);
+    updatePin();
+  }
+
+  private void write(Kind kind, int bounds, long index, byte[] payload) {
+    Part part = writer.add(key, kind, bounds, index, payload);
+    contents.apply(part, writer.changeStart());
+  }
+}

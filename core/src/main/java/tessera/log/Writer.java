@@ -1,0 +1,203 @@
+package tessera.log;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.function.LongSupplier;
+import tessera.base.Counter;
+import tessera.base.Metrics;
+import tessera.log.BatchBuilder.Batch;
+import tessera.log.Log.Shelf;
+import tessera.log.Part.Kind;
+import tessera.runtime.Clock;
+import tessera.runtime.Disk;
+
+/**
+ * Group commit. One write is in flight, and whatever arrives meanwhile goes in the next, so batches
+ * grow with the load and nobody waits for one to fill.
+ *
+ * <p>It follows that a batch on disk proves that the one before it was synced. Nothing proves that
+ * of the last batch, where damage would pass for a torn write; so a log that falls idle is
+ * <em>sealed</em> with a batch that holds nothing.
+ */
+final class Writer {
+  private record Waiter(long serial, Runnable action) {}
+
+  private final Disk disk;
+  private final Segments segments;
+  private final Clock clock;
+  private final long lingerNanos;
+  private final Runnable onSynced;
+  private final BatchBuilder builder;
+  private final Clock.Timer linger;
+  private final Counter syncs;
+  private final Counter writtenBytes;
+
+  /** Closed and not yet synced. {@link Log#hasRoom} bounds them, and the waiters with them. */
+  private final ArrayDeque<Batch> closed = new ArrayDeque<>();
+
+  private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+  private long closedBytes;
+  private boolean writing;
+  private long pendingSinceNanos;
+  private long changedSerial;
+  private long urgentSerial;
+  private long syncedSerial;
+  private long syncedThrough;
+  private long syncedFloor;
+
+  Writer(
+      Disk disk,
+      Segments segments,
+      Tail tail,
+      LogSettings settings,
+      LongSupplier oldestPinned,
+      Runnable onSynced,
+      Clock clock,
+      Metrics metrics) {
+    this.disk = disk;
+    this.segments = segments;
+    this.clock = clock;
+    this.lingerNanos = settings.lingerNanos();
+    this.onSynced = onSynced;
+    this.builder = new BatchBuilder(tail, settings.batchBytes(), oldestPinned, this::onClosed);
+    this.linger = clock.timer(() -> urgentSerial = builder.serial());
+    this.syncs = metrics.counter("log_syncs_total", "Batches written and synced.");
+    this.writtenBytes = metrics.counter("log_written_bytes_total", "Bytes written in batches.");
+    this.syncedSerial = tail.serial() - 1;
+    this.changedSerial = syncedSerial;
+    this.urgentSerial = syncedSerial;
+    this.syncedThrough = tail.position();
+    this.syncedFloor = tail.floor();
+  }
+
+  void start() {
+    segments.onReached(Position.segment(builder.end()));
+    if (builder.serial() == 0) {
+      // The first batch tells recovery the salt, so it must hold nothing that a client chose.
+      builder.close();
+    } else {
+      linger.setAfter(lingerNanos);
+    }
+  }
+
+  /** See {@link BatchBuilder#add}. */
+  Part add(long key, Kind kind, int bounds, long index, byte[] payload) {
+    var part = new Part(kind, index, builder.add(key, kind, bounds, index, payload), payload);
+    changedSerial = builder.serial();
+    if (kind == Kind.RECORD && Key.isOn(key, Shelf.HISTORY)) {
+      linger.setWithin(lingerNanos);
+    } else {
+      urgentSerial = changedSerial;
+    }
+    return part;
+  }
+
+  void afterSync(Runnable action) {
+    urgentSerial = Math.max(urgentSerial, changedSerial);
+    waiters.add(new Waiter(changedSerial, action));
+  }
+
+  boolean wantsFlush() {
+    return hasDueWaiter() || mayClose() || mayWrite();
+  }
+
+  void flush() {
+    runDueWaiters();
+    if (mayClose()) {
+      builder.close();
+    }
+    if (mayWrite()) {
+      Batch batch = closed.element();
+      writing = true;
+      disk.write(
+          Position.segment(batch.position()),
+          Position.offset(batch.position()),
+          batch.bytes(),
+          this::onWritten);
+    }
+  }
+
+  private boolean mayClose() {
+    return closed.isEmpty() && urgentSerial == builder.serial();
+  }
+
+  private boolean mayWrite() {
+    return !writing
+        && !closed.isEmpty()
+        && segments.exists(Position.segment(closed.element().position()));
+  }
+
+  private void onClosed(Batch batch) {
+    if (closed.isEmpty()) {
+      pendingSinceNanos = clock.nanos();
+    }
+    closed.add(batch);
+    closedBytes += batch.bytes().length;
+    linger.cancel();
+    segments.onReached(Position.segment(batch.position()));
+  }
+
+  private void onWritten() {
+    Batch batch = closed.remove();
+    writing = false;
+    pendingSinceNanos = clock.nanos();
+    closedBytes -= batch.bytes().length;
+    syncedSerial = batch.header().serial();
+    syncedThrough = batch.end();
+    syncedFloor = batch.header().floor();
+    syncs.increment();
+    writtenBytes.add(batch.bytes().length);
+    if (batch.header().framesBytes() > 0 && closed.isEmpty()) {
+      linger.setWithin(lingerNanos);
+    }
+    onSynced.run();
+    runDueWaiters();
+  }
+
+  /** An action that asks to be run again waits for the next flush. */
+  private void runDueWaiters() {
+    for (int left = waiters.size(); left > 0 && hasDueWaiter(); left--) {
+      waiters.remove().action().run();
+    }
+  }
+
+  private boolean hasDueWaiter() {
+    return !waiters.isEmpty() && waiters.element().serial() <= syncedSerial;
+  }
+
+  /** Includes the wait for a segment, which to those who need a sync is a stall like any other. */
+  long pendingForNanos() {
+    return closed.isEmpty() ? 0 : clock.nanos() - pendingSinceNanos;
+  }
+
+  long backlogBytes() {
+    return closedBytes + builder.openBytes();
+  }
+
+  long end() {
+    return builder.end();
+  }
+
+  long changeStart() {
+    return builder.changeStart();
+  }
+
+  /** No recovery will need a segment before this one. */
+  long syncedFloor() {
+    return syncedFloor;
+  }
+
+  boolean isSynced(long position) {
+    return position < syncedThrough;
+  }
+
+  byte[] copyUnsynced(long position, int length) {
+    for (Batch batch : closed) {
+      if (position < batch.end()) {
+        int offset = (int) (position - batch.position());
+        return Arrays.copyOfRange(batch.bytes(), offset, offset + length);
+      }
+    }
+    return builder.copyFromOpenBatch(position, length);
+  }
+}
