@@ -1,0 +1,299 @@
+package tessera.board;
+
+import static tessera.base.Invariants.invariant;
+
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.api.Answer;
+import tessera.api.Event;
+import tessera.api.Request;
+import tessera.api.Service;
+import tessera.app.App;
+import tessera.app.State;
+import tessera.app.StateHash;
+import tessera.base.Decoder;
+import tessera.base.Encoder;
+import tessera.base.Member;
+import tessera.group.Application;
+import tessera.group.Group;
+import tessera.group.View;
+import tessera.log.Log;
+import tessera.runtime.Clock;
+
+/**
+ * This server's replica of one board.
+ *
+ * <p>A request is answered at most once, perhaps before its call returns, and has no timer: the
+ * caller owns the deadline. A replica that is catching up or has diverged answers nothing but
+ * "refused". One that is stalled still serves what may be old: {@code atLeast} reads, history,
+ * watchers, and the outcomes that it remembers.
+ */
+public final class Board implements Application {
+  private static final Logger LOG = LoggerFactory.getLogger(Board.class);
+  private static final int SNAPSHOT_FORMAT = 1;
+
+  private final Group group;
+  private final Apps apps;
+  private final Counters counters;
+  private final Consumer<Board> listener;
+  private final History history;
+  private final Edits edits;
+  private final Reads reads;
+  private final Watchers watchers;
+
+  // Replicated.
+  private @Nullable Machine machine;
+  private long view;
+
+  private boolean creating;
+  private boolean closed;
+
+  Board(
+      Group group,
+      Apps apps,
+      Log log,
+      FloorClock floorClock,
+      Clock clock,
+      Counters counters,
+      Consumer<Board> listener) {
+    this.group = group;
+    this.apps = apps;
+    this.counters = counters;
+    this.listener = listener;
+    this.history = new History(group, log, counters);
+    this.edits = new Edits(group, floorClock, counters);
+    this.reads = new Reads(this, history, counters);
+    this.watchers = new Watchers(this, history, clock, counters);
+  }
+
+  public Group group() {
+    return group;
+  }
+
+  public boolean isCreated() {
+    return machine != null;
+  }
+
+  /** Empty until the board is created. */
+  public String name() {
+    return machine == null ? "" : machine.name();
+  }
+
+  /** Empty until the board is created. */
+  public String app() {
+    return machine == null ? "" : machine.app().name();
+  }
+
+  public long seq() {
+    return machine == null ? 0 : machine.seq();
+  }
+
+  public StateHash hash() {
+    return machine == null ? StateHash.ZERO : machine.state().hash();
+  }
+
+  /** The state of a created board, to be looked at only. A restore replaces the object. */
+  public State state() {
+    return created().state();
+  }
+
+  /** Multicasts the board's first message, unless it is created or one is on its way. */
+  public void create(String name, String app, byte[] initJson) {
+    if (machine == null && !creating && !closed) {
+      creating = true;
+      group.multicast(new Message.Create(name, app, initJson).toBytes());
+    }
+  }
+
+  /** The answer is "unknown" if the replica stalls while the edit is in flight. */
+  public void edit(Request.Edit edit, Consumer<Answer> answer) {
+    if (canAnswer()) {
+      edits.submit(created(), edit, answer);
+    } else {
+      answer.accept(refusal());
+    }
+  }
+
+  public void read(Request.Read read, Consumer<Answer> answer) {
+    if (canAnswer()) {
+      reads.read(read, answer);
+    } else {
+      answer.accept(refusal());
+    }
+  }
+
+  /** Pages are bounded in bytes, so only an empty one says that there is no more. */
+  public void history(Request.History request, Consumer<Answer> answer) {
+    if (canAnswer()) {
+      reads.history(request, answer);
+    } else {
+      answer.accept(refusal());
+    }
+  }
+
+  /**
+   * Streams events, starting after this call has returned: the history from {@code after} on or
+   * else a snapshot, and then each delivery. A view installed right after edit {@code after} is
+   * included, so whoever splices two streams drops a view that it has seen.
+   */
+  public Service.Watch watch(OptionalLong after, Consumer<Event> events) {
+    return watchers.add(after, events);
+  }
+
+  @Override
+  public void onMessage(long position, byte[] bytes, long ticket) {
+    Message message = Message.read(bytes);
+    if (message instanceof Message.Create create) {
+      onCreate(create);
+    } else if (message instanceof Message.Edit edit && machine != null) {
+      Answer answer = onEdit(machine, edit, position, bytes.length);
+      if (ticket != NO_TICKET) {
+        edits.onDelivered(ticket, answer);
+      }
+    }
+  }
+
+  private void onCreate(Message.Create create) {
+    creating = false;
+    if (machine != null) {
+      return;
+    }
+    App app = apps.named(create.app());
+    try {
+      machine = new Machine(create.name(), app, app.create(create.initJson()));
+    } catch (RuntimeException e) {
+      counters.appFailures().increment();
+      LOG.error("app {} could not make board {}", app.name(), create.name(), e);
+      return;
+    }
+    watchers.onStatusChanged();
+    listener.accept(this);
+  }
+
+  private Answer onEdit(Machine current, Message.Edit edit, long position, int messageBytes) {
+    long seqBefore = current.seq();
+    StateHash hashBefore = hash();
+    Answer answer = current.deliver(edit);
+    if (current.seq() > seqBefore) {
+      counters.applied().increment();
+      var note = new Note(position, messageBytes, view, hash());
+      history.onApplied(current.seq(), note);
+      if (watchers.size() > 0) {
+        watchers.onEdit(note.toEvent(current.name(), current.seq(), edit));
+      }
+    } else if (answer instanceof Answer.Rejected rejected) {
+      counters.rejected().increment();
+      if (rejected.reason().equals(Machine.APP_FAILED)) {
+        counters.appFailures().increment();
+      }
+      // An application that threw half way left its mark on every replica alike.
+      if (!hash().equals(hashBefore)) {
+        watchers.onStateReplaced();
+      }
+    }
+    return answer;
+  }
+
+  @Override
+  public void onView(long position, View installed) {
+    view = installed.number();
+    if (machine != null) {
+      var members = installed.members().stream().map(Member::server).toList();
+      watchers.onView(new Event.View(machine.name(), view, machine.seq(), members));
+    }
+    listener.accept(this);
+  }
+
+  @Override
+  public byte[] snapshot() {
+    var out = new Encoder().number(SNAPSHOT_FORMAT).number(view).flag(machine != null);
+    if (machine != null) {
+      machine.write(out);
+    }
+    return out.toBytes();
+  }
+
+  @Override
+  public void restore(byte[] snapshot) {
+    var in = new Decoder(snapshot);
+    invariant(in.number() == SNAPSHOT_FORMAT, "a board's snapshot is in a known format");
+    boolean hadPast = machine != null;
+    view = in.number();
+    machine = in.flag() ? Machine.read(in, apps) : null;
+    creating = false;
+    if (hadPast) {
+      // The notes lead to messages that the group has dropped, and may tell of a diverged past.
+      history.erase();
+    } else {
+      history.onStartedAt(seq(), hash());
+    }
+    watchers.onStateReplaced();
+    if (canTakeEdits()) {
+      edits.onRestored(created());
+    } else {
+      edits.abandon("this replica fell behind its group");
+    }
+    listener.accept(this);
+  }
+
+  @Override
+  public long digest() {
+    StateHash hash = hash();
+    // Odd multipliers, so that a difference in any one of the three always shows.
+    return seq() * 0x9e3779b97f4a7c15L + hash.high() * 0xc2b2ae3d27d4eb4fL + hash.low();
+  }
+
+  @Override
+  public void onStatusChanged() {
+    if (!canTakeEdits()) {
+      edits.abandon("this replica lost touch with its group while the edit was under way");
+    }
+    watchers.onStatusChanged();
+    listener.accept(this);
+  }
+
+  void close() {
+    closed = true;
+    watchers.close();
+    history.erase();
+    edits.abandon("this replica was dissolved while the edit was under way");
+    reads.close();
+  }
+
+  /** Whether what this replica has applied may be shown, though it may be old. */
+  boolean canAnswer() {
+    if (closed || machine == null) {
+      return false;
+    }
+    Group.Status status = group.status();
+    return status != Group.Status.CATCHING_UP && status != Group.Status.DIVERGED;
+  }
+
+  boolean isStalled() {
+    return group.status() == Group.Status.STALLED;
+  }
+
+  Answer refusal() {
+    return closed ? Refusals.closed() : Refusals.unfit(group);
+  }
+
+  Event.Snapshot toEvent() {
+    return new Event.Snapshot(name(), seq(), hash(), view, state().toJson());
+  }
+
+  int rememberedEntries() {
+    return machine == null ? 0 : machine.outcomes().entries();
+  }
+
+  private boolean canTakeEdits() {
+    return canAnswer() && !isStalled();
+  }
+
+  private Machine created() {
+    return Objects.requireNonNull(machine, "the board is not created yet");
+  }
+}

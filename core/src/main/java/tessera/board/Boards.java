@@ -1,0 +1,75 @@
+package tessera.board;
+
+import static tessera.base.Invariants.invariant;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.app.App;
+import tessera.base.Metrics;
+import tessera.group.Group;
+import tessera.group.GroupId;
+import tessera.liveness.Liveness;
+import tessera.log.Log;
+import tessera.runtime.Clock;
+
+/** The table of this server's replicas, and what they share. */
+public final class Boards {
+  private final Apps apps;
+  private final Log log;
+  private final FloorClock floorClock;
+  private final Clock clock;
+  private final Counters counters;
+  private final Map<GroupId, Board> byId = new LinkedHashMap<>();
+  private final List<Consumer<Board>> listeners = new ArrayList<>();
+
+  public Boards(List<App> apps, Log log, Liveness liveness, Clock clock, Metrics metrics) {
+    this.apps = new Apps(apps);
+    this.log = log;
+    this.floorClock = new FloorClock(liveness, clock);
+    this.clock = clock;
+    this.counters = Counters.in(metrics);
+    metrics.gauge(
+        "remembered_outcomes",
+        "Outcomes and clients that this server's replicas remember, to apply edits once.",
+        () -> byId.values().stream().mapToLong(Board::rememberedEntries).sum());
+  }
+
+  /** Makes the application of a replica that has just come to be. */
+  public Board open(Group group) {
+    var board = new Board(group, apps, log, floorClock, clock, counters, this::tellListeners);
+    invariant(byId.put(group.id(), board) == null, "a server has one replica of a group");
+    return board;
+  }
+
+  public @Nullable Board get(GroupId id) {
+    return byId.get(id);
+  }
+
+  /** A live view, in the order of opening: copy it in order to close boards while going round. */
+  public Collection<Board> all() {
+    return Collections.unmodifiableCollection(byId.values());
+  }
+
+  /** Erases a dissolved group's history, silences its watches, and answers its requests. */
+  public void close(GroupId id) {
+    Board board = byId.remove(id);
+    if (board != null) {
+      board.close();
+    }
+  }
+
+  /** The listener is told after a board is created or restored, gets a view, or changes status. */
+  public void addListener(Consumer<Board> listener) {
+    listeners.add(listener);
+  }
+
+  private void tellListeners(Board board) {
+    listeners.forEach(listener -> listener.accept(board));
+  }
+}

@@ -1,0 +1,205 @@
+package tessera.board;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import tessera.api.Event;
+import tessera.group.Group;
+
+/**
+ * One stream of a board's events, in which {@code seq} has no gap or repeat between snapshots and
+ * never goes back.
+ *
+ * <p>A busy board moves on during every read of its history, so a watcher that read until it was
+ * level would never be. It reads only up to where the board stood when it began, and keeps what is
+ * delivered meanwhile in a backlog.
+ */
+final class Watcher {
+  /** A watcher whose backlog outgrows this is given a snapshot instead. */
+  static final int MAX_BACKLOG_BYTES = 8 << 20;
+
+  /** What an event is taken to weigh, apart from its operations. */
+  private static final int EVENT_BYTES = 256;
+
+  private sealed interface Phase {}
+
+  private enum Simple implements Phase {
+    /** The call that made it has yet to return. */
+    NEW,
+    /** The replica may not answer, or is behind the watcher. */
+    WAITING,
+    LIVE,
+    ENDED
+  }
+
+  private static final class CatchUp implements Phase {
+    final long throughSeq;
+    final ArrayDeque<Event.View> views;
+    final List<Event> backlog = new ArrayList<>();
+    long backlogBytes;
+
+    CatchUp(long throughSeq, List<Event.View> views) {
+      this.throughSeq = throughSeq;
+      this.views = new ArrayDeque<>(views);
+    }
+  }
+
+  private final Board board;
+  private final History history;
+  private final List<Event.View> recentViews;
+  private final Counters counters;
+  private final Consumer<Event> events;
+  private Phase phase = Simple.NEW;
+
+  // What the watcher has been told.
+  private long seq;
+  private long view;
+  private boolean needsSnapshot;
+  private boolean toldStalled;
+
+  Watcher(
+      Board board,
+      History history,
+      List<Event.View> recentViews,
+      Counters counters,
+      OptionalLong after,
+      Consumer<Event> events) {
+    this.board = board;
+    this.history = history;
+    this.recentViews = recentViews;
+    this.counters = counters;
+    this.events = events;
+    this.seq = after.orElse(0);
+    this.needsSnapshot = after.isEmpty();
+  }
+
+  void start() {
+    if (phase == Simple.NEW) {
+      phase = Simple.WAITING;
+      reconsider();
+    }
+  }
+
+  void end() {
+    phase = Simple.ENDED;
+  }
+
+  void onStateReplaced() {
+    needsSnapshot = true;
+    if (isRunning()) {
+      phase = Simple.WAITING;
+      reconsider();
+    }
+  }
+
+  /** Pauses or resumes the stream, as the replica now allows. */
+  void reconsider() {
+    if (!isRunning()) {
+      return;
+    }
+    if (!board.canAnswer()) {
+      phase = Simple.WAITING;
+      return;
+    }
+    if (phase == Simple.WAITING && board.seq() >= seq) {
+      if (needsSnapshot) {
+        sendSnapshot();
+      } else {
+        var catchUp = new CatchUp(board.seq(), recentViews);
+        phase = catchUp;
+        advance(catchUp);
+      }
+    }
+    sendStatus(board.group());
+  }
+
+  /** An edit or a view, which the board already reflects. */
+  void onDelivered(Event event) {
+    if (phase == Simple.WAITING || !board.canAnswer()) {
+      reconsider();
+    } else if (phase == Simple.LIVE) {
+      send(event);
+    } else if (phase instanceof CatchUp catchUp) {
+      catchUp.backlog.add(event);
+      catchUp.backlogBytes +=
+          EVENT_BYTES + (event instanceof Event.Edit edit ? edit.opsJson().length : 0);
+      if (catchUp.backlogBytes > MAX_BACKLOG_BYTES) {
+        counters.backlogOverflows().increment();
+        sendSnapshot();
+      }
+    }
+  }
+
+  private void advance(CatchUp catchUp) {
+    if (seq < catchUp.throughSeq) {
+      history.read(board.name(), seq, catchUp.throughSeq - seq, page -> onPage(catchUp, page));
+    } else {
+      phase = Simple.LIVE;
+      catchUp.views.forEach(this::send);
+      catchUp.backlog.forEach(this::send);
+    }
+  }
+
+  private void onPage(CatchUp catchUp, List<Event.Edit> page) {
+    reconsider();
+    if (phase != catchUp) {
+      return;
+    }
+    if (page.isEmpty()) {
+      sendSnapshot();
+      return;
+    }
+    for (Event.Edit edit : page) {
+      while (!catchUp.views.isEmpty() && catchUp.views.getFirst().seq() < edit.seq()) {
+        send(catchUp.views.removeFirst());
+      }
+      send(edit);
+    }
+    if (phase == catchUp) {
+      advance(catchUp);
+    }
+  }
+
+  private void sendSnapshot() {
+    phase = Simple.LIVE;
+    needsSnapshot = false;
+    Event.Snapshot snapshot = board.toEvent();
+    seq = snapshot.seq();
+    view = snapshot.view();
+    send(snapshot);
+  }
+
+  /**
+   * A view change in passing is no news either way, so that a watcher does not see the board
+   * flicker.
+   */
+  private void sendStatus(Group group) {
+    if (!toldStalled && group.status() == Group.Status.STALLED) {
+      toldStalled = true;
+      send(new Event.Stalled(board.name(), Refusals.whyStalled(group)));
+    } else if (toldStalled && group.status() == Group.Status.MEMBER) {
+      toldStalled = false;
+      send(new Event.Live(board.name()));
+    }
+  }
+
+  private void send(Event event) {
+    if (event instanceof Event.Edit edit) {
+      seq = edit.seq();
+    } else if (event instanceof Event.View installed) {
+      if (installed.seq() < seq || installed.view() <= view) {
+        return;
+      }
+      view = installed.view();
+    }
+    if (phase != Simple.ENDED) {
+      events.accept(event);
+    }
+  }
+
+  private boolean isRunning() {
+    return phase != Simple.NEW && phase != Simple.ENDED;
+  }
+}
