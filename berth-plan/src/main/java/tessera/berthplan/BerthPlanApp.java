@@ -1,0 +1,44 @@
+package tessera.berthplan;
+
+import tessera.app.App;
+import tessera.app.BadInputException;
+import tessera.app.State;
+
+/** The app named {@code berth-plan}. */
+public final class BerthPlanApp implements App {
+  @Override
+  public String name() {
+    return "berth-plan";
+  }
+
+  /** {@code init} has the form of a state, and may leave out any part. Its calls get version 0. */
+  @Override
+  public State create(byte[] initJson) {
+    return initJson.length == 0 ? new BerthPlan() : build(Parser.plan(initJson, "init", false));
+  }
+
+  @Override
+  public State restore(byte[] stateJson) {
+    return build(Parser.plan(stateJson, "state", true));
+  }
+
+  @Override
+  public void validate(byte[] opsJson) {
+    Parser.ops(opsJson);
+  }
+
+  private static State build(Parser.Contents contents) {
+    var plan = new BerthPlan();
+    var draft = new Draft(plan);
+    draft
+        .fill(contents.equipment(), contents.calls())
+        .or(draft::check)
+        .ifPresent(
+            rejection -> {
+              throw new BadInputException(
+                  "not a lawful plan (" + rejection.reason() + "): " + rejection.message());
+            });
+    draft.commit();
+    return plan;
+  }
+}

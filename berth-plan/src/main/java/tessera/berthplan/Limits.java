@@ -1,0 +1,19 @@
+package tessera.berthplan;
+
+/** How large a plan and its parts may be. */
+final class Limits {
+  static final int MAX_NAME_BYTES = 64;
+  static final int MAX_NOTE_BYTES = 4_096;
+  static final int MAX_CALLS = 10_000;
+
+  /** Of berths, and of cranes. */
+  static final int MAX_EQUIPMENT = 1_000;
+
+  /** Of the state's JSON. */
+  static final int MAX_PLAN_BYTES = 16 << 20;
+
+  /** The largest integer that JavaScript holds exactly, and so can send back or hash. */
+  static final long MAX_INTEGER = (1L << 53) - 1;
+
+  private Limits() {}
+}

@@ -1,0 +1,15 @@
+/**
+ * The berth plan: which ship lies at which berth, with which cranes, and when. No two calls hold
+ * the same berth or crane at the same time.
+ *
+ * <p>An edit is parsed into {@link tessera.berthplan.Op}s, which run against a {@link
+ * tessera.berthplan.Draft}. Only a draft that passes every check touches the {@link
+ * tessera.berthplan.BerthPlan}. An edit costs a logarithm of the plan's size for each call and
+ * piece of equipment that it names; {@link tessera.berthplan.PartHash} defines the hash.
+ *
+ * <p>One thread at a time uses a plan. The app itself may be shared.
+ */
+@NullMarked
+package tessera.berthplan;
+
+import org.jspecify.annotations.NullMarked;
