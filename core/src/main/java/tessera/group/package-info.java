@@ -1,7 +1,29 @@
 /**
- * Virtually synchronous process groups with totally ordered, durable multicast.
+ * Virtually synchronous process groups with totally ordered, durable multicast. Nothing here knows
+ * what a message means.
  *
- * <p>The server's one thread owns everything here.
+ * <p>A group has one order of {@link tessera.group.Entry entries}: messages, views and passes of
+ * the token. An entry is delivered only once a majority of the roster has synced it, so all members
+ * deliver the same messages in the same views, and no delivery is ever taken back.
+ *
+ * <p>{@link tessera.group.Groups} holds a server's replicas, and {@code Replica} joins the parts of
+ * one:
+ *
+ * <ul>
+ *   <li><b>What it keeps:</b> {@code Transcript}, {@code Credentials}, {@code Outbox}.
+ *   <li><b>Within a view:</b> {@code OrderedMulticast} joins {@code Sender}, {@code Sequencer},
+ *       {@code Assembler}, {@code Acknowledgements}, {@code Repair} and {@code ReadRounds}.
+ *   <li><b>Between views:</b> {@code Membership} moves through the {@code Phase}s, and {@code
+ *       QuorumRule} says whose word is enough.
+ *   <li><b>State transfer:</b> {@code Fetcher} asks and {@code Donor} gives.
+ *   <li><b>To the application:</b> {@code Delivery}, watched by {@code Audit}.
+ * </ul>
+ *
+ * <p>Handlers only record what they are told. A replica then takes one <em>step</em>, in which each
+ * part does whatever the state calls for, and the links pull what is owed when they have room. So
+ * work batches by itself, nothing is queued for a slow peer, and an idle replica has no timer.
+ *
+ * <p>The server's one thread owns everything here. Nothing reads a clock, socket or disk.
  */
 @NullMarked
 package tessera.group;

@@ -1,0 +1,90 @@
+package tessera.group;
+
+import tessera.log.Log;
+
+/**
+ * Tracks how far each member of one view has synced, and so what is safe (promise 1).
+ *
+ * <p>Every acknowledgement in a view covers that view's first entry. An entry of an earlier view
+ * thus becomes safe only together with this view, and never by counting old copies of it.
+ *
+ * <p>A member acknowledges to the sequencer, which tells everyone what is safe, and also straight
+ * to each message's sender, which spares the waiting client a hop.
+ */
+final class Acknowledgements {
+  private final Seats seats;
+  private final Transcript transcript;
+  private final Log log;
+  private final Waker waker;
+  private final long[] synced;
+  private final long[] toldSynced;
+  private final long[] toldSafe;
+  private final long[] awaited;
+  private long syncAskedThrough;
+  private long safe;
+
+  Acknowledgements(Seats seats, Transcript transcript, Log log, Waker waker) {
+    this.seats = seats;
+    this.transcript = transcript;
+    this.log = log;
+    this.waker = waker;
+    this.synced = new long[seats.count()];
+    this.toldSynced = new long[seats.count()];
+    this.toldSafe = new long[seats.count()];
+    this.awaited = new long[seats.count()];
+  }
+
+  void onProgress(int seat, ViewMessage.Progress progress) {
+    synced[seat] = Math.max(synced[seat], progress.synced());
+    safe = Math.max(safe, progress.safe());
+  }
+
+  /** The member at that seat wants to hear when the position is synced here. */
+  void onAwaited(int seat, long position) {
+    awaited[seat] = Math.max(awaited[seat], position);
+  }
+
+  void step() {
+    long last = transcript.last();
+    if (last > syncAskedThrough) {
+      syncAskedThrough = last;
+      log.afterSync(() -> onSynced(last));
+    }
+    for (long position : synced) {
+      if (position > safe && countSyncedThrough(position) >= seats.majority()) {
+        safe = position;
+      }
+    }
+    transcript.markSafe(safe);
+  }
+
+  long syncedBy(int seat) {
+    return synced[seat];
+  }
+
+  boolean owes(int seat) {
+    int sequencer = transcript.logged().sequencer();
+    boolean listens = seat == sequencer || toldSynced[seat] < awaited[seat];
+    return (listens && toldSynced[seat] < synced[seats.own()])
+        || (sequencer == seats.own() && toldSafe[seat] < safe);
+  }
+
+  ViewMessage.Progress take(int seat, long delivered, long digest) {
+    toldSynced[seat] = synced[seats.own()];
+    toldSafe[seat] = safe;
+    return new ViewMessage.Progress(seats.viewNumber(), toldSynced[seat], safe, delivered, digest);
+  }
+
+  private void onSynced(long position) {
+    synced[seats.own()] = position;
+    waker.wake();
+  }
+
+  private int countSyncedThrough(long position) {
+    int count = 0;
+    for (long each : synced) {
+      count += each >= position ? 1 : 0;
+    }
+    return count;
+  }
+}

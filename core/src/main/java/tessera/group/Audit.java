@@ -1,0 +1,163 @@
+package tessera.group;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.base.Decoder;
+import tessera.base.Encoder;
+import tessera.base.ServerId;
+
+/**
+ * Guards promise 2 against what ordering cannot: a bug or a flipped bit in the application's state.
+ *
+ * <p>Digests ride on acknowledgements, and are compared whenever two members are at one position. A
+ * mismatch says only that one of the two is wrong. So the member that sees it stops serving and
+ * multicasts a <em>call</em>, every member <em>testifies</em> to its digest at the call's position,
+ * and the majority's digest is the right one.
+ */
+final class Audit {
+  private static final Logger LOG = LoggerFactory.getLogger(Audit.class);
+  private static final long CALL_AGAIN_NANOS = SECONDS.toNanos(1);
+
+  private enum Finding {
+    SOUND,
+    IN_DOUBT,
+    DIVERGED
+  }
+
+  private final GroupId id;
+  private final Peers peers;
+  private final Application application;
+  private final Transcript transcript;
+  private final Outbox outbox;
+  private final GroupCounters counters;
+  private final Waker waker;
+  private final Map<ServerId, Long> testimony = new TreeMap<>();
+  private Finding finding = Finding.SOUND;
+  private long peerPosition;
+  private long peerDigest;
+  private long callPosition;
+  private long digestAtCall;
+  private long nextCallNanos;
+
+  Audit(
+      GroupId id,
+      Peers peers,
+      Application application,
+      Transcript transcript,
+      Outbox outbox,
+      GroupCounters counters,
+      Waker waker) {
+    this.id = id;
+    this.peers = peers;
+    this.application = application;
+    this.transcript = transcript;
+    this.outbox = outbox;
+    this.counters = counters;
+    this.waker = waker;
+  }
+
+  boolean isInDoubt() {
+    return finding != Finding.SOUND;
+  }
+
+  boolean hasDiverged() {
+    return finding == Finding.DIVERGED;
+  }
+
+  /** The position that {@link #digest} is for, or 0 if it is not worth comparing with. */
+  long comparablePosition() {
+    return isInDoubt() ? 0 : transcript.delivered().position();
+  }
+
+  long digest() {
+    return application.digest();
+  }
+
+  /** Keeps the nearest digest that is still ahead, or a member that lags would never reach one. */
+  void onPeerDigest(long position, long digest) {
+    long delivered = transcript.delivered().position();
+    if (position >= delivered
+        && (peerPosition == 0 || peerPosition < delivered || position < peerPosition)) {
+      peerPosition = position;
+      peerDigest = digest;
+    }
+  }
+
+  void compare() {
+    if (peerPosition != 0 && peerPosition == transcript.delivered().position()) {
+      peerPosition = 0;
+      if (peerDigest != digest() && finding == Finding.SOUND) {
+        LOG.warn(
+            "Group {} differs from a peer's copy, and is not served until a majority vouches for it",
+            id.number());
+        finding = Finding.IN_DOUBT;
+        nextCallNanos = 0;
+      }
+    }
+  }
+
+  /** Calls again and again while in doubt, since the members that can settle it may be away. */
+  void step() {
+    if (finding == Finding.IN_DOUBT && outbox.isEmpty() && waker.isPast(nextCallNanos)) {
+      nextCallNanos = waker.nowNanos() + CALL_AGAIN_NANOS;
+      outbox.add(Multicast.Audience.AUDIT, new Encoder().number(0).toBytes());
+    }
+  }
+
+  /** A call is the number 0, and a testimony is a call's position and a digest. */
+  void onMessage(long position, ServerId sender, byte[] payload) {
+    var in = new Decoder(payload);
+    long answeredCall = in.number();
+    if (answeredCall == 0) {
+      onCall(position);
+    } else if (answeredCall == callPosition) {
+      testimony.put(sender, in.fixed64());
+      judge();
+    }
+  }
+
+  void onRestored() {
+    if (hasDiverged()) {
+      counters.rebuilt.increment();
+      LOG.warn("Group {} was rebuilt from a peer's snapshot", id.number());
+    }
+    finding = Finding.SOUND;
+    callPosition = 0;
+  }
+
+  private void onCall(long position) {
+    // A call that is replayed from the log, or met while catching up, was settled without us.
+    if (transcript.delivered().view().members().contains(peers.identity())) {
+      callPosition = position;
+      digestAtCall = digest();
+      testimony.clear();
+      outbox.add(
+          Multicast.Audience.AUDIT, new Encoder().number(position).fixed64(digestAtCall).toBytes());
+    }
+  }
+
+  private void judge() {
+    if (hasMajority(digestAtCall)) {
+      finding = Finding.SOUND;
+    } else if (testimony.values().stream().anyMatch(this::hasMajority)) {
+      finding = Finding.DIVERGED;
+      counters.diverged.increment();
+      LOG.error(
+          "GROUP {} HAS DIVERGED from its majority at position {}, and will be rebuilt",
+          id.number(),
+          callPosition);
+    } else if (testimony.values().stream().anyMatch(digest -> digest != digestAtCall)) {
+      finding = Finding.IN_DOUBT;
+      nextCallNanos = waker.nowNanos() + CALL_AGAIN_NANOS;
+    }
+  }
+
+  private boolean hasMajority(long digest) {
+    return Collections.frequency(testimony.values(), digest) >= peers.roster().majority();
+  }
+}

@@ -1,0 +1,84 @@
+package tessera.group;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+import tessera.runtime.Clock;
+
+/**
+ * Decides when a replica that misses its sequencer may coordinate a view change.
+ *
+ * <p>Proposing wedges everyone, so it takes a majority that wants it: one member with a bad link
+ * disturbs nobody. The best placed goes first, and the others only if it does not.
+ */
+final class Candidacy {
+  private static final long TURN_NANOS = MILLISECONDS.toNanos(100);
+  private static final long FOUNDING_NANOS = SECONDS.toNanos(3);
+  private static final long BACKOFF_NANOS = MILLISECONDS.toNanos(25);
+  private static final int MAX_DOUBLINGS = 6;
+
+  /** The more it is trusted and the more it holds, the less it must fetch before it can lead. */
+  private static final Comparator<Peer> BEST_FIRST =
+      Comparator.<Peer, Trust>comparing(peer -> peer.standing().witness().trust())
+          .thenComparingLong(peer -> peer.standing().lastView())
+          .reversed()
+          .thenComparingInt(Peer::rank);
+
+  private final Peers peers;
+  private final Waker waker;
+  private final RandomGenerator random;
+  private long wantedSinceNanos = Clock.NEVER;
+  private long foundingUntilNanos;
+  private long backoffNanos;
+  private int attempts;
+
+  Candidacy(Peers peers, Waker waker, RandomGenerator random) {
+    this.peers = peers;
+    this.waker = waker;
+    this.random = random;
+  }
+
+  /** For a while, this replica may use {@link QuorumRule#FOUNDING}. */
+  void allowFounding() {
+    foundingUntilNanos = waker.nowNanos() + FOUNDING_NANOS;
+  }
+
+  boolean isFounding() {
+    return waker.nowNanos() < foundingUntilNanos;
+  }
+
+  /** Whom to invite, if it is this replica's turn to propose. */
+  Optional<List<Peer>> due() {
+    List<Peer> seekers = peers.alive(peer -> peer.standing().mood().isSeeking());
+    List<Peer> alive = peers.alive(peer -> true);
+    if (!seekers.contains(peers.self())
+        || seekers.size() < peers.roster().majority()
+        || !peers.couldFormQuorum(alive, isFounding())) {
+      withdraw();
+      return Optional.empty();
+    }
+    wantedSinceNanos = Math.min(wantedSinceNanos, waker.nowNanos());
+    long turn = seekers.stream().filter(peer -> BEST_FIRST.compare(peer, peers.self()) < 0).count();
+    return waker.isPast(wantedSinceNanos + backoffNanos + turn * TURN_NANOS)
+        ? Optional.of(alive)
+        : Optional.empty();
+  }
+
+  void withdraw() {
+    wantedSinceNanos = Clock.NEVER;
+  }
+
+  /** Rivals that keep overtaking each other draw apart. */
+  void onProposed() {
+    backoffNanos = random.nextLong(BACKOFF_NANOS << Math.min(attempts++, MAX_DOUBLINGS));
+  }
+
+  void onInstalled() {
+    attempts = 0;
+    backoffNanos = 0;
+  }
+}

@@ -1,0 +1,169 @@
+package tessera.group;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import tessera.base.Member;
+import tessera.runtime.Clock;
+
+/**
+ * Leads a view change: propose, gather the reports, recheck them, cut, and fetch up to the cut. It
+ * then logs the new view as its sequencer, and its standing tells the others to flush.
+ */
+final class Coordinating implements Phase {
+  /** How long a quorum waits for a straggler, who would otherwise cost a second view change. */
+  private static final long GRACE_NANOS = MILLISECONDS.toNanos(150);
+
+  private static final long GIVE_UP_NANOS = SECONDS.toNanos(3);
+
+  private final long number;
+  private final boolean founding;
+  private final Peers peers;
+  private final Transcript transcript;
+  private final Fetcher fetcher;
+  private final Waker waker;
+  private final GroupCounters counters;
+  private final Reports reports;
+  private final Map<Peer, Member> invited = new LinkedHashMap<>();
+  private final long giveUpNanos;
+  private long reportGraceNanos = Clock.NEVER;
+  private long recheckGraceNanos = Clock.NEVER;
+  private Reports.@Nullable Cut cut;
+  private boolean hasFetched;
+
+  Coordinating(List<Peer> servers, boolean founding, Holdings holdings, Site site) {
+    this.founding = founding;
+    this.peers = holdings.peers();
+    this.transcript = holdings.transcript();
+    this.fetcher = holdings.fetcher();
+    this.waker = holdings.waker();
+    this.counters = site.counters();
+    this.number = nextNumber(peers, holdings.credentials().promise());
+    this.reports = new Reports(number, peers, founding, counters.rechecksRestarted);
+    this.giveUpNanos = waker.nowNanos() + GIVE_UP_NANOS;
+
+    counters.viewsProposed.increment();
+    holdings.credentials().promise(number);
+    var own = ChangeMessage.Report.of(number, transcript, holdings.credentials());
+    site.log()
+        .afterSync(
+            () -> {
+              reports.onReport(peers.self(), own);
+              waker.wake();
+            });
+    for (Peer peer : servers) {
+      Member incarnation = peer.incarnation();
+      if (incarnation != null) {
+        invited.put(peer, incarnation);
+        peer.send(new ChangeMessage.Propose(number));
+      }
+    }
+  }
+
+  /** Above every promise that is known, and one that no other rank would choose. */
+  private static long nextNumber(Peers peers, long ownPromise) {
+    long highest = Math.max(ownPromise, Entry.ViewStart.FOUNDING_VIEW);
+    for (Peer peer : peers.all()) {
+      highest = Math.max(highest, peer.standing().promise());
+    }
+    return highest + 1 + Math.floorMod(peers.self().rank() - highest - 1, peers.roster().size());
+  }
+
+  @Override
+  public void onChangeMessage(Peer from, ChangeMessage message) {
+    if (cut != null || !isStillInvited(from)) {
+      return;
+    }
+    if (message instanceof ChangeMessage.Report report) {
+      reports.onReport(from, report);
+    } else if (message instanceof ChangeMessage.StillWedged answer) {
+      reports.onStillWedged(from, answer.round());
+    }
+  }
+
+  @Override
+  public Phase step(Next next) {
+    if (cut == null) {
+      invited.keySet().removeIf(peer -> !isStillInvited(peer));
+      List<Peer> remaining = List.copyOf(invited.keySet());
+      if (!remaining.contains(peers.self())
+          || !peers.couldFormQuorum(remaining, founding)
+          || waker.isPast(giveUpNanos)) {
+        return next.seek();
+      }
+      reports.retain(remaining);
+      cut = decide().orElse(null);
+    }
+    return cut == null ? this : flushTo(cut, next);
+  }
+
+  @Override
+  public Standing.Mood mood() {
+    return Standing.Mood.CHANGING;
+  }
+
+  private boolean isStillInvited(Peer peer) {
+    Member member = invited.get(peer);
+    return member != null
+        && member.equals(peer.incarnation())
+        && !peer.isSuspected()
+        && peer.standing().promise() <= number;
+  }
+
+  private Optional<Reports.Cut> decide() {
+    if (!reports.isQuorum()) {
+      return Optional.empty();
+    }
+    if (!reports.isRechecking()) {
+      reportGraceNanos = Math.min(reportGraceNanos, waker.nowNanos() + GRACE_NANOS);
+      if (reports.count() < invited.size() && !waker.isPast(reportGraceNanos)) {
+        return Optional.empty();
+      }
+      reports.beginRecheck();
+      recheckGraceNanos = Clock.NEVER;
+    }
+    Optional<Reports.Cut> found = reports.cut();
+    if (found.isEmpty() || reports.areAllRechecked()) {
+      return found;
+    }
+    recheckGraceNanos = Math.min(recheckGraceNanos, waker.nowNanos() + GRACE_NANOS);
+    return waker.isPast(recheckGraceNanos) ? found : Optional.empty();
+  }
+
+  private Phase flushTo(Reports.Cut decided, Next next) {
+    if (transcript.logged().end().compareTo(decided.point()) >= 0) {
+      return next.work(logView(decided));
+    }
+    if (!fetcher.isIdle()) {
+      return this;
+    }
+    if (hasFetched) {
+      return next.seek();
+    }
+    hasFetched = true;
+    fetcher.fetchView(decided.holders(), decided.point().view());
+    return this;
+  }
+
+  private Entry.ViewStart logView(Reports.Cut decided) {
+    List<Member> members =
+        decided.members().stream()
+            .sorted(Comparator.comparing(peer -> !peer.equals(peers.self())))
+            .map(peer -> requireNonNull(invited.get(peer)))
+            .toList();
+    var start = Entry.ViewStart.after(transcript.logged().end(), new View(number, members));
+    transcript.append(start);
+    counters.decidedBy(decided.rule()).increment();
+    if (decided.adopts()) {
+      counters.viewsAdopted.increment();
+    }
+    return start;
+  }
+}

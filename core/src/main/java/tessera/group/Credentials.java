@@ -1,0 +1,79 @@
+package tessera.group;
+
+import static tessera.base.Invariants.invariant;
+
+import java.util.Optional;
+import tessera.base.Decoder;
+import tessera.base.Encoder;
+import tessera.log.Ledger;
+
+/**
+ * What a replica has promised, and how far its word can be trusted.
+ *
+ * <p>An old disk looks just like a good one. So every start leaves a replica <em>unproven</em>, and
+ * one that starts empty or damaged is durably not <em>intact</em> either. Only a flush mends that.
+ */
+final class Credentials {
+  private final Ledger ledger;
+  private final Roster roster;
+  private long promise;
+  private boolean intact;
+  private boolean proven;
+
+  Credentials(Ledger ledger, Roster roster) {
+    this.ledger = ledger;
+    this.roster = roster;
+    byte[] state = ledger.state();
+    if (state != null) {
+      var in = new Decoder(state);
+      invariant(Roster.read(in).equals(roster), "a replica is opened with the roster it logged");
+      promise = in.number();
+      intact = in.flag() && !ledger.wasDamaged();
+    }
+    if (state == null || ledger.wasDamaged()) {
+      save();
+    }
+  }
+
+  /** The roster that a ledger names, unless damage took it. */
+  static Optional<Roster> rosterIn(Ledger ledger) {
+    return Optional.ofNullable(ledger.state()).map(state -> Roster.read(new Decoder(state)));
+  }
+
+  /** This replica acknowledges nothing in a view below this number. */
+  long promise() {
+    return promise;
+  }
+
+  Trust trust() {
+    return proven ? Trust.PROVEN : intact ? Trust.INTACT : Trust.NONE;
+  }
+
+  /** Logs a promise. Nobody may rely on it before it is synced. */
+  void promise(long view) {
+    invariant(view > promise, "each number is promised once");
+    promise = view;
+    save();
+  }
+
+  /** Gives up on the views below one that exists. Nobody relies on that, so it is not logged. */
+  void witness(long view) {
+    promise = Math.max(promise, view);
+  }
+
+  /** This incarnation has logged a view that names it, and everything up to that view's cut. */
+  void onFlushed(long view) {
+    witness(view);
+    proven = true;
+    if (!intact) {
+      intact = true;
+      save();
+    }
+  }
+
+  private void save() {
+    var out = new Encoder();
+    roster.write(out);
+    ledger.putState(out.number(promise).flag(intact).toBytes());
+  }
+}

@@ -1,0 +1,66 @@
+package tessera.group;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Answers fetches: with the log's tail where it can, and else with a snapshot in chunks. */
+final class Donor {
+  private final Transcript transcript;
+  private final Delivery delivery;
+  private final GroupSettings settings;
+
+  Donor(Transcript transcript, Delivery delivery, GroupSettings settings) {
+    this.transcript = transcript;
+    this.delivery = delivery;
+    this.settings = settings;
+  }
+
+  void onFetch(Peer peer, TransferMessage.Fetch fetch) {
+    peer.onFetch(fetch);
+    long delivered = transcript.delivered().position();
+    boolean deliveredOnly = fetch.view() == TransferMessage.Fetch.DELIVERED;
+    long through = deliveredOnly ? delivered : transcript.last();
+    // The asker will drop what disagrees with our answer, so we must be on the very order it names.
+    if (!deliveredOnly && transcript.logged().view().number() != fetch.view()) {
+      peer.donate(fetch, List.of(new TransferMessage.Unavailable(fetch.id())));
+    } else if (fetch.needsSnapshot()
+        || !transcript.keeps(fetch.after() + 1)
+        || delivered - fetch.after() > settings.longestTail()) {
+      donateSnapshot(peer, fetch);
+    } else {
+      transcript.read(
+          fetch.after() + 1,
+          through,
+          settings.batchBytes(),
+          entries -> {
+            boolean more = fetch.after() + entries.size() < through;
+            if (entries.isEmpty() && more) {
+              donateSnapshot(peer, fetch);
+            } else {
+              peer.donate(
+                  fetch, List.of(new TransferMessage.Tail(fetch.id(), entries, delivered, more)));
+            }
+          });
+    }
+  }
+
+  private void donateSnapshot(Peer peer, TransferMessage.Fetch fetch) {
+    peer.donate(
+        fetch,
+        delivery
+            .snapshot()
+            .map(snapshot -> chunks(fetch.id(), snapshot.toBytes()))
+            .orElse(List.of(new TransferMessage.Unavailable(fetch.id()))));
+  }
+
+  private List<TransferMessage> chunks(long id, byte[] bytes) {
+    var chunks = new ArrayList<TransferMessage>();
+    for (int from = 0; from < bytes.length; from += settings.batchBytes()) {
+      int to = Math.min(bytes.length, from + settings.batchBytes());
+      chunks.add(
+          new TransferMessage.Chunk(id, Arrays.copyOfRange(bytes, from, to), to < bytes.length));
+    }
+    return chunks;
+  }
+}

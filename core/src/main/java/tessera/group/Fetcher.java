@@ -1,0 +1,218 @@
+package tessera.group;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static tessera.base.Invariants.invariant;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tessera.base.Member;
+
+/**
+ * Brings a replica's log level with a donor's: for a joiner, for a flush, and for repair within a
+ * view. It asks for each piece when the last is on disk, so a transfer goes at the receiver's pace.
+ */
+final class Fetcher {
+  private static final long SILENCE_NANOS = SECONDS.toNanos(5);
+  private static final long REST_NANOS = MILLISECONDS.toNanos(50);
+
+  private final Transcript transcript;
+  private final Credentials credentials;
+  private final Delivery delivery;
+  private final Site site;
+  private final Waker waker;
+  private @Nullable Transfer transfer;
+  private long lastId;
+  private int failures;
+  private long restUntilNanos;
+  private boolean isLevel;
+
+  Fetcher(
+      Transcript transcript, Credentials credentials, Delivery delivery, Site site, Waker waker) {
+    this.transcript = transcript;
+    this.credentials = credentials;
+    this.delivery = delivery;
+    this.site = site;
+    this.waker = waker;
+  }
+
+  /** Whether a transfer may begin. If not, the replica takes a step when one may. */
+  boolean isIdle() {
+    return transfer == null && waker.isPast(restUntilNanos);
+  }
+
+  /** Whether a transfer has reached its donor's end since the last {@link #reset}. */
+  boolean isLevel() {
+    return isLevel;
+  }
+
+  /** Fetches a view's order, safe or not, from one of the donors. */
+  void fetchView(List<Peer> donors, long view) {
+    if (!donors.isEmpty()) {
+      begin(donors, view, false);
+    }
+  }
+
+  /** Fetches what is delivered, in the background. A diverged replica gets a snapshot this way. */
+  void catchUp(List<Peer> donors) {
+    if (!donors.isEmpty() && site.catchUps().tryAcquire(waker)) {
+      begin(donors, TransferMessage.Fetch.DELIVERED, delivery.needsSnapshot());
+    }
+  }
+
+  /** Fetches a snapshot, and then the rest of the view's order, for a diverged member of it. */
+  void rebuild(List<Peer> donors, long view) {
+    if (!donors.isEmpty()) {
+      begin(donors, view, true);
+    }
+  }
+
+  /** What was asked in one phase may contradict the next, so answers still to come are dropped. */
+  void reset() {
+    end();
+    isLevel = false;
+    restUntilNanos = 0;
+  }
+
+  void onAnswer(Peer donor, TransferMessage answer) {
+    Transfer current = transfer;
+    if (current == null || answer.id() != lastId || !donor.equals(current.donor)) {
+      site.counters().staleMessages.increment();
+      return;
+    }
+    current.deadlineNanos = waker.nowNanos() + SILENCE_NANOS;
+    if (answer instanceof TransferMessage.Tail tail) {
+      onTail(current, tail);
+    } else if (answer instanceof TransferMessage.Chunk chunk) {
+      current.chunks.add(chunk.bytes());
+      if (!chunk.more()) {
+        onSnapshot(current, Snapshot.fromBytes(current.takeChunks()));
+      }
+    } else {
+      fail();
+    }
+  }
+
+  void step() {
+    Transfer current = transfer;
+    if (current != null && (current.hasLostDonor() || waker.isPast(current.deadlineNanos))) {
+      fail();
+    }
+  }
+
+  /** Each failure moves on to the next donor. */
+  private void begin(List<Peer> donors, long view, boolean needsSnapshot) {
+    invariant(transfer == null, "a replica makes one transfer at a time");
+    var begun = new Transfer(donors.get(Math.floorMod(failures, donors.size())), view);
+    transfer = begun;
+    // Only what is delivered, or was logged in that very view, is sure to be in the donor's log.
+    boolean isOnView = transcript.logged().view().number() == view;
+    request(begun, isOnView ? transcript.last() : transcript.delivered().position(), needsSnapshot);
+  }
+
+  private void request(Transfer current, long after, boolean needsSnapshot) {
+    current.deadlineNanos = waker.nowNanos() + SILENCE_NANOS;
+    current.donor.request(new TransferMessage.Fetch(++lastId, after, current.view, needsSnapshot));
+    waker.wake();
+  }
+
+  private void requestAfterSync(Transfer current, long after) {
+    site.log()
+        .afterSync(
+            () -> {
+              if (current.equals(transfer)) {
+                request(current, after, false);
+              }
+            });
+  }
+
+  private void onTail(Transfer current, TransferMessage.Tail tail) {
+    long position = 0;
+    for (Entry entry : tail.entries()) {
+      position = entry.position();
+      if (position > transcript.delivered().position() && !accept(entry, tail.delivered())) {
+        fail();
+        return;
+      }
+    }
+    if (tail.more()) {
+      requestAfterSync(current, position);
+    } else {
+      end();
+      isLevel = true;
+    }
+  }
+
+  /** False if the donor's order contradicts a safe entry: a later view has overtaken it. */
+  private boolean accept(Entry entry, long deliveredByDonor) {
+    long safeThrough = Math.min(deliveredByDonor, entry.position());
+    if (transcript.holds(new Point(entry.viewNumber(), entry.position()))) {
+      transcript.markSafe(safeThrough);
+      return true;
+    }
+    if (!transcript.canAppend(entry)) {
+      return false;
+    }
+    credentials.witness(entry.viewNumber());
+    transcript.append(entry, safeThrough);
+    site.counters().entriesFetched.increment();
+    return true;
+  }
+
+  private void onSnapshot(Transfer current, Snapshot snapshot) {
+    Point end = snapshot.prefix().end();
+    if (end.position() < transcript.delivered().position()) {
+      fail();
+      return;
+    }
+    if (transcript.holds(end) && !delivery.needsSnapshot()) {
+      transcript.markSafe(end.position());
+    } else {
+      credentials.witness(end.view());
+      delivery.install(snapshot);
+    }
+    requestAfterSync(current, end.position());
+  }
+
+  private void fail() {
+    end();
+    failures++;
+    restUntilNanos = waker.nowNanos() + REST_NANOS;
+  }
+
+  private void end() {
+    if (transfer != null && transfer.view == TransferMessage.Fetch.DELIVERED) {
+      site.catchUps().release();
+    }
+    transfer = null;
+  }
+
+  /** One attempt, with one incarnation of one donor. */
+  private static final class Transfer {
+    final Peer donor;
+    final long view;
+    final @Nullable Member incarnation;
+    final List<byte[]> chunks = new ArrayList<>();
+    long deadlineNanos;
+
+    Transfer(Peer donor, long view) {
+      this.donor = donor;
+      this.view = view;
+      this.incarnation = donor.incarnation();
+    }
+
+    boolean hasLostDonor() {
+      return donor.isSuspected() || !Objects.equals(donor.incarnation(), incarnation);
+    }
+
+    byte[] takeChunks() {
+      var whole = ByteBuffer.allocate(chunks.stream().mapToInt(chunk -> chunk.length).sum());
+      chunks.forEach(whole::put);
+      chunks.clear();
+      return whole.array();
+    }
+  }
+}

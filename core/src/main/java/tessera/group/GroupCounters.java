@@ -1,0 +1,50 @@
+package tessera.group;
+
+import java.util.Arrays;
+import tessera.base.Counter;
+import tessera.base.Metrics;
+
+/** What a server's groups count, the rare paths above all. */
+final class GroupCounters {
+  final Counter viewsInstalled;
+  final Counter viewsProposed;
+  final Counter viewsAdopted;
+  final Counter rechecksRestarted;
+  final Counter suffixesDropped;
+  final Counter snapshotsInstalled;
+  final Counter entriesFetched;
+  final Counter tokensPassed;
+  final Counter diverged;
+  final Counter rebuilt;
+  final Counter staleMessages;
+  private final Counter[] byRule;
+
+  GroupCounters(Metrics metrics) {
+    viewsInstalled = metrics.counter("views_installed_total", "Views delivered as a member.");
+    viewsProposed = metrics.counter("views_proposed_total", "View changes coordinated from here.");
+    viewsAdopted = metrics.counter("views_adopted_total", "Cuts taken from a half-installed view.");
+    rechecksRestarted =
+        metrics.counter("rechecks_restarted_total", "Rechecks that a late report began again.");
+    suffixesDropped = metrics.counter("suffixes_dropped_total", "Logged runs that a cut left out.");
+    snapshotsInstalled =
+        metrics.counter("snapshots_installed_total", "Snapshots taken from a peer.");
+    entriesFetched =
+        metrics.counter("tail_entries_fetched_total", "Entries fetched from a peer's log.");
+    tokensPassed =
+        metrics.counter("tokens_passed_total", "Ordering tokens handed on within a view.");
+    diverged = metrics.counter("replicas_diverged_total", "Replicas that a majority contradicted.");
+    rebuilt =
+        metrics.counter("replicas_rebuilt_total", "Diverged replicas mended from a snapshot.");
+    staleMessages =
+        metrics.counter(
+            "group_messages_dropped_total", "Messages for a past view or an unknown group.");
+    byRule =
+        Arrays.stream(QuorumRule.values())
+            .map(rule -> metrics.counter(rule.metric(), "View changes decided by this rule."))
+            .toArray(Counter[]::new);
+  }
+
+  Counter decidedBy(QuorumRule rule) {
+    return byRule[rule.ordinal()];
+  }
+}

@@ -1,0 +1,51 @@
+package tessera.group;
+
+import tessera.base.Decoder;
+import tessera.base.Encoder;
+import tessera.base.MalformedException;
+
+/**
+ * What the replicas of one group say to each other. Between two incarnations these arrive once and
+ * in order. A message begins with its tag, and a tag is never given a second meaning.
+ */
+sealed interface GroupMessage permits Standing, ChangeMessage, ViewMessage, TransferMessage {
+  void write(Encoder out);
+
+  static GroupMessage fromBytes(byte[] bytes) {
+    var in = new Decoder(bytes);
+    int tag = in.int31();
+    return switch (tag) {
+      case Standing.TAG -> Standing.read(in);
+      case ChangeMessage.Propose.TAG -> new ChangeMessage.Propose(in.number());
+      case ChangeMessage.Report.TAG ->
+          new ChangeMessage.Report(
+              in.number(), Point.read(in), in.flag(), QuorumRule.Witness.read(in));
+      case ChangeMessage.Recheck.TAG -> new ChangeMessage.Recheck(in.number(), in.int31());
+      case ChangeMessage.StillWedged.TAG -> new ChangeMessage.StillWedged(in.number(), in.int31());
+      case ViewMessage.Data.TAG ->
+          new ViewMessage.Data(in.number(), in.number(), in.list(Multicast::read));
+      case ViewMessage.Order.TAG ->
+          new ViewMessage.Order(in.number(), in.number(), in.list(ViewMessage.Slot::read));
+      case ViewMessage.Progress.TAG ->
+          new ViewMessage.Progress(
+              in.number(), in.number(), in.number(), in.number(), in.fixed64());
+      case ViewMessage.HowFar.TAG -> new ViewMessage.HowFar(in.number(), in.number());
+      case ViewMessage.ThisFar.TAG ->
+          new ViewMessage.ThisFar(in.number(), in.number(), in.number());
+      case TransferMessage.Fetch.TAG ->
+          new TransferMessage.Fetch(in.number(), in.number(), in.number(), in.flag());
+      case TransferMessage.Tail.TAG ->
+          new TransferMessage.Tail(in.number(), in.list(Entry::read), in.number(), in.flag());
+      case TransferMessage.Chunk.TAG ->
+          new TransferMessage.Chunk(in.number(), in.bytes(), in.flag());
+      case TransferMessage.Unavailable.TAG -> new TransferMessage.Unavailable(in.number());
+      default -> throw new MalformedException("unknown group message " + tag);
+    };
+  }
+
+  default byte[] toBytes() {
+    var out = new Encoder();
+    write(out);
+    return out.toBytes();
+  }
+}

@@ -1,0 +1,20 @@
+package tessera.group;
+
+/**
+ * The sizes by which groups bound their work.
+ *
+ * @param checkpointBytes the least that a group logs between two checkpoints of its own accord
+ * @param batchBytes the size of one piece of a transfer, or of one run of messages
+ * @param longestTail a member further behind than this many entries is given a snapshot
+ * @param unstableBytes the server's budget for entries kept in memory to be sent again
+ */
+public record GroupSettings(
+    int checkpointBytes, int batchBytes, int longestTail, long unstableBytes) {
+  public static final GroupSettings DEFAULT =
+      new GroupSettings(64 << 10, 32 << 10, 20_000, 32 << 20);
+
+  /** So small that a short simulation reaches every limit. */
+  public static GroupSettings small() {
+    return new GroupSettings(2 << 10, 512, 24, 8 << 10);
+  }
+}

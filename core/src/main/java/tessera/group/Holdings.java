@@ -1,0 +1,12 @@
+package tessera.group;
+
+/** The parts of one replica that outlast its views, and that each phase works on in its turn. */
+record Holdings(
+    Peers peers,
+    Credentials credentials,
+    Transcript transcript,
+    Outbox outbox,
+    Barriers barriers,
+    Audit audit,
+    Fetcher fetcher,
+    Waker waker) {}

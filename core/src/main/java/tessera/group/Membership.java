@@ -1,0 +1,112 @@
+package tessera.group;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tessera.base.Member;
+
+/** Takes one replica from {@link Phase} to phase, and keeps its roster told where it stands. */
+final class Membership implements Phase.Next {
+  private final Holdings holdings;
+  private final Site site;
+  private final Peers peers;
+  private final Credentials credentials;
+  private final Candidacy candidacy;
+  private Phase phase;
+
+  Membership(Holdings holdings, Site site) {
+    this.holdings = holdings;
+    this.site = site;
+    this.peers = holdings.peers();
+    this.credentials = holdings.credentials();
+    this.candidacy = new Candidacy(peers, holdings.waker(), site.random());
+    this.phase = new Seeking(peers, credentials, holdings.fetcher(), candidacy);
+  }
+
+  /** The view that this replica works in, if any. */
+  @Nullable Working working() {
+    return phase instanceof Working working ? working : null;
+  }
+
+  /** Logs the first view, unless the group has come further than that. */
+  void found(List<Member> founders) {
+    if (credentials.promise() == 0 && founders.contains(peers.identity())) {
+      var first = new View(Entry.ViewStart.FOUNDING_VIEW, founders);
+      enter(flush(Entry.ViewStart.after(Prefix.EMPTY.end(), first)));
+    }
+  }
+
+  void allowFounding() {
+    candidacy.allowFounding();
+  }
+
+  void onChangeMessage(Peer from, ChangeMessage message) {
+    if (message instanceof ChangeMessage.Propose && message.number() > credentials.promise()) {
+      enter(new Wedged(message.number(), from, holdings, site.log()));
+    } else if (message.number() == credentials.promise()) {
+      phase.onChangeMessage(from, message);
+    } else {
+      site.counters().staleMessages.increment();
+    }
+  }
+
+  void step() {
+    long latest = peers.latestWorkingView();
+    if (latest > credentials.promise() && latest > Entry.ViewStart.FOUNDING_VIEW) {
+      // A quorum has promised that view, so whatever this replica was doing is over.
+      credentials.witness(latest);
+      if (!(phase instanceof Seeking)) {
+        enter(seek());
+      }
+    }
+    publish();
+    for (Phase next = phase.step(this); !next.equals(phase); next = phase.step(this)) {
+      enter(next);
+      publish();
+    }
+    publish();
+  }
+
+  void close() {
+    phase.close();
+    holdings.fetcher().reset();
+  }
+
+  @Override
+  public Phase seek() {
+    return new Seeking(peers, credentials, holdings.fetcher(), candidacy);
+  }
+
+  @Override
+  public Phase coordinate(List<Peer> invited) {
+    candidacy.onProposed();
+    return new Coordinating(invited, candidacy.isFounding(), holdings, site);
+  }
+
+  @Override
+  public Phase flush(Entry.ViewStart start) {
+    return new Flushing(start, holdings);
+  }
+
+  @Override
+  public Phase work(Entry.ViewStart start) {
+    return new Working(start, holdings, candidacy, site);
+  }
+
+  private void enter(Phase next) {
+    close();
+    candidacy.withdraw();
+    phase = next;
+  }
+
+  private void publish() {
+    Prefix logged = holdings.transcript().logged();
+    peers.publish(
+        new Standing(
+            peers.roster(),
+            credentials.promise(),
+            phase.mood(),
+            phase instanceof Working working ? working.start() : null,
+            logged.view().number(),
+            new QuorumRule.Witness(credentials.trust(), logged.hasMessages())));
+  }
+}

@@ -1,0 +1,34 @@
+package tessera.group;
+
+import tessera.link.Links;
+
+/** The bytes that a server's groups hold in memory in order to send or to log them. */
+final class MemoryBudget {
+  /** Roughly what the objects around one message take. */
+  static final int OVERHEAD_BYTES = 64;
+
+  private final long limit;
+  private long used;
+
+  MemoryBudget(long limit) {
+    this.limit = limit;
+  }
+
+  void add(long bytes) {
+    used += bytes;
+  }
+
+  long used() {
+    return used;
+  }
+
+  /** From here on, what the log can give back is let go. */
+  boolean isSpent() {
+    return used > limit;
+  }
+
+  /** From here on, new messages are turned away. */
+  boolean isOverdrawn() {
+    return used > limit + Math.max(limit / 2, Links.MAX_MESSAGE_BYTES);
+  }
+}

@@ -1,0 +1,31 @@
+package tessera.group;
+
+import tessera.base.Decoder;
+import tessera.base.Encoder;
+
+/**
+ * A message as its sender made it, before it has a position.
+ *
+ * @param seq counts the messages of one incarnation in one group, from 1
+ */
+record Multicast(long seq, Audience audience, byte[] payload) {
+  /** Whom it is delivered to. */
+  enum Audience {
+    APPLICATION,
+    AUDIT
+  }
+
+  private static final Audience[] AUDIENCES = Audience.values();
+
+  static Multicast read(Decoder in) {
+    return new Multicast(in.number(), in.choice(AUDIENCES), in.bytes());
+  }
+
+  void write(Encoder out) {
+    out.number(seq).choice(audience).bytes(payload);
+  }
+
+  int weight() {
+    return MemoryBudget.OVERHEAD_BYTES + payload.length;
+  }
+}

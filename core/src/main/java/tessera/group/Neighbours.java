@@ -1,0 +1,106 @@
+package tessera.group;
+
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tessera.base.Member;
+import tessera.base.ServerId;
+import tessera.link.Links;
+import tessera.liveness.Liveness;
+
+/** The servers that share a group with this one. Each is judged once, for all those groups. */
+final class Neighbours {
+  private final Member self;
+  private final Links links;
+  private final Liveness liveness;
+  private final Map<ServerId, Neighbour> byServer = new HashMap<>();
+
+  Neighbours(Member self, Links links, Liveness liveness) {
+    this.self = self;
+    this.links = links;
+    this.liveness = liveness;
+  }
+
+  Neighbour of(ServerId server) {
+    Neighbour neighbour = byServer.get(server);
+    if (neighbour == null) {
+      liveness.monitor(server);
+      neighbour = new Neighbour(server);
+      byServer.put(server, neighbour);
+    }
+    return neighbour;
+  }
+
+  void onSession(Member member) {
+    Neighbour neighbour = byServer.get(member.server());
+    if (neighbour != null) {
+      neighbour.incarnation = member;
+      neighbour.peers.forEach(Peer::onSession);
+    }
+  }
+
+  void onJudged(ServerId server) {
+    Neighbour neighbour = byServer.get(server);
+    if (neighbour != null) {
+      neighbour.refresh();
+      neighbour.peers.forEach(Peer::onJudged);
+    }
+  }
+
+  /** What is known of one server, kept at hand since every step of every replica asks. */
+  final class Neighbour {
+    private final ServerId server;
+    private final Set<Peer> peers = new LinkedHashSet<>();
+    private @Nullable Member incarnation;
+    private Liveness.Verdict verdict = Liveness.Verdict.UNKNOWN;
+    private boolean steady;
+    private boolean room;
+
+    private Neighbour(ServerId server) {
+      this.server = server;
+      this.incarnation = server.equals(self.server()) ? self : links.sessionWith(server);
+      refresh();
+    }
+
+    ServerId server() {
+      return server;
+    }
+
+    /** The incarnation that can be spoken to, if there has been one. */
+    @Nullable Member incarnation() {
+      return incarnation;
+    }
+
+    Liveness.Verdict verdict() {
+      return verdict;
+    }
+
+    boolean isSteady() {
+      return steady;
+    }
+
+    boolean hasRoom() {
+      return room;
+    }
+
+    void add(Peer peer) {
+      peers.add(peer);
+    }
+
+    void remove(Peer peer) {
+      peers.remove(peer);
+      if (peers.isEmpty()) {
+        byServer.remove(server);
+        liveness.release(server);
+      }
+    }
+
+    private void refresh() {
+      verdict = liveness.verdict(server);
+      steady = liveness.isSteady(server);
+      room = liveness.hasRoom(server);
+    }
+  }
+}

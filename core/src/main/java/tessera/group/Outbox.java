@@ -1,0 +1,73 @@
+package tessera.group;
+
+import static tessera.base.Invariants.invariant;
+
+import org.jspecify.annotations.Nullable;
+
+/** A replica's own messages, from when they are multicast until it delivers them. */
+final class Outbox {
+  /** The window: it bounds what every other part holds of one sender's messages. */
+  static final int MAX_MESSAGES = 4096;
+
+  static final int MAX_BYTES = 4 << 20;
+
+  private final Ring<Multicast> messages = new Ring<>(1);
+  private final MemoryBudget memory;
+  private final Waker waker;
+  private long bytes;
+
+  Outbox(MemoryBudget memory, Waker waker) {
+    this.memory = memory;
+    this.waker = waker;
+  }
+
+  long add(Multicast.Audience audience, byte[] payload) {
+    var message = new Multicast(messages.last() + 1, audience, payload);
+    messages.add(message);
+    account(message.weight());
+    waker.wake();
+    return message.seq();
+  }
+
+  boolean hasRoom() {
+    return messages.size() < MAX_MESSAGES && bytes < MAX_BYTES && !memory.isOverdrawn();
+  }
+
+  boolean isEmpty() {
+    return messages.size() == 0;
+  }
+
+  long firstSeq() {
+    return messages.first();
+  }
+
+  long lastSeq() {
+    return messages.last();
+  }
+
+  @Nullable Multicast find(long seq) {
+    return messages.has(seq) ? messages.get(seq) : null;
+  }
+
+  /** Strikes off a message that was delivered. False if it had been given up. */
+  boolean onDelivered(long seq) {
+    if (seq < messages.first()) {
+      return false;
+    }
+    invariant(seq == messages.first(), "a member's messages are delivered in the order sent");
+    account(-messages.removeFirst().weight());
+    return true;
+  }
+
+  /** A snapshot hides which of the messages it holds, and sending one again could double it. */
+  void giveUp() {
+    while (!isEmpty()) {
+      account(-messages.removeFirst().weight());
+    }
+  }
+
+  private void account(long change) {
+    bytes += change;
+    memory.add(change);
+  }
+}

@@ -1,0 +1,181 @@
+package tessera.group;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tessera.base.Member;
+import tessera.base.ServerId;
+import tessera.link.Links;
+import tessera.liveness.Liveness;
+
+/**
+ * One server of a roster as one replica sees it: what it last said, and what it is owed. Of each
+ * kind of message only the latest is owed, so a silent peer costs no memory.
+ */
+final class Peer {
+  private final int rank;
+  private final Neighbours.Neighbour neighbour;
+  private final MemoryBudget memory;
+  private final Waker waker;
+  private final ArrayDeque<TransferMessage> donation = new ArrayDeque<>(0);
+  private Links.@Nullable Channel channel;
+  private Standing standing;
+  private boolean isOwedStanding;
+  private @Nullable ChangeMessage change;
+  private TransferMessage.@Nullable Fetch request;
+  private TransferMessage.@Nullable Fetch unanswered;
+
+  Peer(Roster roster, int rank, Neighbours.Neighbour neighbour, MemoryBudget memory, Waker waker) {
+    this.rank = rank;
+    this.neighbour = neighbour;
+    this.memory = memory;
+    this.waker = waker;
+    this.standing = Standing.unheard(roster);
+    neighbour.add(this);
+  }
+
+  /** The replica's own server has no channel. */
+  void connect(Links.Channel channel) {
+    this.channel = channel;
+  }
+
+  int rank() {
+    return rank;
+  }
+
+  ServerId server() {
+    return neighbour.server();
+  }
+
+  @Nullable Member incarnation() {
+    return neighbour.incarnation();
+  }
+
+  Standing standing() {
+    return standing;
+  }
+
+  boolean isAlive() {
+    return neighbour.verdict() == Liveness.Verdict.ALIVE;
+  }
+
+  /** Not the opposite of alive: a server that has not been judged yet is neither. */
+  boolean isSuspected() {
+    return neighbour.verdict() == Liveness.Verdict.SUSPECTED || isGone();
+  }
+
+  boolean isGone() {
+    return neighbour.verdict() == Liveness.Verdict.GONE;
+  }
+
+  boolean isSteady() {
+    return neighbour.isSteady();
+  }
+
+  boolean hasRoom() {
+    return neighbour.hasRoom();
+  }
+
+  void onStanding(Standing standing) {
+    this.standing = standing;
+  }
+
+  /** A new incarnation knows nothing of what the last one said or asked. */
+  void onSession() {
+    standing = Standing.unheard(standing.roster());
+    change = null;
+    request = null;
+    dropDonation();
+    oweStanding();
+    waker.wake();
+  }
+
+  void onJudged() {
+    if (isSuspected() && (unanswered != null || !donation.isEmpty())) {
+      // A snapshot is too large to keep for a peer that may be dead. If it is not, it asks again.
+      long id = unanswered != null ? unanswered.id() : donation.getFirst().id();
+      dropDonation();
+      enqueue(List.of(new TransferMessage.Unavailable(id)));
+    }
+    waker.wake();
+  }
+
+  void oweStanding() {
+    isOwedStanding = true;
+    wakeUrgently();
+  }
+
+  void send(ChangeMessage message) {
+    change = message;
+    wakeUrgently();
+  }
+
+  void request(TransferMessage.Fetch fetch) {
+    request = fetch;
+    wake();
+  }
+
+  /** Notes a fetch that is about to be answered. It supersedes any earlier one. */
+  void onFetch(TransferMessage.Fetch fetch) {
+    dropDonation();
+    unanswered = fetch;
+  }
+
+  /** Answers a fetch, unless it was superseded while the disk was being read. */
+  @SuppressWarnings("ReferenceEquality") // An equal one may be another incarnation's.
+  void donate(TransferMessage.Fetch fetch, List<? extends TransferMessage> answer) {
+    if (unanswered == fetch) {
+      unanswered = null;
+      enqueue(answer);
+    }
+  }
+
+  /** The most pressing message that is owed. A standing goes before whatever presumes it. */
+  @Nullable GroupMessage poll(Standing own) {
+    GroupMessage next;
+    if (isOwedStanding) {
+      next = own;
+      isOwedStanding = false;
+    } else if (change != null) {
+      next = change;
+      change = null;
+    } else if (request != null) {
+      next = request;
+      request = null;
+    } else {
+      TransferMessage piece = donation.poll();
+      memory.add(piece == null ? 0 : -piece.weight());
+      next = piece;
+    }
+    return next;
+  }
+
+  void wake() {
+    if (channel != null) {
+      channel.wake();
+    }
+  }
+
+  void close() {
+    dropDonation();
+    neighbour.remove(this);
+  }
+
+  private void wakeUrgently() {
+    if (channel != null) {
+      channel.wakeUrgently();
+    }
+  }
+
+  private void enqueue(List<? extends TransferMessage> answer) {
+    donation.addAll(answer);
+    answer.forEach(piece -> memory.add(piece.weight()));
+    wake();
+  }
+
+  private void dropDonation() {
+    unanswered = null;
+    donation.forEach(piece -> memory.add(-piece.weight()));
+    donation.clear();
+  }
+}

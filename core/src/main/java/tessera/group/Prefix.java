@@ -1,0 +1,43 @@
+package tessera.group;
+
+import static tessera.base.Invariants.invariant;
+
+import tessera.base.Decoder;
+import tessera.base.Encoder;
+
+/**
+ * All that the group layer needs to know of the entries up to a position.
+ *
+ * @param sequencer the seat that holds the token after them
+ * @param tokenPosition the entry that gave it the token, which names that turn with the token
+ * @param hasMessages false while the order holds nothing but views and passes
+ */
+record Prefix(long position, View view, int sequencer, long tokenPosition, boolean hasMessages) {
+  static final Prefix EMPTY = new Prefix(0, View.NONE, 0, 0, false);
+
+  static Prefix read(Decoder in) {
+    return new Prefix(in.number(), View.read(in), in.int31(), in.number(), in.flag());
+  }
+
+  void write(Encoder out) {
+    view.write(out.number(position));
+    out.number(sequencer).number(tokenPosition).flag(hasMessages);
+  }
+
+  Point end() {
+    return new Point(view.number(), position);
+  }
+
+  Prefix plus(Entry entry) {
+    invariant(
+        entry.previous().equals(end()), "each entry follows the one that it was ordered after");
+    long next = entry.position();
+    if (entry instanceof Entry.ViewStart start) {
+      return new Prefix(next, start.view(), 0, next, hasMessages);
+    }
+    if (entry instanceof Entry.TokenPass pass) {
+      return new Prefix(next, view, pass.taker(), next, hasMessages);
+    }
+    return new Prefix(next, view, sequencer, tokenPosition, true);
+  }
+}

@@ -1,0 +1,65 @@
+package tessera.group;
+
+import java.util.List;
+import java.util.Optional;
+import tessera.base.Decoder;
+import tessera.base.Encoder;
+
+/**
+ * The ways in which a set of reports is sure to include one from a member that still holds each
+ * safe entry. They assume that a group has at most one old disk, and that its old and lost disks
+ * together are a minority.
+ */
+enum QuorumRule {
+  /** Any two majorities meet, and these members have forgotten nothing. */
+  PROVEN_MAJORITY("quorum_proven_total"),
+  /** These meet any majority in two members, so one old disk cannot hide an entry. */
+  INTACT_MAJORITY_PLUS_ONE("quorum_intact_total"),
+  /** Every majority has a good disk in it, and everyone has spoken. */
+  WHOLE_ROSTER("quorum_whole_roster_total"),
+  /** Everyone has spoken, and there is nothing to lose. Only an operator's founding may use it. */
+  FOUNDING("quorum_founding_total");
+
+  /** What the rules ask of one member. */
+  record Witness(Trust trust, boolean hasMessages) {
+    private static final Trust[] TRUSTS = Trust.values();
+
+    static Witness read(Decoder in) {
+      return new Witness(in.choice(TRUSTS), in.flag());
+    }
+
+    void write(Encoder out) {
+      out.choice(trust).flag(hasMessages);
+    }
+  }
+
+  private final String metric;
+
+  QuorumRule(String metric) {
+    this.metric = metric;
+  }
+
+  /** The first rule that these members, each a different server of the roster, satisfy. */
+  static Optional<QuorumRule> metBy(List<Witness> witnesses, Roster roster, boolean founding) {
+    long proven = witnesses.stream().filter(each -> each.trust() == Trust.PROVEN).count();
+    long intact = witnesses.stream().filter(each -> each.trust() != Trust.NONE).count();
+    boolean everyone = witnesses.size() == roster.size();
+    if (proven >= roster.majority()) {
+      return Optional.of(PROVEN_MAJORITY);
+    }
+    if (intact >= roster.majority() + 1) {
+      return Optional.of(INTACT_MAJORITY_PLUS_ONE);
+    }
+    if (everyone && intact >= roster.majority()) {
+      return Optional.of(WHOLE_ROSTER);
+    }
+    if (everyone && founding && witnesses.stream().noneMatch(Witness::hasMessages)) {
+      return Optional.of(FOUNDING);
+    }
+    return Optional.empty();
+  }
+
+  String metric() {
+    return metric;
+  }
+}

@@ -1,0 +1,129 @@
+package tessera.group;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import tessera.base.Counter;
+
+/**
+ * The reports on one proposal, and the Recheck round that makes them simultaneous.
+ *
+ * <p>Reports that were each true once prove nothing together. A member may report, lose its disk,
+ * be flushed into an <em>earlier</em> view by members that have not wedged yet, and there help to
+ * confirm an edit that its report knows nothing of. So a report counts only if the same incarnation
+ * is still on the same promise after all the others have come in.
+ */
+final class Reports {
+  /** Where the old view ends, and who is in the next. */
+  record Cut(
+      Point point, List<Peer> holders, List<Peer> members, QuorumRule rule, boolean adopts) {}
+
+  private final long number;
+  private final Peers peers;
+  private final boolean founding;
+  private final Counter restarts;
+  private final Map<Peer, ChangeMessage.Report> reports =
+      new TreeMap<>(Comparator.comparingInt(Peer::rank));
+  private final Set<Peer> rechecked = new TreeSet<>(Comparator.comparingInt(Peer::rank));
+  private int round;
+  private boolean isRechecking;
+
+  Reports(long number, Peers peers, boolean founding, Counter restarts) {
+    this.number = number;
+    this.peers = peers;
+    this.founding = founding;
+    this.restarts = restarts;
+  }
+
+  void onReport(Peer from, ChangeMessage.Report report) {
+    reports.put(from, report);
+    if (isRechecking) {
+      restarts.increment();
+      isRechecking = false;
+      rechecked.clear();
+    }
+  }
+
+  void onStillWedged(Peer from, int answeredRound) {
+    if (isRechecking && answeredRound == round && reports.containsKey(from)) {
+      rechecked.add(from);
+    }
+  }
+
+  /** Forgets all but these servers. */
+  void retain(List<Peer> servers) {
+    reports.keySet().retainAll(servers);
+    rechecked.retainAll(servers);
+  }
+
+  int count() {
+    return reports.size();
+  }
+
+  boolean isQuorum() {
+    return reports.containsKey(peers.self()) && ruleMetBy(reports.keySet()).isPresent();
+  }
+
+  boolean isRechecking() {
+    return isRechecking;
+  }
+
+  void beginRecheck() {
+    isRechecking = true;
+    round++;
+    rechecked.add(peers.self());
+    for (Peer reporter : reports.keySet()) {
+      if (!reporter.equals(peers.self())) {
+        reporter.send(new ChangeMessage.Recheck(number, round));
+      }
+    }
+  }
+
+  boolean areAllRechecked() {
+    return rechecked.size() == reports.size();
+  }
+
+  /**
+   * The furthest point in the latest view, if the rechecked reports are enough. A view that a dead
+   * coordinator left half installed is thereby adopted: a majority may have logged it unseen.
+   */
+  Optional<Cut> cut() {
+    return ruleMetBy(rechecked)
+        .map(
+            rule -> {
+              List<Peer> members = List.copyOf(rechecked);
+              Point point =
+                  Collections.max(members.stream().map(peer -> reportOf(peer).last()).toList());
+              List<Peer> holders =
+                  members.stream().filter(peer -> reportOf(peer).last().equals(point)).toList();
+              return new Cut(point, holders, members, rule, isHalfInstalled(point.view()));
+            });
+  }
+
+  private boolean isHalfInstalled(long view) {
+    var inView =
+        rechecked.stream()
+            .map(this::reportOf)
+            .filter(report -> report.last().view() == view)
+            .toList();
+    return inView.size() < peers.roster().majority()
+        && inView.stream().noneMatch(ChangeMessage.Report::installed);
+  }
+
+  private Optional<QuorumRule> ruleMetBy(Collection<Peer> servers) {
+    var witnesses = servers.stream().map(peer -> reportOf(peer).witness()).toList();
+    return QuorumRule.metBy(witnesses, peers.roster(), founding);
+  }
+
+  private ChangeMessage.Report reportOf(Peer peer) {
+    return requireNonNull(reports.get(peer));
+  }
+}

@@ -1,0 +1,83 @@
+package tessera.group;
+
+import static java.util.Objects.requireNonNull;
+import static tessera.base.Invariants.invariant;
+
+import org.jspecify.annotations.Nullable;
+
+/** A run of consecutively numbered items, which grows at its end and shrinks at either. */
+final class Ring<T> {
+  private static final int LEAST_CAPACITY = 4;
+
+  private @Nullable Object[] items = new Object[LEAST_CAPACITY];
+  private long first;
+  private int size;
+
+  Ring(long first) {
+    this.first = first;
+  }
+
+  long first() {
+    return first;
+  }
+
+  /** One less than {@link #first} if the ring is empty. */
+  long last() {
+    return first + size - 1;
+  }
+
+  int size() {
+    return size;
+  }
+
+  boolean has(long number) {
+    return number >= first && number <= last();
+  }
+
+  @SuppressWarnings("unchecked")
+  T get(long number) {
+    invariant(has(number), "only what a ring holds is asked of it");
+    return (T) requireNonNull(items[slot(number)]);
+  }
+
+  void add(T item) {
+    if (size == items.length) {
+      resize(2 * size);
+    }
+    items[slot(first + size++)] = item;
+  }
+
+  T removeFirst() {
+    T item = get(first);
+    items[slot(first++)] = null;
+    if (--size == 0 && items.length > 16 * LEAST_CAPACITY) {
+      resize(LEAST_CAPACITY);
+    }
+    return item;
+  }
+
+  T removeLast() {
+    T item = get(last());
+    items[slot(last())] = null;
+    size--;
+    return item;
+  }
+
+  /** Numbers an empty ring anew. */
+  void startAt(long number) {
+    invariant(size == 0, "only an empty ring is renumbered");
+    first = number;
+  }
+
+  private int slot(long number) {
+    return (int) number & (items.length - 1);
+  }
+
+  private void resize(int capacity) {
+    @Nullable Object[] resized = new Object[capacity];
+    for (long number = first; number <= last(); number++) {
+      resized[(int) number & (capacity - 1)] = items[slot(number)];
+    }
+    items = resized;
+  }
+}

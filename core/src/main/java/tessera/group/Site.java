@@ -1,0 +1,21 @@
+package tessera.group;
+
+import java.util.random.RandomGenerator;
+import tessera.base.Member;
+import tessera.log.Log;
+
+/**
+ * What all the replicas on one server share.
+ *
+ * @param catchUps paces the state transfers of joiners
+ * @param optionalChanges paces the view changes that admit a joiner or drop a silent member
+ */
+record Site(
+    Member self,
+    Log log,
+    GroupSettings settings,
+    RandomGenerator random,
+    GroupCounters counters,
+    MemoryBudget memory,
+    Permits catchUps,
+    Pace optionalChanges) {}

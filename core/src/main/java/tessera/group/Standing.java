@@ -1,0 +1,81 @@
+package tessera.group;
+
+import org.jspecify.annotations.Nullable;
+import tessera.base.Decoder;
+import tessera.base.Encoder;
+
+/**
+ * Where a replica stands, told to its roster whenever that changes and to each new incarnation.
+ * This one message is the invitation to a wiped server, the poll before a view change, the news of
+ * a cut, and the request to join. It holds no position, so a working group never sends it.
+ *
+ * @param workingIn the view that the replica has logged and is not wedged in, if any
+ * @param lastView the view of its last entry
+ */
+record Standing(
+    Roster roster,
+    long promise,
+    Mood mood,
+    Entry.@Nullable ViewStart workingIn,
+    long lastView,
+    QuorumRule.Witness witness)
+    implements GroupMessage {
+  static final int TAG = 0;
+
+  /** What a replica thinks should happen. */
+  enum Mood {
+    /** It holds the token, and a majority is behind it. */
+    SEQUENCING,
+    /** Its sequencer is well, and it reaches enough members to take the token itself. */
+    CONTENT,
+    /** Its sequencer is well, but it reaches too few of the others to take over. */
+    SECLUDED,
+    /** It is taking part in a view change that is still under way. */
+    CHANGING,
+    /** It would welcome a view change. */
+    SEEKING,
+    /** It is seeking, and has caught up with a view that it is not in. */
+    READY_TO_JOIN;
+
+    boolean isSatisfied() {
+      return this == SEQUENCING || this == CONTENT || this == SECLUDED;
+    }
+
+    boolean isSeeking() {
+      return this == SEEKING || this == READY_TO_JOIN;
+    }
+  }
+
+  private static final Mood[] MOODS = Mood.values();
+
+  static Standing read(Decoder in) {
+    return new Standing(
+        Roster.read(in),
+        in.number(),
+        in.choice(MOODS),
+        in.flag() && Entry.read(in) instanceof Entry.ViewStart start ? start : null,
+        in.number(),
+        QuorumRule.Witness.read(in));
+  }
+
+  /** What is assumed of a replica that has not spoken yet. */
+  static Standing unheard(Roster roster) {
+    return new Standing(
+        roster, 0, Mood.CHANGING, null, 0, new QuorumRule.Witness(Trust.NONE, true));
+  }
+
+  /** The number of the view that it works in, or 0. */
+  long workingView() {
+    return workingIn == null ? 0 : workingIn.viewNumber();
+  }
+
+  @Override
+  public void write(Encoder out) {
+    roster.write(out.number(TAG));
+    out.number(promise).choice(mood).flag(workingIn != null);
+    if (workingIn != null) {
+      workingIn.write(out);
+    }
+    witness.write(out.number(lastView));
+  }
+}

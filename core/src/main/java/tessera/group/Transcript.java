@@ -1,0 +1,259 @@
+package tessera.group;
+
+import static tessera.base.Invariants.invariant;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import tessera.base.Counter;
+import tessera.base.Decoder;
+import tessera.base.Encoder;
+import tessera.base.Member;
+import tessera.log.Ledger;
+
+/**
+ * One replica's copy of its group's order. All of it is in the log. The entries that are not yet
+ * delivered are in memory too, and so are delivered ones for as long as a member may need them.
+ *
+ * <pre>
+ *   on disk only | kept to send again | safe | logged, may yet be dropped
+ *                ^ firstInMemory      ^ delivered                         ^ last
+ * </pre>
+ */
+final class Transcript {
+  private final Ledger ledger;
+  private final MemoryBudget memory;
+  private final Counter suffixesDropped;
+  private final Ring<Entry> entries = new Ring<>(1);
+  private Prefix delivered = Prefix.EMPTY;
+  private Prefix logged = Prefix.EMPTY;
+  private long safePosition;
+
+  Transcript(Ledger ledger, MemoryBudget memory, Counter suffixesDropped) {
+    this.ledger = ledger;
+    this.memory = memory;
+    this.suffixesDropped = suffixesDropped;
+  }
+
+  Prefix delivered() {
+    return delivered;
+  }
+
+  Prefix logged() {
+    return logged;
+  }
+
+  long last() {
+    return logged.position();
+  }
+
+  long firstInMemory() {
+    return entries.first();
+  }
+
+  Entry entry(long position) {
+    return entries.get(position);
+  }
+
+  /** Whether this log reaches the point. Before {@link #delivered} it cannot tell, and says no. */
+  boolean holds(Point point) {
+    return point.position() > delivered.position()
+        ? point.position() <= last() && entry(point.position()).viewNumber() == point.view()
+        : point.equals(delivered.end());
+  }
+
+  /** Whether the entry follows a point in this log, and would displace nothing that is safe. */
+  boolean canAppend(Entry entry) {
+    return !isSafe(entry.position()) && holds(entry.previous());
+  }
+
+  boolean isSafe(long position) {
+    return position <= safePosition;
+  }
+
+  void append(Entry entry) {
+    append(entry, safePosition);
+  }
+
+  /**
+   * Logs an entry in place of whatever is at or after its position.
+   *
+   * @param safeThrough how far the order that it belongs to is known to be safe
+   */
+  void append(Entry entry, long safeThrough) {
+    if (entry.position() <= last()) {
+      dropFrom(entry.position());
+    }
+    add(entry, safeThrough);
+    ledger.append(entry.position(), toRecord(entry));
+  }
+
+  void markSafe(long position) {
+    safePosition = Math.max(safePosition, Math.min(position, last()));
+  }
+
+  boolean hasSafeEntry() {
+    return delivered.position() < safePosition;
+  }
+
+  /** Counts the next safe entry as delivered. */
+  Entry takeSafeEntry() {
+    Entry entry = entry(delivered.position() + 1);
+    delivered = delivered.plus(entry);
+    return entry;
+  }
+
+  /** Lets delivered entries up to the position go from memory. */
+  void release(long position) {
+    while (entries.first() <= Math.min(position, delivered.position())) {
+      memory.add(-entries.removeFirst().weight());
+    }
+  }
+
+  /** The highest {@code seq} among the member's messages that are logged but not delivered. */
+  long lastUndeliveredSeqOf(Member member) {
+    long seq = 0;
+    View view = delivered.view();
+    for (long position = delivered.position() + 1; position <= last(); position++) {
+      Entry entry = entry(position);
+      if (entry instanceof Entry.ViewStart start) {
+        view = start.view();
+      } else if (entry instanceof Entry.Message message
+          && view.members().get(message.sender()).equals(member)) {
+        seq = message.multicast().seq();
+      }
+    }
+    return seq;
+  }
+
+  /** Whether {@link #read} can begin at the position. */
+  boolean keeps(long position) {
+    return position >= Math.min(entries.first(), ledger.firstIndex());
+  }
+
+  /** Gives a run of entries that begins at {@code from}, or none if that one cannot be read. */
+  void read(long from, long through, int maxBytes, Consumer<List<Entry>> done) {
+    if (from < entries.first()) {
+      ledger.read(
+          from,
+          maxBytes,
+          records ->
+              done.accept(
+                  records.stream().limit(through - from + 1).map(Transcript::entryOf).toList()));
+      return;
+    }
+    var run = new ArrayList<Entry>();
+    for (int bytes = 0; from + run.size() <= through && bytes < maxBytes; ) {
+      Entry entry = entry(from + run.size());
+      run.add(entry);
+      bytes += entry.weight();
+    }
+    done.accept(run);
+  }
+
+  /** Reads one entry from the log. The callback always comes later. */
+  void readBack(long position, Consumer<Optional<Entry>> done) {
+    ledger.read(
+        position, 1, records -> done.accept(records.stream().findFirst().map(Transcript::entryOf)));
+  }
+
+  /** Lets the log forget the delivered entries, for which the application's state now stands. */
+  void checkpoint(byte[] state) {
+    ledger.checkpoint(
+        delivered.position(), new Snapshot(delivered, state).toBytes(), undeliveredRecords());
+  }
+
+  /** Jumps to a peer's snapshot, in one atomic step of the log. */
+  void install(Snapshot snapshot) {
+    jumpTo(snapshot.prefix());
+    ledger.replace(delivered.position(), snapshot.toBytes(), undeliveredRecords());
+  }
+
+  /**
+   * Reads the log back after a start.
+   *
+   * @param deliver called after each entry, so that memory need not hold them all
+   */
+  void recover(Consumer<byte[]> restore, Runnable deliver) {
+    ledger.replay(
+        checkpoint -> {
+          Snapshot snapshot = Snapshot.fromBytes(checkpoint);
+          jumpTo(snapshot.prefix());
+          restore.accept(snapshot.state());
+        },
+        record -> {
+          var in = new Decoder(record);
+          Entry entry = Entry.read(in);
+          add(entry, entry.position() - in.number());
+          deliver.run();
+          release(Long.MAX_VALUE);
+        });
+  }
+
+  void erase() {
+    clearMemory();
+    ledger.erase();
+  }
+
+  private void add(Entry entry, long safeThrough) {
+    logged = logged.plus(entry);
+    entries.add(entry);
+    memory.add(entry.weight());
+    markSafe(safeThrough);
+  }
+
+  private void dropFrom(long position) {
+    invariant(position > safePosition, "a safe entry is never dropped");
+    suffixesDropped.increment();
+    while (entries.last() >= position) {
+      memory.add(-entries.removeLast().weight());
+    }
+    logged = delivered;
+    while (last() < entries.last()) {
+      logged = logged.plus(entry(last() + 1));
+    }
+  }
+
+  private void jumpTo(Prefix prefix) {
+    invariant(prefix.position() >= delivered.position(), "delivery never goes back");
+    // Entries that continue the snapshot may have been acknowledged, so they stay. Any others
+    // contradict what was delivered, and can never be safe.
+    boolean continuesIt = holds(prefix.end());
+    delivered = prefix;
+    if (continuesIt) {
+      release(prefix.position());
+    } else {
+      invariant(safePosition <= prefix.position(), "a safe entry is never dropped");
+      clearMemory();
+      entries.startAt(prefix.position() + 1);
+      logged = prefix;
+    }
+    markSafe(prefix.position());
+  }
+
+  private void clearMemory() {
+    while (entries.size() > 0) {
+      memory.add(-entries.removeFirst().weight());
+    }
+  }
+
+  private List<byte[]> undeliveredRecords() {
+    var records = new ArrayList<byte[]>();
+    for (long position = delivered.position() + 1; position <= last(); position++) {
+      records.add(toRecord(entry(position)));
+    }
+    return records;
+  }
+
+  /** Each record says how far behind it the safe entries end, so recovery can deliver those. */
+  private byte[] toRecord(Entry entry) {
+    var out = new Encoder(entry.weight());
+    entry.write(out);
+    return out.number(Math.max(0, entry.position() - safePosition)).toBytes();
+  }
+
+  private static Entry entryOf(byte[] record) {
+    return Entry.read(new Decoder(record));
+  }
+}

@@ -1,0 +1,71 @@
+package tessera.group;
+
+import java.util.List;
+import tessera.base.Encoder;
+
+/** A request for a piece of the order, and its answers, which repeat its {@code id}. */
+sealed interface TransferMessage extends GroupMessage {
+  long id();
+
+  default int weight() {
+    return 0;
+  }
+
+  /**
+   * Asks for what comes after a position.
+   *
+   * @param view the view whose order is wanted, safe or not; or {@link #DELIVERED}
+   */
+  record Fetch(long id, long after, long view, boolean needsSnapshot) implements TransferMessage {
+    static final int TAG = 10;
+
+    /** Asks only for what is delivered, and so belongs to every view to come. */
+    static final long DELIVERED = 0;
+
+    @Override
+    public void write(Encoder out) {
+      out.number(TAG).number(id).number(after).number(view).flag(needsSnapshot);
+    }
+  }
+
+  /** The next entries, and how far the donor had delivered. */
+  record Tail(long id, List<Entry> entries, long delivered, boolean more)
+      implements TransferMessage {
+    static final int TAG = 11;
+
+    @Override
+    public int weight() {
+      return entries.stream().mapToInt(Entry::weight).sum();
+    }
+
+    @Override
+    public void write(Encoder out) {
+      out.number(TAG).number(id).list(entries, Entry::write).number(delivered).flag(more);
+    }
+  }
+
+  /** The next piece of a snapshot. */
+  record Chunk(long id, byte[] bytes, boolean more) implements TransferMessage {
+    static final int TAG = 12;
+
+    @Override
+    public int weight() {
+      return bytes.length;
+    }
+
+    @Override
+    public void write(Encoder out) {
+      out.number(TAG).number(id).bytes(bytes).flag(more);
+    }
+  }
+
+  /** The donor cannot vouch for what was asked. */
+  record Unavailable(long id) implements TransferMessage {
+    static final int TAG = 13;
+
+    @Override
+    public void write(Encoder out) {
+      out.number(TAG).number(id);
+    }
+  }
+}

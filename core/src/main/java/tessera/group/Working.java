@@ -1,0 +1,190 @@
+package tessera.group;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static tessera.base.Invariants.invariant;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tessera.runtime.Clock;
+
+/**
+ * In a view. The member goes on working even while it would welcome another, since only a promise
+ * ends its part in this one. The sequencer also looks after the view: it admits joiners, drops the
+ * members that are gone, and passes the token.
+ */
+final class Working implements Phase {
+  /** A member this near to the end of the order can take the token without a pause. */
+  private static final int LEVEL_ENTRIES = 64;
+
+  /** A joiner that was too slow for one view change must not wedge the group over and over. */
+  private static final long SETTLE_NANOS = MILLISECONDS.toNanos(250);
+
+  private final Entry.ViewStart start;
+  private final Seats seats;
+  private final Holdings holdings;
+  private final Peers peers;
+  private final Candidacy candidacy;
+  private final Site site;
+  private final OrderedMulticast multicast;
+  private final long settledNanos;
+  private long changeNanos = Clock.NEVER;
+
+  Working(Entry.ViewStart start, Holdings holdings, Candidacy candidacy, Site site) {
+    this.start = start;
+    this.holdings = holdings;
+    this.peers = holdings.peers();
+    this.candidacy = candidacy;
+    this.site = site;
+    this.seats = new Seats(start.view(), peers);
+    this.multicast = new OrderedMulticast(seats, holdings, site);
+    this.settledNanos = holdings.waker().nowNanos() + SETTLE_NANOS;
+    invariant(holdings.credentials().promise() <= start.viewNumber(), "a promise is kept");
+    holdings.credentials().onFlushed(start.viewNumber());
+  }
+
+  Entry.ViewStart start() {
+    return start;
+  }
+
+  /** Whether it has delivered the view, and is not left behind in it by a full disk. */
+  boolean isDelivering() {
+    return holdings.transcript().delivered().position() >= start.position()
+        && (peers.self().hasRoom() || !multicast.isBehind());
+  }
+
+  /** False if the message does not belong to this view. */
+  boolean onMessage(Peer from, ViewMessage message) {
+    int seat = seats.of(from);
+    if (seat < 0 || message.view() != start.viewNumber()) {
+      return false;
+    }
+    multicast.onMessage(seat, message);
+    return true;
+  }
+
+  @Nullable ViewMessage poll(Peer to) {
+    int seat = seats.of(to);
+    return seat < 0 ? null : multicast.poll(seat);
+  }
+
+  void afterDelivery() {
+    multicast.afterDelivery();
+  }
+
+  long stablePosition() {
+    return multicast.stablePosition();
+  }
+
+  @Override
+  public Phase step(Next next) {
+    multicast.beforeDelivery();
+    if (holdings.audit().hasDiverged() && holdings.fetcher().isIdle()) {
+      holdings
+          .fetcher()
+          .rebuild(
+              peers.othersAlive(peer -> peer.standing().workingView() == start.viewNumber()),
+              start.viewNumber());
+    }
+    Standing.Mood mood = mood();
+    if (mood.isSeeking()) {
+      return candidacy.due().map(next::coordinate).orElse(this);
+    }
+    candidacy.withdraw();
+    if (!holdings.transcript().isSafe(start.position())) {
+      return this;
+    }
+    candidacy.onInstalled();
+    if (mood != Standing.Mood.SEQUENCING) {
+      return this;
+    }
+    if (isChangeDue()) {
+      List<Peer> invited = peers.alive(peer -> isPresent(peer) || isJoiner(peer));
+      if (peers.couldFormQuorum(invited, false)) {
+        return next.coordinate(invited);
+      }
+    }
+    passTokenIfDue();
+    return this;
+  }
+
+  @Override
+  public Standing.Mood mood() {
+    int sequencer = holdings.transcript().logged().sequencer();
+    if (!seats.isPresent(seats.own()) || !seats.isPresent(sequencer)) {
+      return Standing.Mood.SEEKING;
+    }
+    boolean hasMajority = peers.isMajority(this::isPresent);
+    if (sequencer == seats.own()) {
+      return hasMajority ? Standing.Mood.SEQUENCING : Standing.Mood.SEEKING;
+    }
+    // A sequencer that answers is still missed if it says that it has no majority.
+    Standing theirs = seats.peer(sequencer).standing();
+    if (theirs.promise() == start.viewNumber() && theirs.mood().isSeeking()) {
+      return Standing.Mood.SEEKING;
+    }
+    return hasMajority ? Standing.Mood.CONTENT : Standing.Mood.SECLUDED;
+  }
+
+  @Override
+  public void close() {
+    multicast.close();
+  }
+
+  private boolean isPresent(Peer peer) {
+    int seat = seats.of(peer);
+    return seat >= 0 && seats.isPresent(seat);
+  }
+
+  private boolean isJoiner(Peer peer) {
+    return peer.isAlive()
+        && peer.standing().mood() == Standing.Mood.READY_TO_JOIN
+        && !isPresent(peer);
+  }
+
+  private boolean isChangeDue() {
+    if (!needsOtherMembers()) {
+      changeNanos = Clock.NEVER;
+      return false;
+    }
+    Waker waker = holdings.waker();
+    if (changeNanos == Clock.NEVER && waker.isPast(settledNanos)) {
+      changeNanos = site.optionalChanges().book(waker.nowNanos());
+    }
+    return changeNanos != Clock.NEVER && waker.isPast(changeNanos);
+  }
+
+  /** A member that is merely silent costs nothing, since the majority carries on without it. */
+  private boolean needsOtherMembers() {
+    for (Peer peer : peers.all()) {
+      if (isJoiner(peer) || (peer.isGone() && seats.includes(peer))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The token goes home when home has been steady, and away from a disk that is full. */
+  private void passTokenIfDue() {
+    for (Peer peer : peers.all()) {
+      boolean isDue = !peers.self().hasRoom() || (peer.rank() == 0 && peer.isSteady());
+      if (isDue && canTakeToken(peer)) {
+        multicast.passToken(seats.of(peer));
+        site.counters().tokensPassed.increment();
+        holdings.waker().wake();
+        return;
+      }
+    }
+  }
+
+  private boolean canTakeToken(Peer peer) {
+    int seat = seats.of(peer);
+    Prefix logged = holdings.transcript().logged();
+    return seat >= 0
+        && seats.isListening(seat)
+        && peer.isAlive()
+        && peer.hasRoom()
+        && peer.standing().mood() == Standing.Mood.CONTENT
+        && multicast.syncedBy(seat)
+            >= Math.max(logged.tokenPosition(), logged.position() - LEVEL_ENTRIES);
+  }
+}
