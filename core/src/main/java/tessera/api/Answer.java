@@ -47,6 +47,9 @@ public sealed interface Answer {
   /** A read's answer. */
   record Found(Event.Snapshot snapshot) implements Answer {}
 
+  /** A barrier's answer: no edit beyond {@code seq} was confirmed before it was asked. */
+  record Reached(long seq) implements Answer {}
+
   /** Consecutive edits from a board's history. */
   record Edits(List<Event.Edit> events) implements Answer {}
 

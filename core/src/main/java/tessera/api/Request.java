@@ -21,6 +21,9 @@ public sealed interface Request {
   /** A read: linearizable, or with {@code atLeast} from any replica that has come so far. */
   record Read(String board, OptionalLong atLeast) implements Request {}
 
+  /** A linearizable read of nothing but the board's {@code seq}. */
+  record Barrier(String board) implements Request {}
+
   /** Up to {@code limit} applied edits, from {@code after + 1} on. */
   record History(String board, long after, int limit) implements Request {}
 

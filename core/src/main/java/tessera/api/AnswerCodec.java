@@ -1,0 +1,80 @@
+package tessera.api;
+
+import static tessera.base.Invariants.invariant;
+
+import java.util.Map;
+import java.util.TreeMap;
+import tessera.base.Decoder;
+import tessera.base.Encoder;
+
+/** An {@link Answer} as it travels between servers. */
+public final class AnswerCodec {
+  private enum Kind {
+    CONFIRMED,
+    REJECTED,
+    REFUSED,
+    UNKNOWN,
+    INVALID,
+    FOUND,
+    REACHED,
+    EDITS,
+    CREATED,
+    WATCHING
+  }
+
+  private AnswerCodec() {}
+
+  public static void write(Answer answer, Encoder out) {
+    if (answer instanceof Answer.Confirmed confirmed) {
+      out.choice(Kind.CONFIRMED);
+      out.list(
+          new TreeMap<>(confirmed.seqs()).entrySet(),
+          (seq, to) -> to.string(seq.getKey()).number(seq.getValue()));
+    } else if (answer instanceof Answer.Rejected rejected) {
+      out.choice(Kind.REJECTED).string(rejected.board()).number(rejected.seq());
+      out.string(rejected.reason()).string(rejected.message());
+    } else if (answer instanceof Answer.Refused refused) {
+      out.choice(Kind.REFUSED).choice(refused.reason());
+      out.string(refused.message()).number(refused.retryAfterMillis());
+    } else if (answer instanceof Answer.Unknown unknown) {
+      out.choice(Kind.UNKNOWN).string(unknown.message());
+    } else if (answer instanceof Answer.Invalid invalid) {
+      out.choice(Kind.INVALID).choice(invalid.reason()).string(invalid.message());
+    } else if (answer instanceof Answer.Found found) {
+      EventCodec.writeSnapshot(found.snapshot(), out.choice(Kind.FOUND));
+    } else if (answer instanceof Answer.Reached reached) {
+      out.choice(Kind.REACHED).number(reached.seq());
+    } else if (answer instanceof Answer.Edits edits) {
+      out.choice(Kind.EDITS).list(edits.events(), EventCodec::writeEdit);
+    } else if (answer instanceof Answer.Created created) {
+      out.choice(Kind.CREATED).flag(created.fresh());
+    } else {
+      invariant(answer instanceof Answer.Watching, "every answer has an encoding");
+      out.choice(Kind.WATCHING);
+    }
+  }
+
+  public static Answer read(Decoder in) {
+    return switch (in.choice(Kind.values())) {
+      case CONFIRMED -> new Answer.Confirmed(readSeqs(in));
+      case REJECTED -> new Answer.Rejected(in.string(), in.number(), in.string(), in.string());
+      case REFUSED ->
+          new Answer.Refused(in.choice(Answer.Refused.Reason.values()), in.string(), in.int31());
+      case UNKNOWN -> new Answer.Unknown(in.string());
+      case INVALID -> new Answer.Invalid(in.choice(Answer.Invalid.Reason.values()), in.string());
+      case FOUND -> new Answer.Found(EventCodec.readSnapshot(in));
+      case REACHED -> new Answer.Reached(in.number());
+      case EDITS -> new Answer.Edits(in.list(EventCodec::readEdit));
+      case CREATED -> new Answer.Created(in.flag());
+      case WATCHING -> new Answer.Watching();
+    };
+  }
+
+  private static Map<String, Long> readSeqs(Decoder in) {
+    var seqs = new TreeMap<String, Long>();
+    for (int left = in.int31(); left > 0; left--) {
+      seqs.put(in.string(), in.number());
+    }
+    return seqs;
+  }
+}

@@ -1,0 +1,82 @@
+package tessera.api;
+
+import static tessera.base.Invariants.invariant;
+
+import tessera.app.StateHash;
+import tessera.base.Decoder;
+import tessera.base.Encoder;
+import tessera.base.ServerId;
+
+/** An {@link Event} as it travels between servers. */
+public final class EventCodec {
+  private enum Kind {
+    SNAPSHOT,
+    EDIT,
+    VIEW,
+    STALLED,
+    LIVE
+  }
+
+  private EventCodec() {}
+
+  public static void write(Event event, Encoder out) {
+    if (event instanceof Event.Snapshot snapshot) {
+      writeSnapshot(snapshot, out.choice(Kind.SNAPSHOT));
+    } else if (event instanceof Event.Edit edit) {
+      writeEdit(edit, out.choice(Kind.EDIT));
+    } else if (event instanceof Event.View view) {
+      out.choice(Kind.VIEW).string(view.board()).number(view.view()).number(view.seq());
+      out.list(view.members(), ServerId::write);
+    } else if (event instanceof Event.Stalled stalled) {
+      out.choice(Kind.STALLED).string(stalled.board()).string(stalled.reason());
+    } else {
+      invariant(event instanceof Event.Live, "every event has an encoding");
+      out.choice(Kind.LIVE).string(event.board());
+    }
+  }
+
+  public static Event read(Decoder in) {
+    return switch (in.choice(Kind.values())) {
+      case SNAPSHOT -> readSnapshot(in);
+      case EDIT -> readEdit(in);
+      case VIEW -> new Event.View(in.string(), in.number(), in.number(), in.list(ServerId::read));
+      case STALLED -> new Event.Stalled(in.string(), in.string());
+      case LIVE -> new Event.Live(in.string());
+    };
+  }
+
+  static void writeSnapshot(Event.Snapshot snapshot, Encoder out) {
+    writeHash(snapshot.hash(), out.string(snapshot.board()).number(snapshot.seq()));
+    out.number(snapshot.view()).bytes(snapshot.stateJson());
+  }
+
+  static Event.Snapshot readSnapshot(Decoder in) {
+    return new Event.Snapshot(in.string(), in.number(), readHash(in), in.number(), in.bytes());
+  }
+
+  static void writeEdit(Event.Edit edit, Encoder out) {
+    writeHash(edit.hash(), out.string(edit.board()).number(edit.seq()));
+    out.number(edit.view()).string(edit.subject()).string(edit.client());
+    out.number(edit.n()).bytes(edit.opsJson());
+  }
+
+  static Event.Edit readEdit(Decoder in) {
+    return new Event.Edit(
+        in.string(),
+        in.number(),
+        readHash(in),
+        in.number(),
+        in.string(),
+        in.string(),
+        in.number(),
+        in.bytes());
+  }
+
+  private static void writeHash(StateHash hash, Encoder out) {
+    out.fixed64(hash.high()).fixed64(hash.low());
+  }
+
+  private static StateHash readHash(Decoder in) {
+    return new StateHash(in.fixed64(), in.fixed64());
+  }
+}

@@ -1,0 +1,79 @@
+package tessera.api;
+
+import static tessera.base.Invariants.invariant;
+
+import java.util.OptionalLong;
+import tessera.base.Decoder;
+import tessera.base.Encoder;
+import tessera.base.ServerId;
+
+/** A {@link Request} as it travels between servers. */
+public final class RequestCodec {
+  private enum Kind {
+    EDIT,
+    READ,
+    BARRIER,
+    HISTORY,
+    CREATE_BOARD,
+    FOUND_CLUSTER
+  }
+
+  private RequestCodec() {}
+
+  public static void write(Request request, Encoder out) {
+    if (request instanceof Request.Edit edit) {
+      out.choice(Kind.EDIT).string(edit.subject()).string(edit.client());
+      out.number(edit.n()).number(edit.atMillis()).number(edit.settled());
+      out.list(edit.parts(), (part, to) -> to.string(part.board()).bytes(part.opsJson()));
+    } else if (request instanceof Request.Read read) {
+      writeSeq(read.atLeast(), out.choice(Kind.READ).string(read.board()));
+    } else if (request instanceof Request.Barrier barrier) {
+      out.choice(Kind.BARRIER).string(barrier.board());
+    } else if (request instanceof Request.History history) {
+      out.choice(Kind.HISTORY).string(history.board());
+      out.number(history.after()).number(history.limit());
+    } else if (request instanceof Request.CreateBoard create) {
+      out.choice(Kind.CREATE_BOARD).string(create.board()).string(create.app());
+      out.number(create.replicas()).string(create.affinity());
+      out.list(create.servers(), ServerId::write).bytes(create.initJson());
+    } else {
+      invariant(request instanceof Request.FoundCluster, "every request has an encoding");
+      out.choice(Kind.FOUND_CLUSTER);
+    }
+  }
+
+  public static Request read(Decoder in) {
+    return switch (in.choice(Kind.values())) {
+      case EDIT ->
+          new Request.Edit(
+              in.string(),
+              in.string(),
+              in.number(),
+              in.number(),
+              in.number(),
+              in.list(from -> new Request.Part(from.string(), from.bytes())));
+      case READ -> new Request.Read(in.string(), readSeq(in));
+      case BARRIER -> new Request.Barrier(in.string());
+      case HISTORY -> new Request.History(in.string(), in.number(), in.int31());
+      case CREATE_BOARD ->
+          new Request.CreateBoard(
+              in.string(),
+              in.string(),
+              in.int31(),
+              in.string(),
+              in.list(ServerId::read),
+              in.bytes());
+      case FOUND_CLUSTER -> new Request.FoundCluster();
+    };
+  }
+
+  /** Writes a sequence number that may be left out. */
+  public static void writeSeq(OptionalLong seq, Encoder out) {
+    out.flag(seq.isPresent());
+    seq.ifPresent(out::number);
+  }
+
+  public static OptionalLong readSeq(Decoder in) {
+    return in.flag() ? OptionalLong.of(in.number()) : OptionalLong.empty();
+  }
+}

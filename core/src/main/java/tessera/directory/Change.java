@@ -1,0 +1,47 @@
+package tessera.directory;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import tessera.base.ServerId;
+import tessera.group.GroupId;
+import tessera.group.Roster;
+
+/**
+ * An edit of the directory. Each names what it expects to find, so one that arrives late or twice
+ * is rejected and does no harm.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "op")
+public sealed interface Change {
+  /** The first edit: gives the cluster its id, which is random and not 0. */
+  record FoundCluster(long cluster, Roster seeds) implements Change {}
+
+  /**
+   * Records a server's start.
+   *
+   * @param replaces the incarnation on record, or 0. Without it, a dead incarnation's delayed
+   *     registration could overwrite its successor's
+   */
+  record Register(ServerEntry server, long replaces) implements Change {}
+
+  /**
+   * Places a new board and names its founders.
+   *
+   * @param down the servers that the asker believes to be down
+   */
+  record CreateBoard(String board, BoardSettings settings, String initJson, List<ServerId> down)
+      implements Change {}
+
+  /** Gives up a group whose founding has not finished, and places its board afresh. */
+  record Refound(String board, GroupId group, List<ServerId> down) implements Change {}
+
+  /** Opens a board to edits: its first message is safe in this group. */
+  record MarkFounded(String board, GroupId group) implements Change {}
+
+  static Change fromJson(byte[] json) {
+    return Json.read(json, Change.class);
+  }
+
+  default byte[] toJson() {
+    return Json.write(this);
+  }
+}

@@ -1,0 +1,60 @@
+package tessera.directory;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tessera.app.BadInputException;
+import tessera.app.StateHash;
+import tessera.base.ServerId;
+import tessera.group.GroupId;
+import tessera.group.Roster;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The directory's records as JSON. Equal records have equal bytes. */
+final class Json {
+  private interface AsName {
+    @JsonValue
+    String name();
+  }
+
+  private interface AsNumber {
+    @JsonValue
+    int number();
+  }
+
+  private interface AsServers {
+    @JsonValue
+    List<ServerId> servers();
+  }
+
+  private static final JsonMapper MAPPER =
+      JsonMapper.builder()
+          .addMixIn(ServerId.class, AsName.class)
+          .addMixIn(GroupId.class, AsNumber.class)
+          .addMixIn(Roster.class, AsServers.class)
+          .build();
+
+  private Json() {}
+
+  static byte[] write(Object value) {
+    return MAPPER.writeValueAsBytes(value);
+  }
+
+  static <T> T read(byte[] json, Class<T> type) {
+    try {
+      return MAPPER.readValue(json, type);
+    } catch (JacksonException e) {
+      throw new BadInputException("not a " + type.getSimpleName() + ": " + e.getOriginalMessage());
+    }
+  }
+
+  static StateHash hash(@Nullable Object value) {
+    if (value == null) {
+      return StateHash.ZERO;
+    }
+    var hash = Hashing.xxh3_128().hashBytesTo128Bits(write(value));
+    return new StateHash(hash.getMostSignificantBits(), hash.getLeastSignificantBits());
+  }
+}

@@ -1,0 +1,187 @@
+package tessera.routing;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
+import tessera.api.Reply;
+import tessera.api.Request;
+import tessera.base.Counter;
+import tessera.base.Metrics;
+import tessera.base.ServerId;
+import tessera.group.GroupId;
+
+/** Sees requests through: to the local replica first, then round the roster. */
+final class Errands {
+  /** Beyond this many open requests, new ones are refused as overloaded. */
+  static final int MAX_OPEN = 100_000;
+
+  private final ServerId self;
+  private final Replicas replicas;
+  private final Calls calls;
+  private final Neighbours neighbours;
+  private final Deadlines deadlines;
+  private final Counter open;
+  private final Counter timedOut;
+
+  /** Where a group's token was last said to be, if not at home. At most one entry a board. */
+  private final Map<GroupId, ServerId> strayTokens = new HashMap<>();
+
+  Errands(
+      ServerId self,
+      Replicas replicas,
+      Calls calls,
+      Neighbours neighbours,
+      Deadlines deadlines,
+      Metrics metrics) {
+    this.self = self;
+    this.replicas = replicas;
+    this.calls = calls;
+    this.neighbours = neighbours;
+    this.deadlines = deadlines;
+    this.open = metrics.counter("requests_open", "Requests that await their answer");
+    this.timedOut = metrics.counter("requests_timed_out_total", "Requests that met their deadline");
+  }
+
+  void submit(Route route, Request request, long deadlineNanos, Consumer<Reply> reply) {
+    if (open.value() >= MAX_OPEN) {
+      reply.accept(new Reply(Refusals.overloaded(self + " has too many requests open"), null));
+      return;
+    }
+    open.increment();
+    new Errand(route, request, deadlineNanos, reply).start();
+  }
+
+  int likelySequencerRank(Route route) {
+    ServerId stray = strayTokens.get(route.group());
+    return stray == null ? 0 : Math.max(0, route.roster().rankOf(stray));
+  }
+
+  /**
+   * One request, with one attempt under way at a time. Trying an edit again elsewhere is safe,
+   * because a board applies it once; what needs care is what may be said when all attempts fail.
+   */
+  private final class Errand implements Runnable {
+    private final Route route;
+    private final Request request;
+    private final Consumer<Reply> reply;
+    private final Deadlines.Deadline deadline;
+    private @Nullable Round round;
+    private Calls.@Nullable Call call;
+    private boolean withLocalReplica;
+    private boolean done;
+
+    /** Whether an attempt that has ended may yet take effect. */
+    private boolean inDoubt;
+
+    /** The most telling of the failures so far. */
+    private @Nullable Answer failure;
+
+    Errand(Route route, Request request, long deadlineNanos, Consumer<Reply> reply) {
+      this.route = route;
+      this.request = request;
+      this.reply = reply;
+      this.deadline = deadlines.at(deadlineNanos, this::onDeadline);
+    }
+
+    void start() {
+      // A server whose own disk has stalled does better to ask the others.
+      if (route.roster().rankOf(self) >= 0 && !neighbours.isDown(self)) {
+        withLocalReplica = true;
+        replicas.serve(route.group(), request, local -> onReply(self, local));
+      } else {
+        run();
+      }
+    }
+
+    /** Makes the next attempt, waits until one can be made, or gives up. */
+    @Override
+    public void run() {
+      if (done) {
+        return;
+      }
+      if (round == null) {
+        round = new Round(route.roster(), likelySequencerRank(route), self, neighbours);
+      }
+      ServerId peer = round.next();
+      if (peer != null) {
+        call = calls.call(peer, route.group(), request, remote -> onReply(peer, remote));
+        if (call == null) {
+          onReply(peer, new Reply(Refusals.overloaded("too much is queued for " + peer), null));
+        }
+      } else if (round.isOver()) {
+        fail(
+            failure != null
+                ? failure
+                : Refusals.noMajority(self + " can reach none of " + route.roster().servers()));
+      } else {
+        neighbours.awaitVerdict(this);
+      }
+    }
+
+    private void onReply(ServerId from, Reply given) {
+      if (done) {
+        return;
+      }
+      withLocalReplica = false;
+      call = null;
+      Answer answer = given.answer();
+      if (answer instanceof Answer.Unknown) {
+        inDoubt = true;
+        run();
+      } else if (answer instanceof Answer.Refused) {
+        failure = failure == null ? answer : failure;
+        run();
+      } else if (answer instanceof Answer.Invalid invalid) {
+        if (invalid.reason() == Answer.Invalid.Reason.GONE) {
+          // Each member keeps as much history as its own disk allows.
+          failure = answer;
+          run();
+        } else {
+          fail(answer);
+        }
+      } else if (from.equals(self)) {
+        finish(given);
+      } else {
+        ServerId sequencer = given.sooner() == null ? from : given.sooner();
+        noteSequencer(sequencer);
+        finish(new Reply(answer, sequencer.equals(self) ? null : sequencer));
+      }
+    }
+
+    private void noteSequencer(ServerId sequencer) {
+      if (sequencer.equals(route.roster().server(0))) {
+        strayTokens.remove(route.group());
+      } else {
+        strayTokens.put(route.group(), sequencer);
+      }
+    }
+
+    private void onDeadline() {
+      timedOut.increment();
+      neighbours.stopAwaiting(this);
+      inDoubt |= withLocalReplica || (call != null && !call.withdraw());
+      fail(Refusals.noMajority(route.board() + " did not answer in time"));
+    }
+
+    /** Refused and invalid both promise that nothing happened, so doubt outranks them. */
+    private void fail(Answer answer) {
+      boolean unknown = inDoubt && request instanceof Request.Edit;
+      finish(
+          new Reply(
+              unknown
+                  ? new Answer.Unknown(
+                      route.board() + " has not told the edit's outcome: send it again")
+                  : answer,
+              null));
+    }
+
+    private void finish(Reply last) {
+      done = true;
+      deadline.cancel();
+      open.add(-1);
+      reply.accept(last);
+    }
+  }
+}

@@ -1,0 +1,71 @@
+package tessera.routing;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Service;
+import tessera.board.Board;
+import tessera.group.GroupId;
+
+/**
+ * Feeds from this server's own replicas. A replica that must catch up merely falls silent; here its
+ * feeds are closed, so that their watchers move to another member.
+ */
+final class LocalFeeds {
+  private final Replicas replicas;
+  private final Map<GroupId, Set<Tap>> taps = new HashMap<>();
+
+  LocalFeeds(Replicas replicas) {
+    this.replicas = replicas;
+  }
+
+  /** Opens the feed within this call, or returns null if there is no replica fit to show. */
+  Service.@Nullable Watch open(GroupId group, OptionalLong after, Feed feed) {
+    Board board = replicas.watchable(group);
+    if (board == null) {
+      return null;
+    }
+    var tap = new Tap(group, feed, board.watch(after, feed::onEvent));
+    taps.computeIfAbsent(group, unused -> new LinkedHashSet<>()).add(tap);
+    feed.onOpened(Replicas.isStalled(board));
+    return tap;
+  }
+
+  void onBoardChanged(Board board) {
+    GroupId group = board.group().id();
+    Set<Tap> open = taps.get(group);
+    if (open != null && replicas.watchable(group) == null) {
+      for (Tap tap : new ArrayList<>(open)) {
+        if (open.contains(tap)) {
+          tap.cancel();
+          tap.feed.onClosed();
+        }
+      }
+    }
+  }
+
+  private final class Tap implements Service.Watch {
+    private final GroupId group;
+    private final Feed feed;
+    private final Service.Watch watch;
+
+    Tap(GroupId group, Feed feed, Service.Watch watch) {
+      this.group = group;
+      this.feed = feed;
+      this.watch = watch;
+    }
+
+    @Override
+    public void cancel() {
+      watch.cancel();
+      Set<Tap> open = taps.get(group);
+      if (open != null && open.remove(this) && open.isEmpty()) {
+        taps.remove(group);
+      }
+    }
+  }
+}

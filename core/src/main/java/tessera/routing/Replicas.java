@@ -1,0 +1,86 @@
+package tessera.routing;
+
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
+import tessera.api.Reply;
+import tessera.api.Request;
+import tessera.base.ServerId;
+import tessera.board.Board;
+import tessera.board.Boards;
+import tessera.group.Group;
+import tessera.group.GroupId;
+
+/** Serves requests from this server's own replicas, whoever asks. */
+final class Replicas {
+  private final ServerId self;
+  private final Boards boards;
+  private final Supplier<Answer> foundCluster;
+
+  Replicas(ServerId self, Boards boards, Supplier<Answer> foundCluster) {
+    this.self = self;
+    this.boards = boards;
+    this.foundCluster = foundCluster;
+  }
+
+  /** Replies at most once, perhaps at once, and names the sequencer if that is another server. */
+  void serve(GroupId group, Request request, Consumer<Reply> reply) {
+    if (request instanceof Request.FoundCluster) {
+      reply.accept(new Reply(foundCluster.get(), null));
+      return;
+    }
+    Board board = boards.get(group);
+    if (board == null || !board.isCreated()) {
+      reply.accept(new Reply(Refusals.catchingUp(self + " has no copy of the board yet"), null));
+      return;
+    }
+    Consumer<Answer> answer = given -> reply.accept(new Reply(given, sequencerElsewhere(board)));
+    if (request instanceof Request.Edit edit) {
+      board.edit(edit, answer);
+    } else if (request instanceof Request.Read read) {
+      board.read(read, answer);
+    } else if (request instanceof Request.History history) {
+      board.history(history, answer);
+    } else if (request instanceof Request.Barrier) {
+      barrier(board, answer);
+    } else {
+      answer.accept(
+          new Answer.Invalid(Answer.Invalid.Reason.MALFORMED, "not a request to a board"));
+    }
+  }
+
+  /** The replica, if what it has delivered may be shown to a watcher. */
+  @Nullable Board watchable(GroupId group) {
+    Board board = boards.get(group);
+    return board != null && board.isCreated() && (isWorking(board) || isStalled(board))
+        ? board
+        : null;
+  }
+
+  static boolean isStalled(Board board) {
+    return board.group().status() == Group.Status.STALLED;
+  }
+
+  private static boolean isWorking(Board board) {
+    Group.Status status = board.group().status();
+    return status == Group.Status.MEMBER || status == Group.Status.CHANGING_VIEW;
+  }
+
+  private void barrier(Board board, Consumer<Answer> answer) {
+    Runnable stalled =
+        () -> answer.accept(Refusals.noMajority(self + " is out of touch with a majority"));
+    if (isWorking(board)) {
+      board.group().afterBarrier(() -> answer.accept(new Answer.Reached(board.seq())), stalled);
+    } else if (isStalled(board)) {
+      stalled.run();
+    } else {
+      answer.accept(Refusals.catchingUp(self + " is catching up"));
+    }
+  }
+
+  private @Nullable ServerId sequencerElsewhere(Board board) {
+    ServerId sequencer = board.group().sequencer();
+    return self.equals(sequencer) ? null : sequencer;
+  }
+}

@@ -1,0 +1,155 @@
+package tessera.routing;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
+import tessera.api.Event;
+import tessera.api.Reply;
+import tessera.api.Service;
+import tessera.base.Counter;
+import tessera.base.Member;
+import tessera.base.Metrics;
+import tessera.base.ServerId;
+import tessera.link.Links;
+import tessera.liveness.Liveness;
+
+/**
+ * Answers peers' calls and feeds their subscriptions, from this server's own replicas.
+ *
+ * <p>Nothing piles up for a slow peer. Its feed is closed behind the events already queued, and it
+ * subscribes again from the last that it got: the board's history is the buffer.
+ */
+final class Responder {
+  static final int MAX_FEEDS_PER_PEER = 100_000;
+
+  private final Links links;
+  private final Lanes lanes;
+  private final Liveness liveness;
+  private final Replicas replicas;
+  private final LocalFeeds localFeeds;
+  private final Counter feedsOpen;
+  private final Counter feedsOverflowed;
+  private final Map<ServerId, Map<Long, Relay>> relays = new HashMap<>();
+
+  Responder(
+      Links links,
+      Lanes lanes,
+      Liveness liveness,
+      Replicas replicas,
+      LocalFeeds localFeeds,
+      Metrics metrics) {
+    this.links = links;
+    this.lanes = lanes;
+    this.liveness = liveness;
+    this.replicas = replicas;
+    this.localFeeds = localFeeds;
+    this.feedsOpen =
+        metrics.counter("feeds_open", "Peers' subscriptions to this server's replicas");
+    this.feedsOverflowed =
+        metrics.counter("feeds_overflowed_total", "Subscriptions closed because the peer was slow");
+  }
+
+  void onAsk(Member from, Message.Ask ask) {
+    replicas.serve(ask.group(), ask.request(), reply -> tell(from, ask.call(), reply));
+  }
+
+  private void tell(Member asker, long call, Reply reply) {
+    ServerId peer = asker.server();
+    // The asker's successor numbers its calls afresh, and would take this for one of its own.
+    if (!asker.equals(links.sessionWith(peer))) {
+      return;
+    }
+    if (reply.answer() instanceof Answer.Found || reply.answer() instanceof Answer.Edits) {
+      if (lanes.hasRoom(peer, Lanes.BULK)) {
+        lanes.send(peer, Lanes.BULK, new Message.Tell(call, reply));
+      } else {
+        tell(asker, call, new Reply(Refusals.overloaded("too many reads are under way"), null));
+      }
+    } else if (lanes.hasRoom(peer, Lanes.CALLS)) {
+      lanes.send(peer, Lanes.CALLS, new Message.Tell(call, reply));
+    }
+  }
+
+  void onSubscribe(ServerId peer, Message.Subscribe subscribe) {
+    var relay = new Relay(peer, subscribe.feed());
+    if (to(peer).size() < MAX_FEEDS_PER_PEER && !to(peer).containsKey(relay.number)) {
+      relay.source = localFeeds.open(subscribe.group(), subscribe.after(), relay);
+    }
+    if (relay.source == null) {
+      relay.send(new Message.Closed(relay.number));
+      return;
+    }
+    to(peer).put(relay.number, relay);
+    feedsOpen.increment();
+    liveness.monitor(peer);
+  }
+
+  void onUnsubscribe(ServerId peer, Message.Unsubscribe unsubscribe) {
+    Relay relay = to(peer).get(unsubscribe.feed());
+    if (relay != null) {
+      relay.stop();
+    }
+  }
+
+  /** Closes the feeds to a peer that seems dead, and tells it so in case it was only paused. */
+  void onGone(ServerId peer) {
+    new ArrayList<>(to(peer).values()).forEach(Relay::onClosed);
+  }
+
+  void onRestarted(ServerId peer) {
+    new ArrayList<>(to(peer).values()).forEach(Relay::stop);
+  }
+
+  private Map<Long, Relay> to(ServerId peer) {
+    return relays.computeIfAbsent(peer, unused -> new LinkedHashMap<>());
+  }
+
+  private final class Relay implements Feed {
+    private final ServerId peer;
+    private final long number;
+    private Service.@Nullable Watch source;
+
+    Relay(ServerId peer, long number) {
+      this.peer = peer;
+      this.number = number;
+    }
+
+    @Override
+    public void onOpened(boolean stalled) {
+      send(new Message.Opened(number, stalled));
+    }
+
+    @Override
+    public void onEvent(Event event) {
+      if (lanes.hasRoom(peer, Lanes.streamOf(number))) {
+        send(new Message.Publish(number, event));
+      } else {
+        feedsOverflowed.increment();
+        onClosed();
+      }
+    }
+
+    @Override
+    public void onClosed() {
+      stop();
+      send(new Message.Closed(number));
+    }
+
+    void stop() {
+      if (to(peer).remove(number, this)) {
+        requireNonNull(source).cancel();
+        feedsOpen.add(-1);
+        liveness.release(peer);
+      }
+    }
+
+    void send(Message message) {
+      lanes.send(peer, Lanes.streamOf(number), message);
+    }
+  }
+}

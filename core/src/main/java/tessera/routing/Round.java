@@ -1,0 +1,48 @@
+package tessera.routing;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tessera.base.ServerId;
+import tessera.group.Roster;
+
+/**
+ * One pass over the other members of a roster, which yields each at most once, and only while it is
+ * known to be alive.
+ *
+ * <p>Sending to a server that merely is not suspected would be quicker on first contact. But then a
+ * server that was cut off long ago would send its first edit into the void, and would have to call
+ * it unknown where the contract wants it refused.
+ */
+final class Round {
+  private final Neighbours neighbours;
+  private final List<ServerId> untried;
+
+  Round(Roster roster, int firstRank, ServerId self, Neighbours neighbours) {
+    this.neighbours = neighbours;
+    this.untried = new ArrayList<>(roster.size());
+    for (int i = 0; i < roster.size(); i++) {
+      ServerId server = roster.server((firstRank + i) % roster.size());
+      if (!server.equals(self)) {
+        untried.add(server);
+        // All at once, so that a dead roster takes one timeout to find out and not one each.
+        neighbours.use(server);
+      }
+    }
+  }
+
+  /** The next member to try, or null if none of those left is known to be alive. */
+  @Nullable ServerId next() {
+    for (int i = 0; i < untried.size(); i++) {
+      if (neighbours.isAlive(untried.get(i))) {
+        return untried.remove(i);
+      }
+    }
+    return null;
+  }
+
+  /** Whether every member is tried or down. Otherwise a verdict is worth waiting for. */
+  boolean isOver() {
+    return untried.stream().allMatch(neighbours::isDown);
+  }
+}
