@@ -1,0 +1,251 @@
+package tessera.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
+import tessera.api.Request;
+import tessera.app.App;
+import tessera.app.BadInputException;
+import tessera.base.ServerId;
+import tessera.directory.BoardEntry;
+import tessera.directory.BoardSettings;
+import tessera.directory.Change;
+import tessera.directory.Mirror;
+import tessera.directory.Objection;
+import tessera.routing.Deadlines;
+import tessera.routing.Refusals;
+
+/**
+ * Answers {@link Request.CreateBoard}: enters the board in the directory, and awaits its founding.
+ */
+final class BoardCreations implements Mirror.Listener {
+  /** Beyond this many open requests, new ones are refused. */
+  static final int MAX_OPEN = 25_000;
+
+  static final int MIN_REPLICAS = 3;
+  static final int MAX_REPLICAS = 9;
+
+  /** An {@code init} must fit one message of the directory's group, as a JSON string. */
+  static final int MAX_INIT_BYTES = 240 << 10;
+
+  private static final long RETRY_NANOS = MILLISECONDS.toNanos(100);
+
+  private final List<App> apps;
+  private final Mirror mirror;
+  private final DirectoryClient directory;
+  private final Foundings foundings;
+  private final Deadlines deadlines;
+  private final Map<String, List<Creation>> byBoard = new HashMap<>();
+  private int open;
+
+  BoardCreations(
+      List<App> apps,
+      Mirror mirror,
+      DirectoryClient directory,
+      Foundings foundings,
+      Deadlines deadlines) {
+    this.apps = apps;
+    this.mirror = mirror;
+    this.directory = directory;
+    this.foundings = foundings;
+    this.deadlines = deadlines;
+    mirror.addListener(this);
+  }
+
+  void submit(Request.CreateBoard request, long deadlineNanos, Consumer<Answer> answer) {
+    Answer.Invalid flaw = flawIn(request);
+    if (flaw != null) {
+      answer.accept(flaw);
+    } else if (open >= MAX_OPEN) {
+      answer.accept(Refusals.overloaded("too many boards are being made through this server"));
+    } else {
+      var creation = new Creation(request, deadlineNanos, answer);
+      open++;
+      byBoard.computeIfAbsent(request.board(), unused -> new ArrayList<>(1)).add(creation);
+      creation.step();
+    }
+  }
+
+  @Override
+  public void onBoardChanged(BoardEntry board) {
+    List<Creation> waiting = byBoard.get(board.name());
+    if (waiting != null) {
+      new ArrayList<>(waiting).forEach(Creation::step);
+    }
+  }
+
+  private Answer.@Nullable Invalid flawIn(Request.CreateBoard request) {
+    List<ServerId> pinned = request.servers();
+    if (request.replicas() < MIN_REPLICAS || request.replicas() > MAX_REPLICAS) {
+      return malformed("replicas must be from " + MIN_REPLICAS + " to " + MAX_REPLICAS);
+    }
+    if (!pinned.isEmpty()
+        && (pinned.size() != request.replicas() || new HashSet<>(pinned).size() != pinned.size())) {
+      return malformed(
+          "servers must name " + request.replicas() + " different servers, one for each replica");
+    }
+    if (request.initJson().length > MAX_INIT_BYTES) {
+      return new Answer.Invalid(
+          Answer.Invalid.Reason.TOO_LARGE,
+          "init is at most " + MAX_INIT_BYTES + " bytes: add the rest by edits");
+    }
+    Optional<App> app =
+        apps.stream().filter(known -> known.name().equals(request.app())).findFirst();
+    if (app.isEmpty()) {
+      return malformed(
+          "there is no app '"
+              + request.app()
+              + "'; there are "
+              + apps.stream().map(App::name).toList());
+    }
+    try {
+      app.get().create(request.initJson());
+      return null;
+    } catch (BadInputException e) {
+      return malformed("init: " + e.getMessage());
+    }
+  }
+
+  private static Answer.Invalid malformed(String message) {
+    return new Answer.Invalid(Answer.Invalid.Reason.MALFORMED, message);
+  }
+
+  private final class Creation {
+    private final Request.CreateBoard request;
+    private final BoardSettings settings;
+    private final Consumer<Answer> answer;
+    private final long deadlineNanos;
+    private final Deadlines.Deadline deadline;
+
+    /** Until then, servers that the board needs may be about to register: fleets start together. */
+    private final long patienceNanos;
+
+    private boolean asking;
+
+    /** Whether the directory has given its final word, so that only the mirror is awaited. */
+    private boolean entered;
+
+    private boolean fresh;
+    private boolean inDoubt;
+    private boolean done;
+
+    Creation(Request.CreateBoard request, long deadlineNanos, Consumer<Answer> answer) {
+      this.request = request;
+      this.settings = BoardSettings.of(request);
+      this.answer = answer;
+      this.deadlineNanos = deadlineNanos;
+      this.deadline = deadlines.at(deadlineNanos, this::onDeadline);
+      this.patienceNanos = (deadlines.nanos() + deadlineNanos) / 2;
+    }
+
+    void step() {
+      if (done || asking) {
+        return;
+      }
+      BoardEntry board = mirror.directory().board(request.board());
+      if (board == null) {
+        if (!entered) {
+          ask();
+        }
+      } else if (!board.settings().equals(settings)) {
+        // A board's settings never change, so even an old mirror is right about this.
+        finish(conflict());
+      } else if (board.founding() == null) {
+        finish(new Answer.Created(fresh));
+      } else {
+        foundings.follow(board);
+      }
+    }
+
+    private void ask() {
+      if (deadlines.nanos() < patienceNanos
+          && mirror.directory().obstacleTo(settings).isPresent()) {
+        deadlines.after(RETRY_NANOS, this::step);
+        return;
+      }
+      asking = true;
+      var change =
+          new Change.CreateBoard(
+              request.board(),
+              settings,
+              new String(request.initJson(), UTF_8),
+              foundings.serversDown());
+      directory.submit(change, deadlineNanos, this::onOutcome);
+    }
+
+    private void onOutcome(Answer outcome) {
+      asking = false;
+      if (outcome instanceof Answer.Confirmed) {
+        fresh = true;
+        entered = true;
+        step();
+      } else if (outcome instanceof Answer.Rejected rejected) {
+        onRejected(Objection.valueOf(rejected.reason()), rejected.message());
+      } else {
+        inDoubt |= outcome instanceof Answer.Unknown;
+        fail(directory.outOfReach(outcome));
+      }
+    }
+
+    private void onRejected(Objection objection, String message) {
+      switch (objection) {
+        case STALE -> {
+          entered = true;
+          step();
+        }
+        case CONFLICT -> finish(conflict());
+        case UNFOUNDED -> fail(Refusals.catchingUp(message));
+        case BUSY -> fail(Refusals.overloaded(message));
+        case UNPLACEABLE, FULL -> fail(malformed(message));
+      }
+    }
+
+    private void onDeadline() {
+      BoardEntry board = mirror.directory().board(request.board());
+      fail(
+          Refusals.noMajority(
+              board == null
+                  ? "the directory did not answer in time"
+                  : "the board is still being founded on " + board.roster().servers()));
+    }
+
+    private void fail(Answer failure) {
+      boolean mayTakeEffect = asking || fresh || inDoubt;
+      finish(
+          mayTakeEffect && failure instanceof Answer.Refused refused
+              ? new Answer.Unknown(refused.message() + "; send the request again")
+              : failure);
+    }
+
+    private Answer conflict() {
+      return new Answer.Invalid(
+          Answer.Invalid.Reason.CONFLICT,
+          "board " + request.board() + " exists with other settings");
+    }
+
+    private void finish(Answer last) {
+      if (done) {
+        return;
+      }
+      done = true;
+      deadline.cancel();
+      open--;
+      List<Creation> waiting = requireNonNull(byBoard.get(request.board()));
+      waiting.remove(this);
+      if (waiting.isEmpty()) {
+        byBoard.remove(request.board());
+      }
+      answer.accept(last);
+    }
+  }
+}

@@ -1,0 +1,231 @@
+package tessera.node;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
+import tessera.api.Request;
+import tessera.api.Service;
+import tessera.base.Member;
+import tessera.base.ServerId;
+import tessera.directory.Change;
+import tessera.directory.Mirror;
+import tessera.group.Roster;
+import tessera.liveness.Liveness;
+import tessera.routing.Deadlines;
+import tessera.routing.Refusals;
+import tessera.routing.Route;
+import tessera.routing.Router;
+import tessera.runtime.Clock;
+
+/** This server as a client of the directory: it watches it, edits it, and catches up with it. */
+final class DirectoryClient {
+  /** Beyond this many requests that wait for the mirror, new ones are refused. */
+  static final int MAX_CATCH_UPS = 50_000;
+
+  private static final long CALL_NANOS = SECONDS.toNanos(5);
+  private static final long REWATCH_NANOS = MILLISECONDS.toNanos(50);
+
+  /** A request that waits for the mirror to show all that the directory did when it arrived. */
+  private final class CatchUp {
+    private final Runnable level;
+    private final Consumer<Answer.Refused> failed;
+    private final Deadlines.Deadline deadline;
+    private long seq = Long.MAX_VALUE;
+
+    CatchUp(long deadlineNanos, Runnable level, Consumer<Answer.Refused> failed) {
+      this.level = level;
+      this.failed = failed;
+      this.deadline =
+          deadlines.at(
+              deadlineNanos,
+              () -> fail(Refusals.catchingUp("the directory did not answer in time")));
+    }
+
+    void fail(Answer.Refused refused) {
+      if (end()) {
+        failed.accept(refused);
+      }
+    }
+
+    void finishIfLevel() {
+      if (mirror.seq() >= seq && end()) {
+        level.run();
+      }
+    }
+
+    private boolean end() {
+      deadline.cancel();
+      return catchUps.remove(this);
+    }
+  }
+
+  private final Member self;
+  private final Seeds seeds;
+  private final Router router;
+  private final Mirror mirror;
+  private final Liveness liveness;
+  private final Deadlines deadlines;
+  private final Clock clock;
+  private final Set<CatchUp> catchUps = new LinkedHashSet<>();
+  private final TreeSet<Long> openEdits = new TreeSet<>();
+  private long lastEdit;
+  private boolean barrierUnderWay;
+  private Service.@Nullable Watch watch;
+  private @Nullable Route watched;
+
+  DirectoryClient(
+      Member self,
+      Seeds seeds,
+      Router router,
+      Mirror mirror,
+      Liveness liveness,
+      Deadlines deadlines,
+      Clock clock) {
+    this.self = self;
+    this.seeds = seeds;
+    this.router = router;
+    this.mirror = mirror;
+    this.liveness = liveness;
+    this.deadlines = deadlines;
+    this.clock = clock;
+    mirror.addListener(
+        new Mirror.Listener() {
+          @Override
+          public void onAdvanced() {
+            finishCatchUps();
+          }
+        });
+  }
+
+  /** Feeds the mirror, and starts again where it left off if more seeds are known than before. */
+  void watch() {
+    Route route = seeds.route();
+    if (route.equals(watched)) {
+      return;
+    }
+    watched = route;
+    if (watch != null) {
+      watch.cancel();
+    }
+    OptionalLong after = mirror.seq() == 0 ? OptionalLong.empty() : OptionalLong.of(mirror.seq());
+    watch =
+        router.watch(
+            route, after, clock.nanos() + CALL_NANOS, this::onWatchAnswer, mirror::onEvent);
+  }
+
+  private void onWatchAnswer(Answer answer) {
+    if (!(answer instanceof Answer.Watching)) {
+      watched = null;
+      deadlines.after(REWATCH_NANOS, this::watch);
+    }
+  }
+
+  void submit(Change change, Consumer<Answer> answer) {
+    submit(change, clock.nanos() + CALL_NANOS, answer);
+  }
+
+  void submit(Change change, long deadlineNanos, Consumer<Answer> answer) {
+    long n = ++lastEdit;
+    openEdits.add(n);
+    Route route = seeds.route();
+    var edit =
+        new Request.Edit(
+            self.server().name(),
+            Long.toHexString(self.incarnation()),
+            n,
+            latestWallMillis(route.roster()),
+            openEdits.first() - 1,
+            List.of(new Request.Part(route.board(), change.toJson())));
+    router.submit(
+        route,
+        edit,
+        deadlineNanos,
+        reply -> {
+          openEdits.remove(n);
+          answer.accept(reply.answer());
+        });
+  }
+
+  /** A server whose clock is slow must still be able to register, and not be told "expired". */
+  private long latestWallMillis(Roster roster) {
+    long millis = clock.wallMillis();
+    for (ServerId seed : roster.servers()) {
+      millis = Math.max(millis, liveness.wallMillis(seed).orElse(0));
+    }
+    return millis;
+  }
+
+  /**
+   * Runs {@code level} once the mirror shows every change confirmed before this call, or else
+   * {@code failed}, by the deadline. Only then does what the mirror lacks not exist.
+   */
+  void catchUp(long deadlineNanos, Runnable level, Consumer<Answer.Refused> failed) {
+    if (catchUps.size() >= MAX_CATCH_UPS) {
+      failed.accept(Refusals.overloaded("too many requests wait for the directory"));
+      return;
+    }
+    catchUps.add(new CatchUp(deadlineNanos, level, failed));
+    startBarrier();
+  }
+
+  /** One barrier serves all who came before it was sent, and nobody who came after. */
+  private void startBarrier() {
+    if (barrierUnderWay) {
+      return;
+    }
+    List<CatchUp> served =
+        catchUps.stream().filter(waiting -> waiting.seq == Long.MAX_VALUE).toList();
+    if (!served.isEmpty()) {
+      barrierUnderWay = true;
+      Route route = seeds.route();
+      router.submit(
+          route,
+          new Request.Barrier(route.board()),
+          clock.nanos() + CALL_NANOS,
+          reply -> onBarrier(served, reply.answer()));
+    }
+  }
+
+  private void onBarrier(List<CatchUp> served, Answer answer) {
+    for (CatchUp waiting : served) {
+      if (answer instanceof Answer.Reached reached) {
+        waiting.seq = reached.seq();
+        waiting.finishIfLevel();
+      } else {
+        waiting.fail(outOfReach(answer));
+      }
+    }
+    barrierUnderWay = false;
+    startBarrier();
+  }
+
+  private void finishCatchUps() {
+    if (!catchUps.isEmpty()) {
+      new ArrayList<>(catchUps).forEach(CatchUp::finishIfLevel);
+    }
+  }
+
+  /** Puts a failed call to the directory in words for the client on whose behalf it was made. */
+  Answer.Refused outOfReach(Answer answer) {
+    if (mirror.directory().cluster() == 0) {
+      return Refusals.catchingUp(
+          self.server()
+              + " has not heard from the directory: is the cluster founded (tessera init), and are most seeds up?");
+    }
+    return answer instanceof Answer.Refused refused
+        ? new Answer.Refused(
+            refused.reason(),
+            "the directory cannot be used: " + refused.message(),
+            refused.retryAfterMillis())
+        : Refusals.noMajority("the directory cannot be used at the moment");
+  }
+}

@@ -1,0 +1,213 @@
+package tessera.node;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import tessera.api.Service;
+import tessera.app.App;
+import tessera.base.Address;
+import tessera.base.Member;
+import tessera.base.Metrics;
+import tessera.base.ServerId;
+import tessera.board.Boards;
+import tessera.directory.DirectoryApp;
+import tessera.directory.Mirror;
+import tessera.directory.ServerEntry;
+import tessera.group.Groups;
+import tessera.group.Host;
+import tessera.link.DatagramLinks;
+import tessera.liveness.DiskHealth;
+import tessera.liveness.FailureDetector;
+import tessera.log.SegmentedLog;
+import tessera.routing.Deadlines;
+import tessera.routing.Neighbours;
+import tessera.routing.Router;
+import tessera.runtime.Clock;
+import tessera.runtime.Disk;
+import tessera.runtime.Network;
+
+/**
+ * One life of one server. The real runtime and the simulator drive it alike, in turns: {@link
+ * #advance}, then any datagrams, disk callbacks and calls to the {@link #service}, then {@link
+ * #endTurn}. All that a turn produces shares its datagrams and its sync.
+ */
+public final class Node {
+  /** Flushing one layer may give another work. After so many rounds the next turn goes on. */
+  private static final int MAX_FLUSH_ROUNDS = 8;
+
+  /** The gauges that add up to all the memory held for resending. */
+  private static final List<String> UNSTABLE =
+      List.of("group_unstable_bytes", "link_unacked_bytes", "routing_queued_bytes");
+
+  private final Clock clock = new Clock();
+  private final Metrics metrics = new Metrics();
+  private final Consumer<String> fatal;
+  private final Member self;
+  private final SegmentedLog log;
+  private final DatagramLinks links;
+  private final Groups groups;
+  private final Service service;
+  private boolean stopped;
+
+  /**
+   * Recovers from the disk, as a new incarnation.
+   *
+   * @param fatal ends the server with one clear line. If it returns, the node does nothing more
+   */
+  public Node(
+      NodeConfig config,
+      Network network,
+      Disk disk,
+      RandomGenerator random,
+      long wallMillis,
+      Consumer<String> fatal) {
+    this(config, network, disk, random, wallMillis, fatal, UnaryOperator.identity());
+  }
+
+  /** As above, with a decorator of the groups' host, through which every delivery can be seen. */
+  public Node(
+      NodeConfig config,
+      Network network,
+      Disk disk,
+      RandomGenerator random,
+      long wallMillis,
+      Consumer<String> fatal,
+      UnaryOperator<Host> decorator) {
+    ServerId name = config.name();
+    clock.advance(0, wallMillis);
+    this.fatal = fatal;
+    this.self = new Member(name, nonZero(random));
+    this.log = SegmentedLog.recover(disk, config.log(), clock, random, metrics);
+    var identity = new Identity(log, name);
+    if (!identity.owner().equals(name)) {
+      stop("the data folder belongs to server " + identity.owner() + ", not to " + name);
+    }
+
+    this.links =
+        new DatagramLinks(
+            self, config.advertised(), config.secret(), network, clock, random, metrics);
+    var liveness = new FailureDetector(name, links, healthOf(log), clock, random, metrics);
+    this.groups = new Groups(self, links, liveness, log, config.groups(), clock, random, metrics);
+    List<App> apps = Stream.concat(config.apps().stream(), Stream.of(new DirectoryApp())).toList();
+    var boards = new Boards(apps, log, liveness, clock, metrics);
+
+    var deadlines = new Deadlines(clock);
+    var neighbours = new Neighbours(liveness, clock);
+    var seeds = new Seeds(config, links, identity);
+    var founder = new Founder(name, identity, seeds, groups, boards);
+    var router =
+        new Router(
+            name, links, liveness, neighbours, boards, founder::tryFounding, deadlines, metrics);
+
+    var mirror = new Mirror();
+    var directory = new DirectoryClient(self, seeds, router, mirror, liveness, deadlines, clock);
+    var entry = new ServerEntry(self, config.advertised(), config.zone());
+    var enrolment =
+        new Enrolment(entry, identity, seeds, links, mirror, directory, clock, this::stop);
+    var foundings =
+        new Foundings(self, mirror, directory, groups, boards, neighbours, clock, metrics);
+    this.service =
+        new NodeService(
+            name,
+            new Resolver(mirror, directory, boards),
+            router,
+            boards,
+            new BoardCreations(config.apps(), mirror, directory, foundings, deadlines),
+            (deadlineNanos, answer) ->
+                new ClusterCreation(
+                        seeds,
+                        mirror,
+                        directory,
+                        router,
+                        deadlines,
+                        nonZero(random),
+                        deadlineNanos,
+                        answer)
+                    .step(),
+            new Inspector(name, identity, enrolment, mirror, boards, router, neighbours),
+            deadlines);
+
+    metrics.gauge("unstable_bytes", "All memory held for resending", this::unstableBytes);
+    if (!stopped) {
+      groups.start(decorator.apply(new Tenants(mirror, groups, boards, clock)));
+    }
+  }
+
+  /** This server's name and incarnation. */
+  public Member self() {
+    return self;
+  }
+
+  public Service service() {
+    return service;
+  }
+
+  public Metrics metrics() {
+    return metrics;
+  }
+
+  /** Starts a turn. */
+  public void advance(long nanosSinceStart, long wallMillis) {
+    clock.advance(nanosSinceStart, wallMillis);
+  }
+
+  public void onDatagram(Address from, byte[] datagram) {
+    if (!stopped) {
+      links.onDatagram(from, datagram);
+    }
+  }
+
+  /**
+   * Runs the timers that are due, and sends and writes what the turn has produced.
+   *
+   * @return when the node wants its next turn, which may be now, or {@link Clock#NEVER}
+   */
+  public long endTurn() {
+    if (!stopped) {
+      clock.runDueTimers();
+    }
+    for (int round = 0; !stopped && round < MAX_FLUSH_ROUNDS; round++) {
+      groups.flush();
+      log.flush();
+      links.flush();
+      if (!groups.wantsFlush() && !log.wantsFlush() && !links.wantsFlush()) {
+        return clock.nextDueNanos();
+      }
+    }
+    return stopped ? Clock.NEVER : clock.nanos();
+  }
+
+  private void stop(String why) {
+    if (!stopped) {
+      stopped = true;
+      fatal.accept(why);
+    }
+  }
+
+  private long unstableBytes() {
+    return metrics.all().stream()
+        .filter(metric -> UNSTABLE.contains(metric.name()))
+        .mapToLong(metric -> metric.value().getAsLong())
+        .sum();
+  }
+
+  private static long nonZero(RandomGenerator random) {
+    return random.nextLong(1, Long.MAX_VALUE);
+  }
+
+  private static DiskHealth healthOf(SegmentedLog log) {
+    return new DiskHealth() {
+      @Override
+      public long pendingForNanos() {
+        return log.pendingForNanos();
+      }
+
+      @Override
+      public boolean hasRoom() {
+        return log.hasRoom();
+      }
+    };
+  }
+}

@@ -1,0 +1,137 @@
+package tessera.node;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import tessera.api.Answer;
+import tessera.api.Event;
+import tessera.api.Reply;
+import tessera.api.Request;
+import tessera.api.Service;
+import tessera.base.ServerId;
+import tessera.board.Boards;
+import tessera.routing.Deadlines;
+import tessera.routing.Router;
+
+/** The {@link Service} of one node: it hands each request to the part that sees it through. */
+final class NodeService implements Service {
+  /** Starts a {@link ClusterCreation}. */
+  interface ClusterCreator {
+    void submit(long deadlineNanos, Consumer<Answer> answer);
+  }
+
+  private static final long WATCH_TIMEOUT_MILLIS = 5_000;
+  private static final long MAX_TIMEOUT_MILLIS = 3_600_000;
+
+  private final ServerId self;
+  private final Resolver resolver;
+  private final Router router;
+  private final Boards boards;
+  private final BoardCreations boardCreations;
+  private final ClusterCreator clusterCreator;
+  private final Inspector inspector;
+  private final Deadlines deadlines;
+
+  NodeService(
+      ServerId self,
+      Resolver resolver,
+      Router router,
+      Boards boards,
+      BoardCreations boardCreations,
+      ClusterCreator clusterCreator,
+      Inspector inspector,
+      Deadlines deadlines) {
+    this.self = self;
+    this.resolver = resolver;
+    this.router = router;
+    this.boards = boards;
+    this.boardCreations = boardCreations;
+    this.clusterCreator = clusterCreator;
+    this.inspector = inspector;
+    this.deadlines = deadlines;
+  }
+
+  @Override
+  public void submit(Request request, long timeoutMillis, Consumer<Reply> reply) {
+    long deadlineNanos = deadlineAfter(timeoutMillis);
+    Consumer<Answer> answer = given -> reply.accept(new Reply(given, null));
+    if (request instanceof Request.CreateBoard create) {
+      boardCreations.submit(create, deadlineNanos, answer);
+    } else if (request instanceof Request.FoundCluster) {
+      clusterCreator.submit(deadlineNanos, answer);
+    } else if (request instanceof Request.Edit edit && edit.parts().size() != 1) {
+      answer.accept(
+          new Answer.Invalid(
+              Answer.Invalid.Reason.MALFORMED, "this version takes edits of exactly one board"));
+    } else {
+      resolver.resolve(
+          boardOf(request),
+          deadlineNanos,
+          route -> router.submit(route, request, deadlineNanos, reply),
+          answer);
+    }
+  }
+
+  private static String boardOf(Request request) {
+    if (request instanceof Request.Edit edit) {
+      return edit.parts().get(0).board();
+    } else if (request instanceof Request.Read read) {
+      return read.board();
+    } else if (request instanceof Request.History history) {
+      return history.board();
+    }
+    return ((Request.Barrier) request).board();
+  }
+
+  @Override
+  public Watch watch(
+      String board,
+      OptionalLong after,
+      boolean local,
+      Consumer<Reply> reply,
+      Consumer<Event> events) {
+    long deadlineNanos = deadlineAfter(WATCH_TIMEOUT_MILLIS);
+    var watch = new WatchRequest(after, deadlineNanos, reply, events);
+    resolver.resolve(
+        board,
+        deadlineNanos,
+        route -> {
+          if (local) {
+            watch.beginLocally(route, self, boards, deadlines);
+          } else {
+            watch.beginAnywhere(route, router);
+          }
+        },
+        watch::answer);
+    return watch;
+  }
+
+  /** A little early, so that the answer has time to reach the client. */
+  private long deadlineAfter(long timeoutMillis) {
+    long timeoutNanos = MILLISECONDS.toNanos(Math.min(timeoutMillis, MAX_TIMEOUT_MILLIS));
+    return deadlines.nanos() + timeoutNanos - timeoutNanos / 32;
+  }
+
+  @Override
+  public boolean isReady() {
+    return inspector.isReady();
+  }
+
+  @Override
+  public List<ServerInfo> servers() {
+    return inspector.servers();
+  }
+
+  @Override
+  public Map<String, List<ServerId>> placement() {
+    return inspector.placement();
+  }
+
+  @Override
+  public List<ReplicaInfo> replicas() {
+    return inspector.replicas();
+  }
+}

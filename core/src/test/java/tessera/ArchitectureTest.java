@@ -1,0 +1,154 @@
+package tessera;
+
+import static com.tngtech.archunit.base.DescribedPredicate.describe;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.assignableTo;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.fields;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noMethods;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaCodeUnitAccess;
+import com.tngtech.archunit.core.domain.JavaModifier;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import com.tngtech.archunit.lang.ArchRule;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** One simulator seed replays exactly only for as long as these rules hold. */
+class ArchitectureTest {
+  private static final JavaClasses CORE =
+      new ClassFileImporter()
+          .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+          .importPackages("tessera");
+
+  private static final ArchRule NO_CLOCKS =
+      noCallsTo(
+          "java.lang.System.(nanoTime|currentTimeMillis)|java.time.*.(now|system.*)|java.util.(Date|Calendar)..*");
+
+  private static final ArchRule NO_UNSEEDED_RANDOMNESS =
+      noCallsTo(
+          "java.lang.(Strict)?Math.random|java.lang.System.identityHashCode|java.util.UUID.randomUUID"
+              + "|java.util.(Splittable)?Random.<init>|java.security.SecureRandom..*"
+              + "|java.util.random.RandomGenerator.(of|getDefault)");
+
+  private static final ArchRule NO_THREADS =
+      noClasses()
+          .should()
+          .dependOnClassesThat(
+              resideInAnyPackage("java.util.concurrent..")
+                  .and(describe("are not TimeUnit", type -> !type.isEquivalentTo(TimeUnit.class)))
+                  .or(belongToAnyOf(Thread.class, ThreadLocal.class, java.util.Timer.class)));
+
+  private static final ArchRule NO_IO =
+      noClasses()
+          .should()
+          .dependOnClassesThat(
+              resideInAnyPackage(
+                      "java.net..", "java.nio.channels..", "java.nio.file..", "io.netty..")
+                  .or(assignableTo(java.io.PrintStream.class))
+                  .or(
+                      describe(
+                          "are files",
+                          (JavaClass type) -> type.getName().matches("java.io..*File.*"))));
+
+  private static ArchRule noCallsTo(String pattern) {
+    return noClasses()
+        .should()
+        .accessTargetWhere(
+            describe(
+                pattern,
+                access ->
+                    access instanceof JavaCodeUnitAccess<?>
+                        && (access.getTargetOwner().getName() + "." + access.getName())
+                            .matches(pattern)));
+  }
+
+  @Test
+  void theCoreReadsNoClock() {
+    NO_CLOCKS.check(CORE);
+  }
+
+  @Test
+  void theCoreTakesItsRandomnessAsAnArgument() {
+    NO_UNSEEDED_RANDOMNESS.check(CORE);
+  }
+
+  @Test
+  void theCoreHasNoThreadsAndNoLocks() {
+    NO_THREADS.check(CORE);
+    noMethods().should().haveModifier(JavaModifier.SYNCHRONIZED).check(CORE);
+    noCallsTo("java.util..*.parallel.*").check(CORE);
+  }
+
+  @Test
+  void theCoreDoesNoIo() {
+    NO_IO.check(CORE);
+  }
+
+  @Test
+  void theCoreHasNoStaticVariables() {
+    fields().that().areStatic().should().beFinal().check(CORE);
+  }
+
+  @Test
+  void packagesHaveNoCycles() {
+    slices().matching("tessera.(**)").should().beFreeOfCycles().check(CORE);
+  }
+
+  /** Above all, the group layer knows nothing of boards, applications or clients. */
+  @ParameterizedTest
+  @CsvSource({
+    "app,       app",
+    "base,      base",
+    "runtime,   base",
+    "link,      base runtime",
+    "liveness,  base runtime link",
+    "log,       base runtime",
+    "group,     base runtime link liveness log",
+    "api,       base app",
+    "board,     base runtime liveness log group app api",
+    "directory, base group app api",
+    "routing,   base runtime link liveness group api board",
+  })
+  void aLayerUsesOnlyWhatIsListedForIt(String layer, String allowed) {
+    String[] packages =
+        Arrays.stream((layer + " " + allowed).split(" "))
+            .map(name -> "tessera." + name + "..")
+            .toArray(String[]::new);
+    noClasses()
+        .that()
+        .resideInAPackage("tessera." + layer + "..")
+        .should()
+        .dependOnClassesThat(
+            resideInAnyPackage("tessera..")
+                .and(describe("are not in " + allowed, resideInAnyPackage(packages).negate())))
+        .check(CORE);
+  }
+
+  @Test
+  void theRulesCatchAnOffender() {
+    JavaClasses offender = new ClassFileImporter().importClasses(Offender.class);
+    for (ArchRule rule : List.of(NO_CLOCKS, NO_UNSEEDED_RANDOMNESS, NO_THREADS, NO_IO)) {
+      assertThat(rule.evaluate(offender).hasViolation()).as(rule.getDescription()).isTrue();
+    }
+  }
+
+  static final class Offender {
+    void offend() {
+      LockSupport.parkNanos(System.nanoTime() % new SplittableRandom().nextLong());
+      System.out.println();
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package tessera.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+import tessera.app.StateHash;
+import tessera.base.Decoder;
+import tessera.base.Encoder;
+import tessera.base.MalformedException;
+import tessera.base.ServerId;
+
+class CodecsTest {
+  private static final byte[] JSON = "{\"vessel\":\"Ægir\"}".getBytes(UTF_8);
+  private static final StateHash HASH = new StateHash(-1, 2);
+  private static final List<ServerId> SERVERS = List.of(new ServerId("s2"), new ServerId("s1"));
+  private static final Event.Snapshot SNAPSHOT = new Event.Snapshot("north", 7, HASH, 3, JSON);
+  private static final Event.Edit EDIT =
+      new Event.Edit("north", 8, HASH, 3, "ines", "9f2c", 12, JSON);
+
+  @Test
+  void everyRequestSurvivesTheWire() {
+    assertRoundTrips(
+        Request.class,
+        RequestCodec::write,
+        RequestCodec::read,
+        List.of(
+            new Request.Edit(
+                "ines",
+                "9f2c",
+                12,
+                1_799_000_000_000L,
+                10,
+                List.of(new Request.Part("north", JSON))),
+            new Request.Read("north", OptionalLong.of(0)),
+            new Request.Read("north", OptionalLong.empty()),
+            new Request.Barrier("north"),
+            new Request.History("north", 4, 100),
+            new Request.CreateBoard("north", "berth-plan", 5, "rotterdam", SERVERS, JSON),
+            new Request.FoundCluster()));
+  }
+
+  @Test
+  void everyAnswerSurvivesTheWire() {
+    assertRoundTrips(
+        Answer.class,
+        AnswerCodec::write,
+        AnswerCodec::read,
+        List.of(
+            new Answer.Confirmed(Map.of("north", 42L, "south", 7L)),
+            new Answer.Rejected("south", 6, "overlap", "with Aurora"),
+            new Answer.Refused(Answer.Refused.Reason.CATCHING_UP, "soon", 100),
+            new Answer.Unknown("lost"),
+            new Answer.Invalid(Answer.Invalid.Reason.GONE, "too old"),
+            new Answer.Found(SNAPSHOT),
+            new Answer.Reached(9),
+            new Answer.Edits(List.of(EDIT)),
+            new Answer.Created(true),
+            new Answer.Watching()));
+  }
+
+  @Test
+  void everyEventSurvivesTheWire() {
+    assertRoundTrips(
+        Event.class,
+        EventCodec::write,
+        EventCodec::read,
+        List.of(
+            SNAPSHOT,
+            EDIT,
+            new Event.View("north", 4, 8, SERVERS),
+            new Event.Stalled("north", "cut off"),
+            new Event.Live("north")));
+  }
+
+  @Property
+  void anyBytesDecodeOrAreMalformed(@ForAll byte kind, @ForAll byte[] bytes) {
+    if (bytes.length > 0) {
+      bytes[0] = (byte) Math.floorMod(kind, 11);
+    }
+    for (Function<Decoder, ?> reader :
+        List.<Function<Decoder, ?>>of(RequestCodec::read, AnswerCodec::read, EventCodec::read)) {
+      try {
+        assertThat(reader.apply(new Decoder(bytes))).isNotNull();
+      } catch (MalformedException expected) {
+        // The only way in which decoding may fail.
+      }
+    }
+  }
+
+  private static <T> void assertRoundTrips(
+      Class<T> type, BiConsumer<T, Encoder> write, Function<Decoder, T> read, List<T> samples) {
+    assertThat(samples.stream().<Class<?>>map(Object::getClass))
+        .contains(type.getPermittedSubclasses());
+    for (T sample : samples) {
+      var out = new Encoder();
+      write.accept(sample, out);
+      var in = new Decoder(out.toBytes());
+      assertThat(read.apply(in))
+          .usingRecursiveComparison()
+          .ignoringCollectionOrderInFields("seqs")
+          .isEqualTo(sample);
+      assertThat(in.remaining()).isZero();
+    }
+  }
+}

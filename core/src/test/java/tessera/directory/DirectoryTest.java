@@ -1,0 +1,207 @@
+package tessera.directory;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import tessera.api.Event;
+import tessera.api.Request;
+import tessera.app.Rejection;
+import tessera.app.StateHash;
+import tessera.base.Address;
+import tessera.base.Member;
+import tessera.base.ServerId;
+import tessera.group.GroupId;
+import tessera.group.Roster;
+
+class DirectoryTest {
+  private final Directory directory = new Directory();
+  private final Mirror mirror = new Mirror();
+  private long seq;
+
+  @Test
+  void theClusterIsFoundedOnce() {
+    assertThat(apply(new Change.Register(server(1, 11), 0))).isEqualTo("UNFOUNDED");
+    startFleet(3);
+
+    assertThat(apply(new Change.FoundCluster(99, new Roster(ids(1))))).isEqualTo("STALE");
+    assertThat(directory.cluster()).isEqualTo(7);
+  }
+
+  @Test
+  void aDeadIncarnationsLateRegistrationIsRejected() {
+    startFleet(3);
+    apply(new Change.Register(server(1, 13), 1));
+
+    assertThat(apply(new Change.Register(server(1, 12), 1))).isEqualTo("STALE");
+    assertThat(directory.server(new ServerId("s1"))).isEqualTo(server(1, 13));
+  }
+
+  @Test
+  void aBoardIsMadeOnceAndRemembersItsInitAfterDroppingIt() {
+    startFleet(3);
+    apply(create("north", 3, "{\"a\":1}"));
+    apply(new Change.MarkFounded("north", board("north").group()));
+
+    assertThat(new String(directory.toJson(), UTF_8)).doesNotContain("initJson");
+    assertThat(apply(create("north", 3, "{\"a\":1}"))).isEqualTo("STALE");
+    assertThat(apply(create("north", 3, "{\"a\":2}"))).isEqualTo("CONFLICT");
+  }
+
+  @Test
+  void aGroupIsMarkedFoundedOrGivenUpButNeverBoth() {
+    startFleet(3);
+    apply(create("north", 3, "{}"));
+    GroupId first = board("north").group();
+
+    apply(new Change.Refound("north", first, List.of()));
+    GroupId second = board("north").group();
+    assertThat(apply(new Change.MarkFounded("north", first))).isEqualTo("STALE");
+    assertThat(apply(new Change.MarkFounded("north", second))).isEqualTo("applied");
+    assertThat(apply(new Change.Refound("north", second, List.of()))).isEqualTo("STALE");
+
+    assertThat(directory.isOrphan(first)).isTrue();
+    assertThat(directory.isOrphan(second)).isFalse();
+    assertThat(directory.isOrphan(new GroupId(second.number() + 1))).isFalse();
+    assertThat(directory.isOrphan(DirectoryApp.GROUP)).isFalse();
+  }
+
+  @Test
+  void aBoardNeedsItsServers() {
+    startFleet(3);
+    var pinned = new BoardSettings("app", 3, "", ids(1, 2, 8), "");
+
+    assertThat(apply(create("north", 5, "{}"))).isEqualTo("UNPLACEABLE");
+    assertThat(apply(new Change.CreateBoard("north", pinned, "{}", List.of())))
+        .isEqualTo("UNPLACEABLE");
+  }
+
+  @Test
+  void aServerThatIsDownIsPlacedOnlyIfNeededAndNeverFounds() {
+    startFleet(4);
+    apply(new Change.CreateBoard("three", settings(3, "{}"), "{}", ids(1)));
+    apply(new Change.CreateBoard("four", settings(4, "{}"), "{}", ids(1)));
+
+    assertThat(board("three").roster().servers()).containsExactlyInAnyOrderElementsOf(ids(2, 3, 4));
+    assertThat(board("four").roster().server(3)).isEqualTo(new ServerId("s1"));
+    assertThat(requireNonNull(board("four").founding()).founders())
+        .map(Member::server)
+        .containsExactlyInAnyOrderElementsOf(ids(2, 3, 4));
+  }
+
+  @Test
+  void replicasAndTokensSpreadEvenlyAndRostersSpanZones() {
+    startFleet(9);
+    for (int i = 0; i < 900; i++) {
+      apply(create("b" + i, List.of(3, 3, 5, 3, 5, 7).get(i % 6), "{}"));
+    }
+
+    var rosters = directory.boards().stream().map(board -> board.roster().servers()).toList();
+    assertThat(
+            rosters.stream()
+                .flatMap(List::stream)
+                .collect(groupingBy(id -> id, counting()))
+                .values())
+        .hasSize(9)
+        .allSatisfy(replicas -> assertThat(replicas).isBetween(430L, 436L));
+    assertThat(rosters.stream().collect(groupingBy(roster -> roster.get(0), counting())).values())
+        .hasSize(9)
+        .allSatisfy(tokens -> assertThat(tokens).isBetween(98L, 102L));
+    assertThat(rosters)
+        .allSatisfy(
+            roster ->
+                assertThat(
+                        roster.stream()
+                            .map(id -> requireNonNull(directory.server(id)).zone())
+                            .distinct())
+                    .hasSize(3));
+  }
+
+  @Test
+  void aRestoredCopyGoesOnExactlyAsTheOriginal() {
+    startFleet(5);
+    for (int i = 0; i < 20; i++) {
+      apply(create("b" + i, 3, "{\"name\":\"Ægir\"}"));
+      apply(
+          i % 3 == 0
+              ? new Change.Refound("b" + i, board("b" + i).group(), ids(2))
+              : new Change.MarkFounded("b" + i, board("b" + i).group()));
+      // From here on the mirror is a restored copy, and it checks its hash at each edit.
+      mirror.onEvent(
+          new Event.Snapshot(DirectoryApp.NAME, seq, directory.hash(), 1, directory.toJson()));
+    }
+
+    assertThat(mirror.directory().hash()).isEqualTo(directory.hash());
+    assertThat(mirror.directory().boards()).containsExactlyElementsOf(directory.boards());
+  }
+
+  @Test
+  void aMirrorAnnouncesOnlyWhatASnapshotChanged() {
+    startFleet(3);
+    apply(create("known", 3, "{}"));
+    var announced = new ArrayList<String>();
+    mirror.addListener(
+        new Mirror.Listener() {
+          @Override
+          public void onBoardChanged(BoardEntry board) {
+            announced.add(board.name());
+          }
+        });
+
+    directory.apply(create("missed", 3, "{}"));
+    mirror.onEvent(
+        new Event.Snapshot(DirectoryApp.NAME, seq + 1, directory.hash(), 1, directory.toJson()));
+
+    assertThat(announced).containsExactly("missed");
+  }
+
+  private void startFleet(int servers) {
+    apply(new Change.FoundCluster(7, new Roster(ids(1, 2, 3))));
+    for (int i = 1; i <= servers; i++) {
+      apply(new Change.Register(server(i, i), 0));
+    }
+  }
+
+  private String apply(Change change) {
+    StateHash before = directory.hash();
+    Optional<Rejection> rejection = directory.apply(change.toJson(), seq + 1);
+    assertThat(directory.hash().equals(before)).isEqualTo(rejection.isPresent());
+    if (rejection.isEmpty()) {
+      mirror.onEvent(
+          new Event.Edit(
+              DirectoryApp.NAME, ++seq, directory.hash(), 1, "s1", "c", seq, change.toJson()));
+    }
+    return rejection.map(Rejection::reason).orElse("applied");
+  }
+
+  private BoardEntry board(String name) {
+    return requireNonNull(directory.board(name));
+  }
+
+  private static Change create(String name, int replicas, String init) {
+    return new Change.CreateBoard(name, settings(replicas, init), init, List.of());
+  }
+
+  private static BoardSettings settings(int replicas, String init) {
+    return BoardSettings.of(
+        new Request.CreateBoard("any", "app", replicas, "", List.of(), init.getBytes(UTF_8)));
+  }
+
+  private static ServerEntry server(int number, long incarnation) {
+    return new ServerEntry(
+        new Member(new ServerId("s" + number), incarnation),
+        new Address("h" + number, 7400),
+        "z" + number % 3);
+  }
+
+  private static List<ServerId> ids(int... numbers) {
+    return Arrays.stream(numbers).mapToObj(number -> new ServerId("s" + number)).toList();
+  }
+}
