@@ -39,14 +39,10 @@ record BatchHeader(
   }
 
   void write(byte[] batch, long position) {
-    write(batch, position, VERSION);
-  }
-
-  void write(byte[] batch, long position, int version) {
     ByteBuffer.wrap(batch)
         .putInt(MAGIC)
         .putInt(0)
-        .putInt(version)
+        .putInt(VERSION)
         .putLong(salt)
         .putInt(segmentBytes)
         .putLong(serial)

@@ -61,8 +61,7 @@ final class Reclaimer {
       return;
     }
     long oldest = segments.oldest();
-    // The pins count too: after damage, a ledger may have gone back to a base below the floor.
-    if (oldest < Math.min(writer.syncedFloor(), pins.oldestSegment())) {
+    if (oldest < writer.syncedFloor()) {
       free(oldest);
     } else if (pins.oldestSegment() <= oldest && isMostlyGarbage()) {
       moveSome(oldest);

@@ -167,7 +167,13 @@ final class Recovery implements Scanner.Listener {
   }
 
   private Recovered ledger(long key) {
-    return ledgers.computeIfAbsent(key, Recovered::new);
+    Recovered ledger = ledgers.get(key);
+    if (ledger == null) {
+      ledger = new Recovered(key);
+      ledger.flawed = blindFlaws > 0; // It may have begun in what was lost.
+      ledgers.put(key, ledger);
+    }
+    return ledger;
   }
 
   /** Reports what was found, and returns the ledgers, oldest base first. */

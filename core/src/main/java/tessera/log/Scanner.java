@@ -37,6 +37,7 @@ final class Scanner {
   private final Manifest manifest = new Manifest();
   private boolean manifestIsKnown;
   private long judgedSerial = -1;
+  private long floor;
   private @Nullable FoundBatch latest;
   private boolean debrisAfterLatest;
 
@@ -54,7 +55,7 @@ final class Scanner {
       if (start > 0) {
         listener.onBlindFlaw();
       }
-      return tail(newSalt, newSegmentBytes, Position.of(start, 0), Position.NONE, oldestSegment());
+      return tail(newSalt, newSegmentBytes, Position.of(start, 0), Position.NONE);
     }
     var checksum = new Checksum(salt.getAsLong());
     for (long segment : segments) {
@@ -144,6 +145,7 @@ final class Scanner {
       listener.onFrame(frame, Position.of(Position.segment(batch.position()), frame.offset()));
     }
     judgedSerial = batch.serial();
+    floor = batch.header().floor();
   }
 
   /** Reads a damaged batch frame by frame, by the manifest that its successor holds. */
@@ -189,9 +191,8 @@ final class Scanner {
     if (last.isWhole() && header.floor() < oldestSegment()) {
       listener.onHeadMissing();
     }
-    return last.isWhole()
-        ? tail(header.salt(), header.segmentBytes(), position, last.end(), header.floor())
-        : tail(header.salt(), header.segmentBytes(), position, header.syncedThrough(), 0);
+    long syncedThrough = last.isWhole() ? last.end() : header.syncedThrough();
+    return tail(header.salt(), header.segmentBytes(), position, syncedThrough);
   }
 
   /** The first segment, from this one on, after which none is missing or cut short. */
@@ -205,7 +206,7 @@ final class Scanner {
     return sound;
   }
 
-  private Tail tail(long salt, int segmentBytes, long position, long syncedThrough, long floor) {
+  private Tail tail(long salt, int segmentBytes, long position, long syncedThrough) {
     return new Tail(
         salt,
         segmentBytes,

@@ -59,11 +59,9 @@ public final class SegmentedLog implements Log {
     for (Recovered found : recovered) {
       var ledger = new StoredLedger(found.key(), found.contents(), writer, reader, pins);
       ledgers.put(found.key(), ledger);
-      if (found.contents().basePosition() != Position.NONE) {
-        ledger.updatePin();
-      }
+      ledger.updatePin();
     }
-    writer.start();
+    writer.start(pins.oldestSegment());
     for (Recovered found : recovered) {
       if (found.isFlawed()) {
         ledger(found.key()).recordDamage(found.lastChange());

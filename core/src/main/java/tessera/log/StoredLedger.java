@@ -153,7 +153,9 @@ final class StoredLedger implements Ledger {
 
   void updatePin() {
     if (needsCheckpointToMove() || state() != null || wasDamaged()) {
-      pins.pin(this, Position.segment(contents.basePosition()), contents.baseBytes());
+      // One whose base was lost holds on to the evidence of that, until its damage is on record.
+      long base = contents.basePosition();
+      pins.pin(this, base == Position.NONE ? 0 : Position.segment(base), contents.baseBytes());
     } else {
       pins.unpin(this);
     }

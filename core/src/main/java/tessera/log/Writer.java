@@ -70,7 +70,10 @@ final class Writer {
     this.syncedFloor = tail.floor();
   }
 
-  void start() {
+  /** Call once the recovered ledgers have their pins. */
+  void start(long oldestPinned) {
+    // Damage may have sent a ledger back to a base from before the floor.
+    syncedFloor = Math.min(syncedFloor, oldestPinned);
     segments.onReached(Position.segment(builder.end()));
     if (builder.serial() == 0) {
       // The first batch tells recovery the salt, so it must hold nothing that a client chose.
