@@ -1,0 +1,136 @@
+package tessera.link;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import tessera.base.Address;
+import tessera.base.Member;
+import tessera.base.Metrics;
+import tessera.base.ServerId;
+import tessera.link.Links.Channel;
+import tessera.link.Links.Protocol;
+import tessera.link.TestNetwork.Datagram;
+import tessera.runtime.Clock;
+
+/** One incarnation on a {@link TestNetwork}: its links, and a record of all that they delivered. */
+public final class TestServer {
+  /** A delivered message. */
+  public record Received(Member from, int stream, byte[] message) {}
+
+  private record Stream(ServerId peer, int number) {}
+
+  private record Backlog(ArrayDeque<byte[]> messages, Channel channel) {}
+
+  public final ServerId id;
+  public final Member member;
+  public final Address address;
+  public final Clock clock = new Clock();
+  public final Metrics metrics = new Metrics();
+  public final DatagramLinks links;
+  public final List<Member> sessions = new ArrayList<>();
+  public final List<Received> received = new ArrayList<>();
+  public long wallOffsetMillis;
+  public boolean paused;
+
+  private final TestNetwork network;
+  private final long startNanos;
+  private final ArrayDeque<Datagram> socket = new ArrayDeque<>();
+  private final Map<Stream, Backlog> backlogs = new HashMap<>();
+
+  TestServer(String name, Address address, byte[] secret, TestNetwork network) {
+    this.id = new ServerId(name);
+    this.member = new Member(id, network.random.nextLong() | 1);
+    this.address = address;
+    this.network = network;
+    this.startNanos = network.nanos();
+    this.links =
+        new DatagramLinks(
+            member,
+            address,
+            secret,
+            (to, bytes) -> network.send(new Datagram(address, to, bytes)),
+            clock,
+            new Random(network.random.nextLong()),
+            metrics);
+    links.register(Protocol.GROUP, new Recorder());
+  }
+
+  /** Queues a message for its source to give up when polled, and gives the woken channel. */
+  public Channel send(TestServer to, int stream, byte[] message) {
+    Backlog backlog =
+        backlogs.computeIfAbsent(
+            new Stream(to.id, stream),
+            unused -> {
+              var messages = new ArrayDeque<byte[]>();
+              return new Backlog(
+                  messages, links.channel(to.id, Protocol.GROUP, stream, peer -> messages.poll()));
+            });
+    backlog.messages().add(message);
+    backlog.channel().wake();
+    return backlog.channel();
+  }
+
+  /** Starts a stream that always has another message. */
+  public Channel flood(TestServer to, int stream, int messageBytes) {
+    byte[] message = new byte[messageBytes];
+    Channel channel = links.channel(to.id, Protocol.GROUP, stream, peer -> message);
+    channel.wake();
+    return channel;
+  }
+
+  public List<byte[]> receivedOn(int stream) {
+    return received.stream().filter(r -> r.stream() == stream).map(Received::message).toList();
+  }
+
+  public long bytesOn(int stream) {
+    return receivedOn(stream).stream().mapToLong(message -> message.length).sum();
+  }
+
+  public long metric(String name) {
+    var metric = metrics.all().stream().filter(m -> m.name().equals(name)).findAny();
+    return metric.orElseThrow().value().getAsLong();
+  }
+
+  void enqueue(Datagram datagram) {
+    socket.add(datagram);
+  }
+
+  /** Gives the network's time at which the next turn is wanted. */
+  long turn() {
+    if (paused) {
+      return Clock.NEVER;
+    }
+    clock.advance(
+        network.nanos() - startNanos, NANOSECONDS.toMillis(network.nanos()) + wallOffsetMillis);
+    // Timers first: the worst order for a server that wakes from a pause.
+    clock.runDueTimers();
+    while (!socket.isEmpty()) {
+      Datagram datagram = socket.remove();
+      links.onDatagram(datagram.from(), datagram.bytes());
+    }
+    if (links.wantsFlush()) {
+      links.flush();
+    }
+    return clock.nextDueNanos() == Clock.NEVER ? Clock.NEVER : startNanos + clock.nextDueNanos();
+  }
+
+  private final class Recorder implements Links.Receiver {
+    @Override
+    public void onSession(Member peer) {
+      sessions.add(peer);
+    }
+
+    @Override
+    public void onMessage(Member from, int stream, byte[] message) {
+      if (!from.equals(links.sessionWith(from.server())) || !sessions.contains(from)) {
+        throw new AssertionError("a message from " + from + " outside its session");
+      }
+      received.add(new Received(from, stream, message));
+    }
+  }
+}

@@ -1,0 +1,305 @@
+package tessera.liveness;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.liveness.Liveness.Verdict.ALIVE;
+import static tessera.liveness.Liveness.Verdict.GONE;
+import static tessera.liveness.Liveness.Verdict.SUSPECTED;
+import static tessera.liveness.Liveness.Verdict.UNKNOWN;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tessera.base.ServerId;
+import tessera.link.TestNetwork;
+import tessera.link.TestServer;
+import tessera.liveness.Liveness.Verdict;
+
+/** A round trip takes 1 ms here. */
+final class FailureDetectorTest {
+  private final TestNetwork network = new TestNetwork(1);
+  private final Judge a = new Judge(network, "a");
+  private final Judge b = new Judge(network, "b");
+
+  @Test
+  void aServerIsAliveOneRoundTripAfterItIsMonitoredThoughItDoesNotMonitorBack() {
+    a.server.links.greet(b.server.address);
+    network.runMillis(100);
+
+    a.detector.monitor(b.id);
+    assertThat(a.verdict(b)).isEqualTo(UNKNOWN);
+    assertThat(a.told).as("listeners are not called from monitor").isEmpty();
+    network.runUntil(() -> a.verdict(b) == ALIVE, 1);
+
+    network.runMillis(10_000);
+    assertThat(a.verdictsOn(b)).containsOnly(ALIVE);
+    assertThat(b.verdict(a)).isEqualTo(UNKNOWN);
+  }
+
+  @Test
+  void monitoringIsCountedAndItsEndSilencesTheLink() {
+    a.detector.monitor(b.id);
+    a.detector.monitor(b.id);
+    network.runMillis(1_000);
+    a.detector.release(b.id);
+    assertThat(a.verdict(b)).isEqualTo(ALIVE);
+
+    a.detector.release(b.id);
+    assertThat(a.verdict(b)).isEqualTo(UNKNOWN);
+    network.runMillis(10);
+    network.sent.clear();
+    network.runMillis(10_000);
+    assertThat(network.sent).isEmpty();
+  }
+
+  @Test
+  void idleNeighboursExchangeTenDatagramsASecondEachWay() {
+    befriend();
+    network.sent.clear();
+    network.runMillis(10_000);
+
+    assertThat(network.sent).hasSizeBetween(190, 210);
+  }
+
+  @Test
+  void heartbeatsRideOnData() {
+    befriend();
+    network.sent.clear();
+    for (int i = 0; i < 1_000; i++) {
+      a.server.send(b.server, 1, new byte[100]);
+      b.server.send(a.server, 1, new byte[100]);
+      network.runMillis(2);
+    }
+    assertThat(network.sent).hasSize(2_000);
+    assertThat(a.verdictsOn(b)).isEmpty();
+  }
+
+  @Test
+  void aDeadServerIsSuspectedAndLaterGone() {
+    befriend();
+    network.kill(b.server);
+
+    assertThat(network.runUntil(() -> a.verdict(b) == SUSPECTED, 400)).isGreaterThan(250);
+    assertThat(a.detector.wallMillis(b.id)).isEmpty();
+    assertThat(network.runUntil(() -> a.verdict(b) == GONE, 15_100)).isGreaterThan(14_900);
+    assertThat(a.verdictsOn(b)).containsExactly(SUSPECTED, GONE);
+  }
+
+  @Test
+  void aServerThatNeverAnswersIsSuspected() {
+    var nobody = new ServerId("nobody");
+    a.detector.monitor(nobody);
+    network.runUntil(() -> a.detector.verdict(nobody) == SUSPECTED, 425);
+  }
+
+  @Test
+  void aOneWayCutIsSuspectedFromBothSidesAndHealsAtTheNextBeat() {
+    befriend();
+    network.blocked = datagram -> datagram.isFrom(a.server);
+    network.runUntil(() -> a.verdict(b) == SUSPECTED && b.verdict(a) == SUSPECTED, 500);
+    network.runMillis(20_000);
+    assertThat(a.verdictsOn(b)).containsExactly(SUSPECTED, GONE);
+
+    network.blocked = datagram -> false;
+    network.runUntil(() -> a.verdict(b) == ALIVE && b.verdict(a) == ALIVE, 105);
+  }
+
+  @Test
+  void anHourOfFivePercentLossRaisesNoSuspicion() {
+    befriend();
+    network.loss = 0.05;
+    network.runMillis(3_600_000);
+
+    assertThat(a.verdictsOn(b)).isEmpty();
+    assertThat(b.verdictsOn(a)).isEmpty();
+  }
+
+  /** Corosync #622: the congestion window stays full, but heartbeats are outside it. */
+  @Test
+  void dataThatLagsFarBehindRaisesNoSuspicion() {
+    befriend();
+    network.delayNanos =
+        datagram ->
+            datagram.bytes().length > 500 ? MILLISECONDS.toNanos(900) : TestNetwork.ONE_WAY_NANOS;
+    a.server.flood(b.server, 1, 1_000);
+    network.runMillis(10_000);
+
+    assertThat(a.verdictsOn(b)).isEmpty();
+    assertThat(b.verdictsOn(a)).isEmpty();
+  }
+
+  @Test
+  void aPathTooSlowToBeAliveBreedsNoStormOfProbes() {
+    befriend();
+    network.delayNanos = datagram -> MILLISECONDS.toNanos(400);
+    network.runMillis(30_000);
+    network.sent.clear();
+    network.runMillis(1_000);
+
+    assertThat(a.verdict(b)).isEqualTo(GONE);
+    assertThat(network.sent).hasSizeLessThan(60);
+  }
+
+  /** Galera #510 and TiKV #18916: the disk froze, but the network still answered. */
+  @Test
+  void aFrozenDiskCountsAsSilence() {
+    befriend();
+    b.stalledSinceNanos = network.nanos();
+
+    assertThat(network.runUntil(() -> a.verdict(b) == SUSPECTED, 1_105)).isGreaterThan(999);
+    assertThat(b.verdictsOn(b)).containsExactly(SUSPECTED);
+    assertThat(b.verdict(a)).isEqualTo(ALIVE);
+
+    b.stalledSinceNanos = -1;
+    network.runUntil(() -> a.verdict(b) == ALIVE, 55);
+    assertThat(b.verdict(b)).isEqualTo(ALIVE);
+    assertThat(b.detector.isSteady(b.id)).isFalse();
+  }
+
+  @Test
+  void aServerThatWasPausedBlamesNobodyAndIsSoonAliveAgain() {
+    befriend();
+    b.server.paused = true;
+    network.loss = 1;
+    network.runMillis(20_000);
+    assertThat(a.verdict(b)).isEqualTo(GONE);
+
+    network.loss = 0;
+    b.server.paused = false;
+    network.runUntil(() -> a.verdict(b) == ALIVE, 2);
+    network.runMillis(1_000);
+    assertThat(b.verdictsOn(a)).isEmpty();
+  }
+
+  @Test
+  void aServerThatWasPausedStillFindsWhoDiedMeanwhile() {
+    befriend();
+    b.server.paused = true;
+    network.runMillis(1_000);
+    network.kill(a.server);
+    network.runMillis(20_000);
+
+    b.server.paused = false;
+    assertThat(network.runUntil(() -> b.verdict(a) == SUSPECTED, 400)).isGreaterThan(200);
+  }
+
+  @Test
+  void eachFlapDoublesTheWaitToBeSteadyAndALongCalmForgivesThem() {
+    a.detector.monitor(b.id);
+    assertThat(secondsUntilSteady()).isEqualTo(1);
+
+    var waits = new ArrayList<Long>();
+    for (int flap = 0; flap < 7; flap++) {
+      flap();
+      waits.add(secondsUntilSteady());
+    }
+    assertThat(waits).containsExactly(2L, 4L, 8L, 16L, 32L, 64L, 64L);
+
+    network.runMillis(360_000);
+    flap();
+    assertThat(secondsUntilSteady()).isEqualTo(2);
+  }
+
+  @Test
+  void aRestartTooQuickToBeMissedStillCountsAsAFlap() {
+    befriend();
+    new Judge(network, "b");
+    network.runMillis(500);
+
+    assertThat(a.verdictsOn(b)).containsExactly(ALIVE);
+    assertThat(a.detector.isSteady(b.id)).isFalse();
+  }
+
+  @Test
+  void heartbeatsCarryRoomAndTheWallClock() {
+    b.server.wallOffsetMillis = 3_600_000;
+    befriend();
+    network.runMillis(33);
+    long error = a.detector.wallMillis(b.id).orElseThrow() - b.server.clock.wallMillis();
+    assertThat(error).isBetween(-2L, 0L);
+    assertThat(a.detector.hasRoom(b.id)).isTrue();
+
+    b.hasRoom = false;
+    network.runUntil(() -> !a.detector.hasRoom(b.id), 55);
+    assertThat(a.verdictsOn(b)).containsExactly(ALIVE);
+    assertThat(b.verdictsOn(b)).containsExactly(ALIVE);
+    assertThat(b.detector.hasRoom(b.id)).isFalse();
+  }
+
+  @Test
+  void aListenerMayMonitorAndRelease() {
+    befriend();
+    var other = new ServerId("other");
+    a.detector.monitor(other);
+    a.detector.addListener(
+        server -> {
+          if (server.equals(other)) {
+            a.detector.release(other);
+            a.detector.release(b.id);
+          }
+        });
+    network.runMillis(1_000);
+
+    assertThat(a.verdict(b)).isEqualTo(UNKNOWN);
+  }
+
+  private void befriend() {
+    a.detector.monitor(b.id);
+    b.detector.monitor(a.id);
+    network.runMillis(2_000);
+    assertThat(a.detector.isSteady(b.id) && b.detector.isSteady(a.id)).isTrue();
+    a.told.clear();
+    b.told.clear();
+  }
+
+  private void flap() {
+    b.server.paused = true;
+    network.runMillis(1_000);
+    b.server.paused = false;
+  }
+
+  private long secondsUntilSteady() {
+    return Math.round(network.runUntil(() -> a.detector.isSteady(b.id), 100_000) / 1_000);
+  }
+
+  private record Told(ServerId server, Verdict verdict) {}
+
+  /** A server with a detector, a disk, and a record of what its listener was told. */
+  private static final class Judge implements DiskHealth {
+    final TestNetwork network;
+    final TestServer server;
+    final ServerId id;
+    final FailureDetector detector;
+    final List<Told> told = new ArrayList<>();
+    long stalledSinceNanos = -1;
+    boolean hasRoom = true;
+
+    Judge(TestNetwork network, String name) {
+      this.network = network;
+      server = network.start(name);
+      id = server.id;
+      var made =
+          new FailureDetector(id, server.links, this, server.clock, network.random, server.metrics);
+      made.addListener(changed -> told.add(new Told(changed, made.verdict(changed))));
+      detector = made;
+    }
+
+    Verdict verdict(Judge other) {
+      return detector.verdict(other.id);
+    }
+
+    List<Verdict> verdictsOn(Judge other) {
+      return told.stream().filter(t -> t.server().equals(other.id)).map(Told::verdict).toList();
+    }
+
+    @Override
+    public long pendingForNanos() {
+      return stalledSinceNanos < 0 ? 0 : network.nanos() - stalledSinceNanos;
+    }
+
+    @Override
+    public boolean hasRoom() {
+      return hasRoom;
+    }
+  }
+}
