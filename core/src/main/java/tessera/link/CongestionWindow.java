@@ -6,13 +6,13 @@ import tessera.runtime.Network;
  * How many bytes may be in flight, new and repaired together.
  *
  * <p>This is NewReno (RFC 9002, section 7) with a floor. NewReno takes every loss for congestion,
- * and at a steady 5% would keep about five datagrams in flight. Here light loss can't push the
+ * and at a steady 5% would keep under ten datagrams in flight. Here light loss can't push the
  * window below {@link #LIGHT_LOSS_FLOOR_BYTES}; heavy loss can.
  */
 final class CongestionWindow {
-  static final int MIN_BYTES = 4 * Network.MAX_DATAGRAM_BYTES;
-  static final int LIGHT_LOSS_FLOOR_BYTES = 32 * Network.MAX_DATAGRAM_BYTES;
-  static final int MAX_BYTES = 512 << 10;
+  private static final int MIN_BYTES = 8 * Network.MAX_DATAGRAM_BYTES;
+  private static final int LIGHT_LOSS_FLOOR_BYTES = 32 * Network.MAX_DATAGRAM_BYTES;
+  private static final int MAX_BYTES = 512 << 10;
 
   private static final double DECREASE = 0.7;
   private static final double HEAVY_LOSS_RATE = 0.15;
@@ -32,10 +32,6 @@ final class CongestionWindow {
     return inFlightBytes < limitBytes;
   }
 
-  long limitBytes() {
-    return limitBytes;
-  }
-
   boolean wouldFill(int bytes) {
     return inFlightBytes + bytes >= limitBytes;
   }
@@ -53,7 +49,7 @@ final class CongestionWindow {
     lossRate -= lossRate / LOSS_RATE_DATAGRAMS;
     // A window that was not in use has not been shown to be too small.
     if (number > newestAtDecrease && number <= newestWhenInUse) {
-      boolean slowStart = limitBytes < Math.max(slowStartEndBytes, floorBytes());
+      boolean slowStart = limitBytes < slowStartEndBytes;
       long growth = slowStart ? bytes : (long) bytes * Network.MAX_DATAGRAM_BYTES / limitBytes;
       limitBytes = Math.min(limitBytes + growth, MAX_BYTES);
     }

@@ -21,8 +21,14 @@ final class Recovery {
   /** The first probes carry frames, which saves a round trip. Later ones are empty, and cheap. */
   private static final int LOADED_PROBES = 2;
 
+  /**
+   * This many probes go without backing off. At 30% loss every other exchange fails, and a timeout
+   * that doubled each time would have no finite mean short of its cap.
+   */
+  private static final int STEADY_PROBES = 4;
+
   /** Enough doublings to take any timeout to its cap. */
-  private static final int MAX_BACKOFF = 8;
+  private static final int MAX_DOUBLINGS = 9;
 
   private record Flight(long number, long sentNanos, int bytes, List<Sent> frames) {}
 
@@ -37,6 +43,7 @@ final class Recovery {
 
   private long highestAcked;
   private long lastSentNanos;
+  private long ackDelayNanos;
   private int probes;
 
   Recovery(CongestionWindow window) {
@@ -47,9 +54,10 @@ final class Recovery {
     return highestAcked;
   }
 
-  void onSent(long number, int bytes, List<Sent> frames, long nowNanos) {
+  void onSent(long number, int bytes, List<Sent> frames, boolean ackNow, long nowNanos) {
     flights.addLast(new Flight(number, nowNanos, bytes, frames));
     window.onSent(number, bytes);
+    ackDelayNanos = ackNow ? 0 : Arrivals.MAX_ACK_DELAY_NANOS;
     lastSentNanos = nowNanos;
   }
 
@@ -105,7 +113,7 @@ final class Recovery {
   /** Counts a probe as sent, and gives the frames that it should repeat. */
   List<Sent> probe(long nowNanos) {
     List<Sent> frames = probes < LOADED_PROBES ? flights.getFirst().frames() : List.of();
-    probes = Math.min(probes + 1, MAX_BACKOFF);
+    probes = Math.min(probes + 1, STEADY_PROBES + MAX_DOUBLINGS);
     lastSentNanos = nowNanos;
     return frames;
   }
@@ -135,6 +143,9 @@ final class Recovery {
   }
 
   private long probeDueNanos() {
-    return flights.isEmpty() ? Clock.NEVER : lastSentNanos + roundTrip.probeTimeoutNanos(probes);
+    int doublings = Math.max(0, probes - STEADY_PROBES);
+    return flights.isEmpty()
+        ? Clock.NEVER
+        : lastSentNanos + roundTrip.probeTimeoutNanos(ackDelayNanos, doublings);
   }
 }

@@ -34,9 +34,9 @@ final class RoundTrip {
     return Math.max(Math.max(smoothedNanos, latestNanos) * 9 / 8, GRANULARITY_NANOS);
   }
 
-  /** How long to wait for an ack, after this many probes in vain. */
-  long probeTimeoutNanos(int probes) {
-    long slack = Math.max(4 * variationNanos, GRANULARITY_NANOS) + Arrivals.MAX_ACK_DELAY_NANOS;
-    return Math.min((smoothedNanos + slack) << probes, MAX_TIMEOUT_NANOS);
+  /** How long to wait before probing for an ack that the peer may delay so long. */
+  long probeTimeoutNanos(long ackDelayNanos, int doublings) {
+    long slack = Math.max(4 * variationNanos, GRANULARITY_NANOS) + ackDelayNanos;
+    return Math.min((smoothedNanos + slack) << doublings, MAX_TIMEOUT_NANOS);
   }
 }

@@ -234,7 +234,7 @@ final class Session {
     long number = nextNumber++;
     byte[] datagram = writer.seal(cipher, number);
     if (!frames.isEmpty()) {
-      recovery.onSent(number, datagram.length, frames, nowNanos);
+      recovery.onSent(number, datagram.length, frames, ackNow, nowNanos);
     }
     arrivals.onAckSent();
     endpoint.send(address, datagram);
