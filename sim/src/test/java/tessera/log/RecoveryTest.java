@@ -1,0 +1,284 @@
+package tessera.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static tessera.log.LogRig.bytes;
+import static tessera.log.LogRig.replay;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tessera.log.Log.Shelf;
+import tessera.sim.world.SimulatedDisk;
+
+/** Torn writes, and disks that lie. */
+final class RecoveryTest {
+  private static final int SEGMENT_BYTES = LogSettings.small().segmentBytes();
+
+  private final LogRig rig = new LogRig(1, LogSettings.small());
+
+  @Test
+  void aTornTailIsCutOffAndTheLedgerStaysIntact() {
+    appendAndSync(1, "kept");
+    appendAndSync(1, "torn");
+    rig.corrupt("torn");
+
+    rig.restart();
+
+    assertThat(replay(rig.group(1))).containsExactly("kept");
+    assertThat(rig.group(1).wasDamaged()).isFalse();
+    assertThat(rig.metric("log_torn_tails_total")).isOne();
+  }
+
+  @Test
+  void aCutTailStaysCutEvenIfItsMissingBytesTurnUp() {
+    appendAndSync(1, "kept");
+    appendAndSync(1, "torn");
+    long torn = rig.find("torn");
+    rig.corrupt("torn");
+    rig.restart();
+    appendAndSync(2, "later");
+
+    rig.overwrite(torn, bytes("torn"));
+    rig.restart();
+
+    assertThat(replay(rig.group(1))).containsExactly("kept");
+    assertThat(replay(rig.group(2))).containsExactly("later");
+    assertThat(damaged()).isEmpty();
+  }
+
+  @Test
+  void rotInTheLastBatchOfAnIdleLogIsNotTakenForATornTail() {
+    appendAndSync(1, "kept");
+    appendAndSync(1, "rots");
+    rig.settle();
+    rig.corrupt("rots");
+
+    rig.restart();
+
+    assertThat(damaged()).containsExactly(1);
+  }
+
+  @Test
+  void noSingleBadBitIsSilentOrCostsMoreThanOneLedger() {
+    for (int index = 1; index <= 2; index++) {
+      for (int group = 1; group <= 3; group++) {
+        rig.group(group).append(index, bytes("record " + index));
+      }
+      rig.sync();
+    }
+    rig.settle();
+    SimulatedDisk.Image sound = rig.disk.image();
+    int end = Position.offset(rig.find("record 2")) + 2 * BatchHeader.BYTES;
+
+    for (int offset = 0; offset < end; offset++) {
+      rig.disk.restore(sound);
+      rig.disk.flipBit(0, offset);
+      rig.restart();
+
+      assertThat(damaged()).hasSizeLessThanOrEqualTo(1);
+      for (int group = 1; group <= 3; group++) {
+        assertThat(rig.group(group).wasDamaged())
+            .as("group %d, offset %d", group, offset)
+            .isEqualTo(!replay(rig.group(group)).equals(List.of("record 1", "record 2")));
+      }
+    }
+  }
+
+  @Test
+  void aLedgerWhoseOnlyChangeIsDamagedIsNotReportedAbsent() {
+    rig.group(1).putState(bytes("promise"));
+    rig.settle();
+    rig.corrupt("promise");
+
+    rig.restart();
+
+    assertThat(damaged()).containsExactly(1);
+    assertThat(rig.group(1).state()).isNull();
+  }
+
+  @Test
+  void damageIsReportedUntilANewStateAndThenNeverAgain() {
+    appendAndSync(1, "kept", "rots", "void");
+    rig.corrupt("rots");
+    rig.restart();
+    appendAndSync(1, "second");
+    rig.restart();
+    assertThat(damaged()).containsExactly(1);
+
+    rig.group(1).putState(bytes("not intact"));
+    appendAndSync(1, "third");
+    rig.restart();
+
+    assertThat(damaged()).isEmpty();
+    assertThat(replay(rig.group(1))).containsExactly("kept", "second", "third");
+  }
+
+  @Test
+  void damageFromBeforeTheCheckpointDoesNotCount() {
+    rig.group(1).putState(bytes("promise"));
+    appendAndSync(1, "rots");
+    rig.corrupt("promise");
+    rig.corrupt("rots");
+    rig.group(1).checkpoint(1, bytes("checkpoint"), List.of());
+    rig.sync();
+
+    rig.restart();
+
+    assertThat(damaged()).isEmpty();
+    assertThat(rig.group(1).state()).isEqualTo(bytes("promise"));
+  }
+
+  @Test
+  void aDamagedCheckpointFallsBackOnTheRecordsBeforeIt() {
+    appendAndSync(1, "a", "b");
+    rig.group(1).checkpoint(2, bytes("rots"), List.of());
+    rig.settle();
+    rig.corrupt("rots");
+
+    rig.restart();
+
+    assertThat(damaged()).containsExactly(1);
+    assertThat(replay(rig.group(1))).containsExactly("a", "b");
+  }
+
+  @Test
+  void aCrashInTheMiddleOfALargeCheckpointKeepsNoneOfIt() {
+    appendAndSync(1, "a");
+    long syncs = rig.metric("log_syncs_total");
+    rig.group(1).replace(50, new byte[3 * SEGMENT_BYTES], List.of(bytes("z")));
+    rig.runUntil(() -> rig.metric("log_syncs_total") == syncs + 12);
+
+    rig.restart();
+    appendAndSync(1, "b");
+    rig.restart();
+
+    assertThat(replay(rig.group(1))).containsExactly("a", "b");
+    assertThat(damaged()).isEmpty();
+  }
+
+  @Test
+  void aMissingSegmentDamagesEveryLedgerThatMayHaveUsedIt() {
+    appendAndSync(1, "idle");
+    appendAndSync(2, "x".repeat(3 * SEGMENT_BYTES));
+    appendAndSync(3, "born after");
+    rig.disk.lose(1);
+
+    rig.restart();
+
+    assertThat(damaged()).containsExactly(1, 2);
+    assertThat(replay(rig.group(1))).containsExactly("idle");
+  }
+
+  @Test
+  void aMissingFirstSegmentIsNotTakenForAReclaimedOne() {
+    appendAndSync(1, "x".repeat(2 * SEGMENT_BYTES), "next");
+    rig.disk.lose(0);
+
+    rig.restart();
+
+    assertThat(damaged()).containsExactly(1);
+    assertThat(replay(rig.group(1))).isEmpty();
+  }
+
+  @Test
+  void aMissingLastSegmentIsNotTakenForTheEnd() {
+    appendAndSync(1, "kept", "x".repeat(SEGMENT_BYTES), "lost");
+    rig.disk.lose(Position.segment(rig.find("lost")));
+
+    rig.restart();
+
+    assertThat(damaged()).containsExactly(1);
+  }
+
+  @Test
+  void aTruncatedSegmentIsNotTakenForATornTail() {
+    appendAndSync(1, "kept", "lost");
+    rig.settle();
+    rig.disk.truncate(0, Position.offset(rig.find("lost")));
+    rig.restart();
+    assertThat(damaged()).containsExactly(1);
+
+    rig.group(1).putState(bytes("not intact"));
+    appendAndSync(1, "again");
+    rig.restart();
+
+    assertThat(damaged()).isEmpty();
+    assertThat(replay(rig.group(1))).containsExactly("kept", "again");
+  }
+
+  @Test
+  void aMisdirectedWriteIsDamageThoughItsBytesAreSound() {
+    appendAndSync(1, "zero", "aaaa", "bbbb");
+    rig.settle();
+    int frameBytes = Frame.HEADER_BYTES + 4;
+    int from = Position.offset(rig.find("aaaa")) - Frame.HEADER_BYTES;
+    rig.overwrite(rig.find("bbbb") - Frame.HEADER_BYTES, rig.disk.readNow(0, from, frameBytes));
+
+    rig.restart();
+
+    assertThat(damaged()).containsExactly(1);
+  }
+
+  @Test
+  void aPayloadCannotPassForALaterBatch() {
+    appendAndSync(1, "kept", "?".repeat(BatchHeader.BYTES));
+    long payload = rig.find("?".repeat(BatchHeader.BYTES));
+    byte[] forged = new byte[BatchHeader.BYTES];
+    long guessedSalt = 42;
+    new BatchHeader(guessedSalt, SEGMENT_BYTES, 99, payload, 0, 0, 0, 0, 0).write(forged, payload);
+    long tornHeader = rig.find("kept") + "kept".length() + Frame.HEADER_BYTES;
+    rig.disk.flipBit(0, Position.offset(tornHeader));
+    rig.restart();
+    rig.overwrite(payload, forged);
+
+    rig.restart();
+
+    assertThat(damaged()).isEmpty();
+    assertThat(replay(rig.group(1))).containsExactly("kept");
+  }
+
+  @Test
+  void aLaterFormatIsTurnedDownWithAClearError() {
+    rig.settle();
+    byte[] header = rig.disk.readNow(0, 0, BatchHeader.BYTES);
+    ByteBuffer fields = ByteBuffer.wrap(header).putInt(8, BatchHeader.VERSION + 1);
+    fields.putInt(4, new Checksum(fields.getLong(12)).of(0, header, 8, header.length - 8));
+    rig.overwrite(0, header);
+
+    assertThatThrownBy(rig::restart)
+        .isInstanceOf(UnreadableLogException.class)
+        .hasMessageContaining("format version 2");
+  }
+
+  @Test
+  void segmentsOfTwoLogsAreTurnedDown() {
+    appendAndSync(1, "x".repeat(SEGMENT_BYTES));
+    var other = new LogRig(2, LogSettings.small());
+    other.settle();
+    rig.overwrite(0, other.disk.readNow(0, 0, SEGMENT_BYTES));
+
+    assertThatThrownBy(rig::restart).isInstanceOf(UnreadableLogException.class);
+  }
+
+  @Test
+  void rotWhileRunningEndsAReadAndIsCounted() {
+    appendAndSync(1, "kept", "rots", "after");
+    rig.corrupt("rots");
+
+    assertThat(rig.read(rig.group(1), 1, 100)).containsExactly("kept");
+    assertThat(rig.read(rig.group(1), 2, 100)).isEmpty();
+    assertThat(rig.metric("log_read_failures_total")).isEqualTo(2);
+  }
+
+  private void appendAndSync(int group, String... records) {
+    for (String record : records) {
+      rig.group(group).append(rig.group(group).lastIndex() + 1, bytes(record));
+      rig.sync();
+    }
+  }
+
+  private List<Integer> damaged() {
+    return rig.log.ledgers(Shelf.GROUP).stream().filter(n -> rig.group(n).wasDamaged()).toList();
+  }
+}
