@@ -1,0 +1,67 @@
+package tessera.group;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tessera.base.MalformedException;
+import tessera.base.Member;
+import tessera.base.ServerId;
+
+final class GroupMessageTest {
+  private static final ServerId SERVER = new ServerId("s1");
+  private static final Multicast MULTICAST =
+      new Multicast(7, Multicast.Audience.AUDIT, new byte[] {1, 2, 3});
+  private static final Entry.ViewStart START =
+      new Entry.ViewStart(300, 4, new View(9, List.of(new Member(SERVER, -5))));
+  private static final QuorumRule.Witness WITNESS = new QuorumRule.Witness(Trust.INTACT, true);
+  private static final List<GroupMessage> ONE_OF_EACH =
+      List.of(
+          new Standing(new Roster(List.of(SERVER)), 11, Standing.Mood.CONTENT, START, 9, WITNESS),
+          new ChangeMessage.Propose(12),
+          new ChangeMessage.Report(12, new Point(9, 400), true, WITNESS),
+          new ChangeMessage.Recheck(12, 2),
+          new ChangeMessage.StillWedged(12, 2),
+          new ViewMessage.Data(9, 300, List.of(MULTICAST)),
+          new ViewMessage.Order(
+              9,
+              301,
+              List.of(
+                  new ViewMessage.Reference(1, 7),
+                  new ViewMessage.Whole(new Entry.TokenPass(302, 9, 2)))),
+          new ViewMessage.Progress(9, 305, 304, 303, -1),
+          new ViewMessage.HowFar(9, 6),
+          new ViewMessage.ThisFar(9, 6, 305),
+          new TransferMessage.Fetch(3, 200, 9, true),
+          new TransferMessage.Tail(
+              3, List.of(START, new Entry.Message(301, 9, 1, MULTICAST)), 299, true),
+          new TransferMessage.Chunk(3, new byte[] {4}, false),
+          new TransferMessage.Unavailable(3));
+
+  @Test
+  void eachReadsBackAsWrittenEvenWithALaterVersionsFieldsAfterIt() {
+    for (GroupMessage message : ONE_OF_EACH) {
+      byte[] bytes = message.toBytes();
+
+      assertThat(GroupMessage.fromBytes(Arrays.copyOf(bytes, bytes.length + 3)))
+          .usingRecursiveComparison()
+          .withStrictTypeChecking()
+          .isEqualTo(message);
+    }
+  }
+
+  @Test
+  void oneThatIsCutShortIsMalformed() {
+    for (GroupMessage message : ONE_OF_EACH) {
+      byte[] bytes = message.toBytes();
+      for (int length = 0; length < bytes.length; length++) {
+        byte[] cut = Arrays.copyOf(bytes, length);
+
+        assertThatThrownBy(() -> GroupMessage.fromBytes(cut))
+            .isInstanceOf(MalformedException.class);
+      }
+    }
+  }
+}
