@@ -1,0 +1,57 @@
+package tessera.sim.check;
+
+import static tessera.sim.check.Violation.require;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import tessera.base.ServerId;
+import tessera.group.GroupId;
+
+/**
+ * Promise 1, from both ends. No replica applies an edit, and so none can confirm it, before a
+ * majority of the roster's disks have synced its very bytes. And after all the crashes, every
+ * replica comes to rest with all that any of them ever applied.
+ */
+final class ConfirmedEditsAreDurable implements Observer {
+  private static final String PROMISE =
+      "promise 1, a confirmed edit is on a majority of disks and never lost";
+
+  private final Map<ServerId, BitSet> synced = new HashMap<>();
+  private final Map<GroupId, Long> furthestSeq = new HashMap<>();
+
+  @Override
+  public void onSynced(ServerId server, byte[] bytes) {
+    Tag.allIn(bytes).forEach(tag -> syncedOn(server).set(tag.number()));
+  }
+
+  @Override
+  public void onApplied(Copy copy, String board, long seq, Tag edit) {
+    if (seq <= furthestSeq.getOrDefault(copy.group(), 0L)) {
+      return;
+    }
+    furthestSeq.put(copy.group(), seq);
+    List<ServerId> roster = copy.roster().servers();
+    List<ServerId> holders =
+        roster.stream().filter(server -> syncedOn(server).get(edit.number())).toList();
+    require(
+        edit.equals(Tag.NONE) || 2 * holders.size() > roster.size(),
+        PROMISE,
+        "%s applied %s, which only %s of %s have synced",
+        copy,
+        edit,
+        holders,
+        roster);
+  }
+
+  @Override
+  public void onAtRest(Copy copy, long seq) {
+    long furthest = furthestSeq.getOrDefault(copy.group(), 0L);
+    require(seq == furthest, PROMISE, "%s came to rest at seq %d of %d", copy, seq, furthest);
+  }
+
+  private BitSet syncedOn(ServerId server) {
+    return synced.computeIfAbsent(server, unused -> new BitSet());
+  }
+}

@@ -1,0 +1,17 @@
+package tessera.sim.check;
+
+import tessera.base.ServerId;
+import tessera.group.GroupId;
+import tessera.group.Roster;
+
+/**
+ * One replica of a group, in one life of its server.
+ *
+ * @param life how many times the server has been started
+ */
+public record Copy(ServerId server, int life, GroupId group, Roster roster) {
+  @Override
+  public String toString() {
+    return "g" + group.number() + "@" + server + "." + life;
+  }
+}

@@ -1,0 +1,51 @@
+package tessera.sim.check;
+
+import static tessera.sim.check.Violation.require;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import tessera.api.Answer;
+import tessera.api.Request;
+
+/** A board that was announced or edited is never founded again. */
+final class FoundedOnce implements Observer {
+  private static final String PROMISE = "a board is founded once";
+
+  private final Map<String, Integer> latestGroup = new HashMap<>();
+  private final Set<String> inUse = new HashSet<>();
+
+  @Override
+  public void onCreated(Copy copy, String board) {
+    int group = copy.group().number();
+    if (group > latestGroup.getOrDefault(board, -1)) {
+      require(!inUse.contains(board), PROMISE, "%s made %s again", copy, board);
+      latestGroup.put(board, group);
+    }
+  }
+
+  @Override
+  public void onApplied(Copy copy, String board, long seq, Tag edit) {
+    require(
+        copy.group().number() == latestGroup.getOrDefault(board, -1),
+        PROMISE,
+        "%s applied %s, though %s is another group's",
+        copy,
+        edit,
+        board);
+    inUse.add(board);
+  }
+
+  @Override
+  public void onAnswered(Call call, Answer answer) {
+    if (call.request() instanceof Request.CreateBoard create && answer instanceof Answer.Created) {
+      require(
+          latestGroup.containsKey(create.board()),
+          PROMISE,
+          "%s succeeded, but no replica has the board",
+          call);
+      inUse.add(create.board());
+    }
+  }
+}

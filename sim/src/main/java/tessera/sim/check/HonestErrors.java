@@ -1,0 +1,134 @@
+package tessera.sim.check;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+import static tessera.sim.check.Violation.require;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import tessera.api.Answer;
+import tessera.api.Request;
+
+/**
+ * {@code invalid} tells a client to give up, so it must be deserved. Simulated requests are all
+ * well formed and allowed, which leaves few excuses: above all, no 404 after a 201.
+ */
+public final class HonestErrors implements Observer {
+  /** What a true wall clock reads when a simulation begins. */
+  public static final long EPOCH_MILLIS = 1_800_000_000_000L;
+
+  private static final String PROMISE = "a request is invalid only for a true reason";
+  private static final long REMEMBERED_MILLIS = 300_000;
+  private static final long AHEAD_MILLIS = 60_000;
+
+  private final Witness witness;
+  private final LongSupplier nanos;
+  private final Map<String, Set<List<Object>>> settingsAsked = new HashMap<>();
+  private final Set<String> announced = new HashSet<>();
+  private final Map<Object, Set<String>> announcedWhenAsked = new HashMap<>();
+  private final Map<String, Long> settledByClient = new HashMap<>();
+  private long slowestClockMillis;
+  private long fastestClockMillis;
+
+  HonestErrors(Witness witness, LongSupplier nanos) {
+    this.witness = witness;
+    this.nanos = nanos;
+  }
+
+  @Override
+  public void onClockSet(long offsetMillis) {
+    slowestClockMillis = Math.min(slowestClockMillis, offsetMillis);
+    fastestClockMillis = Math.max(fastestClockMillis, offsetMillis);
+  }
+
+  @Override
+  public void onSent(Call call) {
+    announcedWhenAsked.put(call.id(), new HashSet<>(announced));
+    if (call.request() instanceof Request.Edit edit) {
+      settledByClient.merge(edit.client(), edit.settled(), Math::max);
+    } else if (call.request() instanceof Request.CreateBoard create) {
+      settingsAsked
+          .computeIfAbsent(create.board(), unused -> new HashSet<>())
+          .add(
+              List.of(
+                  create.replicas(),
+                  create.affinity(),
+                  create.servers(),
+                  new String(create.initJson(), UTF_8)));
+    }
+  }
+
+  @Override
+  public void onWatch(Watcher watcher) {
+    announcedWhenAsked.put(watcher, new HashSet<>(announced));
+  }
+
+  @Override
+  public void onAnswered(Call call, Answer answer) {
+    Set<String> boards = requireNonNullElse(announcedWhenAsked.remove(call.id()), announced);
+    if (answer instanceof Answer.Created && call.request() instanceof Request.CreateBoard create) {
+      announced.add(create.board());
+    } else if (answer instanceof Answer.Invalid invalid) {
+      require(isDeserved(call, invalid.reason(), boards), PROMISE, "%s got %s", call, invalid);
+    }
+  }
+
+  @Override
+  public void onWatchAnswered(Watcher watcher, Answer answer) {
+    Set<String> boards = requireNonNullElse(announcedWhenAsked.remove(watcher), announced);
+    if (answer instanceof Answer.Invalid invalid) {
+      boolean deserved =
+          switch (invalid.reason()) {
+            case NO_SUCH_BOARD -> !boards.contains(watcher.board());
+            case NOT_A_REPLICA ->
+                watcher.local()
+                    && (!boards.contains(watcher.board())
+                        || !witness
+                            .roster(watcher.board())
+                            .orElseThrow()
+                            .servers()
+                            .contains(watcher.server()));
+            default -> false;
+          };
+      require(deserved, PROMISE, "%s got %s", watcher, invalid);
+    }
+  }
+
+  private boolean isDeserved(Call call, Answer.Invalid.Reason reason, Set<String> boards) {
+    if (call.request() instanceof Request.Edit edit) {
+      return switch (reason) {
+        case NO_SUCH_BOARD ->
+            edit.parts().stream().anyMatch(part -> !boards.contains(part.board()));
+        case SETTLED -> edit.n() <= settledByClient.getOrDefault(edit.client(), 0L);
+        case EXPIRED ->
+            edit.atMillis() + REMEMBERED_MILLIS <= millisAt(nanos.getAsLong()) + fastestClockMillis;
+        case MALFORMED ->
+            edit.atMillis() - AHEAD_MILLIS >= millisAt(call.sentNanos()) + slowestClockMillis;
+        default -> false;
+      };
+    }
+    boolean notFound = reason == Answer.Invalid.Reason.NO_SUCH_BOARD;
+    if (call.request() instanceof Request.Read read) {
+      return notFound && !boards.contains(read.board());
+    }
+    if (call.request() instanceof Request.History history) {
+      return reason == Answer.Invalid.Reason.GONE
+          || (notFound && !boards.contains(history.board()));
+    }
+    return call.request() instanceof Request.CreateBoard create
+        && switch (reason) {
+          // It may ask for servers that have not joined yet.
+          case MALFORMED -> !boards.contains(create.board());
+          case CONFLICT -> settingsAsked.getOrDefault(create.board(), Set.of()).size() > 1;
+          default -> false;
+        };
+  }
+
+  private static long millisAt(long nanos) {
+    return EPOCH_MILLIS + nanos / 1_000_000;
+  }
+}

@@ -1,0 +1,82 @@
+package tessera.sim.check;
+
+import static tessera.sim.check.Violation.require;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import tessera.api.Answer;
+import tessera.api.Request;
+import tessera.base.ServerId;
+import tessera.group.Roster;
+
+/**
+ * Promise 5, seen from outside: a side without a board's majority settles no new edit, and from two
+ * seconds into the partition refuses each one outright.
+ */
+final class MinorityRefuses implements Observer {
+  private static final String PROMISE = "promise 5, the minority side refuses edits";
+  private static final long NOTICED_WITHIN_NANOS = 2_000_000_000L;
+
+  private final Witness witness;
+  private final LongSupplier nanos;
+  private final Set<Tag> everSent = new HashSet<>();
+  private final Set<Integer> callsToMinority = new HashSet<>();
+  private List<ServerId> side = List.of();
+  private long sinceNanos;
+
+  MinorityRefuses(Witness witness, LongSupplier nanos) {
+    this.witness = witness;
+    this.nanos = nanos;
+  }
+
+  @Override
+  public void onIsolated(List<ServerId> side) {
+    this.side = side;
+    sinceNanos = nanos.getAsLong();
+  }
+
+  @Override
+  public void onFault(String what) {
+    side = List.of();
+    callsToMinority.clear();
+  }
+
+  @Override
+  public void onSent(Call call) {
+    if (call.request() instanceof Request.Edit edit) {
+      // A copy that went through the majority may rightly have an outcome, so only firsts count.
+      boolean first = everSent.add(Tag.of(edit));
+      if (first
+          && !side.isEmpty()
+          && edit.parts().stream().anyMatch(part -> lacksMajority(call.server(), part.board()))) {
+        callsToMinority.add(call.id());
+      }
+    }
+  }
+
+  @Override
+  public void onAnswered(Call call, Answer answer) {
+    if (callsToMinority.remove(call.id())) {
+      long intoNanos = call.sentNanos() - sinceNanos;
+      require(
+          answer instanceof Answer.Refused
+              || answer instanceof Answer.Invalid
+              || (answer instanceof Answer.Unknown && intoNanos < NOTICED_WITHIN_NANOS),
+          PROMISE,
+          "%s, sent %d ms after %s was cut off, got %s",
+          call,
+          intoNanos / 1_000_000,
+          side,
+          answer);
+    }
+  }
+
+  private boolean lacksMajority(ServerId server, String board) {
+    List<ServerId> roster = witness.roster(board).map(Roster::servers).orElse(List.of());
+    long withIt =
+        roster.stream().filter(other -> side.contains(other) == side.contains(server)).count();
+    return !roster.isEmpty() && 2 * withIt <= roster.size();
+  }
+}

@@ -1,0 +1,87 @@
+package tessera.sim.check;
+
+import java.util.List;
+import tessera.api.Answer;
+import tessera.api.Event;
+import tessera.app.StateHash;
+import tessera.base.ServerId;
+import tessera.group.Group;
+import tessera.group.View;
+
+/** Is told of what happens in a simulation, as it happens. */
+public interface Observer {
+  // What clients send and get.
+
+  default void onSent(Call call) {}
+
+  default void onAnswered(Call call, Answer answer) {}
+
+  default void onWatch(Watcher watcher) {}
+
+  default void onWatchAnswered(Watcher watcher, Answer answer) {}
+
+  default void onShown(Watcher watcher, Event event) {}
+
+  default void onUnwatched(Watcher watcher) {}
+
+  // What replicas deliver, recovery included.
+
+  default void onOpened(Copy copy) {}
+
+  default void onMessage(Copy copy, long position, byte[] message) {}
+
+  default void onView(Copy copy, long position, View view) {}
+
+  /** The message just delivered made the board, at {@code seq} 0. */
+  default void onCreated(Copy copy, String board) {}
+
+  /** The message just delivered applied an edit. */
+  default void onApplied(Copy copy, String board, long seq, Tag edit) {}
+
+  default void onRestored(Copy copy) {}
+
+  /** The state that a delivery or a snapshot has just made, unless it was tampered with. */
+  default void onState(Copy copy, long seq, StateHash hash) {}
+
+  /**
+   * The hash of a state that the simulator has tampered with. Clients may be shown it for a time.
+   */
+  default void onTamperedState(StateHash hash) {}
+
+  default void onStatus(Copy copy, Group.Status status) {}
+
+  /** The replica has just ended the first turn in which it was willing to answer. */
+  default void onServing(Copy copy, long seq) {}
+
+  /** The replica has worked in a view in this life, and all that it logged for that is synced. */
+  default void onFlushed(Copy copy) {}
+
+  /** Where the replica stands once faults have stopped and the fleet is quiet. */
+  default void onAtRest(Copy copy, long seq) {}
+
+  // What happens to servers.
+
+  default void onStarted(ServerId server, int life) {}
+
+  default void onCrashed(ServerId server) {}
+
+  default void onPaused(ServerId server) {}
+
+  default void onResumed(ServerId server) {}
+
+  default void onTurnEnded(ServerId server) {}
+
+  default void onWriting(ServerId server, byte[] bytes) {}
+
+  /** The bytes are durable: they were synced, or recovery has found them. */
+  default void onSynced(ServerId server, byte[] bytes) {}
+
+  /** From now on some wall clock differs by this much from the simulation's own. */
+  default void onClockSet(long offsetMillis) {}
+
+  /** Anything that is done to the fleet, or undone. */
+  default void onFault(String what) {}
+
+  /** Until the next fault these servers are cut off from the others, and otherwise well. */
+  default void onIsolated(List<ServerId> side) {}
+}

@@ -1,0 +1,28 @@
+package tessera.sim.check;
+
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/** All the checkers. */
+public final class Promises {
+  private Promises() {}
+
+  /** The witness and those who judge by it, in the order in which they must be told of events. */
+  public static List<Observer> checkers(Witness witness, LongSupplier nanos) {
+    return List.of(
+        new OneOrder(),
+        new ViewSynchrony(),
+        new MajorityViews(),
+        new FoundedOnce(),
+        witness,
+        new ConfirmedEditsAreDurable(),
+        new CatchUpFirst(),
+        new MinorityRefuses(witness, nanos),
+        new ExactlyOnce(witness),
+        new RealTimeOrder(),
+        new TrueAnswers(witness),
+        new GaplessWatches(),
+        new HonestErrors(witness, nanos),
+        new TimelyAnswers(nanos));
+  }
+}

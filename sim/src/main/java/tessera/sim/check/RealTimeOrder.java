@@ -1,0 +1,86 @@
+package tessera.sim.check;
+
+import static java.util.Objects.requireNonNull;
+import static tessera.sim.check.Violation.require;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import tessera.api.Answer;
+import tessera.api.Request;
+
+/**
+ * Edits and default reads come after everything that was confirmed, or shown by a default read,
+ * before they were sent. An {@code atLeast} read is never older than it asked for.
+ */
+final class RealTimeOrder implements Observer {
+  private static final String PROMISE = "edits and default reads are linearizable";
+
+  private final Map<String, Long> known = new HashMap<>();
+  private final Map<Integer, Map<String, Long>> knownAtCall = new HashMap<>();
+
+  /** Of each edit, the attempts that may have caused its outcome, oldest first. */
+  private final Map<Tag, List<Call>> attempts = new HashMap<>();
+
+  @Override
+  public void onSent(Call call) {
+    knownAtCall.put(call.id(), new HashMap<>(known));
+    if (call.request() instanceof Request.Edit edit) {
+      attemptsAt(edit).add(call);
+    }
+  }
+
+  @Override
+  public void onAnswered(Call call, Answer answer) {
+    if (call.request() instanceof Request.Edit edit) {
+      onEditAnswered(call, attemptsAt(edit), answer);
+    } else if (call.request() instanceof Request.Read read
+        && answer instanceof Answer.Found found) {
+      long seq = found.snapshot().seq();
+      if (read.atLeast().isPresent()) {
+        require(
+            seq >= read.atLeast().getAsLong(),
+            "a read is as new as it asked for",
+            "%s got seq %d",
+            call,
+            seq);
+      } else {
+        requireAfter(call, read.board(), seq);
+        known.merge(read.board(), seq, Math::max);
+      }
+    }
+  }
+
+  private void onEditAnswered(Call call, List<Call> attempts, Answer answer) {
+    if (answer instanceof Answer.Confirmed confirmed) {
+      confirmed
+          .seqs()
+          .forEach(
+              (board, seq) -> {
+                requireAfter(attempts.get(0), board, seq - 1);
+                known.merge(board, seq, Math::max);
+              });
+    } else if (answer instanceof Answer.Rejected rejected) {
+      requireAfter(attempts.get(0), rejected.board(), rejected.seq());
+    } else if (!(answer instanceof Answer.Unknown)) {
+      attempts.remove(call);
+    }
+  }
+
+  private void requireAfter(Call call, String board, long seenSeq) {
+    long knownSeq = requireNonNull(knownAtCall.get(call.id())).getOrDefault(board, 0L);
+    require(
+        seenSeq >= knownSeq,
+        PROMISE,
+        "%s met %s at seq %d, though %d was known before it was sent",
+        call,
+        board,
+        seenSeq,
+        knownSeq);
+  }
+
+  private List<Call> attemptsAt(Request.Edit edit) {
+    return attempts.computeIfAbsent(Tag.of(edit), unused -> new ArrayList<>());
+  }
+}

@@ -1,0 +1,153 @@
+package tessera.sim.check;
+
+import static tessera.sim.check.Violation.require;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import tessera.api.Answer;
+import tessera.api.Event;
+import tessera.api.Request;
+import tessera.app.StateHash;
+
+/**
+ * All that is applied is lawful, and all that clients are told is true of the board at the {@code
+ * seq} that it names: states, hashes, edits, views and the reasons for rejections.
+ */
+final class TrueAnswers implements Observer {
+  private static final String PROMISE = "what a client is told is true at its seq";
+
+  private final Witness witness;
+  private final Map<NaivePlan, StateHash> hashOfPlan = new HashMap<>();
+  private final Map<StateHash, NaivePlan> planOfHash = new HashMap<>();
+
+  TrueAnswers(Witness witness) {
+    this.witness = witness;
+  }
+
+  @Override
+  public void onApplied(Copy copy, String board, long seq, Tag edit) {
+    if (witness.isBoard(board)) {
+      Set<String> objections = witness.step(board, seq).outcome().objections();
+      require(
+          objections.isEmpty(),
+          "a board applies only lawful edits",
+          "%s applied %s in spite of %s",
+          copy,
+          edit,
+          objections);
+    }
+  }
+
+  @Override
+  public void onAnswered(Call call, Answer answer) {
+    if (answer instanceof Answer.Rejected rejected && call.request() instanceof Request.Edit edit) {
+      Set<String> objections =
+          witness
+              .plan(rejected.board(), rejected.seq())
+              .apply(Witness.opsOn(rejected.board(), edit), rejected.seq() + 1)
+              .objections();
+      require(
+          objections.contains(rejected.reason()),
+          PROMISE,
+          "%s got %s, but the objections were %s",
+          call,
+          rejected,
+          objections);
+    } else if (answer instanceof Answer.Found found
+        && call.request() instanceof Request.Read read) {
+      checkSnapshot(call, read.board(), found.snapshot());
+    } else if (answer instanceof Answer.Edits edits
+        && call.request() instanceof Request.History history) {
+      edits.events().forEach(edit -> checkEdit(call, history.board(), edit));
+    }
+  }
+
+  @Override
+  public void onShown(Watcher watcher, Event event) {
+    String board = watcher.board();
+    require(event.board().equals(board), PROMISE, "%s was shown %s", watcher, event);
+    if (event instanceof Event.Snapshot snapshot) {
+      checkSnapshot(watcher, board, snapshot);
+    } else if (event instanceof Event.Edit edit) {
+      checkEdit(watcher, board, edit);
+    } else if (event instanceof Event.View view) {
+      var shown = new Witness.Installed(view.members().stream().sorted().toList(), view.seq());
+      Witness.Installed installed = witness.view(board, view.view());
+      require(
+          shown.equals(installed),
+          PROMISE,
+          "%s was shown %s, but that view was %s",
+          watcher,
+          view,
+          installed);
+    }
+  }
+
+  private void checkSnapshot(Object client, String board, Event.Snapshot shown) {
+    NaivePlan plan = witness.plan(board, shown.seq());
+    Witness.Installed view = witness.view(board, shown.view());
+    require(
+        view != null && view.seq() <= shown.seq(),
+        PROMISE,
+        "%s was shown seq %d in view %d, which was %s",
+        client,
+        shown.seq(),
+        shown.view(),
+        view);
+    if (!witness.isTampered(shown.hash())) {
+      NaivePlan shownPlan = NaivePlan.parse(shown.stateJson());
+      require(
+          shownPlan.equals(plan),
+          PROMISE,
+          "%s was shown %s at seq %d, but it was %s",
+          client,
+          shownPlan,
+          shown.seq(),
+          plan);
+      checkHash(client, board, shown.seq(), shown.hash());
+      require(
+          hashOfPlan.computeIfAbsent(plan, unused -> shown.hash()).equals(shown.hash())
+              && planOfHash.computeIfAbsent(shown.hash(), unused -> plan).equals(plan),
+          "hashes are equal exactly when states are",
+          "%s was shown %s for %s",
+          client,
+          shown.hash(),
+          plan);
+    }
+  }
+
+  private void checkEdit(Object client, String board, Event.Edit shown) {
+    Witness.Step step = witness.step(board, shown.seq());
+    Request.Edit edit = step.edit();
+    require(
+        shown.subject().equals(edit.subject())
+            && shown.client().equals(edit.client())
+            && shown.n() == edit.n()
+            && shown.view() == step.view()
+            && Arrays.equals(shown.opsJson(), Witness.opsOn(board, edit)),
+        PROMISE,
+        "%s was shown %s, but that was %s of %s in view %d",
+        client,
+        shown,
+        step.tag(),
+        edit.client(),
+        step.view());
+    if (!witness.isTampered(shown.hash())) {
+      checkHash(client, board, shown.seq(), shown.hash());
+    }
+  }
+
+  private void checkHash(Object client, String board, long seq, StateHash shown) {
+    StateHash hash = witness.hash(board, seq);
+    require(
+        shown.equals(hash),
+        PROMISE,
+        "%s was shown hash %s at seq %d, but it was %s",
+        client,
+        shown,
+        seq,
+        hash);
+  }
+}

@@ -1,0 +1,63 @@
+package tessera.sim.check;
+
+import static tessera.sim.check.Violation.require;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import tessera.group.GroupId;
+import tessera.group.View;
+
+/**
+ * Promise 3: between two views all replicas deliver the same messages. With {@link OneOrder} it is
+ * enough that none skips or repeats a position at which another has delivered something.
+ */
+final class ViewSynchrony implements Observer {
+  private static final String PROMISE = "promise 3, a view's members deliver the same messages";
+
+  private final Map<GroupId, TreeSet<Long>> positions = new HashMap<>();
+  private final Map<Copy, Long> lastPosition = new HashMap<>();
+
+  @Override
+  public void onOpened(Copy copy) {
+    lastPosition.put(copy, 0L);
+  }
+
+  @Override
+  public void onRestored(Copy copy) {
+    // Only the snapshot knows where it stands. A wrong leap shows in the next seq and hash.
+    lastPosition.remove(copy);
+  }
+
+  @Override
+  public void onMessage(Copy copy, long position, byte[] message) {
+    onDelivered(copy, position);
+  }
+
+  @Override
+  public void onView(Copy copy, long position, View view) {
+    onDelivered(copy, position);
+  }
+
+  private void onDelivered(Copy copy, long position) {
+    TreeSet<Long> known =
+        positions.computeIfAbsent(copy.group(), unused -> new TreeSet<>(List.of(0L)));
+    require(
+        position > known.last() || known.contains(position),
+        PROMISE,
+        "%s delivered position %d, which others passed over",
+        copy,
+        position);
+    known.add(position);
+    Long last = lastPosition.put(copy, position);
+    require(
+        last == null || last.equals(known.lower(position)),
+        PROMISE,
+        "%s went from position %s to %d, and others from %s",
+        copy,
+        last,
+        position,
+        known.lower(position));
+  }
+}

@@ -1,0 +1,157 @@
+package tessera.sim.check;
+
+import static java.util.Objects.requireNonNull;
+import static tessera.sim.check.Violation.require;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Request;
+import tessera.app.StateHash;
+import tessera.base.Member;
+import tessera.base.ServerId;
+import tessera.group.GroupId;
+import tessera.group.Roster;
+import tessera.group.View;
+
+/**
+ * Each board's history, as the first replica to get there applied it.
+ *
+ * <p>Searching for an order that explains the clients' record takes exponential time, while
+ * checking a given one is linear. So the fleet names its order, and the checkers take nothing about
+ * it on trust: it must be lawful, the same everywhere, and in keeping with all that clients saw.
+ */
+public final class Witness implements Observer {
+  /** One applied edit, the view that it was applied in, and what the model makes of it. */
+  record Step(Tag tag, Request.Edit edit, long view, NaivePlan.Outcome outcome) {}
+
+  /** A view, and the {@code seq} at which it was delivered. */
+  record Installed(List<ServerId> members, long seq) {}
+
+  /** What one group has done. */
+  private static final class Past {
+    final List<Step> steps = new ArrayList<>();
+    final TreeMap<Long, Installed> views = new TreeMap<>();
+    final Map<Long, StateHash> hashBySeq = new HashMap<>();
+  }
+
+  private static final String PROMISE = "a board applies the edits sent to it, one seq at a time";
+
+  private final Map<Tag, Request.Edit> sent = new HashMap<>();
+  private final Map<String, NaivePlan> initialPlans = new HashMap<>();
+  private final Map<String, Copy> founders = new HashMap<>();
+  private final Map<GroupId, Past> pasts = new HashMap<>();
+  private final Set<StateHash> tampered = new HashSet<>();
+
+  @Override
+  public void onSent(Call call) {
+    if (call.request() instanceof Request.Edit edit) {
+      sent.putIfAbsent(Tag.of(edit), edit);
+    } else if (call.request() instanceof Request.CreateBoard create) {
+      initialPlans.computeIfAbsent(create.board(), unused -> NaivePlan.parse(create.initJson()));
+    }
+  }
+
+  @Override
+  public void onCreated(Copy copy, String board) {
+    // A founding that was given up may still get this far, but its group has a lower number.
+    founders.merge(board, copy, (a, b) -> a.group().number() >= b.group().number() ? a : b);
+  }
+
+  @Override
+  public void onView(Copy copy, long position, View view) {
+    Past past = past(copy.group());
+    List<ServerId> members = view.members().stream().map(Member::server).sorted().toList();
+    past.views.putIfAbsent(view.number(), new Installed(members, past.steps.size()));
+  }
+
+  @Override
+  public void onApplied(Copy copy, String board, long seq, Tag tag) {
+    Past past = past(copy.group());
+    if (!initialPlans.containsKey(board) || seq <= past.steps.size()) {
+      return;
+    }
+    Request.Edit edit = sent.get(tag);
+    if (edit == null || edit.parts().stream().noneMatch(part -> part.board().equals(board))) {
+      throw new Violation(PROMISE, copy + " applied " + tag + ", which nobody sent to " + board);
+    }
+    require(seq == past.steps.size() + 1, PROMISE, "%s jumped to seq %d", copy, seq);
+    NaivePlan.Outcome outcome = plan(board, seq - 1).apply(opsOn(board, edit), seq);
+    past.steps.add(new Step(tag, edit, past.views.lastKey(), outcome));
+  }
+
+  @Override
+  public void onState(Copy copy, long seq, StateHash hash) {
+    past(copy.group()).hashBySeq.putIfAbsent(seq, hash);
+  }
+
+  @Override
+  public void onTamperedState(StateHash hash) {
+    tampered.add(hash);
+  }
+
+  /** The group that holds the board, once one has made it. */
+  public Optional<GroupId> group(String board) {
+    return Optional.ofNullable(founders.get(board)).map(Copy::group);
+  }
+
+  public Optional<Roster> roster(String board) {
+    return Optional.ofNullable(founders.get(board)).map(Copy::roster);
+  }
+
+  /** The furthest that any replica has come. */
+  public long seq(String board) {
+    return past(board).steps.size();
+  }
+
+  public List<Tag> edits(String board) {
+    return past(board).steps.stream().map(Step::tag).toList();
+  }
+
+  Step step(String board, long seq) {
+    require(1 <= seq && seq <= seq(board), PROMISE, "no replica of %s has seq %d", board, seq);
+    return past(board).steps.get((int) seq - 1);
+  }
+
+  NaivePlan plan(String board, long seq) {
+    return seq == 0 ? requireNonNull(initialPlans.get(board)) : step(board, seq).outcome().plan();
+  }
+
+  @Nullable StateHash hash(String board, long seq) {
+    return past(board).hashBySeq.get(seq);
+  }
+
+  @Nullable Installed view(String board, long number) {
+    return past(board).views.get(number);
+  }
+
+  boolean isBoard(String name) {
+    return initialPlans.containsKey(name);
+  }
+
+  boolean isTampered(StateHash hash) {
+    return tampered.contains(hash);
+  }
+
+  static byte[] opsOn(String board, Request.Edit edit) {
+    return edit.parts().stream()
+        .filter(part -> part.board().equals(board))
+        .findFirst()
+        .orElseThrow()
+        .opsJson();
+  }
+
+  private Past past(String board) {
+    return group(board).map(this::past).orElseGet(Past::new);
+  }
+
+  private Past past(GroupId group) {
+    return pasts.computeIfAbsent(group, unused -> new Past());
+  }
+}

@@ -1,0 +1,56 @@
+package tessera.sim.fleet;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import tessera.base.Address;
+import tessera.base.ServerId;
+import tessera.berthplan.BerthPlanApp;
+import tessera.group.GroupSettings;
+import tessera.log.LogSettings;
+import tessera.node.NodeConfig;
+
+/**
+ * What a fleet is made of.
+ *
+ * @param seeds how many of the servers, from A on, hold the directory
+ * @param small whether segments, checkpoints and budgets are so tiny that a few edits exhaust them
+ */
+public record Layout(int servers, int seeds, boolean small) {
+  private static final byte[] SECRET = "a secret that only simulated servers share".getBytes(UTF_8);
+  private static final int PORT = 7400;
+  private static final int ZONES = 3;
+
+  public static Layout of(int servers) {
+    return new Layout(servers, 3, false);
+  }
+
+  public Layout withSeeds(int count) {
+    return new Layout(servers, count, small);
+  }
+
+  public Layout withSmallSettings() {
+    return new Layout(servers, seeds, true);
+  }
+
+  static ServerId name(int index) {
+    return new ServerId(Character.toString('A' + index));
+  }
+
+  NodeConfig config(int index) {
+    return new NodeConfig(
+        name(index),
+        address(index),
+        "zone-" + index % ZONES,
+        IntStream.range(0, seeds).mapToObj(Layout::address).toList(),
+        SECRET,
+        List.of(new BerthPlanApp()),
+        small ? LogSettings.small() : LogSettings.DEFAULT,
+        small ? GroupSettings.small() : GroupSettings.DEFAULT);
+  }
+
+  private static Address address(int index) {
+    return new Address("10.0.0." + (index + 1), PORT);
+  }
+}

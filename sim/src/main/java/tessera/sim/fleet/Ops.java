@@ -1,0 +1,89 @@
+package tessera.sim.fleet;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.List;
+import tessera.sim.check.Tag;
+
+/** Operations on a berth plan, as JSON. */
+public final class Ops {
+  /** Every simulated board starts with this equipment. */
+  static final String INIT =
+      "{\"berths\":[\"B1\",\"B2\",\"B3\",\"B4\"],\"cranes\":[\"C1\",\"C2\",\"C3\",\"C4\"]}";
+
+  /** Stands for the {@link Tag} of the edit that an operation goes into. */
+  private static final String TAG = "$tag";
+
+  private Ops() {}
+
+  public static String book(String call, String berth, long start, long end, String... cranes) {
+    return json(
+        "{'op':'book','call':{'id':'"
+            + call
+            + "','berth':'"
+            + berth
+            + "','cranes':"
+            + list(cranes)
+            + ",'start':"
+            + start
+            + ",'end':"
+            + end
+            + ",'note':'"
+            + TAG
+            + "'}}");
+  }
+
+  public static String move(String call, String berth, long start, long end) {
+    return amend(
+        call,
+        "'berth':'" + berth + "','start':" + start + ",'end':" + end + ",'note':'" + TAG + "'");
+  }
+
+  public static String assignCranes(String call, String... cranes) {
+    return amend(call, "'cranes':" + list(cranes) + ",'note':'" + TAG + "'");
+  }
+
+  /** Gives the call a note of about that many bytes, up to 4,000. */
+  public static String annotate(String call, int bytes) {
+    return amend(call, "'note':'" + TAG + ".".repeat(bytes) + "'");
+  }
+
+  public static String cancel(String call) {
+    return json("{'op':'cancel','id':'" + call + "'}");
+  }
+
+  public static String addBerth(String berth) {
+    return json("{'op':'equip','addBerths':['" + berth + "']}");
+  }
+
+  public static String removeBerth(String berth) {
+    return json("{'op':'equip','removeBerths':['" + berth + "']}");
+  }
+
+  /** Guards an amendment or a cancellation. */
+  public static String ifVersion(long version, String op) {
+    return json("{'ifVersion':" + version + ",") + op.substring(1);
+  }
+
+  /** An edit's operations. If none has a note to carry the tag, a berth comes and goes to do so. */
+  static byte[] tagged(Tag tag, String... ops) {
+    var all = new ArrayList<>(List.of(ops));
+    if (all.stream().noneMatch(op -> op.contains(TAG))) {
+      all.addAll(List.of(addBerth(TAG), removeBerth(TAG)));
+    }
+    return ("[" + String.join(",", all).replace(TAG, tag.toString()) + "]").getBytes(UTF_8);
+  }
+
+  private static String amend(String call, String fields) {
+    return json("{'op':'amend','id':'" + call + "','set':{" + fields + "}}");
+  }
+
+  private static String list(String... names) {
+    return names.length == 0 ? "[]" : "['" + String.join("','", names) + "']";
+  }
+
+  private static String json(String singleQuoted) {
+    return singleQuoted.replace('\'', '"');
+  }
+}

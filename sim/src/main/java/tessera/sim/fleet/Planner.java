@@ -1,0 +1,122 @@
+package tessera.sim.fleet;
+
+import static tessera.sim.world.Timeline.MILLIS;
+import static tessera.sim.world.Timeline.SECONDS;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Request;
+import tessera.base.ServerId;
+import tessera.sim.check.Tag;
+
+/**
+ * A client. Like the libraries, it sends a request again, through any server, until it has a final
+ * answer. Its settings hold for all that it sends afterwards.
+ */
+public final class Planner {
+  private final SimulatedFleet fleet;
+  private final String name;
+  private final RandomGenerator random;
+  private final TreeSet<Long> unsettled = new TreeSet<>();
+  private @Nullable ServerId via;
+  private long timeoutNanos = 1 * SECONDS;
+  private int maxAttempts = Integer.MAX_VALUE;
+  private long ageMillis;
+  private boolean settles;
+  private long lastN;
+
+  Planner(SimulatedFleet fleet, String name) {
+    this.fleet = fleet;
+    this.name = name;
+    this.random = fleet.world().newRandom();
+  }
+
+  /** Makes first attempts through this server, and not through the board's sequencer. */
+  public Planner via(ServerId server) {
+    via = server;
+    return this;
+  }
+
+  public Planner withTimeout(Duration timeout) {
+    timeoutNanos = timeout.toNanos();
+    return this;
+  }
+
+  /** Gives a request up after this many attempts. */
+  public Planner withAttempts(int attempts) {
+    maxAttempts = attempts;
+    return this;
+  }
+
+  /** Sends edits as if they had first been sent this long ago. */
+  public Planner backdating(Duration age) {
+    ageMillis = age.toMillis();
+    return this;
+  }
+
+  /** Tells servers which edits it will not send again. */
+  public Planner settling() {
+    settles = true;
+    return this;
+  }
+
+  /** Sends an edit made of {@link Ops}. One without any is always applied, and changes nothing. */
+  public Submission submit(SimulatedBoard board, String... ops) {
+    long n = ++lastN;
+    unsettled.add(n);
+    ServerId server = firstChoice(board);
+    var part = new Request.Part(board.name(), Ops.tagged(new Tag(fleet.world().newId()), ops));
+    long atMillis = fleet.server(server).wallMillis() - ageMillis;
+    var edit =
+        new Request.Edit(
+            "planner", name, n, atMillis, settles ? unsettled.first() - 1 : 0, List.of(part));
+    return send(edit, server).whenOver(unused -> unsettled.remove(n));
+  }
+
+  public Submission read(SimulatedBoard board) {
+    return send(new Request.Read(board.name(), OptionalLong.empty()), firstChoice(board));
+  }
+
+  public Submission readAtLeast(SimulatedBoard board, long seq) {
+    return send(new Request.Read(board.name(), OptionalLong.of(seq)), firstChoice(board));
+  }
+
+  public Submission history(SimulatedBoard board, long after, int limit) {
+    return send(new Request.History(board.name(), after, limit), firstChoice(board));
+  }
+
+  /** Watches from a snapshot on, going on through another server whenever its own fails. */
+  public SimulatedWatch watch(SimulatedBoard board) {
+    return watch(board, OptionalLong.empty(), false);
+  }
+
+  public SimulatedWatch watch(SimulatedBoard board, OptionalLong after, boolean local) {
+    var watch = new SimulatedWatch(fleet, this, board, after, local);
+    watch.reconnect(firstChoice(board));
+    return watch;
+  }
+
+  public Submission send(Request request, ServerId server) {
+    var submission = new Submission(fleet, this, request, timeoutNanos, maxAttempts);
+    submission.attempt(server);
+    return submission;
+  }
+
+  /** Tries again a little later, and the later the more often it has failed, through any server. */
+  void retry(int failures, Consumer<ServerId> attempt) {
+    long delayNanos = random.nextLong((20 * MILLIS) << Math.min(failures, 5));
+    List<ServerId> servers = fleet.serverIds();
+    fleet
+        .world()
+        .after(delayNanos, () -> attempt.accept(servers.get(random.nextInt(servers.size()))));
+  }
+
+  private ServerId firstChoice(SimulatedBoard board) {
+    return via != null ? via : board.sequencer().orElse(SimulatedFleet.A);
+  }
+}

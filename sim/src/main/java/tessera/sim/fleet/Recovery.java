@@ -1,0 +1,99 @@
+package tessera.sim.fleet;
+
+import static tessera.sim.check.Violation.require;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import tessera.sim.world.ObservedReplica;
+
+/**
+ * Progress once faults stop: every board takes edits again, every replica is a member with the same
+ * state, and then the fleet goes quiet.
+ */
+final class Recovery {
+  private static final String PROMISE = "once faults stop, the fleet recovers";
+  private static final Duration POLL = Duration.ofMillis(50);
+
+  /** Longer than it takes to suspect a sequencer, so that a fleet that keeps doing so is caught. */
+  private static final Duration QUIET = Duration.ofMillis(700);
+
+  private final SimulatedFleet fleet;
+  private final Supplier<Optional<String>> clientsComplaint;
+  private final long limitNanos;
+
+  Recovery(SimulatedFleet fleet, Supplier<Optional<String>> clientsComplaint) {
+    this.fleet = fleet;
+    this.clientsComplaint = clientsComplaint;
+    this.limitNanos = fleet.world().nanos() + SimulatedFleet.PATIENCE_NANOS;
+  }
+
+  void await() {
+    await(this::fleetsComplaint);
+    for (SimulatedBoard board : fleet.boards()) {
+      Submission probe = fleet.planner("inspector").submit(board);
+      await(() -> complainUnless(probe.isConfirmed(), () -> board + " takes no edit: " + probe));
+      Submission read = fleet.planner("inspector").read(board);
+      await(() -> complainUnless(read.isFinal(), () -> board + " cannot be read: " + read));
+    }
+    List<Long> views;
+    do {
+      await(() -> fleetsComplaint().or(clientsComplaint).or(this::unstableBytes));
+      require(fleet.world().nanos() < limitNanos, PROMISE, "views keep changing");
+      views = viewNumbers();
+      fleet.runFor(QUIET);
+    } while (!views.equals(viewNumbers()) || fleetsComplaint().isPresent());
+    replicas()
+        .forEach(
+            replica ->
+                fleet.world().tell(observer -> observer.onAtRest(replica.copy(), replica.seq())));
+  }
+
+  private void await(Supplier<Optional<String>> complaint) {
+    for (var said = complaint.get(); said.isPresent(); said = complaint.get()) {
+      require(fleet.world().nanos() < limitNanos, PROMISE, "after a minute %s", said.get());
+      fleet.runFor(POLL);
+    }
+  }
+
+  private Optional<String> fleetsComplaint() {
+    for (SimulatedBoard board : groups()) {
+      if (!board.isCreated()) {
+        return Optional.of(
+            board + " is not made: " + board.creation() + "; " + board.describeReplicas());
+      }
+      if (!board.isLevel()) {
+        return Optional.of(board + " is not level: " + board.describeReplicas());
+      }
+    }
+    return fleet.servers().stream()
+        .filter(server -> !server.service().isReady())
+        .findFirst()
+        .map(server -> server.id() + " is not ready");
+  }
+
+  private Optional<String> unstableBytes() {
+    return fleet.servers().stream()
+        .filter(server -> server.metric("unstable_bytes") != 0)
+        .findFirst()
+        .map(server -> server.id() + " still holds unstable messages");
+  }
+
+  private List<Long> viewNumbers() {
+    return replicas().map(replica -> replica.group().view().number()).toList();
+  }
+
+  private Stream<ObservedReplica> replicas() {
+    return groups().stream().flatMap(board -> board.replicas().stream());
+  }
+
+  private List<SimulatedBoard> groups() {
+    return Stream.concat(Stream.of(fleet.directory()), fleet.boards().stream()).toList();
+  }
+
+  private static Optional<String> complainUnless(boolean well, Supplier<String> complaint) {
+    return well ? Optional.empty() : Optional.of(complaint.get());
+  }
+}

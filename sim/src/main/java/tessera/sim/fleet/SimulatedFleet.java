@@ -1,0 +1,267 @@
+package tessera.sim.fleet;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static tessera.sim.check.Violation.require;
+import static tessera.sim.world.Timeline.SECONDS;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Request;
+import tessera.base.ServerId;
+import tessera.sim.check.Promises;
+import tessera.sim.check.Witness;
+import tessera.sim.world.RarePath;
+import tessera.sim.world.SimulatedNetwork;
+import tessera.sim.world.SimulatedServer;
+import tessera.sim.world.Weather;
+import tessera.sim.world.World;
+
+/** Production servers in a simulated world. Every promise is checked at every step. */
+public final class SimulatedFleet {
+  public static final ServerId A = Layout.name(0);
+  public static final ServerId B = Layout.name(1);
+  public static final ServerId C = Layout.name(2);
+  public static final ServerId D = Layout.name(3);
+  public static final ServerId E = Layout.name(4);
+  public static final ServerId F = Layout.name(5);
+  public static final ServerId G = Layout.name(6);
+  public static final ServerId H = Layout.name(7);
+  public static final ServerId I = Layout.name(8);
+
+  /** How long anything that is bound to happen may take, in simulated time. */
+  static final long PATIENCE_NANOS = 60 * SECONDS;
+
+  private final World world;
+  private final Witness witness = new Witness();
+  private final SimulatedNetwork network;
+  private final Map<ServerId, SimulatedServer> servers = new TreeMap<>();
+  private final Map<String, Planner> planners = new HashMap<>();
+  private final List<SimulatedBoard> boards = new ArrayList<>();
+  private final SimulatedBoard directory;
+  private @Nullable Submission init;
+
+  /** Three servers, started. With the property {@code tessera.trace}, all is printed. */
+  public static SimulatedFleet withSeed(long seed) {
+    return withSeed(seed, Layout.of(3));
+  }
+
+  public static SimulatedFleet withSeed(long seed, Layout layout) {
+    return new SimulatedFleet(
+        new World(seed, Boolean.getBoolean("tessera.trace") ? System.out::println : null), layout);
+  }
+
+  public SimulatedFleet(World world, Layout layout) {
+    this.world = world;
+    this.network = new SimulatedNetwork(world);
+    Promises.checkers(witness, world::nanos).forEach(world::observe);
+    for (int index = 0; index < layout.servers(); index++) {
+      servers.put(Layout.name(index), new SimulatedServer(world, layout.config(index), network));
+    }
+    servers.values().forEach(SimulatedServer::start);
+    directory = SimulatedBoard.directory(this, serverIds().subList(0, layout.seeds()));
+  }
+
+  // The parts.
+
+  public World world() {
+    return world;
+  }
+
+  public SimulatedNetwork network() {
+    return network;
+  }
+
+  public SimulatedServer server(ServerId id) {
+    return requireNonNull(servers.get(id), "no such server");
+  }
+
+  public List<SimulatedServer> servers() {
+    return List.copyOf(servers.values());
+  }
+
+  public List<ServerId> serverIds() {
+    return List.copyOf(servers.keySet());
+  }
+
+  /** The boards that have been asked for, whether or not they are made yet. */
+  public List<SimulatedBoard> boards() {
+    return List.copyOf(boards);
+  }
+
+  /** The directory's group, to be looked at only. */
+  public SimulatedBoard directory() {
+    return directory;
+  }
+
+  /** The client of that name, made at its first mention. */
+  public Planner planner(String name) {
+    return planners.computeIfAbsent(name, unused -> new Planner(this, name));
+  }
+
+  /** Every counter, summed over all servers and all their lives. */
+  public SortedMap<String, Long> counts() {
+    var totals = new TreeMap<String, Long>();
+    servers.values().forEach(server -> server.addCountsTo(totals));
+    return totals;
+  }
+
+  public long count(RarePath path) {
+    return counts().getOrDefault(path.counter(), 0L);
+  }
+
+  Witness witness() {
+    return witness;
+  }
+
+  // Founding.
+
+  /** Begins {@code init}, unless that was done before. It goes on until it succeeds. */
+  public Submission requestInit() {
+    if (init == null) {
+      init = planner("operator").send(new Request.FoundCluster(), A);
+    }
+    return init;
+  }
+
+  /** Runs {@code init}, and waits until every running server is ready. */
+  public void foundCluster() {
+    runUntil(requestInit()::isCreated);
+    runUntil(
+        () ->
+            servers().stream()
+                .allMatch(server -> !server.isRunning() || server.service().isReady()));
+  }
+
+  /** Begins to make a berth plan, pinned on these servers if there are any, until that succeeds. */
+  public SimulatedBoard requestBoard(String name, int replicas, List<ServerId> pinned) {
+    var request =
+        new Request.CreateBoard(name, "berth-plan", replicas, "", pinned, Ops.INIT.getBytes(UTF_8));
+    var board =
+        SimulatedBoard.named(
+            this, name, planner("operator").send(request, pinned.isEmpty() ? A : pinned.get(0)));
+    boards.add(board);
+    return board;
+  }
+
+  /**
+   * Makes a berth plan with berths B1 to B4 and cranes C1 to C4, founding the cluster if need be,
+   * and waits until all its servers work in one view, the first as the sequencer.
+   */
+  public SimulatedBoard createBoard(String name, ServerId... roster) {
+    if (init == null) {
+      foundCluster();
+    }
+    SimulatedBoard board = requestBoard(name, roster.length, List.of(roster));
+    runUntil(() -> board.isCreated() && board.hasView(roster) && board.hasSequencer(roster[0]));
+    return board;
+  }
+
+  // Faults. The network and each server have more.
+
+  public void crash(ServerId... ids) {
+    forEach(ids, SimulatedServer::crash);
+  }
+
+  /** Starts them afresh, crashing first any that are up. */
+  public void restart(ServerId... ids) {
+    crash(ids);
+    forEach(ids, SimulatedServer::start);
+  }
+
+  public void pause(ServerId... ids) {
+    forEach(ids, SimulatedServer::pause);
+  }
+
+  public void resume(ServerId... ids) {
+    forEach(ids, SimulatedServer::resume);
+  }
+
+  /** Crashes them and empties their disks. They stay down until restarted. */
+  public void wipe(ServerId... ids) {
+    forEach(ids, SimulatedServer::wipe);
+  }
+
+  /** Cuts them off from the rest. If all else is well, the minority has 2 s to begin refusing. */
+  public void isolate(ServerId... side) {
+    boolean allWell = network.isClear() && servers().stream().allMatch(SimulatedServer::isRunning);
+    network.partition(List.of(side));
+    if (allWell) {
+      world.tell(observer -> observer.onIsolated(List.of(side)));
+    }
+  }
+
+  /** Ends every fault of the network, the processes and the disks. What is lost stays lost. */
+  public void heal() {
+    network.setWeather(Weather.CALM);
+    network.heal();
+    for (SimulatedServer server : servers.values()) {
+      server.stallDisk(false);
+      server.disk().setFull(false);
+      server.resume();
+      server.start();
+    }
+  }
+
+  // Running.
+
+  /**
+   * Runs until the condition holds. It is asked after every single event, a datagram, a turn or a
+   * sync, so a story can strike at an exact step of the protocol.
+   */
+  public void runUntil(BooleanSupplier condition) {
+    long limitNanos = world.nanos() + PATIENCE_NANOS;
+    checked(
+        () -> {
+          while (!condition.getAsBoolean()) {
+            require(
+                world.timeline().step(limitNanos), "progress", "the condition never came to hold");
+          }
+        });
+  }
+
+  public void runFor(Duration duration) {
+    long limitNanos = world.nanos() + duration.toNanos();
+    checked(
+        () -> {
+          while (world.timeline().step(limitNanos)) {
+            // The checkers do their work as they are told of each event.
+          }
+        });
+  }
+
+  /** Waits until the fleet has wholly recovered and is quiet, as it must once faults have ended. */
+  public void settle() {
+    settle(Optional::empty);
+  }
+
+  /** As {@link #settle()}, and until the clients have no complaint either. */
+  public void settle(Supplier<Optional<String>> complaint) {
+    checked(() -> new Recovery(this, complaint).await());
+  }
+
+  private void checked(Runnable steps) {
+    try {
+      steps.run();
+    } catch (SimulationFailure failure) {
+      throw failure;
+    } catch (RuntimeException | AssertionError e) {
+      throw new SimulationFailure(world.trace(), e);
+    }
+  }
+
+  private void forEach(ServerId[] ids, Consumer<SimulatedServer> action) {
+    Arrays.stream(ids).map(this::server).forEach(action);
+  }
+}

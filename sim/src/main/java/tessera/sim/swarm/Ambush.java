@@ -1,0 +1,131 @@
+package tessera.sim.swarm;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
+import tessera.base.ServerId;
+import tessera.group.Group;
+import tessera.group.GroupId;
+import tessera.group.View;
+import tessera.sim.check.Call;
+import tessera.sim.check.Copy;
+import tessera.sim.check.Observer;
+import tessera.sim.fleet.SimulatedFleet;
+import tessera.sim.world.RarePath;
+
+/** Lies in wait for a {@link Cue}, and names the server where it came. */
+final class Ambush implements Observer {
+  private final SimulatedFleet fleet;
+  private final Map<ServerId, Set<GroupId>> betweenViews = new HashMap<>();
+  private final Map<ServerId, Long> counts = new HashMap<>();
+  private Consumer<ServerId> spring = unused -> {};
+  private List<RarePath> counted = List.of();
+  private @Nullable Cue awaited;
+  private int toLetPass;
+
+  Ambush(SimulatedFleet fleet) {
+    this.fleet = fleet;
+  }
+
+  /** Replaces any earlier wait. {@code spring} is called once, perhaps in the middle of a turn. */
+  void await(Cue cue, int toLetPass, Consumer<ServerId> spring) {
+    this.awaited = cue;
+    this.toLetPass = toLetPass;
+    this.spring = spring;
+    counts.clear();
+    counted =
+        switch (cue) {
+          case QUORUM_FOUND ->
+              List.of(RarePath.QUORUM_PROVEN, RarePath.QUORUM_INTACT, RarePath.QUORUM_WHOLE_ROSTER);
+          case TOKEN_PASSED -> List.of(RarePath.TOKENS_PASSED);
+          case ENTRIES_FETCHED -> List.of(RarePath.TAIL_ENTRIES_FETCHED);
+          default -> List.of();
+        };
+  }
+
+  @Override
+  public void onStarted(ServerId server, int life) {
+    betweenViews(server).clear();
+  }
+
+  @Override
+  public void onOpened(Copy copy) {
+    betweenViews(copy.server()).add(copy.group());
+    on(Cue.REPLICA_OPENED, copy.server());
+  }
+
+  @Override
+  public void onStatus(Copy copy, Group.Status status) {
+    if (status == Group.Status.MEMBER) {
+      betweenViews(copy.server()).remove(copy.group());
+    } else {
+      betweenViews(copy.server()).add(copy.group());
+    }
+  }
+
+  @Override
+  public void onWriting(ServerId server, byte[] bytes) {
+    onBetweenViews(Cue.WRITE_BETWEEN_VIEWS, server);
+  }
+
+  @Override
+  public void onSynced(ServerId server, byte[] bytes) {
+    onBetweenViews(Cue.SYNC_BETWEEN_VIEWS, server);
+  }
+
+  @Override
+  public void onView(Copy copy, long position, View view) {
+    on(Cue.VIEW_DELIVERED, copy.server());
+  }
+
+  @Override
+  public void onRestored(Copy copy) {
+    on(Cue.SNAPSHOT_RESTORED, copy.server());
+  }
+
+  @Override
+  public void onAnswered(Call call, Answer answer) {
+    if (answer instanceof Answer.Confirmed) {
+      on(Cue.EDIT_CONFIRMED, call.server());
+    }
+  }
+
+  @Override
+  public void onTurnEnded(ServerId server) {
+    onBetweenViews(Cue.TURN_BETWEEN_VIEWS, server);
+    if (awaited != null && !counted.isEmpty()) {
+      long count = 0;
+      for (RarePath path : counted) {
+        count += fleet.server(server).count(path);
+      }
+      Long before = counts.put(server, count);
+      if (before != null && count > before) {
+        on(awaited, server);
+      }
+    }
+  }
+
+  private void onBetweenViews(Cue cue, ServerId server) {
+    if (cue == awaited && !betweenViews(server).isEmpty()) {
+      on(cue, server);
+    }
+  }
+
+  private void on(Cue cue, ServerId server) {
+    // What a server reads and delivers while it recovers is its past, and no step of the protocol.
+    boolean recovering = !fleet.server(server).isUp() && cue != Cue.REPLICA_OPENED;
+    if (cue == awaited && !recovering && toLetPass-- == 0) {
+      awaited = null;
+      spring.accept(server);
+    }
+  }
+
+  private Set<GroupId> betweenViews(ServerId server) {
+    return betweenViews.computeIfAbsent(server, unused -> new HashSet<>());
+  }
+}

@@ -1,0 +1,56 @@
+package tessera.sim.swarm;
+
+import java.util.EnumSet;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import tessera.sim.world.SimulatedServer;
+
+/** What can be done to a fleet. Most begin with one victim, and all are undone in time. */
+enum Fault {
+  ISOLATE(NetworkFaults::isolate),
+  PARTITION(NetworkFaults::partition),
+  ONE_WAY_PARTITION(NetworkFaults::partitionOneWay),
+  PARTIAL_PARTITION(NetworkFaults::partitionPartly),
+  CLOG(NetworkFaults::clog),
+  SLOW_WIRES(NetworkFaults::slowWires),
+  STORM(NetworkFaults::storm),
+  CRASH(ServerFaults::crash),
+  QUICK_RESTART(ServerFaults::restartQuickly),
+  CRASH_EVERYTHING(ServerFaults::crashEverything),
+  PAUSE(ServerFaults::pause),
+  CLOCK_JUMP(ServerFaults::jumpClock),
+  STALLED_DISK(ServerFaults::stallDisk),
+  FULL_DISK(ServerFaults::fillDisk),
+  BIT_FLIP(ServerFaults::flipBit),
+  OLD_DISK(ServerFaults::bringBackOldDisk),
+  WIPED_DISK(ServerFaults::wipe),
+  PIVOT(Plots::pivot),
+  ATTRITION(Plots::attrition),
+  CLEAN_PARTITION(Plots::cleanPartition),
+  TAMPER(Plots::tamper);
+
+  /** All but tampering, with more weight on those that test the rules for restarts. */
+  static final List<Fault> USUAL =
+      Stream.concat(
+              EnumSet.complementOf(EnumSet.of(TAMPER)).stream(),
+              Stream.of(PIVOT, PIVOT, OLD_DISK, WIPED_DISK, ISOLATE))
+          .toList();
+
+  /**
+   * A wrong state is outvoted only while a majority has the right one. A lost disk could be
+   * refilled from the wrong one, which no rule can put right, so those faults stay out.
+   */
+  static final List<Fault> WHILE_TAMPERING = List.of(TAMPER, TAMPER, PAUSE, SLOW_WIRES, ISOLATE);
+
+  @SuppressWarnings("ImmutableEnumChecker") // References to static methods.
+  private final BiConsumer<Stage, SimulatedServer> action;
+
+  Fault(BiConsumer<Stage, SimulatedServer> action) {
+    this.action = action;
+  }
+
+  void strike(Stage stage, SimulatedServer victim) {
+    action.accept(stage, victim);
+  }
+}

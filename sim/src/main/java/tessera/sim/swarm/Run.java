@@ -1,0 +1,93 @@
+package tessera.sim.swarm;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.base.ServerId;
+import tessera.sim.fleet.SimulatedFleet;
+import tessera.sim.fleet.SimulationFailure;
+import tessera.sim.world.World;
+
+/**
+ * How one seed went.
+ *
+ * @param digest of every datagram, disk write and answer; equal whenever the seed is run
+ * @param counts the servers' counters, summed over all their lives
+ */
+public record Run(
+    long seed,
+    long digest,
+    long simulatedNanos,
+    SortedMap<String, Long> counts,
+    @Nullable Throwable failure) {
+  /** With {@code traceLines}, everything that happens is told to it. */
+  public static Run of(long seed, @Nullable Consumer<String> traceLines) {
+    var world = new World(seed, traceLines);
+    var dice = new Dice(world.newRandom());
+    Swarm swarm = Swarm.draw(dice);
+    if (traceLines != null) {
+      traceLines.accept(swarm.toString());
+    }
+    var fleet = new SimulatedFleet(world, swarm.layout());
+    Throwable failure = null;
+    try {
+      play(fleet, swarm, dice);
+    } catch (SimulationFailure e) {
+      failure = e;
+    } catch (RuntimeException | AssertionError e) {
+      failure = new SimulationFailure(world.trace(), e);
+    }
+    return new Run(seed, world.trace().digest(), world.nanos(), fleet.counts(), failure);
+  }
+
+  private static void play(SimulatedFleet fleet, Swarm swarm, Dice dice) {
+    var workload = new Workload(fleet, swarm);
+    var nemesis = new Nemesis(fleet, swarm, workload);
+    fleet.requestInit();
+    int earlyBoards = swarm.replicas().size() - swarm.lateBoards();
+    if (!swarm.roughStart()) {
+      fleet.foundCluster();
+    }
+    for (int index = 0; index < swarm.replicas().size(); index++) {
+      String name = "board-" + index;
+      int replicas = swarm.replicas().get(index);
+      List<ServerId> pinned = dice.oneIn(2) ? dice.some(replicas, fleet.serverIds()) : List.of();
+      if (index < earlyBoards) {
+        fleet.runUntil(fleet.requestBoard(name, replicas, pinned)::isCreated);
+      } else {
+        fleet
+            .world()
+            .after(
+                dice.below(swarm.durationNanos() / 2),
+                () -> fleet.requestBoard(name, replicas, pinned));
+      }
+    }
+
+    workload.start();
+    nemesis.start();
+    fleet.runFor(Duration.ofNanos(swarm.durationNanos()));
+    nemesis.stop();
+    workload.stop();
+    fleet.settle(workload::complaint);
+
+    if (swarm.blackout()) {
+      fleet.restart(fleet.serverIds().toArray(ServerId[]::new));
+      fleet.settle(workload::complaint);
+    }
+  }
+
+  /** What went wrong, and how to see it again. */
+  public String report() {
+    return "seed "
+        + seed
+        + (failure == null
+            ? " passed"
+            : " failed "
+                + failure.getMessage()
+                + "\nreplay it with: ./tessera simulate --seed "
+                + seed
+                + " --trace");
+  }
+}

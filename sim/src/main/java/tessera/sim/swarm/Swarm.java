@@ -1,0 +1,93 @@
+package tessera.sim.swarm;
+
+import static tessera.sim.world.Timeline.MILLIS;
+import static tessera.sim.world.Timeline.SECONDS;
+
+import java.util.ArrayList;
+import java.util.List;
+import tessera.sim.fleet.Layout;
+import tessera.sim.world.Weather;
+
+/**
+ * One seed's fleet, load and faults. Each seed leaves most faults out and leans hard on the rest:
+ * with all of them always on, a fleet is too broken to get anywhere deep (Groce et al., "Swarm
+ * Testing", ISSTA 2012).
+ *
+ * @param replicas of each board
+ * @param roughStart whether faults begin before {@code init}
+ * @param lateBoards how many of the boards are made while faults last
+ * @param faults those in use; one that is listed twice is twice as likely
+ * @param cues the moments at which faults lie in wait
+ * @param blackout whether, once all is well again, everything crashes one last time
+ */
+record Swarm(
+    Layout layout,
+    List<Integer> replicas,
+    boolean roughStart,
+    int lateBoards,
+    long durationNanos,
+    long requestGapNanos,
+    Weather weather,
+    List<Fault> faults,
+    List<Cue> cues,
+    long faultGapNanos,
+    long longestOutageNanos,
+    boolean blackout) {
+  private static final List<Integer> FLEET_SIZES =
+      List.of(3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 4, 4, 4, 5, 5, 5, 5, 5, 5, 0);
+  private static final int MOST_REQUESTS = 300;
+
+  static Swarm draw(Dice dice) {
+    int servers = dice.pick(FLEET_SIZES);
+    if (servers == 0) {
+      servers = dice.between(6, 9);
+    }
+    long durationNanos = dice.scaled(1 * SECONDS, 5 * SECONDS);
+    long faultGapNanos = dice.scaled(40 * MILLIS, 600 * MILLIS);
+    long longestOutageNanos = dice.scaled(300 * MILLIS, 2 * SECONDS);
+    if (dice.oneIn(40)) {
+      // Long enough for the silent to be dropped from views, and now and then for edits to expire.
+      boolean veryLong = servers == 3 && dice.oneIn(10);
+      durationNanos = veryLong ? 330 * SECONDS : 35 * SECONDS;
+      faultGapNanos = durationNanos / 12;
+      longestOutageNanos = durationNanos;
+    }
+    var replicas = new ArrayList<Integer>();
+    for (int boards = dice.pick(List.of(1, 1, 2, 2, 3, 4)); boards > 0; boards--) {
+      replicas.add(dice.oneIn(2) ? servers : dice.between(3, servers));
+    }
+    boolean tampering = dice.oneIn(25);
+    boolean roughStart = !tampering && dice.oneIn(8);
+    return new Swarm(
+        new Layout(
+            servers, dice.oneIn(4) ? dice.between(3, Math.min(5, servers)) : 3, !dice.oneIn(3)),
+        replicas,
+        roughStart,
+        roughStart ? replicas.size() : dice.oneIn(3) ? dice.between(0, replicas.size() - 1) : 0,
+        durationNanos,
+        durationNanos / dice.scaled(30, MOST_REQUESTS),
+        dice.oneIn(2) ? Weather.CALM : weather(dice, 0.1),
+        tampering ? Fault.WHILE_TAMPERING : faults(dice),
+        dice.some(dice.between(0, 3), List.of(Cue.values())),
+        faultGapNanos,
+        longestOutageNanos,
+        dice.oneIn(5));
+  }
+
+  static Weather weather(Dice dice, double worst) {
+    return new Weather(
+        dice.oneIn(2) ? dice.upTo(worst) : 0,
+        dice.oneIn(2) ? dice.upTo(worst) : 0,
+        dice.oneIn(3) ? dice.upTo(worst / 4) : 0,
+        dice.oneIn(2) ? dice.upTo(2 * worst) : 0,
+        dice.oneIn(3) ? dice.upTo(worst / 4) : 0);
+  }
+
+  private static List<Fault> faults(Dice dice) {
+    var faults = new ArrayList<Fault>();
+    for (long count = dice.scaled(2, 16); count > 0; count--) {
+      faults.add(dice.pick(Fault.USUAL));
+    }
+    return faults;
+  }
+}

@@ -1,0 +1,187 @@
+package tessera.sim.swarm;
+
+import static tessera.sim.world.Timeline.MILLIS;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import tessera.base.ServerId;
+import tessera.sim.fleet.Ops;
+import tessera.sim.fleet.Planner;
+import tessera.sim.fleet.SimulatedBoard;
+import tessera.sim.fleet.SimulatedFleet;
+import tessera.sim.fleet.SimulatedWatch;
+import tessera.sim.fleet.Submission;
+
+/**
+ * Clients at random: edits that often collide, resends and late copies through any server, reads of
+ * both kinds, history and watches. It is open loop, so a broken fleet gets as much as a sound one.
+ */
+final class Workload {
+  private static final int CALLS = 8;
+  private static final int PLANNERS = 5;
+
+  /** Beyond this many requests that are still being retried, new ones are tried only once. */
+  private static final int MAX_PERSISTENT = 24;
+
+  private final SimulatedFleet fleet;
+  private final Swarm swarm;
+  private final Dice dice;
+  private final Set<Submission> unfinished = new LinkedHashSet<>();
+  private final List<Submission> edits = new ArrayList<>();
+  private final List<SimulatedWatch> watches = new ArrayList<>();
+  private final Map<String, Long> versions = new HashMap<>();
+  private boolean stopped;
+
+  Workload(SimulatedFleet fleet, Swarm swarm) {
+    this.fleet = fleet;
+    this.swarm = swarm;
+    this.dice = new Dice(fleet.world().newRandom());
+    fleet.planner(planner(0)).settling();
+    fleet.planner(planner(1)).settling();
+    fleet.planner(planner(2)).backdating(Duration.ofSeconds(dice.oneIn(2) ? 299 : 0));
+  }
+
+  void start() {
+    if (!stopped) {
+      request(dice.pick(fleet.serverIds()));
+      fleet.world().after(dice.gap(swarm.requestGapNanos()), this::start);
+    }
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  /** Several requests at nearly the same time. */
+  void burst() {
+    for (long count = dice.scaled(2, 12); count > 0; count--) {
+      fleet.world().after(dice.below(1 * MILLIS), () -> request(dice.pick(fleet.serverIds())));
+    }
+  }
+
+  /** A read and an edit through this server, now. */
+  void askAt(ServerId server) {
+    if (!stopped && !fleet.boards().isEmpty()) {
+      SimulatedBoard board = dice.pick(fleet.boards());
+      submit(server, planner -> planner.read(board));
+      edit(server, board);
+    }
+  }
+
+  /** What some client is still waiting for. */
+  Optional<String> complaint() {
+    return Stream.<Object>concat(
+            unfinished.stream(), watches.stream().filter(watch -> !watch.isUpToDate()))
+        .findFirst()
+        .map(waiting -> "a client still waits: " + waiting);
+  }
+
+  private void request(ServerId server) {
+    if (stopped || fleet.boards().isEmpty()) {
+      return;
+    }
+    // The first board is the busy one.
+    SimulatedBoard board = dice.oneIn(2) ? fleet.boards().get(0) : dice.pick(fleet.boards());
+    long seq = Math.max(0, board.seq() - dice.scaled(1, 40) + 1);
+    int kind = dice.between(0, 99);
+    if (kind < 62) {
+      edit(server, board);
+    } else if (kind < 80) {
+      submit(server, planner -> planner.read(board));
+    } else if (kind < 85) {
+      submit(server, planner -> planner.readAtLeast(board, seq));
+    } else if (kind < 88) {
+      submit(server, planner -> planner.history(board, seq, dice.between(1, 20)));
+    } else if (kind < 94) {
+      resendSomeEdit(server);
+    } else if (kind < 95) {
+      board.creation().resendVia(server);
+    } else {
+      watch(server, board, seq);
+    }
+  }
+
+  private void edit(ServerId server, SimulatedBoard board) {
+    String call = "c" + dice.between(1, CALLS);
+    var ops = new ArrayList<>(List.of(op(board, call)));
+    if (dice.oneIn(8)) {
+      ops.add(op(board, "c" + dice.between(1, CALLS)));
+    }
+    Submission edit = submit(server, planner -> planner.submit(board, ops.toArray(String[]::new)));
+    edits.add(edit);
+    edit.whenOver(
+        unused -> {
+          if (edit.isConfirmed() && ops.get(0).contains("cancel")) {
+            versions.remove(board.name() + call);
+          } else if (edit.isConfirmed() && ops.get(0).contains(call)) {
+            versions.put(board.name() + call, edit.seq());
+          }
+        });
+  }
+
+  /** Mostly one that fits what the planners last heard of the call, which may be out of date. */
+  private String op(SimulatedBoard board, String call) {
+    if (dice.oneIn(15)) {
+      return dice.oneIn(2) ? Ops.addBerth("B5") : Ops.removeBerth("B5");
+    }
+    String berth = "B" + (dice.oneIn(15) ? 5 : dice.between(1, 4));
+    long start = dice.between(0, 40);
+    long end = start + (dice.oneIn(30) ? 0 : dice.between(1, 10));
+    Long version = versions.get(board.name() + call);
+    if ((version == null) != dice.oneIn(5)) {
+      return Ops.book(call, berth, start, end);
+    }
+    String op =
+        switch (dice.between(0, 7)) {
+          case 0 -> Ops.cancel(call);
+          case 1 -> Ops.assignCranes(call, "C" + dice.between(1, 4));
+          case 2, 3 -> Ops.annotate(call, (int) dice.scaled(1, 4_000));
+          default -> Ops.move(call, berth, start, end);
+        };
+    return version != null && dice.oneIn(3) ? Ops.ifVersion(version, op) : op;
+  }
+
+  /** Often one that is still in flight; else one long finished, settled or expired. */
+  private void resendSomeEdit(ServerId server) {
+    if (!edits.isEmpty()) {
+      (dice.oneIn(2) ? edits.get(edits.size() - 1) : dice.pick(edits)).resendVia(server);
+    }
+  }
+
+  private void watch(ServerId server, SimulatedBoard board, long seq) {
+    if (watches.size() > 2 * fleet.boards().size()) {
+      dice.pick(watches).reconnect(server);
+    } else {
+      OptionalLong after = dice.oneIn(2) ? OptionalLong.of(seq) : OptionalLong.empty();
+      watches.add(fleet.planner("watcher").via(server).watch(board, after, dice.oneIn(3)));
+    }
+  }
+
+  private Submission submit(ServerId server, Function<Planner, Submission> request) {
+    boolean persistent = unfinished.size() < MAX_PERSISTENT && !dice.oneIn(6);
+    Planner planner =
+        fleet
+            .planner(planner(dice.between(0, PLANNERS - 1)))
+            .via(server)
+            .withTimeout(
+                Duration.ofNanos(
+                    !persistent && dice.oneIn(2) ? 1 * MILLIS : 100 * MILLIS * dice.between(1, 20)))
+            .withAttempts(persistent ? Integer.MAX_VALUE : 1);
+    Submission submission = request.apply(planner);
+    unfinished.add(submission);
+    return submission.whenOver(unfinished::remove);
+  }
+
+  private static String planner(int number) {
+    return "planner-" + number;
+  }
+}

@@ -1,0 +1,112 @@
+package tessera.sim.world;
+
+import static tessera.sim.world.Timeline.MICROS;
+import static tessera.sim.world.Timeline.MILLIS;
+
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Consumer;
+import tessera.api.Answer;
+import tessera.api.Event;
+import tessera.api.Reply;
+import tessera.api.Request;
+import tessera.api.Service;
+import tessera.base.ServerId;
+import tessera.sim.check.Call;
+import tessera.sim.check.Watcher;
+
+/** A client's way to one life of a server, for one request or one watch. It records both ways. */
+public final class Connection {
+  private static final long LATENCY_NANOS = 30 * MICROS;
+
+  private final World world;
+  private final ServerId server;
+  private final Life life;
+  private final Set<Connection> open;
+  private final Runnable onLost;
+  private Runnable unwatch = () -> {};
+
+  Connection(World world, ServerId server, Life life, Set<Connection> open, Runnable onLost) {
+    this.world = world;
+    this.server = server;
+    this.life = life;
+    this.open = open;
+    this.onLost = onLost;
+    open.add(this);
+  }
+
+  public ServerId server() {
+    return server;
+  }
+
+  public void submit(Request request, long timeoutNanos, Consumer<Answer> onAnswer) {
+    var call = new Call(world.newId(), server, request, world.nanos(), timeoutNanos);
+    world.tell(observer -> observer.onSent(call));
+    send(
+        () ->
+            life.node()
+                .service()
+                .submit(
+                    request,
+                    timeoutNanos / MILLIS,
+                    reply ->
+                        life.emit(
+                            () -> {
+                              open.remove(this);
+                              world.tell(observer -> observer.onAnswered(call, reply.answer()));
+                              onAnswer.accept(reply.answer());
+                            })));
+  }
+
+  public void watch(
+      String board,
+      OptionalLong after,
+      boolean local,
+      Consumer<Answer> onAnswer,
+      Consumer<Event> onEvent) {
+    var watcher = new Watcher(world.newId(), server, board, after, local);
+    world.tell(observer -> observer.onWatch(watcher));
+    Consumer<Reply> replies =
+        reply ->
+            life.emit(
+                () -> {
+                  world.tell(observer -> observer.onWatchAnswered(watcher, reply.answer()));
+                  if (open.contains(this)) {
+                    onAnswer.accept(reply.answer());
+                  }
+                });
+    Consumer<Event> events =
+        event ->
+            life.emit(
+                () -> {
+                  world.tell(observer -> observer.onShown(watcher, event));
+                  if (open.contains(this)) {
+                    onEvent.accept(event);
+                  }
+                });
+    send(
+        () -> {
+          Service.Watch watch = life.node().service().watch(board, after, local, replies, events);
+          unwatch =
+              () -> {
+                watch.cancel();
+                life.emit(() -> world.tell(observer -> observer.onUnwatched(watcher)));
+              };
+        });
+  }
+
+  /** Ends the watch. The client hears no more, though the checkers do. */
+  public void close() {
+    open.remove(this);
+    send(() -> unwatch.run());
+  }
+
+  void onServerCrashed() {
+    open.remove(this);
+    onLost.run();
+  }
+
+  private void send(Runnable input) {
+    world.after(LATENCY_NANOS, () -> life.post(input));
+  }
+}

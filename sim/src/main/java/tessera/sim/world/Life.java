@@ -1,0 +1,217 @@
+package tessera.sim.world;
+
+import static java.util.Objects.requireNonNullElse;
+import static tessera.sim.world.Timeline.MICROS;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import tessera.base.Address;
+import tessera.board.Board;
+import tessera.group.Application;
+import tessera.group.Group;
+import tessera.group.GroupId;
+import tessera.group.Host;
+import tessera.node.Node;
+import tessera.node.NodeConfig;
+import tessera.runtime.Clock;
+import tessera.runtime.Network;
+import tessera.sim.check.Copy;
+import tessera.sim.check.Violation;
+
+/**
+ * One server process, from its start to its crash: a production {@link Node}, driven turn by turn
+ * as the real runtime drives it. A turn takes time, so inputs that come meanwhile share the next.
+ */
+final class Life {
+  private static final long LONGEST_TURN_NANOS = 40 * MICROS;
+
+  /** A socket's buffer, which drops what comes when it is full. */
+  private static final int MAX_WAITING_DATAGRAMS = 512;
+
+  private final World world;
+  private final SimulatedServer server;
+  private final int number;
+  private final RandomGenerator random;
+  private final long startNanos;
+  private final ObservedDisk disk;
+  private final Map<GroupId, ObservedReplica> replicas = new LinkedHashMap<>();
+  private final List<Runnable> inbox = new ArrayList<>();
+  private final List<Runnable> datagrams = new ArrayList<>();
+  private final List<Runnable> outbox = new ArrayList<>();
+  private final Map<String, Long> tracedCounts = new HashMap<>();
+  private final Node node;
+  private long busyUntilNanos;
+  private long timerNanos;
+  private long wakeNanos = Clock.NEVER;
+  private boolean paused;
+  private boolean datagramsWait;
+  private boolean ended;
+
+  Life(World world, SimulatedServer server, int number, NodeConfig config, Network network) {
+    this.world = world;
+    this.server = server;
+    this.number = number;
+    this.random = world.newRandom();
+    this.startNanos = world.nanos();
+    this.disk = new ObservedDisk(world, server.id(), server.disk(), this::post);
+    this.node =
+        new Node(
+            config,
+            network,
+            disk,
+            world.newRandom(),
+            server.wallMillis(),
+            this::onFatal,
+            this::observe);
+    wakeAt(startNanos);
+  }
+
+  Node node() {
+    return node;
+  }
+
+  @Nullable ObservedReplica replica(GroupId group) {
+    return replicas.get(group);
+  }
+
+  /** Has the input run in the next turn. */
+  void post(Runnable input) {
+    if (!ended) {
+      inbox.add(input);
+      proceed();
+    }
+  }
+
+  void onDatagram(Address from, byte[] datagram) {
+    if (datagrams.size() < MAX_WAITING_DATAGRAMS) {
+      datagrams.add(() -> node.onDatagram(from, datagram));
+      proceed();
+    }
+  }
+
+  /** Has the output seen when this turn ends, as a gateway's writes would be. */
+  void emit(Runnable output) {
+    outbox.add(output);
+  }
+
+  boolean isPaused() {
+    return paused;
+  }
+
+  void pause() {
+    paused = true;
+  }
+
+  /** A server that wakes may serve its clients before it reads what its peers have said. */
+  void resume() {
+    paused = false;
+    datagramsWait = random.nextBoolean();
+    wakeAt(world.nanos());
+  }
+
+  void end() {
+    ended = true;
+  }
+
+  private void proceed() {
+    if (ended || paused) {
+      return;
+    }
+    long dueNanos =
+        inbox.isEmpty() && datagrams.isEmpty()
+            ? Math.max(timerNanos, busyUntilNanos)
+            : busyUntilNanos;
+    if (dueNanos > world.nanos()) {
+      wakeAt(dueNanos);
+    } else if (world.trace().isOn()) {
+      TraceLogging.during(
+          this::turn, line -> world.trace().note(() -> server.id() + " logs " + line));
+      traceCounts();
+    } else {
+      turn();
+    }
+  }
+
+  private void turn() {
+    busyUntilNanos = world.nanos() + 1 + random.nextLong(LONGEST_TURN_NANOS);
+    try {
+      node.advance(world.nanos() - startNanos, server.wallMillis());
+      if (!datagramsWait) {
+        drain(datagrams);
+      }
+      datagramsWait = false;
+      drain(inbox);
+      long wantedNanos = node.endTurn();
+      timerNanos = wantedNanos == Clock.NEVER ? Clock.NEVER : startNanos + wantedNanos;
+    } catch (Violation violation) {
+      throw violation;
+    } catch (RuntimeException | AssertionError e) {
+      throw new AssertionError("server " + server.id() + " stopped: " + e, e);
+    }
+    replicas.values().forEach(replica -> replica.onTurnEnded(disk.isIdle()));
+    drain(outbox);
+    world.tell(observer -> observer.onTurnEnded(server.id()));
+    wakeAt(datagrams.isEmpty() ? Math.max(timerNanos, busyUntilNanos) : busyUntilNanos);
+  }
+
+  private static void drain(List<Runnable> actions) {
+    for (int i = 0; i < actions.size(); i++) {
+      actions.get(i).run();
+    }
+    actions.clear();
+  }
+
+  private void wakeAt(long nanos) {
+    if (nanos < wakeNanos) {
+      wakeNanos = nanos;
+      world.after(
+          nanos - world.nanos(),
+          () -> {
+            if (wakeNanos == nanos) {
+              wakeNanos = Clock.NEVER;
+              proceed();
+            }
+          });
+    }
+  }
+
+  private void traceCounts() {
+    for (RarePath path : RarePath.values()) {
+      long count = server.count(path);
+      if (count != requireNonNullElse(tracedCounts.put(path.counter(), count), 0L)) {
+        world.trace().note(() -> server.id() + " counts " + path.counter() + " " + count);
+      }
+    }
+  }
+
+  private Host observe(Host host) {
+    return new Host() {
+      @Override
+      public boolean admits(GroupId id) {
+        return host.admits(id);
+      }
+
+      @Override
+      public Application open(Group group) {
+        return observe(group, (Board) host.open(group));
+      }
+    };
+  }
+
+  private Application observe(Group group, Board board) {
+    var copy = new Copy(server.id(), number, group.id(), group.roster());
+    var replica = new ObservedReplica(world, copy, group, board);
+    replicas.put(group.id(), replica);
+    world.tell(observer -> observer.onOpened(copy));
+    return replica;
+  }
+
+  private void onFatal(String line) {
+    throw new Violation("no simulated fault is fatal", server.id() + " gave up: " + line);
+  }
+}

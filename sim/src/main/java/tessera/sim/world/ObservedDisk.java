@@ -1,0 +1,81 @@
+package tessera.sim.world;
+
+import java.util.List;
+import java.util.function.Consumer;
+import tessera.base.ServerId;
+import tessera.runtime.Disk;
+
+/** A disk as one life of a server sees it: writes are observed, and callbacks wait for a turn. */
+final class ObservedDisk implements Disk {
+  private final World world;
+  private final ServerId server;
+  private final Disk disk;
+  private final Consumer<Runnable> inbox;
+  private int changesUnderWay;
+
+  ObservedDisk(World world, ServerId server, Disk disk, Consumer<Runnable> inbox) {
+    this.world = world;
+    this.server = server;
+    this.disk = disk;
+    this.inbox = inbox;
+  }
+
+  boolean isIdle() {
+    return changesUnderWay == 0;
+  }
+
+  @Override
+  public List<Long> segments() {
+    return disk.segments();
+  }
+
+  @Override
+  public int sizeOf(long segment) {
+    return disk.sizeOf(segment);
+  }
+
+  @Override
+  public byte[] readNow(long segment, int offset, int length) {
+    byte[] bytes = disk.readNow(segment, offset, length);
+    world.tell(observer -> observer.onSynced(server, bytes));
+    return bytes;
+  }
+
+  @Override
+  public void create(long segment, int bytes, Consumer<Boolean> done) {
+    changesUnderWay++;
+    disk.create(segment, bytes, made -> finish(() -> done.accept(made)));
+  }
+
+  @Override
+  public void write(long segment, int offset, byte[] bytes, Runnable synced) {
+    changesUnderWay++;
+    world.tell(observer -> observer.onWriting(server, bytes));
+    disk.write(
+        segment,
+        offset,
+        bytes,
+        () -> {
+          world.tell(observer -> observer.onSynced(server, bytes));
+          finish(synced);
+        });
+  }
+
+  @Override
+  public void read(long segment, int offset, int length, Consumer<byte[]> done) {
+    disk.read(segment, offset, length, bytes -> inbox.accept(() -> done.accept(bytes)));
+  }
+
+  @Override
+  public void delete(long segment, Runnable done) {
+    disk.delete(segment, () -> inbox.accept(done));
+  }
+
+  private void finish(Runnable callback) {
+    inbox.accept(
+        () -> {
+          changesUnderWay--;
+          callback.run();
+        });
+  }
+}

@@ -1,0 +1,154 @@
+package tessera.sim.world;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.List;
+import tessera.app.StateHash;
+import tessera.board.Board;
+import tessera.group.Application;
+import tessera.group.Group;
+import tessera.group.View;
+import tessera.sim.check.Copy;
+import tessera.sim.check.Tag;
+
+/** Stands between a group and its board, and tells the observers what passes. */
+public final class ObservedReplica implements Application {
+  /** A crane that no edit has added, and none names: it changes the hash, and no outcome. */
+  private static final String GHOST = "ghost-crane";
+
+  private final World world;
+  private final Copy copy;
+  private final Group group;
+  private final Board board;
+  private final List<View> views = new ArrayList<>();
+  private int snapshotsRestored;
+  private boolean tampered;
+  private boolean serving;
+  private boolean wasMember;
+  private boolean flushed;
+
+  ObservedReplica(World world, Copy copy, Group group, Board board) {
+    this.world = world;
+    this.copy = copy;
+    this.group = group;
+    this.board = board;
+  }
+
+  public Copy copy() {
+    return copy;
+  }
+
+  public Group group() {
+    return group;
+  }
+
+  public long seq() {
+    return board.seq();
+  }
+
+  public StateHash stateHash() {
+    return board.hash();
+  }
+
+  /** The views that it has delivered in this life, recovery included. */
+  public List<View> deliveredViews() {
+    return List.copyOf(views);
+  }
+
+  /** How often it has jumped to a snapshot in this life, from its own disk or from a peer. */
+  public int snapshotsRestored() {
+    return snapshotsRestored;
+  }
+
+  public boolean isTampered() {
+    return tampered;
+  }
+
+  /** Changes a berth plan behind its group's back, as a bug or bad memory would. */
+  public void tamper() {
+    world.fault("tamper with " + copy);
+    String ops = "[{\"op\":\"equip\",\"addCranes\":[\"" + GHOST + "\"]}]";
+    board.state().apply(ops.getBytes(UTF_8), board.seq());
+    tampered = true;
+    tellState();
+  }
+
+  @Override
+  public void onMessage(long position, byte[] message, long ticket) {
+    world.tell(observer -> observer.onMessage(copy, position, message));
+    boolean wasCreated = board.isCreated();
+    long seqBefore = board.seq();
+    board.onMessage(position, message, ticket);
+    if (board.isCreated() && !wasCreated) {
+      world.tell(observer -> observer.onCreated(copy, board.name()));
+    }
+    if (board.seq() != seqBefore) {
+      Tag edit = Tag.firstIn(message);
+      world.tell(observer -> observer.onApplied(copy, board.name(), board.seq(), edit));
+    }
+    tellState();
+  }
+
+  @Override
+  public void onView(long position, View view) {
+    views.add(view);
+    world.tell(observer -> observer.onView(copy, position, view));
+    board.onView(position, view);
+  }
+
+  @Override
+  public byte[] snapshot() {
+    return board.snapshot();
+  }
+
+  @Override
+  public void restore(byte[] snapshot) {
+    snapshotsRestored++;
+    world.tell(observer -> observer.onRestored(copy));
+    board.restore(snapshot);
+    tampered = new String(snapshot, ISO_8859_1).contains(GHOST);
+    tellState();
+  }
+
+  @Override
+  public long digest() {
+    return board.digest();
+  }
+
+  @Override
+  public void onStatusChanged() {
+    world.tell(observer -> observer.onStatus(copy, group.status()));
+    board.onStatusChanged();
+  }
+
+  /** Clients see nothing before a turn ends, so this is when a replica's status counts. */
+  void onTurnEnded(boolean diskIsIdle) {
+    if (flushed) {
+      return;
+    }
+    Group.Status status = group.status();
+    if (!serving
+        && board.isCreated()
+        && status != Group.Status.CATCHING_UP
+        && status != Group.Status.DIVERGED) {
+      serving = true;
+      world.tell(observer -> observer.onServing(copy, board.seq()));
+    }
+    wasMember |= status == Group.Status.MEMBER;
+    if (serving && wasMember && diskIsIdle && group.hasRoom()) {
+      flushed = true;
+      world.tell(observer -> observer.onFlushed(copy));
+    }
+  }
+
+  private void tellState() {
+    StateHash hash = board.hash();
+    if (tampered) {
+      world.tell(observer -> observer.onTamperedState(hash));
+    } else if (board.isCreated()) {
+      world.tell(observer -> observer.onState(copy, board.seq(), hash));
+    }
+  }
+}

@@ -1,0 +1,25 @@
+package tessera.sim.world;
+
+import java.util.Locale;
+
+/** The parts of the group protocol that only faults reach, by the counters that they leave. */
+public enum RarePath {
+  VIEWS_INSTALLED,
+  VIEWS_ADOPTED,
+  SUFFIXES_DROPPED,
+  SNAPSHOTS_INSTALLED,
+  TAIL_ENTRIES_FETCHED,
+  QUORUM_PROVEN,
+  QUORUM_INTACT,
+  QUORUM_WHOLE_ROSTER,
+  RECHECKS_RESTARTED,
+  TOKENS_PASSED,
+  REPLICAS_DIVERGED,
+  REPLICAS_REBUILT;
+
+  private final String counter = name().toLowerCase(Locale.ROOT) + "_total";
+
+  public String counter() {
+    return counter;
+  }
+}

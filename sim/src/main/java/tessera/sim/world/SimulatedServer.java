@@ -1,0 +1,204 @@
+package tessera.sim.world;
+
+import static java.util.Objects.requireNonNull;
+import static tessera.sim.world.Timeline.MILLIS;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Service;
+import tessera.base.Address;
+import tessera.base.Metrics;
+import tessera.base.ServerId;
+import tessera.group.GroupId;
+import tessera.node.Node;
+import tessera.node.NodeConfig;
+import tessera.runtime.Network;
+import tessera.sim.check.HonestErrors;
+
+/** One machine: a disk and a wall clock, and at most one process at a time. */
+public final class SimulatedServer {
+  private final World world;
+  private final NodeConfig config;
+  private final Network network;
+  private final SimulatedDisk disk;
+  private final Set<Connection> connections = new LinkedHashSet<>();
+  private final Map<String, Long> countsOfPastLives = new TreeMap<>();
+  private @Nullable Life life;
+  private int lives;
+  private long clockOffsetMillis;
+  private boolean diskStalled;
+
+  @SuppressWarnings("NullAway") // The network only keeps the reference until a datagram is sent.
+  public SimulatedServer(World world, NodeConfig config, SimulatedNetwork network) {
+    this.world = world;
+    this.config = config;
+    this.disk = new SimulatedDisk(world.newRandom(), world::after);
+    this.network = network.connect(this);
+  }
+
+  public ServerId id() {
+    return config.name();
+  }
+
+  Address address() {
+    return config.advertised();
+  }
+
+  public SimulatedDisk disk() {
+    return disk;
+  }
+
+  public boolean isUp() {
+    return life != null;
+  }
+
+  /** Whether it is up, and neither it nor its disk is held still. */
+  public boolean isRunning() {
+    return life != null && !life.isPaused() && !diskStalled;
+  }
+
+  /** Does nothing to a server that is up. */
+  public void start() {
+    if (life == null) {
+      lives++;
+      world.fault("start " + id());
+      world.tell(observer -> observer.onStarted(id(), lives));
+      TraceLogging.during(
+          () -> life = new Life(world, this, lives, config, network),
+          line -> world.trace().note(() -> id() + " logs " + line));
+    }
+  }
+
+  /** Cuts the power, if it is on: writes under way are dropped or torn. */
+  public void crash() {
+    if (life == null) {
+      return;
+    }
+    world.fault("crash " + id());
+    addCounts(life, countsOfPastLives);
+    life.end();
+    life = null;
+    disk.crash();
+    world.tell(observer -> observer.onCrashed(id()));
+    List.copyOf(connections).forEach(Connection::onServerCrashed);
+  }
+
+  public void pause() {
+    if (life != null && !life.isPaused()) {
+      world.fault("pause " + id());
+      life.pause();
+      world.tell(observer -> observer.onPaused(id()));
+    }
+  }
+
+  public void resume() {
+    if (life != null && life.isPaused()) {
+      world.fault("resume " + id());
+      world.tell(observer -> observer.onResumed(id()));
+      life.resume();
+    }
+  }
+
+  public void stallDisk(boolean stalled) {
+    if (stalled != diskStalled) {
+      world.fault((stalled ? "stall" : "free") + " the disk of " + id());
+      diskStalled = stalled;
+      disk.stall(stalled);
+    }
+  }
+
+  public void fillDisk(boolean full) {
+    world.fault((full ? "fill" : "make room on") + " the disk of " + id());
+    disk.setFull(full);
+  }
+
+  /** Crashes it, and empties its disk. */
+  public void wipe() {
+    crash();
+    world.fault("wipe " + id());
+    disk.wipe();
+  }
+
+  /** Crashes it, and puts back what its disk held earlier. */
+  public void restoreDisk(SimulatedDisk.Image image) {
+    crash();
+    world.fault("give " + id() + " an old disk");
+    disk.restore(image);
+  }
+
+  public long wallMillis() {
+    return HonestErrors.EPOCH_MILLIS + world.nanos() / MILLIS + clockOffsetMillis;
+  }
+
+  /** Sets how far its wall clock is ahead of the simulation's. */
+  public void setClock(long offsetMillis) {
+    if (offsetMillis != clockOffsetMillis) {
+      world.fault("set the clock of " + id() + " off by " + offsetMillis + " ms");
+      clockOffsetMillis = offsetMillis;
+      world.tell(observer -> observer.onClockSet(offsetMillis));
+    }
+  }
+
+  /** A client's connection, unless the server is down. {@code onLost} runs if it crashes. */
+  public Optional<Connection> connect(Runnable onLost) {
+    return Optional.ofNullable(life)
+        .map(current -> new Connection(world, id(), current, connections, onLost));
+  }
+
+  public Optional<ObservedReplica> replica(GroupId group) {
+    return Optional.ofNullable(life).map(current -> current.replica(group));
+  }
+
+  /** For looking inside a server that is up. Requests go through {@link #connect}. */
+  public Service service() {
+    return node().service();
+  }
+
+  /** One of the present life's metrics; 0 if it is down, or has not mentioned that one. */
+  public long metric(String name) {
+    if (life != null) {
+      for (Metrics.Metric metric : life.node().metrics().all()) {
+        if (metric.name().equals(name)) {
+          return metric.value().getAsLong();
+        }
+      }
+    }
+    return 0;
+  }
+
+  /** How often the present life has taken a rare path. Cheap enough to ask after every event. */
+  public long count(RarePath path) {
+    return life == null ? 0 : life.node().metrics().counter(path.counter(), "").value();
+  }
+
+  /** Adds up every counter, over all its lives. */
+  public void addCountsTo(Map<String, Long> totals) {
+    countsOfPastLives.forEach((name, count) -> totals.merge(name, count, Long::sum));
+    if (life != null) {
+      addCounts(life, totals);
+    }
+  }
+
+  void onDatagram(Address from, byte[] datagram) {
+    if (life != null) {
+      life.onDatagram(from, datagram);
+    }
+  }
+
+  private Node node() {
+    return requireNonNull(life, "the server is down").node();
+  }
+
+  private static void addCounts(Life life, Map<String, Long> totals) {
+    for (Metrics.Metric metric : life.node().metrics().all()) {
+      if (metric.name().endsWith("_total")) {
+        totals.merge(metric.name(), metric.value().getAsLong(), Long::sum);
+      }
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package tessera.sim.world;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import tessera.sim.check.Observer;
+
+/** What all parts of one simulation share: its time, its chance, and those who observe it. */
+public final class World {
+  private final Timeline timeline = new Timeline();
+  private final List<Observer> observers = new ArrayList<>();
+  private final SplittableRandom random;
+  private final Trace trace;
+  private int lastId;
+
+  /** With {@code traceLines}, everything that happens is told to it. */
+  public World(long seed, @Nullable Consumer<String> traceLines) {
+    random = new SplittableRandom(seed);
+    trace = new Trace(timeline, traceLines);
+    observers.add(trace);
+  }
+
+  public long nanos() {
+    return timeline.nanos();
+  }
+
+  public Timeline timeline() {
+    return timeline;
+  }
+
+  public Trace trace() {
+    return trace;
+  }
+
+  public void after(long delayNanos, Runnable action) {
+    timeline.after(delayNanos, action);
+  }
+
+  /** A stream of its own for each part, so that one more draw in one leaves the others alone. */
+  public RandomGenerator newRandom() {
+    return random.split();
+  }
+
+  public int newId() {
+    return ++lastId;
+  }
+
+  public void observe(Observer observer) {
+    observers.add(observer);
+  }
+
+  public void tell(Consumer<Observer> event) {
+    for (int i = 0; i < observers.size(); i++) {
+      event.accept(observers.get(i));
+    }
+  }
+
+  public void fault(String what) {
+    tell(observer -> observer.onFault(what));
+  }
+}
