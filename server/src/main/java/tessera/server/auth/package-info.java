@@ -1,0 +1,8 @@
+/**
+ * Who a client is and what it may do: tokens signed under the cluster's secret, and the rights that
+ * they carry. Safe to use from any thread.
+ */
+@NullMarked
+package tessera.server.auth;
+
+import org.jspecify.annotations.NullMarked;

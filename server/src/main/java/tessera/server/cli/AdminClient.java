@@ -1,0 +1,85 @@
+package tessera.server.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.function.Consumer;
+import tessera.server.runtime.StartupException;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Sends the commands' own requests, all of which are safe to repeat, until they have an outcome.
+ */
+final class AdminClient {
+  private static final int ATTEMPT_MILLIS = 10_000;
+  private static final int RETRY_AFTER_MILLIS = 100;
+
+  private final URI url;
+  private final String token;
+  private final Instant deadline;
+  private final Consumer<String> onWait;
+
+  record Response(int status, JsonNode body) {
+    String message() {
+      return body.path("message").asString("HTTP status " + status);
+    }
+  }
+
+  /** Tells {@code onWait} why, each time that it must try again. */
+  AdminClient(URI url, String token, Duration patience, Consumer<String> onWait) {
+    this.url = url;
+    this.token = token;
+    this.deadline = Instant.now().plus(patience);
+    this.onWait = onWait;
+  }
+
+  /** Returns a success, or throws. */
+  Response send(String method, String path, String body) throws InterruptedException {
+    while (true) {
+      String obstacle;
+      try {
+        Response response = attempt(method, path, body);
+        if (response.status() < 300) {
+          return response;
+        } else if (response.status() < 500) {
+          throw new StartupException(url + " turned down " + path + ": " + response.message());
+        }
+        obstacle = response.message();
+      } catch (IOException e) {
+        obstacle = "no answer from " + url + " (" + e.getMessage() + ")";
+      }
+      if (Instant.now().isAfter(deadline)) {
+        throw new StartupException("gave up waiting: " + obstacle);
+      }
+      onWait.accept(obstacle);
+      Thread.sleep(RETRY_AFTER_MILLIS);
+    }
+  }
+
+  private Response attempt(String method, String path, String body) throws IOException {
+    var http = (HttpURLConnection) url.resolve(path).toURL().openConnection(Proxy.NO_PROXY);
+    http.setRequestMethod(method);
+    http.setRequestProperty("Authorization", "Bearer " + token);
+    http.setConnectTimeout(ATTEMPT_MILLIS);
+    http.setReadTimeout(ATTEMPT_MILLIS);
+    if (!method.equals("GET")) {
+      http.setDoOutput(true);
+      http.getOutputStream().write(body.getBytes(UTF_8));
+    }
+    int status = http.getResponseCode();
+    try (InputStream in = status < 400 ? http.getInputStream() : http.getErrorStream()) {
+      return new Response(
+          status, JsonMapper.shared().readTree(in == null ? InputStream.nullInputStream() : in));
+    } catch (JacksonException e) {
+      throw new StartupException(url + " does not answer as a Tessera server does");
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package tessera.server.cli;
+
+import java.net.URI;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tessera.server.runtime.StartupException;
+
+@Command(
+    name = "init",
+    description = "Founds the cluster on its seeds, unless it is founded.",
+    sortOptions = false)
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+final class InitCommand implements Callable<Integer> {
+  private static final Duration REMIND_EVERY = Duration.ofSeconds(5);
+
+  @Option(names = "--url", required = true, description = "Any server, as http://HOST:PORT.")
+  URI url;
+
+  @Mixin SecretFile secretFile;
+
+  @Option(names = "--wait", paramLabel = "SECONDS", description = "How long to wait; 600.")
+  int waitSeconds = 600;
+
+  private Instant nextReminder = Instant.now().plus(REMIND_EVERY);
+
+  @Override
+  public Integer call() throws InterruptedException {
+    if (!String.valueOf(url.getScheme()).matches("https?") || url.getAuthority() == null) {
+      throw new StartupException("--url must look like http://127.0.0.1:7400");
+    }
+    Duration patience = Duration.ofSeconds(Math.max(0, waitSeconds));
+    String token = TokenCommand.adminToken(secretFile.read(), "init", patience.plusHours(1));
+    var response = new AdminClient(url, token, patience, this::remind).send("POST", "/v1/init", "");
+    System.out.println(
+        response.status() == 201
+            ? "The cluster is founded, and boards can be made."
+            : "The cluster was founded already, and boards can be made.");
+    return 0;
+  }
+
+  private void remind(String obstacle) {
+    if (Instant.now().isAfter(nextReminder)) {
+      nextReminder = Instant.now().plus(REMIND_EVERY);
+      System.err.println("Waiting: " + obstacle);
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package tessera.server.cli;
+
+import ch.qos.logback.classic.AsyncAppender;
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.LoggerContext;
+import ch.qos.logback.classic.encoder.PatternLayoutEncoder;
+import ch.qos.logback.classic.spi.Configurator;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.ConsoleAppender;
+import ch.qos.logback.core.spi.ContextAwareBase;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Logs one line per event to stdout, which leaves stderr to the line that ends a command. The level
+ * is {@code -Dtessera.log=debug}; {@code -Dlogback.configurationFile} replaces all this.
+ */
+public final class Logging extends ContextAwareBase implements Configurator {
+  private static final int MAX_WAITING_LINES = 8192;
+
+  @Override
+  public ExecutionStatus configure(LoggerContext context) {
+    if (System.getProperty("logback.configurationFile") != null) {
+      return ExecutionStatus.INVOKE_NEXT_IF_ANY;
+    }
+    var encoder = new PatternLayoutEncoder();
+    encoder.setContext(context);
+    encoder.setPattern("%d{yyyy-MM-dd'T'HH:mm:ss.SSSX,UTC} %-5level %logger{0}: %msg%n");
+    encoder.start();
+    var console = new ConsoleAppender<ILoggingEvent>();
+    console.setContext(context);
+    console.setEncoder(encoder);
+    console.start();
+
+    // A full pipe or a stalled disk under stdout must cost lines, not stop the protocol's thread.
+    var background = new AsyncAppender();
+    background.setContext(context);
+    background.setQueueSize(MAX_WAITING_LINES);
+    background.setNeverBlock(true);
+    background.addAppender(console);
+    background.start();
+
+    Logger root = context.getLogger(Logger.ROOT_LOGGER_NAME);
+    root.addAppender(background);
+    root.setLevel(Level.toLevel(System.getProperty("tessera.log"), Level.INFO));
+    context.getLogger("io.netty").setLevel(Level.WARN);
+    return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
+  }
+
+  /** Writes the lines that are waiting, for a second at most, and takes no more. */
+  static void finish() {
+    ((LoggerContext) LoggerFactory.getILoggerFactory()).stop();
+  }
+}

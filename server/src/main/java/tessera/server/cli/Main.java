@@ -1,0 +1,76 @@
+package tessera.server.cli;
+
+import io.netty.util.NetUtil;
+import java.net.InetAddress;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.TypeConversionException;
+import tessera.base.Address;
+import tessera.server.runtime.StartupException;
+
+/** {@code ./tessera}. A mistake of the operator's ends in one line, and never in a stack trace. */
+@Command(
+    name = "tessera",
+    description = "Keeps copies of shared boards identical across machines.",
+    subcommands = {DevCommand.class, ServerCommand.class, InitCommand.class, TokenCommand.class},
+    footer = {
+      "Tools, each with its own --help:",
+      "  simulate  Runs the protocol under simulated faults.",
+      "  torture   Checks the promises on real processes under faults."
+    })
+public final class Main {
+  private static final Pattern ADDRESS =
+      Pattern.compile("(?:([\\w.-]+)|\\[([0-9A-Fa-f:.]+)]):([1-9][0-9]{0,4})");
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Shows this help.")
+  boolean help;
+
+  private Main() {}
+
+  public static void main(String[] args) {
+    var commands =
+        new CommandLine(new Main())
+            .setExpandAtFiles(false)
+            .registerConverter(Address.class, Main::parseAddress)
+            .setParameterExceptionHandler(
+                (mistake, unused) -> {
+                  String command = mistake.getCommandLine().getCommandSpec().qualifiedName();
+                  complain(mistake.getMessage() + " (see `" + command + " --help`)");
+                  return CommandLine.ExitCode.USAGE;
+                })
+            .setExecutionExceptionHandler(
+                (failure, command, parsed) -> {
+                  if (!(failure instanceof StartupException)) {
+                    throw failure;
+                  }
+                  complain(String.valueOf(failure.getMessage()));
+                  return CommandLine.ExitCode.SOFTWARE;
+                });
+    System.exit(commands.execute(args.length == 0 ? new String[] {"--help"} : args));
+  }
+
+  static void complain(String line) {
+    System.err.println("tessera: " + line);
+  }
+
+  private static Address parseAddress(String text) {
+    Matcher parts = ADDRESS.matcher(text);
+    if (!parts.matches() || Integer.parseInt(parts.group(3)) > 65_535) {
+      throw new TypeConversionException("'" + text + "' is not HOST:PORT, such as 127.0.0.1:7400");
+    }
+    String host = parts.group(1) != null ? parts.group(1) : parts.group(2);
+    // One spelling for each IP address, so that the core can compare them.
+    InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
+    return new Address(
+        literal == null ? host : NetUtil.toAddressString(literal),
+        Integer.parseInt(parts.group(3)));
+  }
+}

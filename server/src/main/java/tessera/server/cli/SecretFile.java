@@ -1,0 +1,48 @@
+package tessera.server.cli;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import picocli.CommandLine.Option;
+import tessera.server.auth.Secret;
+import tessera.server.runtime.StartupException;
+
+/** The option that names the cluster's secret. */
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+final class SecretFile {
+  private static final int MAX_BYTES = 1 << 20;
+  private static final String RECIPE = "`head -c 32 /dev/urandom > FILE` makes one";
+
+  @Option(
+      names = "--secret-file",
+      required = true,
+      paramLabel = "FILE",
+      description = "The cluster's secret: 32 bytes or more, the same on every server.")
+  Path path;
+
+  Secret read() {
+    return read(path);
+  }
+
+  static Secret read(Path path) {
+    byte[] bytes;
+    try (InputStream in = Files.newInputStream(path)) {
+      bytes = in.readNBytes(MAX_BYTES + 1);
+    } catch (NoSuchFileException e) {
+      throw new StartupException("there is no secret file " + path + "; " + RECIPE);
+    } catch (IOException e) {
+      throw new StartupException("cannot read the secret file " + path + ": " + e);
+    }
+    if (bytes.length < Secret.MIN_BYTES) {
+      throw new StartupException(
+          "the secret in %s is too short: it has %d bytes, and needs at least %d; %s"
+              .formatted(path, bytes.length, Secret.MIN_BYTES, RECIPE));
+    }
+    if (bytes.length > MAX_BYTES) {
+      throw new StartupException(path + " is over 1 MiB, too long for a secret; " + RECIPE);
+    }
+    return new Secret(bytes);
+  }
+}

@@ -1,0 +1,172 @@
+package tessera.server.cli;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tessera.base.Address;
+import tessera.base.ServerId;
+import tessera.berthplan.BerthPlanApp;
+import tessera.group.GroupSettings;
+import tessera.log.LogSettings;
+import tessera.node.Node;
+import tessera.node.NodeConfig;
+import tessera.server.auth.Secret;
+import tessera.server.auth.Tokens;
+import tessera.server.gateway.Gateway;
+import tessera.server.gateway.Names;
+import tessera.server.io.FileDisk;
+import tessera.server.runtime.DataFolder;
+import tessera.server.runtime.ProtocolThread;
+import tessera.server.runtime.StartupException;
+
+/**
+ * Puts one server together. It has no orderly shutdown: whatever was confirmed is already on disk,
+ * so every stop is a crash, and recovery is the only way to start.
+ */
+@Command(name = "server", description = "Runs one server.", sortOptions = false)
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+final class ServerCommand implements Runnable {
+  private static final int MAX_SEEDS = 9;
+  private static final int MAX_GATEWAY_THREADS = 256;
+
+  @Option(names = "--name", required = true, description = "Its name, for good.")
+  String name;
+
+  @Option(
+      names = "--listen",
+      required = true,
+      paramLabel = "H:P",
+      description = "Where clients reach it by TCP, and peers by UDP.")
+  Address listen;
+
+  @Option(names = "--data", required = true, paramLabel = "DIR", description = "Its data folder.")
+  Path data;
+
+  @Option(
+      names = "--seeds",
+      required = true,
+      split = ",",
+      paramLabel = "H:P",
+      description = "The servers that hold the directory; the same list on every server.")
+  List<Address> seeds;
+
+  @Mixin SecretFile secretFile;
+
+  @Option(
+      names = "--advertise",
+      paramLabel = "H:P",
+      description = "Where others reach it, if not at --listen.")
+  @Nullable Address advertise;
+
+  @Option(names = "--zone", description = "What it may fail together with, such as a rack.")
+  String zone = "default";
+
+  @Option(names = "--gateway-threads", paramLabel = "N", description = "Threads for clients.")
+  int gatewayThreads = Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 2));
+
+  @Option(names = "--exit-with", paramLabel = "PID", description = "Ends when that process ends.")
+  @Nullable Long parentPid;
+
+  @Override
+  public void run() {
+    InetSocketAddress address = checkFlags();
+    Secret secret = secretFile.read();
+    Thread.setDefaultUncaughtExceptionHandler((thread, bug) -> crash(bug));
+    if (parentPid != null) {
+      exitWith(parentPid);
+    }
+    try (var folder = DataFolder.lock(data)) {
+      var protocol = new ProtocolThread(address);
+      // Clients are told "catching up" from here on, however long recovery takes.
+      try (var unused = new Gateway(address, gatewayThreads, new Tokens(secret), protocol)) {
+        folder.claim(new ServerId(name), secret);
+        protocol.run(recover(secret, protocol));
+      }
+    } catch (IOException | UncheckedIOException e) {
+      throw new StartupException("cannot use the data folder " + data + ": " + e.getMessage());
+    } catch (StartupException mistake) {
+      throw mistake;
+    } catch (RuntimeException | Error bug) {
+      crash(bug);
+    }
+  }
+
+  private InetSocketAddress checkFlags() {
+    var address = new InetSocketAddress(listen.host(), listen.port());
+    require(Names.isValid(name), "--name must match " + Names.PATTERN);
+    require(!address.isUnresolved(), "cannot resolve the host in --listen " + listen);
+    require(
+        advertise != null || !address.getAddress().isAnyLocalAddress(),
+        "--listen " + listen + " is no address for others to use; add --advertise HOST:PORT");
+    require(
+        seeds.size() <= MAX_SEEDS && seeds.stream().distinct().count() == seeds.size(),
+        "--seeds takes up to " + MAX_SEEDS + " different addresses; three or five are usual");
+    require(
+        gatewayThreads >= 1 && gatewayThreads <= MAX_GATEWAY_THREADS,
+        "--gateway-threads must be 1 to " + MAX_GATEWAY_THREADS);
+    return address;
+  }
+
+  private Node recover(Secret secret, ProtocolThread protocol) throws IOException {
+    var config =
+        new NodeConfig(
+            new ServerId(name),
+            advertise != null ? advertise : listen,
+            zone,
+            seeds,
+            secret.bytes(),
+            List.of(new BerthPlanApp()),
+            LogSettings.DEFAULT,
+            GroupSettings.DEFAULT);
+    var node =
+        new Node(
+            config,
+            protocol.network(),
+            FileDisk.open(data, protocol::execute, ServerCommand::halt),
+            new SplittableRandom(new SecureRandom().nextLong()),
+            System.currentTimeMillis(),
+            ServerCommand::halt);
+    LoggerFactory.getLogger("Server")
+        .info("{} serves {} from {}, as process {}", name, listen, data, ProcessHandle.current());
+    return node;
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private static void exitWith(long pid) {
+    Runnable exit = () -> halt("process " + pid + ", which started this server, has ended");
+    ProcessHandle.of(pid).ifPresentOrElse(parent -> parent.onExit().thenRun(exit), exit);
+  }
+
+  /** A server that has broken one of its rules must not answer again; its peers carry on. */
+  private static void crash(Throwable bug) {
+    try {
+      bug.printStackTrace();
+    } finally {
+      halt("stopping after an internal error: " + bug);
+    }
+  }
+
+  private static void halt(String line) {
+    try {
+      Logging.finish();
+      Main.complain(line);
+    } finally {
+      Runtime.getRuntime().halt(1);
+    }
+  }
+
+  private static void require(boolean holds, String advice) {
+    if (!holds) {
+      throw new StartupException(advice);
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package tessera.server.cli;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tessera.server.auth.Rights;
+import tessera.server.auth.Secret;
+import tessera.server.auth.Tokens;
+import tessera.server.runtime.StartupException;
+
+@Command(name = "token", description = "Prints a token for a client.", sortOptions = false)
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+final class TokenCommand implements Runnable {
+  private static final int MAX_SUBJECT_CHARS = 256;
+  private static final long MAX_TTL_SECONDS = Duration.ofDays(36_500).toSeconds();
+
+  @Mixin SecretFile secretFile;
+
+  @Option(names = "--subject", required = true, paramLabel = "NAME", description = "Whose it is.")
+  String subject;
+
+  @Option(names = "--admin", description = "May do everything, and alone may make boards.")
+  boolean admin;
+
+  @Option(names = "--read", paramLabel = "GLOB", description = "Boards to read; * is anything.")
+  List<String> read = new ArrayList<>();
+
+  @Option(names = "--write", paramLabel = "GLOB", description = "Boards to edit and read.")
+  List<String> write = new ArrayList<>();
+
+  @Option(names = "--ttl", paramLabel = "SECONDS", description = "How long it lasts; a day.")
+  long ttlSeconds = Duration.ofDays(1).toSeconds();
+
+  @Override
+  public void run() {
+    if (subject.isEmpty() || subject.length() > MAX_SUBJECT_CHARS) {
+      throw new StartupException("--subject takes 1 to " + MAX_SUBJECT_CHARS + " characters");
+    }
+    if (ttlSeconds < 1 || ttlSeconds > MAX_TTL_SECONDS) {
+      throw new StartupException("--ttl is in seconds, from 1 to a hundred years");
+    }
+    var rights =
+        new Rights(subject, admin, read, write, System.currentTimeMillis() + ttlSeconds * 1000);
+    System.out.println(new Tokens(secretFile.read()).issue(rights));
+  }
+
+  static String adminToken(Secret secret, String subject, Duration ttl) {
+    long expiresAtMillis = System.currentTimeMillis() + ttl.toMillis();
+    return new Tokens(secret)
+        .issue(new Rights(subject, true, List.of(), List.of(), expiresAtMillis));
+  }
+}

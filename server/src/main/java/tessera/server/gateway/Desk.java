@@ -1,0 +1,107 @@
+package tessera.server.gateway;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import tessera.api.Answer;
+import tessera.api.Reply;
+import tessera.api.Request;
+import tessera.api.Service;
+import tessera.server.runtime.ServiceThread;
+
+/**
+ * Where one event loop meets the service's thread. Calls go over one by one, through a bounded
+ * queue. What comes back is gathered during a turn and crosses as one task, so the service's thread
+ * wakes each loop at most once a turn, and never encodes JSON or writes to a client.
+ */
+final class Desk {
+  private static final int RETRY_AFTER_MILLIS = 100;
+
+  private final ServiceThread thread;
+  private final Executor loop;
+  private final Shared shared;
+
+  /** Owned by the service's thread. */
+  private List<Runnable> batch = new ArrayList<>();
+
+  Desk(ServiceThread thread, Executor loop, Shared shared) {
+    this.thread = thread;
+    this.loop = loop;
+    this.shared = shared;
+  }
+
+  ServiceThread thread() {
+    return thread;
+  }
+
+  /** Runs {@code call} on the service's thread, or tells {@code refused} at once. */
+  void call(Consumer<Service> call, Consumer<Reply> refused) {
+    if (!thread.hasStarted()) {
+      refused.accept(
+          refusal(Answer.Refused.Reason.CATCHING_UP, "this server is still reading its log"));
+    } else if (!thread.offer(call)) {
+      refused.accept(overloaded("this server has too many requests waiting; try another"));
+    }
+  }
+
+  /** Tells {@code reply} exactly once, on the loop. */
+  void submit(Request request, long timeoutMillis, Consumer<Reply> reply) {
+    long sentNanos = System.nanoTime();
+    call(
+        service ->
+            service.submit(
+                request, left(timeoutMillis, sentNanos), it -> post(() -> reply.accept(it))),
+        reply);
+  }
+
+  /** Asks the service's thread a question, and tells {@code answer} or {@code refused}. */
+  <T> void ask(Function<Service, T> question, Consumer<T> answer, Consumer<Reply> refused) {
+    call(
+        service -> {
+          T value = question.apply(service);
+          post(() -> answer.accept(value));
+        },
+        refused);
+  }
+
+  /** From the service's thread: runs {@code delivery} on the loop, in the order posted. */
+  void post(Runnable delivery) {
+    if (batch.isEmpty()) {
+      thread.afterTurn(this::handOver);
+    }
+    batch.add(delivery);
+  }
+
+  private void handOver() {
+    List<Runnable> deliveries = batch;
+    batch = new ArrayList<>();
+    loop.execute(
+        () -> {
+          try {
+            deliveries.forEach(Runnable::run);
+          } catch (RuntimeException | Error e) {
+            // Netty would log it and carry on, and the batch's other watchers would see a gap.
+            Thread self = Thread.currentThread();
+            self.getUncaughtExceptionHandler().uncaughtException(self, e);
+          }
+        });
+  }
+
+  Reply overloaded(String message) {
+    shared.overloads.increment();
+    return refusal(Answer.Refused.Reason.OVERLOADED, message);
+  }
+
+  /** The time spent waiting in the queue is the client's too. */
+  static long left(long timeoutMillis, long sentNanos) {
+    return Math.max(
+        1, timeoutMillis - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - sentNanos));
+  }
+
+  static Reply refusal(Answer.Refused.Reason reason, String message) {
+    return new Reply(new Answer.Refused(reason, message, RETRY_AFTER_MILLIS), null);
+  }
+}

@@ -1,0 +1,99 @@
+package tessera.server.gateway;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.util.NetUtil;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import tessera.base.Address;
+import tessera.server.auth.Tokens;
+import tessera.server.runtime.ServiceThread;
+import tessera.server.runtime.Transport;
+
+/** Listens for clients. */
+@SuppressWarnings("FutureReturnValueIgnored") // Nothing is to be done about a failed close.
+public final class Gateway implements AutoCloseable {
+  private static final int MAX_CONNECTIONS = 65_536;
+  private static final int MAX_HEADER_BYTES = 32 << 10;
+
+  private final Shared shared = new Shared();
+  private final Map<Executor, Desk> desks = new ConcurrentHashMap<>();
+  private final Tokens tokens;
+  private final ServiceThread thread;
+  private final EventLoopGroup loops;
+  private final Channel listener;
+
+  public Gateway(InetSocketAddress address, int threads, Tokens tokens, ServiceThread thread) {
+    this.tokens = tokens;
+    this.thread = thread;
+    loops =
+        new MultiThreadIoEventLoopGroup(
+            threads, new DefaultThreadFactory("gateway", true), Transport.ioHandlers());
+    ChannelFactory<ServerChannel> listeners = Transport::listener;
+    ChannelFuture bind =
+        new ServerBootstrap()
+            .group(loops)
+            .channelFactory(listeners)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.TCP_NODELAY, true)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    accept(channel);
+                  }
+                })
+            .bind(address)
+            .awaitUninterruptibly();
+    Transport.requireBound(bind, "TCP", address);
+    listener = bind.channel();
+    thread.execute(() -> shared.report(thread.metrics()));
+  }
+
+  public static String urlOf(Address address) {
+    return "http://" + NetUtil.toSocketAddressString(address.host(), address.port());
+  }
+
+  int port() {
+    return ((InetSocketAddress) listener.localAddress()).getPort();
+  }
+
+  private void accept(Channel channel) {
+    channel.closeFuture().addListener(closed -> shared.connections.decrementAndGet());
+    if (shared.connections.incrementAndGet() > MAX_CONNECTIONS) {
+      shared.overloads.increment();
+      channel.close();
+      return;
+    }
+    Desk desk = desks.computeIfAbsent(channel.eventLoop(), loop -> new Desk(thread, loop, shared));
+    channel
+        .pipeline()
+        .addLast(
+            new HttpResponseEncoder(),
+            new HttpRequestDecoder(new HttpDecoderConfig().setMaxHeaderSize(MAX_HEADER_BYTES)),
+            new HttpConnection(
+                new Routes(tokens, desk),
+                () -> new WebSocketConnection(channel, tokens, desk, shared)));
+  }
+
+  @Override
+  public void close() {
+    loops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+}

@@ -1,0 +1,250 @@
+package tessera.server.gateway;
+
+import static io.netty.handler.codec.http.HttpHeaderNames.CONNECTION;
+import static io.netty.handler.codec.http.HttpHeaderNames.SEC_WEBSOCKET_KEY;
+import static io.netty.handler.codec.http.HttpHeaderNames.SEC_WEBSOCKET_VERSION;
+import static io.netty.handler.codec.http.HttpHeaderNames.UPGRADE;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.handler.codec.http.TooLongHttpLineException;
+import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
+import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One HTTP/1.1 connection, until it closes or becomes a WebSocket.
+ *
+ * <p>Pipelined requests are served one after another, each once the last response is written. That
+ * keeps responses in order, and bounds a connection's memory to one read and one response.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
+final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
+  private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
+
+  /** Longer than any request may take. */
+  private static final int MAX_IDLE_SECONDS = 600;
+
+  /** An oversize body is read on to this much: a client that is cut off never sees the 413. */
+  private static final long MAX_DISCARDED_BYTES = 128 << 20;
+
+  /** A request, as far as it has arrived. */
+  private static final class Incoming {
+    final HttpRequest head;
+    final ByteArrayOutputStream body = new ByteArrayOutputStream();
+    long bytes;
+    boolean keepAlive;
+    @Nullable Denial denial;
+
+    Incoming(HttpRequest head) {
+      this.head = head;
+      this.keepAlive = HttpUtil.isKeepAlive(head);
+    }
+  }
+
+  private final Routes routes;
+  private final Supplier<ChannelHandler> webSocket;
+  private final Queue<Incoming> waiting = new ArrayDeque<>();
+  private @Nullable Incoming arriving;
+  private boolean serving;
+  private boolean inputEnded;
+
+  HttpConnection(Routes routes, Supplier<ChannelHandler> webSocket) {
+    this.routes = routes;
+    this.webSocket = webSocket;
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    context.pipeline().addFirst(new IdleStateHandler(0, 0, MAX_IDLE_SECONDS));
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
+    if (inputEnded) {
+      return;
+    }
+    if (part instanceof HttpRequest head) {
+      arriving = new Incoming(head);
+    }
+    Incoming request = arriving;
+    if (request == null) {
+      return;
+    }
+    if (part.decoderResult().isFailure()) {
+      giveUp(context, request, unreadable(part.decoderResult().cause()));
+    } else if (part instanceof HttpContent content) {
+      onContent(context, request, content);
+    } else if (HttpUtil.is100ContinueExpected(request.head)) {
+      if (HttpUtil.getContentLength(request.head, 0L) > Message.MAX_BYTES) {
+        giveUp(context, request, Denial.tooLarge());
+      } else if (!serving && waiting.isEmpty()) {
+        context.writeAndFlush(
+            new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+      }
+    }
+  }
+
+  private void onContent(ChannelHandlerContext context, Incoming request, HttpContent content) {
+    ByteBuf bytes = content.content();
+    request.bytes += bytes.readableBytes();
+    if (request.bytes <= Message.MAX_BYTES) {
+      request.body.writeBytes(ByteBufUtil.getBytes(bytes));
+    } else {
+      request.denial = Denial.tooLarge();
+    }
+    if (content instanceof LastHttpContent) {
+      enqueue(context, request);
+    } else if (request.bytes > MAX_DISCARDED_BYTES) {
+      giveUp(context, request, Denial.tooLarge());
+    }
+  }
+
+  private static Denial unreadable(Throwable cause) {
+    return Denial.malformed(
+        cause instanceof TooLongHttpLineException || cause instanceof TooLongHttpHeaderException
+            ? "the URL is over 4 KiB, or the headers are over 32 KiB"
+            : "this is not HTTP/1.1; check the request's first line, its headers and its length");
+  }
+
+  /** Answers, and closes: there is no telling where the next request would begin. */
+  private void giveUp(ChannelHandlerContext context, Incoming request, Denial denial) {
+    request.denial = denial;
+    request.keepAlive = false;
+    enqueue(context, request);
+  }
+
+  private void enqueue(ChannelHandlerContext context, Incoming request) {
+    arriving = null;
+    inputEnded |= !request.keepAlive;
+    waiting.add(request);
+    serveNext(context);
+  }
+
+  private void serveNext(ChannelHandlerContext context) {
+    Incoming request = serving ? null : waiting.poll();
+    context.channel().config().setAutoRead(waiting.isEmpty());
+    if (request == null) {
+      if (inputEnded && !serving) {
+        context.close();
+      }
+      return;
+    }
+    serving = true;
+    if (request.denial != null) {
+      respond(context, request, Responses.of(request.denial));
+    } else if (isUpgrade(request.head)) {
+      upgrade(context, request.head);
+    } else {
+      var body = ByteBuffer.wrap(request.body.toByteArray());
+      routes.serve(request.head, body, response -> respond(context, request, response));
+    }
+  }
+
+  private void respond(ChannelHandlerContext context, Incoming request, FullHttpResponse response) {
+    if (!request.keepAlive) {
+      response.headers().set(CONNECTION, HttpHeaderValues.CLOSE);
+    } else if (!request.head.protocolVersion().isKeepAliveDefault()) {
+      response.headers().set(CONNECTION, HttpHeaderValues.KEEP_ALIVE);
+    }
+    if (request.head.method().equals(HttpMethod.HEAD)) {
+      response.content().clear();
+    }
+    context.writeAndFlush(response).addListener(written -> onWritten(context, written.isSuccess()));
+  }
+
+  private void onWritten(ChannelHandlerContext context, boolean success) {
+    if (!success) {
+      context.close();
+    } else if (waiting.isEmpty()) {
+      resume(context);
+    } else {
+      // Later, or a long pipeline of requests that are answered at once would overflow the stack.
+      context.executor().execute(() -> resume(context));
+    }
+  }
+
+  private void resume(ChannelHandlerContext context) {
+    serving = false;
+    serveNext(context);
+  }
+
+  private static boolean isUpgrade(HttpRequest head) {
+    HttpHeaders headers = head.headers();
+    return headers.contains(UPGRADE, HttpHeaderValues.WEBSOCKET, true)
+        && headers.containsValue(CONNECTION, HttpHeaderValues.UPGRADE, true)
+        && headers.contains(SEC_WEBSOCKET_VERSION, "13", false)
+        && headers.contains(SEC_WEBSOCKET_KEY)
+        && head.method().equals(HttpMethod.GET)
+        && new QueryStringDecoder(head.uri()).rawPath().equals(Routes.WEBSOCKET_PATH);
+  }
+
+  private void upgrade(ChannelHandlerContext context, HttpRequest head) {
+    var request =
+        new DefaultFullHttpRequest(
+            head.protocolVersion(), head.method(), head.uri(), Unpooled.EMPTY_BUFFER);
+    request.headers().set(head.headers());
+    var frames =
+        WebSocketDecoderConfig.newBuilder()
+            .maxFramePayloadLength(WebSocketConnection.MAX_FRAME_BYTES)
+            .build();
+    context.channel().config().setAutoRead(true);
+    context.pipeline().remove(IdleStateHandler.class);
+    context
+        .pipeline()
+        .remove(this)
+        .addLast(
+            new WebSocketFrameAggregator(WebSocketConnection.MAX_FRAME_BYTES), webSocket.get());
+    new WebSocketServerHandshaker13(Routes.WEBSOCKET_PATH, null, frames)
+        .handshake(context.channel(), request);
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof IdleStateEvent) {
+      context.close();
+    } else if (event instanceof ChannelInputShutdownEvent) {
+      inputEnded = true;
+      serveNext(context);
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (!(cause instanceof IOException)) {
+      LOG.error("Closing the connection from {}", context.channel().remoteAddress(), cause);
+    }
+    context.close();
+  }
+}

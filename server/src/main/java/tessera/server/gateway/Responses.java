@@ -1,0 +1,62 @@
+package tessera.server.gateway;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import java.util.function.Consumer;
+import tessera.api.Reply;
+
+/** Makes HTTP responses. */
+final class Responses {
+  private Responses() {}
+
+  static FullHttpResponse of(Reply reply) {
+    return json(Wire.status(reply.answer()), json -> Wire.reply(json, reply));
+  }
+
+  static FullHttpResponse of(Denial denial) {
+    FullHttpResponse response = of(new Reply(denial.answer(), null));
+    if (response.status().equals(HttpResponseStatus.UNAUTHORIZED)) {
+      response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+    }
+    return response;
+  }
+
+  /** An error that only HTTP knows. */
+  static FullHttpResponse invalid(HttpResponseStatus status, String reason, String message) {
+    return json(status, json -> Wire.error(json, "invalid", reason, message));
+  }
+
+  static FullHttpResponse ok(Consumer<JsonWriter> fields) {
+    return json(HttpResponseStatus.OK, fields);
+  }
+
+  static FullHttpResponse text(String contentType, String text) {
+    return response(
+        HttpResponseStatus.OK, contentType, ByteBufUtil.writeUtf8(ByteBufAllocator.DEFAULT, text));
+  }
+
+  private static FullHttpResponse json(HttpResponseStatus status, Consumer<JsonWriter> fields) {
+    ByteBuf body = ByteBufAllocator.DEFAULT.buffer();
+    var json = new JsonWriter(body);
+    fields.accept(json.beginObject());
+    json.endObject();
+    return response(status, "application/json", body.writeByte('\n'));
+  }
+
+  private static FullHttpResponse response(
+      HttpResponseStatus status, String contentType, ByteBuf body) {
+    var response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, body);
+    response
+        .headers()
+        .set(HttpHeaderNames.CONTENT_TYPE, contentType)
+        .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
+        .setInt(HttpHeaderNames.CONTENT_LENGTH, body.readableBytes());
+    return response;
+  }
+}

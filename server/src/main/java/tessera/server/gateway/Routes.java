@@ -1,0 +1,302 @@
+package tessera.server.gateway;
+
+import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpMethod.HEAD;
+import static io.netty.handler.codec.http.HttpMethod.POST;
+import static io.netty.handler.codec.http.HttpMethod.PUT;
+
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
+import tessera.api.Request;
+import tessera.api.Service;
+import tessera.server.auth.Rights;
+import tessera.server.auth.Tokens;
+
+/** The HTTP API. */
+final class Routes {
+  static final String WEBSOCKET_PATH = "/v1/ws";
+
+  private static final String BEARER = "Bearer ";
+  private static final String FRONT_PAGE =
+      """
+      This is a Tessera server. It keeps copies of shared boards identical across machines.
+
+      Requests carry a token, which `./tessera dev` prints and `./tessera token` makes:
+
+        curl -H "Authorization: Bearer $TOKEN" http://HOST:PORT/v1/placement
+
+        PUT  /v1/boards/{id}           make a board
+        GET  /v1/boards/{id}           read it
+        GET  /v1/boards/{id}/history   its edits, ?after=N&limit=M
+        POST /v1/edits                 edit it
+             /v1/ws                    all that, and watching, by WebSocket
+        GET  /v1/cluster, /v1/placement, /v1/replicas, /metrics, /healthz, /readyz
+      """;
+
+  private record Route(HttpMethod method, Pattern path, Consumer<Exchange> action) {
+    Route(HttpMethod method, String path, Consumer<Exchange> action) {
+      this(method, Pattern.compile(path), action);
+    }
+  }
+
+  private static final List<Route> ROUTES =
+      List.of(
+          new Route(POST, "/v1/edits", Exchange::edit),
+          new Route(GET, "/v1/boards/([^/]*)", Exchange::read),
+          new Route(PUT, "/v1/boards/([^/]*)", Exchange::create),
+          new Route(GET, "/v1/boards/([^/]*)/history", Exchange::history),
+          new Route(POST, "/v1/reads", Exchange::cut),
+          new Route(POST, "/v1/init", Exchange::init),
+          new Route(GET, "/v1/cluster", Exchange::cluster),
+          new Route(GET, "/v1/placement", Exchange::placement),
+          new Route(GET, "/v1/replicas", Exchange::replicas),
+          new Route(GET, "/metrics", Exchange::metrics),
+          new Route(GET, "/healthz", Exchange::health),
+          new Route(GET, "/readyz", Exchange::readiness),
+          new Route(GET, WEBSOCKET_PATH, Exchange::notAnUpgrade),
+          new Route(GET, "/", Exchange::frontPage));
+
+  private final Tokens tokens;
+  private final Desk desk;
+
+  Routes(Tokens tokens, Desk desk) {
+    this.tokens = tokens;
+    this.desk = desk;
+  }
+
+  /** Tells {@code respond} exactly once, perhaps before it returns. */
+  void serve(HttpRequest head, ByteBuffer body, Consumer<FullHttpResponse> respond) {
+    try {
+      route(head, body, respond);
+    } catch (Denial denial) {
+      respond.accept(Responses.of(denial));
+    }
+  }
+
+  private void route(HttpRequest head, ByteBuffer body, Consumer<FullHttpResponse> respond) {
+    var uri = new QueryStringDecoder(head.uri());
+    String path;
+    Map<String, List<String>> query;
+    try {
+      path = uri.path();
+      query = uri.parameters();
+    } catch (IllegalArgumentException e) {
+      throw Denial.malformed("a % in a URL must be followed by two hexadecimal digits");
+    }
+    HttpMethod method = head.method().equals(HEAD) ? GET : head.method();
+    List<String> allowed = new ArrayList<>();
+    for (Route route : ROUTES) {
+      Matcher match = route.path().matcher(path);
+      if (match.matches()) {
+        if (route.method().equals(method)) {
+          String board = match.groupCount() > 0 ? match.group(1) : null;
+          route.action().accept(new Exchange(head, board, query, body, respond));
+          return;
+        }
+        allowed.add(route.method().name());
+      }
+    }
+    respond.accept(allowed.isEmpty() ? noSuchRoute(path) : wrongMethod(path, allowed));
+  }
+
+  private static FullHttpResponse noSuchRoute(String path) {
+    return Responses.invalid(
+        HttpResponseStatus.NOT_FOUND,
+        "no_such_route",
+        "there is nothing at " + Denial.quote(path) + "; GET / lists the routes");
+  }
+
+  private static FullHttpResponse wrongMethod(String path, List<String> allowed) {
+    FullHttpResponse response =
+        Responses.invalid(
+            HttpResponseStatus.METHOD_NOT_ALLOWED,
+            "wrong_method",
+            "use " + String.join(" or ", allowed) + " for " + Denial.quote(path));
+    response.headers().set(HttpHeaderNames.ALLOW, String.join(", ", allowed));
+    return response;
+  }
+
+  /** One request and its response. */
+  private final class Exchange {
+    private final HttpRequest head;
+    private final @Nullable String board;
+    private final Map<String, List<String>> query;
+    private final ByteBuffer body;
+    private final Consumer<FullHttpResponse> respond;
+
+    Exchange(
+        HttpRequest head,
+        @Nullable String board,
+        Map<String, List<String>> query,
+        ByteBuffer body,
+        Consumer<FullHttpResponse> respond) {
+      this.head = head;
+      this.board = board;
+      this.query = query;
+      this.body = body;
+      this.respond = respond;
+    }
+
+    void edit() {
+      Admission bearer = bearer();
+      Message message = fromBody();
+      submit(bearer.edit(message, System.currentTimeMillis()), message);
+    }
+
+    void read() {
+      Admission bearer = bearer();
+      Message message = fromUrl();
+      submit(bearer.read(message), message);
+    }
+
+    void create() {
+      Admission bearer = bearer();
+      Message message = fromBody();
+      submit(bearer.create(message), message);
+    }
+
+    void history() {
+      Admission bearer = bearer();
+      Message message = fromUrl();
+      submit(bearer.history(message), message);
+    }
+
+    void cut() {
+      Admission bearer = bearer();
+      Message message = fromBody();
+      desk.submit(
+          bearer.cut(message),
+          Admission.timeoutMillis(message),
+          reply ->
+              respond.accept(
+                  reply.answer() instanceof Answer.Found found
+                      ? Responses.ok(json -> Wire.cut(json, found.snapshot()))
+                      : Responses.of(reply)));
+    }
+
+    void init() {
+      bearer().requireAdmin("found the cluster");
+      submit(new Request.FoundCluster(), fromUrl());
+    }
+
+    void cluster() {
+      bearer();
+      inspect(Service::servers, servers -> Responses.ok(json -> Wire.servers(json, servers)));
+    }
+
+    void placement() {
+      Rights rights = bearer().rights();
+      inspect(
+          service -> new LinkedHashMap<>(service.placement()),
+          rosters -> {
+            rosters.keySet().removeIf(id -> !rights.mayRead(id));
+            return Responses.ok(json -> Wire.placement(json, rosters));
+          });
+    }
+
+    void replicas() {
+      bearer().requireAdmin("list this server's replicas");
+      inspect(Service::replicas, replicas -> Responses.ok(json -> Wire.replicas(json, replicas)));
+    }
+
+    void metrics() {
+      bearer().requireAdmin("read metrics");
+      inspect(
+          service -> Prometheus.service(desk.thread().metrics()),
+          text -> Responses.text(Prometheus.CONTENT_TYPE, text + Prometheus.process()));
+    }
+
+    void health() {
+      respond.accept(Responses.ok(json -> json.field("status", "ok")));
+    }
+
+    void readiness() {
+      inspect(
+          Service::isReady,
+          ready ->
+              ready
+                  ? Responses.ok(json -> json.field("status", "ok"))
+                  : Responses.of(
+                      Desk.refusal(
+                          Answer.Refused.Reason.CATCHING_UP,
+                          "this server has yet to join the cluster, or to catch up;"
+                              + " a new cluster needs `tessera init`")));
+    }
+
+    void notAnUpgrade() {
+      respond.accept(
+          Responses.of(
+              Denial.malformed("connect to " + WEBSOCKET_PATH + " with a WebSocket, version 13")));
+    }
+
+    void frontPage() {
+      respond.accept(Responses.text("text/plain; charset=utf-8", FRONT_PAGE));
+    }
+
+    private Admission bearer() {
+      String header = head.headers().get(HttpHeaderNames.AUTHORIZATION, "");
+      if (!header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
+        throw Denial.unauthorized(
+            "send the header `Authorization: Bearer TOKEN`, with a token from `tessera token`");
+      }
+      return Admission.of(tokens, header.substring(BEARER.length()).strip());
+    }
+
+    private Message fromBody() {
+      Message message = JsonReader.readBody(body);
+      message.board = board;
+      if (message.timeoutMillis == Message.ABSENT) {
+        message.timeoutMillis = count("timeoutMs");
+      }
+      return message;
+    }
+
+    private Message fromUrl() {
+      var message = new Message();
+      message.board = board;
+      message.timeoutMillis = count("timeoutMs");
+      message.atLeast = count("atLeast");
+      message.after = count("after");
+      message.limit = count("limit");
+      return message;
+    }
+
+    private long count(String name) {
+      List<String> values = query.get(name);
+      if (values == null) {
+        return Message.ABSENT;
+      }
+      if (values.size() > 1 || !values.get(0).matches("[0-9]{1,18}")) {
+        throw Denial.malformed("\"" + name + "\" must be one whole number, 0 or more");
+      }
+      return Long.parseLong(values.get(0));
+    }
+
+    private void submit(Request request, Message message) {
+      desk.submit(
+          request, Admission.timeoutMillis(message), reply -> respond.accept(Responses.of(reply)));
+    }
+
+    private <T> void inspect(Function<Service, T> question, Function<T, FullHttpResponse> show) {
+      desk.ask(
+          question,
+          value -> respond.accept(show.apply(value)),
+          refusal -> respond.accept(Responses.of(refusal)));
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package tessera.server.gateway;
+
+import io.netty.channel.Channel;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
+import tessera.api.Event;
+import tessera.api.Reply;
+
+/**
+ * Answers and events on their way to one WebSocket. Each is charged to the connection where it is
+ * made, on either thread, so memory is bounded even when the event loop itself is behind.
+ *
+ * <p>Methods named {@code post...} are for the service's thread, and the rest for the loop.
+ */
+final class Sender {
+  private final Desk desk;
+  private final Shared shared;
+  private final Budget.Account unsent;
+  private final Outbox outbox;
+  private final Runnable onTooSlow;
+
+  /** Owned by the service's thread. Once one event is dropped no later one may follow it. */
+  private boolean overflowed;
+
+  Sender(Channel channel, Desk desk, Shared shared, Runnable onTooSlow) {
+    this.desk = desk;
+    this.shared = shared;
+    this.unsent = shared.unsent.newAccount();
+    this.outbox = new Outbox(channel, unsent);
+    this.onTooSlow = onTooSlow;
+  }
+
+  Outbox outbox() {
+    return outbox;
+  }
+
+  boolean isClosed() {
+    return outbox.isClosed();
+  }
+
+  /** From any thread. A client that asks for more than it reads is refused before it is closed. */
+  boolean hasRoomForBoard() {
+    return unsent.isHalfEmpty();
+  }
+
+  Reply backlogged() {
+    return desk.overloaded("this connection has too much unread; read it, then ask again");
+  }
+
+  void ok(String ref, Consumer<JsonWriter> fields) {
+    send(json -> fields.accept(head(json, ref).field("status", "ok")));
+  }
+
+  void answer(@Nullable String ref, Reply reply) {
+    send(json -> Wire.reply(head(json, ref), reply));
+  }
+
+  private void send(Consumer<JsonWriter> fields) {
+    if (unsent.hasRoom()) {
+      unsent.charge(Wire.ENVELOPE_BYTES);
+      outbox.add(Wire.ENVELOPE_BYTES, fields);
+    } else {
+      tooSlow();
+    }
+  }
+
+  void postAnswer(String ref, Reply reply) {
+    Reply sent =
+        reply.answer() instanceof Answer.Found && !hasRoomForBoard() ? backlogged() : reply;
+    post(Wire.bytes(sent.answer()), () -> true, json -> Wire.reply(head(json, ref), sent));
+  }
+
+  /** The loop asks {@code wanted} when the event gets there. */
+  void postEvent(Event event, BooleanSupplier wanted) {
+    post(Wire.bytes(event), wanted, json -> Wire.event(json, event));
+  }
+
+  private void post(long bytes, BooleanSupplier wanted, Consumer<JsonWriter> fields) {
+    if (overflowed) {
+      return;
+    }
+    if (!unsent.hasRoom()) {
+      overflowed = true;
+      desk.post(this::tooSlow);
+      return;
+    }
+    unsent.charge(bytes);
+    desk.post(
+        () -> {
+          if (wanted.getAsBoolean()) {
+            outbox.add(bytes, fields);
+          } else {
+            unsent.release(bytes);
+          }
+        });
+  }
+
+  private void tooSlow() {
+    if (!outbox.isClosed()) {
+      shared.slowReaders.increment();
+      onTooSlow.run();
+    }
+  }
+
+  private static JsonWriter head(JsonWriter json, @Nullable String ref) {
+    return json.field("type", "answer").name("ref").literal(ref == null ? "null" : ref);
+  }
+}

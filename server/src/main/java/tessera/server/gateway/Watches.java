@@ -1,0 +1,113 @@
+package tessera.server.gateway;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
+import tessera.api.Reply;
+import tessera.api.Service;
+
+/**
+ * One WebSocket's watches, at most one a board. Owned by the connection's loop.
+ *
+ * <p>A watch is cancelled here first, and events that are still on their way from the service's
+ * thread are dropped as they arrive. That is why none follows the answer to an unwatch, and why a
+ * second watch of a board never mixes with the first.
+ */
+final class Watches {
+  private static final int MAX_WATCHES = 50_000;
+
+  private final Desk desk;
+  private final Sender sender;
+  private final Map<String, Subscription> byBoard = new HashMap<>();
+
+  Watches(Desk desk, Sender sender) {
+    this.desk = desk;
+    this.sender = sender;
+  }
+
+  Set<String> boards() {
+    return byBoard.keySet();
+  }
+
+  void watch(String ref, String board, OptionalLong after, boolean local) {
+    cancel(board);
+    if (byBoard.size() >= MAX_WATCHES) {
+      sender.answer(
+          ref, desk.overloaded("a connection carries " + MAX_WATCHES + " watches; open another"));
+      return;
+    }
+    var subscription = new Subscription(ref, board);
+    byBoard.put(board, subscription);
+    desk.call(
+        service -> subscription.start(service, after, local),
+        refusal -> {
+          byBoard.remove(board);
+          sender.answer(ref, refusal);
+        });
+  }
+
+  void cancel(String board) {
+    Subscription subscription = byBoard.remove(board);
+    if (subscription != null) {
+      subscription.cancel();
+    }
+  }
+
+  void cancelAll() {
+    byBoard.values().forEach(Subscription::cancel);
+    byBoard.clear();
+  }
+
+  private final class Subscription {
+    private final String ref;
+    private final String board;
+    private volatile boolean cancelled;
+
+    // Owned by the service's thread.
+    private Service.@Nullable Watch watch;
+    private boolean answered;
+
+    Subscription(String ref, String board) {
+      this.ref = ref;
+      this.board = board;
+    }
+
+    void start(Service service, OptionalLong after, boolean local) {
+      if (!sender.hasRoomForBoard()) {
+        answer(sender.backlogged());
+      } else {
+        BooleanSupplier wanted = () -> !cancelled;
+        watch =
+            service.watch(
+                board, after, local, this::answer, event -> sender.postEvent(event, wanted));
+      }
+    }
+
+    private void answer(Reply reply) {
+      answered = true;
+      sender.postAnswer(ref, reply);
+      if (!(reply.answer() instanceof Answer.Watching)) {
+        desk.post(() -> byBoard.remove(board, this));
+      } else if (cancelled) {
+        desk.thread().execute(this::stop);
+      }
+    }
+
+    void cancel() {
+      cancelled = true;
+      desk.thread().execute(this::stop);
+    }
+
+    /** Not before the answer, which the client is owed even for a watch that it has given up. */
+    private void stop() {
+      if (answered && watch != null) {
+        watch.cancel();
+        watch = null;
+      }
+    }
+  }
+}

@@ -1,0 +1,218 @@
+package tessera.server.gateway;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import java.io.IOException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.api.Reply;
+import tessera.api.Request;
+import tessera.server.auth.Rights;
+import tessera.server.auth.Tokens;
+
+/**
+ * One WebSocket: who is on it, and what it asks. It never stops reading, so that a ping is answered
+ * at once; a request that there is no room for is refused instead.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
+final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFrame> {
+  static final int MAX_FRAME_BYTES = 8 << 20;
+
+  private static final Logger LOG = LoggerFactory.getLogger(WebSocketConnection.class);
+  private static final long HELLO_WITHIN_MILLIS = 30_000;
+
+  /** What a request costs the service to remember, beside its own text. */
+  private static final int REQUEST_OVERHEAD_BYTES = 512;
+
+  private final Channel channel;
+  private final Tokens tokens;
+  private final Desk desk;
+  private final Budget.Account inFlight;
+  private final Sender sender;
+  private final Watches watches;
+  private @Nullable Admission bearer;
+  private Future<?> deadline;
+
+  WebSocketConnection(Channel channel, Tokens tokens, Desk desk, Shared shared) {
+    this.channel = channel;
+    this.tokens = tokens;
+    this.desk = desk;
+    this.inFlight = shared.inFlight.newAccount();
+    this.sender = new Sender(channel, desk, shared, this::closeAsTooSlow);
+    this.watches = new Watches(desk, sender);
+    this.deadline = closeIn(HELLO_WITHIN_MILLIS, "unauthorized: send a hello with a good token");
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
+    if (frame instanceof TextWebSocketFrame) {
+      JsonReader.readFrame(frame.content().nioBuffer(), this::onMessage);
+    } else if (frame instanceof PingWebSocketFrame && channel.isWritable()) {
+      channel.writeAndFlush(new PongWebSocketFrame(frame.content().retain()));
+    } else if (frame instanceof CloseWebSocketFrame) {
+      close(WebSocketCloseStatus.NORMAL_CLOSURE, "");
+    } else if (frame instanceof BinaryWebSocketFrame) {
+      close(WebSocketCloseStatus.INVALID_MESSAGE_TYPE, "malformed: send JSON in text frames");
+    }
+  }
+
+  private void onMessage(Message message) {
+    if (sender.isClosed()) {
+      return;
+    }
+    try {
+      message.requireSound();
+      dispatch(message);
+    } catch (Denial denial) {
+      sender.answer(message.ref, new Reply(denial.answer(), null));
+    }
+  }
+
+  private void dispatch(Message message) {
+    String ref = message.ref;
+    if (ref == null) {
+      throw Denial.malformed("a request needs \"ref\", a number that its answer will repeat");
+    }
+    long nowMillis = System.currentTimeMillis();
+    switch (String.valueOf(message.type)) {
+      case "hello" -> onHello(ref, message.token, nowMillis);
+      case "ping" -> sender.ok(ref, json -> json.field("time", nowMillis));
+      case "edit" -> submit(ref, bearer(nowMillis).edit(message, nowMillis), message);
+      case "read" -> submit(ref, bearer(nowMillis).read(message), message);
+      case "watch" ->
+          watches.watch(
+              ref,
+              bearer(nowMillis).readable(message.board),
+              Admission.optional(message.after),
+              message.local);
+      case "unwatch" -> {
+        bearer(nowMillis);
+        watches.cancel(Admission.boardId(message.board));
+        sender.ok(ref, json -> {});
+      }
+      default ->
+          throw Denial.malformed("\"type\" must be hello, edit, read, watch, unwatch or ping");
+    }
+  }
+
+  /** A later hello renews the token, and keeps the watches if it may read them all. */
+  private void onHello(String ref, @Nullable String token, long nowMillis) {
+    if (token == null) {
+      throw Denial.unauthorized("a hello needs \"token\", from `tessera token`");
+    }
+    Admission renewed = Admission.of(tokens, token);
+    watches.boards().forEach(renewed::readable);
+    bearer = renewed;
+    Rights rights = renewed.rights();
+    deadline.cancel(false);
+    deadline = closeIn(rights.expiresAtMillis() - nowMillis, "unauthorized: the token has expired");
+    sender.ok(ref, json -> json.field("time", nowMillis).field("subject", rights.subject()));
+  }
+
+  private Admission bearer(long nowMillis) {
+    if (bearer == null) {
+      throw Denial.unauthorized("first send {\"type\": \"hello\", \"ref\": 1, \"token\": ...}");
+    }
+    if (bearer.rights().hasExpired(nowMillis)) {
+      throw Denial.unauthorized("the token has expired; get a new one from `tessera token`");
+    }
+    return bearer;
+  }
+
+  private void submit(String ref, Request request, Message message) {
+    long timeoutMillis = Admission.timeoutMillis(message);
+    if (!inFlight.hasRoom()) {
+      sender.answer(ref, desk.overloaded("too many requests are in flight; wait for answers"));
+      return;
+    }
+    int bytes = message.bytes + REQUEST_OVERHEAD_BYTES;
+    inFlight.charge(bytes);
+    long sentNanos = System.nanoTime();
+    Consumer<Reply> postAnswer =
+        reply -> {
+          inFlight.release(bytes);
+          sender.postAnswer(ref, reply);
+        };
+    desk.call(
+        service -> {
+          if (request instanceof Request.Read && !sender.hasRoomForBoard()) {
+            postAnswer.accept(sender.backlogged());
+          } else {
+            service.submit(request, Desk.left(timeoutMillis, sentNanos), postAnswer);
+          }
+        },
+        refusal -> {
+          inFlight.release(bytes);
+          sender.answer(ref, refusal);
+        });
+  }
+
+  private Future<?> closeIn(long millis, String reason) {
+    return channel
+        .eventLoop()
+        .schedule(
+            () -> close(WebSocketCloseStatus.POLICY_VIOLATION, reason),
+            millis,
+            TimeUnit.MILLISECONDS);
+  }
+
+  private void closeAsTooSlow() {
+    LOG.warn("Closing the WebSocket from {}, which reads too slowly", channel.remoteAddress());
+    close(
+        WebSocketCloseStatus.POLICY_VIOLATION,
+        "too_slow: events were not read in time; connect again, and watch with \"after\"");
+  }
+
+  private void close(WebSocketCloseStatus status, String reason) {
+    watches.cancelAll();
+    sender.outbox().close(status, reason);
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (channel.isWritable()) {
+      sender.outbox().flushSoon();
+    }
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent) {
+      channel.close();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    deadline.cancel(false);
+    watches.cancelAll();
+    sender.outbox().discard();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (cause instanceof TooLongFrameException) {
+      close(WebSocketCloseStatus.MESSAGE_TOO_BIG, "too_large: a frame is at most 8 MiB");
+      return;
+    }
+    if (!(cause instanceof IOException || cause instanceof DecoderException)) {
+      LOG.error("Closing the WebSocket from {}", channel.remoteAddress(), cause);
+    }
+    channel.close();
+  }
+}

@@ -1,0 +1,12 @@
+/**
+ * The public API: HTTP and WebSocket in, {@link tessera.api.Service} out.
+ *
+ * <p>Everything that can be decided without a board (syntax, sizes, tokens, rights) is decided
+ * here, on the gateway's own event loops, so bad input costs the protocol nothing. A connection
+ * belongs to one loop. Its requests cross to the protocol's thread through a {@link
+ * tessera.server.gateway.Desk}, which brings answers and events back a turn's worth at a time.
+ */
+@NullMarked
+package tessera.server.gateway;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,130 @@
+package tessera.server.runtime;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.base.ServerId;
+import tessera.server.auth.Secret;
+
+/**
+ * A folder that one process has to itself for as long as it is open.
+ *
+ * <p>Its file {@code owner} holds a server's name and a salted fingerprint of the secret. That only
+ * tells the operator of a mistake at once: the log carries the name and the cluster too, and has
+ * the last word. So a damaged {@code owner} is written afresh, and keeps no server down.
+ */
+public final class DataFolder implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
+
+  private final Path path;
+  private final FileChannel lock;
+
+  private record Owner(String name, String salt, String fingerprint) {
+    static Owner of(ServerId name, String salt, Secret secret) {
+      byte[] key = secret.keyFor("tessera data folder " + salt);
+      return new Owner(name.name(), salt, HexFormat.of().formatHex(key, 0, 16));
+    }
+
+    String line() {
+      String text = String.join(" ", name, salt, fingerprint);
+      var checksum = new CRC32C();
+      checksum.update(text.getBytes(ISO_8859_1));
+      return text + " " + Long.toHexString(checksum.getValue()) + "\n";
+    }
+  }
+
+  private DataFolder(Path path, FileChannel lock) {
+    this.path = path;
+    this.lock = lock;
+  }
+
+  /** Makes the folder if need be. The lock ends with the process, however that ends. */
+  public static DataFolder lock(Path path) {
+    try {
+      Files.createDirectories(path);
+      FileChannel lock = FileChannel.open(path.resolve("lock"), CREATE, WRITE);
+      if (lock.tryLock() == null) {
+        lock.close();
+        throw new StartupException(
+            "the data folder " + path + " is in use by another process; stop it, or use another");
+      }
+      return new DataFolder(path, lock);
+    } catch (IOException e) {
+      throw unusable(path, e);
+    }
+  }
+
+  /** Checks that the folder is this server's, or makes it so if it is nobody's. */
+  public void claim(ServerId name, Secret secret) {
+    Path file = path.resolve("owner");
+    try {
+      if (Files.exists(file)) {
+        String line = Files.readString(file, ISO_8859_1);
+        String[] words = line.split(" ", -1);
+        if (words.length == 4 && new Owner(words[0], words[1], words[2]).line().equals(line)) {
+          check(new Owner(words[0], words[1], words[2]), Owner.of(name, words[1], secret));
+          return;
+        }
+        LOG.warn("{} is damaged; writing it afresh", file);
+      }
+      write(file, Owner.of(name, Long.toHexString(new SecureRandom().nextLong()), secret));
+    } catch (IOException e) {
+      throw unusable(path, e);
+    }
+  }
+
+  private void check(Owner found, Owner self) {
+    if (!found.name().equals(self.name())) {
+      throw new StartupException(
+          "the data folder %s belongs to the server named %s, not %s; change --name or --data"
+              .formatted(path, found.name(), self.name()));
+    }
+    if (!found.equals(self)) {
+      throw new StartupException(
+          "the data folder %s belongs to a cluster with another secret; change --secret-file or --data"
+              .formatted(path));
+    }
+  }
+
+  private void write(Path file, Owner owner) throws IOException {
+    Path draft = path.resolve("owner.new");
+    Files.writeString(draft, owner.line(), ISO_8859_1, CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
+    Files.move(draft, file, ATOMIC_MOVE);
+    // A folder that was just made must outlast a power cut before anything in it is confirmed.
+    for (Path folder = path.toRealPath(); folder != null; folder = folder.getParent()) {
+      if (Files.isReadable(folder) && Files.isWritable(folder)) {
+        try (FileChannel entries = FileChannel.open(folder, READ)) {
+          entries.force(true);
+        }
+      }
+    }
+  }
+
+  private static StartupException unusable(Path path, IOException cause) {
+    return new StartupException("cannot use " + path + " as a data folder: " + cause);
+  }
+
+  @Override
+  public void close() {
+    try {
+      lock.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,23 @@
+package tessera.server.runtime;
+
+import java.util.function.Consumer;
+import tessera.api.Service;
+import tessera.base.Metrics;
+
+/** The thread that owns a {@link Service}, as other threads see it. */
+public interface ServiceThread {
+  /** False while the server is still reading its log. */
+  boolean hasStarted();
+
+  /** Runs a client's call in a coming turn, or returns false if too many are waiting. */
+  boolean offer(Consumer<Service> call);
+
+  /** Runs a task in a coming turn, ahead of clients' calls. Its callers bound their own number. */
+  void execute(Runnable task);
+
+  /** Runs a task when the current turn has ended. Only from the thread itself. */
+  void afterTurn(Runnable task);
+
+  /** Only from the thread itself. */
+  Metrics metrics();
+}

@@ -1,0 +1,67 @@
+package tessera.server.auth;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Base64;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class TokensTest {
+  private static final Rights INES =
+      new Rights("ines", false, List.of("south"), List.of("north*"), 2_000_000);
+
+  private final Tokens tokens = new Tokens(new Secret("a".repeat(32).getBytes(UTF_8)));
+
+  @Test
+  void aTokenCarriesItsRightsUntilItExpiresThoughItIsCached() throws Exception {
+    String token = tokens.issue(INES);
+
+    assertThat(tokens.verify(token, 1_999_999)).isEqualTo(INES);
+    assertThatThrownBy(() -> tokens.verify(token, 2_000_000)).hasMessageContaining("expired");
+  }
+
+  @Test
+  void forgeriesProveNothing() {
+    String[] genuine = tokens.issue(INES).split("\\.", -1);
+    String admin = encoded("{\"sub\":\"ines\",\"exp\":2000,\"admin\":true}");
+    List<String> forgeries =
+        List.of(
+            new Tokens(new Secret("b".repeat(32).getBytes(UTF_8))).issue(INES),
+            genuine[0] + "." + admin + "." + genuine[2],
+            encoded("{\"alg\":\"none\"}") + "." + admin + ".",
+            encoded("null") + "." + admin + "." + genuine[2],
+            "..",
+            "");
+
+    for (String forgery : forgeries) {
+      assertThatThrownBy(() -> tokens.verify(forgery, 0)).isInstanceOf(BadTokenException.class);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "*, north, true",
+    "north, north, true",
+    "north, north2, false",
+    "north*, north, true",
+    "*-quay, north-quay, true",
+    "*-quay, north-quay2, false",
+    "a*b*c, abxbcbc, true",
+    "a.c, abc, false",
+    "*a*a*a*a*a*a*a*a*a*a*a*a*a*a*a*b, aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa, false"
+  })
+  void onlyAStarIsSpecialInAGlob(String glob, String board, boolean matches) {
+    var reader = new Rights("ines", false, List.of(glob), List.of(), 0);
+
+    assertThat(reader.mayRead(board)).isEqualTo(matches);
+    assertThat(reader.mayWrite(board)).isFalse();
+  }
+
+  private static String encoded(String json) {
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(json.getBytes(UTF_8));
+  }
+}

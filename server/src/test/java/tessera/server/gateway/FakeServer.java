@@ -1,0 +1,170 @@
+package tessera.server.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import tessera.api.Answer;
+import tessera.api.Event;
+import tessera.api.Reply;
+import tessera.api.Request;
+import tessera.api.Service;
+import tessera.app.StateHash;
+import tessera.base.Address;
+import tessera.base.Metrics;
+import tessera.base.ServerId;
+import tessera.server.auth.Rights;
+import tessera.server.auth.Secret;
+import tessera.server.auth.Tokens;
+import tessera.server.runtime.ServiceThread;
+import tessera.server.testing.Http;
+
+/** A real gateway on a real socket, in front of a service that does as a test tells it. */
+final class FakeServer implements Service, ServiceThread, AutoCloseable {
+  static final ServerId S1 = new ServerId("s1");
+  static final long DAY_MILLIS = 86_400_000;
+
+  final List<Request> requests = new CopyOnWriteArrayList<>();
+  final List<Consumer<Event>> watchers = new CopyOnWriteArrayList<>();
+  volatile BiConsumer<Request, Consumer<Reply>> behaviour;
+  volatile long lastTimeoutMillis;
+  volatile boolean started = true;
+  volatile boolean full;
+  volatile boolean ready = true;
+
+  private final ExecutorService thread = Executors.newSingleThreadExecutor();
+  private final List<Runnable> afterTurn = new ArrayList<>();
+  private final Metrics metrics = new Metrics();
+  private final Tokens tokens = new Tokens(new Secret(new byte[Secret.MIN_BYTES]));
+  private final Gateway gateway =
+      new Gateway(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1, tokens, this);
+
+  FakeServer() {
+    answerWith(new Answer.Confirmed(Map.of("north", 1L)));
+  }
+
+  static Event.Snapshot snapshot(String stateJson) {
+    return new Event.Snapshot("north", 7, new StateHash(1, 2), 3, stateJson.getBytes(UTF_8));
+  }
+
+  static Event.Edit edit(long seq, byte[] opsJson) {
+    return new Event.Edit("north", seq, new StateHash(1, 2), 3, "ines", "c\"é", seq, opsJson);
+  }
+
+  void answerWith(Answer answer) {
+    behaviour = (request, reply) -> reply.accept(new Reply(answer, null));
+  }
+
+  void publish(Event event) {
+    execute(() -> watchers.forEach(watcher -> watcher.accept(event)));
+  }
+
+  Http admin() {
+    return as(new Rights("root", true, List.of(), List.of(), now() + DAY_MILLIS));
+  }
+
+  /** May edit {@code north*} and read {@code south}. */
+  Http planner(long ttlMillis) {
+    return as(new Rights("ines", false, List.of("south"), List.of("north*"), now() + ttlMillis));
+  }
+
+  Http as(Rights rights) {
+    return new Http(gateway.port(), tokens.issue(rights));
+  }
+
+  int port() {
+    return gateway.port();
+  }
+
+  private static long now() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public void submit(Request request, long timeoutMillis, Consumer<Reply> reply) {
+    lastTimeoutMillis = timeoutMillis;
+    requests.add(request);
+    behaviour.accept(request, reply);
+  }
+
+  @Override
+  public Watch watch(
+      String board,
+      OptionalLong after,
+      boolean local,
+      Consumer<Reply> reply,
+      Consumer<Event> events) {
+    watchers.add(events);
+    reply.accept(new Reply(new Answer.Watching(), null));
+    return () -> watchers.remove(events);
+  }
+
+  @Override
+  public boolean isReady() {
+    return ready;
+  }
+
+  @Override
+  public List<ServerInfo> servers() {
+    return List.of(new ServerInfo(S1, new Address("::1", 7400), "a", "up"));
+  }
+
+  @Override
+  public Map<String, List<ServerId>> placement() {
+    return Map.of("north", List.of(S1), "south", List.of(S1), "west", List.of(S1));
+  }
+
+  @Override
+  public List<ReplicaInfo> replicas() {
+    return List.of(new ReplicaInfo("north", 3, List.of(S1), null, 7, StateHash.ZERO, "member"));
+  }
+
+  @Override
+  public boolean hasStarted() {
+    return started;
+  }
+
+  @Override
+  public boolean offer(Consumer<Service> call) {
+    if (full) {
+      return false;
+    }
+    execute(() -> call.accept(this));
+    return true;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    thread.execute(
+        () -> {
+          task.run();
+          afterTurn.forEach(Runnable::run);
+          afterTurn.clear();
+        });
+  }
+
+  @Override
+  public void afterTurn(Runnable task) {
+    afterTurn.add(task);
+  }
+
+  @Override
+  public Metrics metrics() {
+    return metrics;
+  }
+
+  @Override
+  public void close() {
+    gateway.close();
+    thread.shutdownNow();
+  }
+}
