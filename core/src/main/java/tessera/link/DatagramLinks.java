@@ -133,6 +133,11 @@ public final class DatagramLinks implements Links {
     return occupant != null && endpoint.isForeign(occupant.cluster());
   }
 
+  /** Whether a peer has turned this server away, because another of its name runs elsewhere. */
+  public boolean isNameTaken() {
+    return handshakes.isNameTaken();
+  }
+
   private void onSealed(Address from, byte[] datagram) {
     Link link = peers.findBySession(Wire.session(datagram));
     if (link == null) {

@@ -25,6 +25,9 @@ final class Handshakes {
   private final RandomGenerator random;
   private final Peers peers;
   private final Seeds seeds;
+  private final Clock clock;
+  private final Rivals rivals = new Rivals();
+  private boolean nameTaken;
 
   Handshakes(
       Endpoint endpoint, Keys keys, Listeners listeners, Clock clock, RandomGenerator random) {
@@ -32,6 +35,7 @@ final class Handshakes {
     this.keys = keys;
     this.listeners = listeners;
     this.random = random;
+    this.clock = clock;
     this.peers = new Peers(random.nextLong(), clock, this::open);
     this.seeds = new Seeds(clock, this::isMet, this::greet);
     seeds.onOwnAddress(endpoint.advertised, endpoint.self.server());
@@ -43,6 +47,10 @@ final class Handshakes {
 
   Seeds seeds() {
     return seeds;
+  }
+
+  boolean isNameTaken() {
+    return nameTaken;
   }
 
   void onHello(byte[] datagram) {
@@ -81,9 +89,29 @@ final class Handshakes {
       endpoint.metrics.count(Drop.SUPERSEDED);
     } else if (link == null && peers.isFull()) {
       endpoint.metrics.count(Drop.TOO_MANY_PEERS);
-    } else {
+    } else if (hello.nameTaken()) {
+      nameTaken |= answersUs(hello);
+    } else if (link == null || mayHaveName(hello, link)) {
       onPeersHello(hello, link);
     }
+  }
+
+  /** False for a sender whose name is, or may be, that of a server running elsewhere. */
+  private boolean mayHaveName(Hello hello, Link link) {
+    Session session = link.session();
+    if (link.isInSessionWith(hello.sender())) {
+      rivals.onIncumbentHello(hello.sender());
+      return true;
+    } else if (session == null || session.address().equals(hello.advertised())) {
+      return true;
+    }
+    Rivals.Ruling ruling = rivals.onRivalHello(hello.sender(), clock.nanos());
+    if (ruling == Rivals.Ruling.UNDECIDED) {
+      open(link, session.address());
+    } else if (ruling == Rivals.Ruling.NAME_TAKEN) {
+      send(hello.advertised(), hello(0, 0, hello.toEcho(), false, true));
+    }
+    return ruling == Rivals.Ruling.ADMITTED;
   }
 
   private void onPeersHello(Hello hello, @Nullable Link link) {
@@ -148,15 +176,22 @@ final class Handshakes {
   }
 
   private void send(Address to, long challenge, int greeting, Echo echo, boolean inSession) {
-    var hello =
-        new Hello(
-            endpoint.self,
-            endpoint.advertised,
-            endpoint.cluster(),
-            challenge,
-            greeting,
-            echo,
-            inSession);
+    send(to, hello(challenge, greeting, echo, inSession, false));
+  }
+
+  private void send(Address to, Hello hello) {
     endpoint.send(to, keys.sign(hello.toDatagram()));
+  }
+
+  private Hello hello(long challenge, int greeting, Echo echo, boolean inSession, boolean taken) {
+    return new Hello(
+        endpoint.self,
+        endpoint.advertised,
+        endpoint.cluster(),
+        challenge,
+        greeting,
+        echo,
+        inSession,
+        taken);
   }
 }

@@ -16,6 +16,7 @@ import tessera.base.Member;
  * @param greeting which of the sender's seeds this went to, counted from 1, or zero
  * @param echo of the hello that this one answers
  * @param inSession whether the sender has a session with the incarnation that it echoes
+ * @param nameTaken whether the sender turns that incarnation away, as another of its name runs
  */
 record Hello(
     Member sender,
@@ -24,7 +25,8 @@ record Hello(
     long challenge,
     int greeting,
     Echo echo,
-    boolean inSession) {
+    boolean inSession,
+    boolean nameTaken) {
 
   /** Every hello is padded to this size, so the answer to a replayed one amplifies nothing. */
   static final int DATAGRAM_BYTES = 448;
@@ -44,6 +46,7 @@ record Hello(
         in.fixed64(),
         in.int31(),
         new Echo(in.fixed64(), in.fixed64(), in.int31()),
+        in.flag(),
         in.flag());
   }
 
@@ -58,7 +61,7 @@ record Hello(
     advertised.write(out);
     out.fixed64(cluster).fixed64(challenge).number(greeting);
     out.fixed64(echo.incarnation()).fixed64(echo.challenge()).number(echo.greeting());
-    out.flag(inSession);
+    out.flag(inSession).flag(nameTaken);
     invariant(out.size() + Wire.TAG_BYTES <= DATAGRAM_BYTES, "a name and address fit in a hello");
     return Arrays.copyOf(out.toBytes(), DATAGRAM_BYTES);
   }

@@ -109,6 +109,9 @@ final class Enrolment implements Mirror.Listener {
               + requireNonNull(recorded).address()
               + ", has taken the name "
               + self.id());
+    } else if (links.isNameTaken()) {
+      fatal.accept(
+          "another server named " + self.id() + " is running: stop it, or choose another name");
     } else if (seeds.disownThisServer()) {
       fatal.accept(
           "the data folder belongs to another cluster than the seeds at "

@@ -1,0 +1,61 @@
+package tessera.link;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.HashMap;
+import java.util.Map;
+import tessera.base.Member;
+import tessera.base.ServerId;
+
+/**
+ * Tells a server that has moved from a second server that was given its name by mistake.
+ *
+ * <p>Either greets us as a new incarnation at another address. A session with it would retire the
+ * incumbent for good, so the incumbent is first asked whether it still runs. A restart at the same
+ * address needs no such care, since two processes cannot listen there.
+ */
+final class Rivals {
+  private static final long GRACE_NANOS = SECONDS.toNanos(1);
+
+  enum Ruling {
+    /** The incumbent has yet to answer. */
+    UNDECIDED,
+    NAME_TAKEN,
+    ADMITTED
+  }
+
+  private static final class Claim {
+    final Member rival;
+    final long sinceNanos;
+    boolean contested;
+
+    Claim(Member rival, long sinceNanos) {
+      this.rival = rival;
+      this.sinceNanos = sinceNanos;
+    }
+  }
+
+  /** The latest claim to each name that has a link. */
+  private final Map<ServerId, Claim> claims = new HashMap<>();
+
+  Ruling onRivalHello(Member rival, long nowNanos) {
+    Claim claim = claims.get(rival.server());
+    if (claim == null || !claim.rival.equals(rival)) {
+      claim = new Claim(rival, nowNanos);
+      claims.put(rival.server(), claim);
+    }
+    if (claim.contested) {
+      // Judged afresh if it asks again: the incumbent may have died since.
+      claims.remove(rival.server());
+      return Ruling.NAME_TAKEN;
+    }
+    return nowNanos - claim.sinceNanos < GRACE_NANOS ? Ruling.UNDECIDED : Ruling.ADMITTED;
+  }
+
+  void onIncumbentHello(Member incumbent) {
+    Claim claim = claims.get(incumbent.server());
+    if (claim != null && !claim.rival.equals(incumbent)) {
+      claim.contested = true;
+    }
+  }
+}
