@@ -1,0 +1,180 @@
+package tessera.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.fleet.SimulatedFleet.A;
+import static tessera.sim.fleet.SimulatedFleet.B;
+import static tessera.sim.fleet.SimulatedFleet.C;
+import static tessera.sim.fleet.SimulatedFleet.D;
+import static tessera.sim.fleet.SimulatedFleet.E;
+import static tessera.sim.fleet.SimulatedFleet.F;
+import static tessera.sim.fleet.SimulatedFleet.G;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import tessera.api.Answer;
+import tessera.api.Event;
+import tessera.base.ServerId;
+import tessera.link.Links;
+import tessera.sim.fleet.Layout;
+import tessera.sim.fleet.Ops;
+import tessera.sim.fleet.Planner;
+import tessera.sim.fleet.SimulatedBoard;
+import tessera.sim.fleet.SimulatedFleet;
+import tessera.sim.fleet.SimulatedWatch;
+import tessera.sim.fleet.Submission;
+
+/**
+ * The board is on D, E and F. The client is at G, which holds nothing, and tries each edit once.
+ */
+class RoutingTest {
+  private final SimulatedFleet fleet = SimulatedFleet.withSeed(1, Layout.of(7));
+  private final SimulatedBoard board = fleet.createBoard("north", D, E, F);
+  private final Planner ines =
+      fleet.planner("ines").via(G).withTimeout(Duration.ofSeconds(5)).withAttempts(1);
+
+  @Test
+  void anEditUnderWayWhenItsSequencerDiesIsConfirmedWithinASecond() {
+    await(ines.submit(board));
+    Submission edit = ines.submit(board);
+    fleet.runUntil(() -> board.seq() == 2);
+
+    fleet.crash(D);
+    fleet.runFor(Duration.ofSeconds(1));
+
+    assertThat(edit.answers()).containsExactly(new Answer.Confirmed(Map.of("north", 2L)));
+  }
+
+  @Test
+  void anEditThatLeftBeforeTheCutWasNoticedIsUnknownAndLaterOnesAreRefused() {
+    await(ines.submit(board));
+
+    fleet.isolate(G);
+
+    assertThat(await(ines.submit(board))).isInstanceOf(Answer.Unknown.class);
+    assertThat(await(ines.submit(board))).isInstanceOf(Answer.Refused.class);
+  }
+
+  @Test
+  void aServerThatHasLongNotUsedTheRosterRefusesItsFirstEditAfterACut() {
+    await(ines.submit(board));
+    fleet.runFor(Duration.ofSeconds(70));
+
+    fleet.isolate(G, F);
+    fleet.runFor(Duration.ofSeconds(2));
+
+    assertThat(await(ines.submit(board))).isInstanceOf(Answer.Refused.class);
+  }
+
+  @Test
+  void aReadOfALargeBoardIsCarriedInPieces() {
+    for (int call = 0; call < 400; call++) {
+      await(
+          ines.submit(
+              board, Ops.book("c" + call, "B1", call, call + 1), Ops.annotate("c" + call, 4000)));
+    }
+
+    assertThat(await(ines.read(board)))
+        .isInstanceOfSatisfying(
+            Answer.Found.class,
+            found ->
+                assertThat(found.snapshot().stateJson().length)
+                    .isGreaterThan(Links.MAX_MESSAGE_BYTES));
+  }
+
+  @Test
+  void aWatchMovesOnWhicheverMemberFeedsIt() {
+    var watch = ines.watch(board);
+    for (ServerId member : List.of(D, E, F)) {
+      fleet.crash(member);
+      fleet.runUntil(fleet.planner("omar").submit(board)::isConfirmed);
+      fleet.runUntil(watch::isUpToDate);
+      fleet.restart(member);
+      fleet.runUntil(board::isLevel);
+    }
+
+    assertThat(watch.events()).filteredOn(Event.Snapshot.class::isInstance).hasSize(1);
+    assertThat(watch.events()).noneMatch(Event.Stalled.class::isInstance);
+  }
+
+  @Test
+  void aWatcherIsToldOfACutAndOfItsEnd() {
+    var watch = ines.watch(board);
+    fleet.runUntil(watch::isUpToDate);
+
+    fleet.isolate(G);
+    fleet.runFor(Duration.ofSeconds(2));
+    assertThat(watch.events()).last().isInstanceOf(Event.Stalled.class);
+
+    fleet.runUntil(fleet.planner("omar").submit(board)::isConfirmed);
+    fleet.heal();
+    fleet.runFor(Duration.ofSeconds(3));
+    assertThat(watch.isUpToDate()).isTrue();
+  }
+
+  @Test
+  void aWatchOnAMemberThatIsCutOffFromItsGroupStalls() {
+    var watch = fleet.planner("omar").via(F).watch(board);
+    fleet.runUntil(watch::isUpToDate);
+
+    fleet.isolate(F);
+    fleet.runFor(Duration.ofSeconds(5));
+    assertThat(watch.events()).filteredOn(Event.Stalled.class::isInstance).hasSize(1);
+    assertThat(watch.events()).last().isInstanceOf(Event.Stalled.class);
+
+    fleet.heal();
+    fleet.runUntil(watch::isUpToDate);
+  }
+
+  @Test
+  void watchersOfOneBoardComeToShareOneFeed() {
+    await(ines.submit(board));
+    var watches =
+        List.of(ines.watch(board), ines.watch(board), ines.watch(board, OptionalLong.of(0), false));
+
+    await(ines.submit(board));
+    fleet.runFor(Duration.ofMillis(100));
+
+    assertThat(watches).allMatch(SimulatedWatch::isUpToDate);
+    assertThat(feedsFrom(D, E, F)).isEqualTo(1);
+  }
+
+  @Test
+  void theFeedsOfADeadServerAreDropped() {
+    fleet.runUntil(ines.watch(board)::isUpToDate);
+    long before = feedsFrom(A, B, C);
+
+    fleet.crash(G);
+
+    fleet.runUntil(() -> feedsFrom(A, B, C) == before - 1);
+  }
+
+  @Test
+  void aPausedServerIsFedFromWhereItLeftOffAndNothingPilesUpForIt() {
+    await(ines.submit(board, Ops.book("c", "B1", 0, 1)));
+    var watch = ines.watch(board);
+    fleet.runUntil(watch::isUpToDate);
+
+    fleet.pause(G);
+    for (int i = 0; i < 1200; i++) {
+      fleet.runUntil(fleet.planner("omar").submit(board, Ops.annotate("c", 4000))::isConfirmed);
+    }
+    assertThat(feedsFrom(D, E, F)).isZero();
+
+    fleet.resume(G);
+    fleet.runUntil(watch::isUpToDate);
+    assertThat(watch.events()).filteredOn(Event.Edit.class::isInstance).hasSize(1200);
+  }
+
+  private long feedsFrom(ServerId... servers) {
+    return Stream.of(servers).mapToLong(server -> fleet.server(server).metric("feeds_open")).sum();
+  }
+
+  private Answer await(Submission submission) {
+    fleet.runUntil(submission::isAnswered);
+    return submission.lastAnswer();
+  }
+}
