@@ -1,0 +1,127 @@
+package tessera.board;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.board.Answers.brief;
+
+import java.util.ArrayList;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+import tessera.api.Answer;
+import tessera.api.Event;
+import tessera.api.Request;
+import tessera.group.Group.Status;
+
+class HistoryTest {
+  private final ScriptedReplica replica = ScriptedReplica.created();
+
+  @Test
+  void theHistoryRepeatsWhatWatchersSawAndSkipsWhatWasRejected() {
+    var live = new ArrayList<Event>();
+    replica.board.watch(OptionalLong.of(0), live::add);
+    replica.settle();
+    replica.ask(replica.edit(1, "4"));
+    replica.ask(replica.edit(2, "-9"));
+    replica.installView();
+    replica.ask(replica.edit(3, "-1"));
+    live.removeIf(Event.View.class::isInstance);
+
+    var page = (Answer.Edits) replica.ask(new Request.History("north", 0, 10));
+
+    assertThat(page.events()).usingRecursiveComparison().isEqualTo(live);
+    assertThat(page.events()).extracting(Event.Edit::view).containsExactly(1L, 2L);
+    assertThat(page.events()).extracting(Event.Edit::n).containsExactly(1L, 3L);
+  }
+
+  @Test
+  void aPageIsBoundedByItsLimitByItsBytesAndInItsReadsAtOnce() {
+    replica.applyEdits(300, "1");
+    replica.applyEdits(10, "1" + " ".repeat(HistoryPage.MAX_BYTES / 4));
+
+    var answers = replica.submit(new Request.History("north", 20, 200));
+    int mostReads = 0;
+    while (answers.isEmpty()) {
+      replica.diskReads.removeLast().run();
+      mostReads = Math.max(mostReads, replica.diskReads.size());
+    }
+
+    assertThat(brief(answers)).containsExactly("edits 21 to 220");
+    assertThat(mostReads).isEqualTo(HistoryPage.MAX_READS_IN_FLIGHT);
+    assertThat(history(300)).isEqualTo("edits 301 to 304");
+    assertThat(history(310)).isEqualTo("no edits");
+  }
+
+  @Test
+  void aPageDoesNotEndEarlyBecauseThisReplicaLags() {
+    replica.applyEdits(1, "1");
+    var answers = replica.submit(new Request.History("north", 0, 10));
+
+    replica.applyEdits(2, "1");
+    replica.settle();
+
+    assertThat(brief(answers)).containsExactly("edits 1 to 3");
+  }
+
+  @Test
+  void anEditIsGoneWithItsNoteOrWithItsMessage() {
+    replica.applyEdits(6, "1");
+
+    replica.notes.records.remove(1L);
+    replica.logged.remove(replica.position() - 1);
+
+    assertThat(history(0)).isEqualTo("gone");
+    assertThat(history(1)).isEqualTo("edits 2 to 4");
+    assertThat(history(4)).isEqualTo("gone");
+  }
+
+  @Test
+  void recoveryKeepsTheNotesAndWritesOnlyThoseThatWereLost() {
+    replica.applyEdits(3, "1");
+    byte[] checkpoint = replica.board.snapshot();
+    long position = replica.position();
+    replica.applyEdits(3, "1");
+    replica.notes.records.remove(6L);
+
+    replica.restart();
+    replica.board.restore(checkpoint);
+    replica.redeliverAfter(position);
+
+    assertThat(history(0)).isEqualTo("edits 1 to 6");
+    assertThat(replica.notes.appends).isEqualTo(7);
+  }
+
+  @Test
+  void aRebuildLeavesNoNoteOfTheDivergedPast() {
+    var peer = ScriptedReplica.created();
+    peer.applyEdits(1, "1");
+    peer.applyEdits(2, "-7");
+    replica.applyEdits(3, "7");
+
+    replica.become(Status.DIVERGED);
+    replica.installSnapshotOf(peer);
+    replica.become(Status.MEMBER);
+    replica.ask(replica.edit(1, "1"));
+
+    assertThat(history(0)).isEqualTo("gone");
+    var page = (Answer.Edits) replica.ask(new Request.History("north", 1, 10));
+    assertThat(page.events()).extracting(Event.Edit::hash).containsExactly(replica.board.hash());
+  }
+
+  @Test
+  void notesOfALifeThatDivergedAndCrashedUnnoticedAreErased() {
+    byte[] checkpoint = replica.board.snapshot();
+    long position = replica.position();
+    replica.board.state().apply("1000".getBytes(UTF_8), 0);
+    replica.applyEdits(3, "1");
+
+    replica.restart();
+    replica.board.restore(checkpoint);
+    replica.redeliverAfter(position);
+
+    assertThat(history(0)).isEqualTo("gone");
+  }
+
+  private String history(long after) {
+    return brief(replica.ask(new Request.History("north", after, 1_000)));
+  }
+}

@@ -1,0 +1,118 @@
+package tessera.board;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.log.Ledger;
+import tessera.log.Log;
+
+/** A log with one ledger, on the history shelf. What a board has no business calling throws. */
+final class MemoryHistory implements Log, Ledger {
+  /** A real read ends early too, as at the end of a segment. */
+  private static final int MAX_RECORDS_PER_READ = 50;
+
+  final TreeMap<Long, byte[]> records = new TreeMap<>();
+  int appends;
+  private final Queue<Runnable> later;
+
+  MemoryHistory(Queue<Runnable> later) {
+    this.later = later;
+  }
+
+  @Override
+  public Ledger ledger(Shelf shelf, int number) {
+    return this;
+  }
+
+  @Override
+  public long firstIndex() {
+    return records.isEmpty() ? 1 : records.firstKey();
+  }
+
+  @Override
+  public long lastIndex() {
+    return records.isEmpty() ? 0 : records.lastKey();
+  }
+
+  @Override
+  public void append(long index, byte[] record) {
+    records.tailMap(index).clear();
+    if (index > lastIndex() + 1) {
+      records.clear();
+    }
+    records.put(index, record);
+    appends++;
+  }
+
+  @Override
+  public void read(long index, int maxBytes, Consumer<List<byte[]>> done) {
+    var found = new ArrayList<byte[]>();
+    for (int bytes = 0; bytes < maxBytes && found.size() < MAX_RECORDS_PER_READ; ) {
+      byte[] record = records.get(index + found.size());
+      if (record == null) {
+        break;
+      }
+      found.add(record);
+      bytes += record.length;
+    }
+    later.add(() -> done.accept(found));
+  }
+
+  @Override
+  public void erase() {
+    records.clear();
+  }
+
+  @Override
+  public List<Integer> ledgers(Shelf shelf) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void afterSync(Runnable action) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public boolean hasRoom() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public boolean wasDamaged() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public byte @Nullable [] state() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void putState(byte[] state) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void checkpoint(long index, byte[] checkpoint, List<byte[]> recordsAfter) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void replace(long index, byte[] checkpoint, List<byte[]> recordsAfter) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void onCheckpointWanted(Runnable checkpointer) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void replay(Consumer<byte[]> checkpoint, Consumer<byte[]> records) {
+    throw new UnsupportedOperationException();
+  }
+}

@@ -1,0 +1,241 @@
+package tessera.board;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
+import tessera.api.Event;
+import tessera.api.Request;
+import tessera.base.Member;
+import tessera.base.Metrics;
+import tessera.base.ServerId;
+import tessera.group.Application;
+import tessera.group.Group;
+import tessera.group.GroupId;
+import tessera.group.Roster;
+import tessera.group.View;
+import tessera.runtime.Clock;
+
+/** A board on a group that a test plays by hand: nothing is delivered or read until it says so. */
+final class ScriptedReplica implements Group {
+  static final ServerId A = new ServerId("a");
+  static final ServerId B = new ServerId("b");
+  static final ServerId C = new ServerId("c");
+
+  record Sent(byte[] message, long ticket) {}
+
+  record Barrier(Runnable action, Runnable stalled) {}
+
+  final Clock clock = new Clock();
+  final SkewedClocks clocks = new SkewedClocks(clock);
+  final ArrayDeque<Runnable> diskReads = new ArrayDeque<>();
+  final MemoryHistory notes = new MemoryHistory(diskReads);
+  final ArrayDeque<Sent> undelivered = new ArrayDeque<>();
+  final ArrayDeque<Barrier> barriers = new ArrayDeque<>();
+  final TreeMap<Long, byte[]> logged = new TreeMap<>();
+  Boards boards;
+  Board board;
+  boolean hasRoom = true;
+
+  private Status status = Status.MEMBER;
+  private View view = View.NONE;
+  private long position;
+  private long lastTicket;
+  private long lastN;
+
+  ScriptedReplica() {
+    clock.advance(0, 1_800_000_000_000L);
+    List.of(A, B, C).forEach(server -> clocks.skewMillis.put(server, 0L));
+    restart();
+  }
+
+  /** A board named north, in view 1, whose tally is 0. */
+  static ScriptedReplica created() {
+    var replica = new ScriptedReplica();
+    replica.installView();
+    replica.board.create("north", "tally", "0".getBytes(UTF_8));
+    replica.deliverAll();
+    return replica;
+  }
+
+  /** Starts a blank board on the same disk. */
+  void restart() {
+    boards = new Boards(List.of(new TallyApp()), notes, clocks, clock, new Metrics());
+    board = boards.open(this);
+  }
+
+  void redeliverAfter(long checkpoint) {
+    logged
+        .tailMap(checkpoint, false)
+        .forEach((at, message) -> board.onMessage(at, message, Application.NO_TICKET));
+  }
+
+  void installSnapshotOf(ScriptedReplica peer) {
+    position = peer.position;
+    view = peer.view;
+    logged.clear();
+    undelivered.clear();
+    board.restore(peer.board.snapshot());
+  }
+
+  void installView() {
+    view = new View(view.number() + 1, List.of(new Member(A, 1), new Member(B, 1)));
+    board.onView(++position, view);
+  }
+
+  void become(Status next) {
+    status = next;
+    board.onStatusChanged();
+  }
+
+  void deliver(byte[] message, long ticket) {
+    logged.put(++position, message);
+    board.onMessage(position, message, ticket);
+  }
+
+  void deliverAll() {
+    while (!undelivered.isEmpty()) {
+      Sent sent = undelivered.remove();
+      deliver(sent.message(), sent.ticket());
+    }
+  }
+
+  /** Runs timers, barriers and reads until none is left. */
+  void settle() {
+    clock.runDueTimers();
+    while (!barriers.isEmpty()) {
+      barriers.remove().action().run();
+    }
+    while (!diskReads.isEmpty()) {
+      diskReads.remove().run();
+    }
+  }
+
+  void pass(Duration time) {
+    clock.advance(clock.nanos() + time.toNanos(), clock.wallMillis() + time.toMillis());
+  }
+
+  long position() {
+    return position;
+  }
+
+  long tally() {
+    return board.hash().low();
+  }
+
+  /** Edit {@code n} of one client, stamped now. */
+  Request.Edit edit(long n, String ops) {
+    return edit("ines", n, 0, ops);
+  }
+
+  Request.Edit edit(String client, long n, long settled, String ops) {
+    var part = new Request.Part("north", ops.getBytes(UTF_8));
+    return new Request.Edit("planners", client, n, clock.wallMillis(), settled, List.of(part));
+  }
+
+  /** The answers, as they come. */
+  List<Answer> submit(Request request) {
+    var answers = new ArrayList<Answer>();
+    if (request instanceof Request.Edit edit) {
+      board.edit(edit, answers::add);
+    } else if (request instanceof Request.Read read) {
+      board.read(read, answers::add);
+    } else {
+      board.history((Request.History) request, answers::add);
+    }
+    return answers;
+  }
+
+  /** Submits a request and lets all that it waits for happen. */
+  Answer ask(Request request) {
+    List<Answer> answers = submit(request);
+    deliverAll();
+    settle();
+    return requireNonNull(answers.size() == 1 ? answers.get(0) : null, "exactly one answer");
+  }
+
+  /** Applies so many edits of another client, running no read of the disk meanwhile. */
+  void applyEdits(int count, String ops) {
+    for (int i = 0; i < count; i++) {
+      submit(edit("crew", ++lastN, lastN - 1, ops));
+      deliverAll();
+    }
+  }
+
+  /** The events, in short, as they come. */
+  List<String> watch(OptionalLong after) {
+    var seen = new ArrayList<String>();
+    board.watch(after, event -> seen.add(describe(event)));
+    return seen;
+  }
+
+  private static String describe(Event event) {
+    if (event instanceof Event.Edit edit) {
+      return "edit " + edit.seq();
+    } else if (event instanceof Event.Snapshot snapshot) {
+      return "snapshot " + snapshot.seq();
+    } else if (event instanceof Event.View installed) {
+      return "view " + installed.view();
+    }
+    return event instanceof Event.Stalled ? "stalled" : "live";
+  }
+
+  @Override
+  public GroupId id() {
+    return new GroupId(7);
+  }
+
+  @Override
+  public Roster roster() {
+    return new Roster(List.of(A, B, C));
+  }
+
+  @Override
+  public Status status() {
+    return status;
+  }
+
+  @Override
+  public View view() {
+    return view;
+  }
+
+  @Override
+  public ServerId sequencer() {
+    return A;
+  }
+
+  @Override
+  public List<ServerId> waitingFor() {
+    return List.of(B, C);
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return hasRoom;
+  }
+
+  @Override
+  public long multicast(byte[] message) {
+    undelivered.add(new Sent(message, ++lastTicket));
+    return lastTicket;
+  }
+
+  @Override
+  public void afterBarrier(Runnable action, Runnable stalled) {
+    barriers.add(new Barrier(action, stalled));
+  }
+
+  @Override
+  public void readMessage(long at, Consumer<byte @Nullable []> done) {
+    diskReads.add(() -> done.accept(logged.get(at)));
+  }
+}

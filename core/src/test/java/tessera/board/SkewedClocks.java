@@ -1,0 +1,55 @@
+package tessera.board;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import tessera.base.ServerId;
+import tessera.liveness.Liveness;
+import tessera.runtime.Clock;
+
+/** Servers whose clocks differ from this one's by what a test says. Others are silent. */
+final class SkewedClocks implements Liveness {
+  final Map<ServerId, Long> skewMillis = new HashMap<>();
+  private final Clock clock;
+
+  SkewedClocks(Clock clock) {
+    this.clock = clock;
+  }
+
+  @Override
+  public OptionalLong wallMillis(ServerId server) {
+    Long skew = skewMillis.get(server);
+    return skew == null ? OptionalLong.empty() : OptionalLong.of(clock.wallMillis() + skew);
+  }
+
+  @Override
+  public void monitor(ServerId server) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void release(ServerId server) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public Verdict verdict(ServerId server) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public boolean isSteady(ServerId server) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public boolean hasRoom(ServerId server) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void addListener(Consumer<ServerId> listener) {
+    throw new UnsupportedOperationException();
+  }
+}

@@ -1,0 +1,68 @@
+package tessera.board;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Optional;
+import tessera.app.App;
+import tessera.app.BadInputException;
+import tessera.app.Rejection;
+import tessera.app.State;
+import tessera.app.StateHash;
+
+/**
+ * A number, to which an edit adds one of its own; it may not fall below zero. Blanks pad an edit.
+ * The edit {@code throw} makes the app throw, and {@code spoil} makes it throw half way.
+ */
+final class TallyApp implements App {
+  @Override
+  public String name() {
+    return "tally";
+  }
+
+  @Override
+  public State create(byte[] initJson) {
+    return restore(initJson);
+  }
+
+  @Override
+  public State restore(byte[] stateJson) {
+    return new Tally(Long.parseLong(new String(stateJson, UTF_8)));
+  }
+
+  @Override
+  public void validate(byte[] opsJson) {
+    if (opsJson.length == 0) {
+      throw new BadInputException("say how much to add");
+    }
+  }
+
+  private static final class Tally implements State {
+    private long total;
+
+    Tally(long total) {
+      this.total = total;
+    }
+
+    @Override
+    public Optional<Rejection> apply(byte[] opsJson, long seq) {
+      String op = new String(opsJson, UTF_8).strip();
+      total += op.equals("spoil") ? 1_000 : 0;
+      long next = total + Long.parseLong(op);
+      if (next < 0) {
+        return Optional.of(new Rejection("negative", "there is only " + total));
+      }
+      total = next;
+      return Optional.empty();
+    }
+
+    @Override
+    public StateHash hash() {
+      return new StateHash(0, total);
+    }
+
+    @Override
+    public byte[] toJson() {
+      return Long.toString(total).getBytes(UTF_8);
+    }
+  }
+}

@@ -1,0 +1,166 @@
+package tessera.board;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import tessera.api.Event;
+import tessera.api.Service;
+import tessera.group.Group.Status;
+
+class WatchTest {
+  private final ScriptedReplica replica = ScriptedReplica.created();
+
+  @Test
+  void aWatchStartsAfterItsCallWithASnapshot() {
+    var seen = replica.watch(OptionalLong.empty());
+    replica.applyEdits(1, "1");
+    assertThat(seen).isEmpty();
+
+    replica.settle();
+    replica.applyEdits(1, "1");
+    replica.installView();
+
+    assertThat(seen).containsExactly("snapshot 1", "edit 2", "view 2");
+  }
+
+  @Test
+  void aWatcherCatchesUpWithABoardThatMovesOnDuringEveryRead() {
+    replica.applyEdits(HistoryPage.MAX_EDITS + 100, "1");
+    var seen = replica.watch(OptionalLong.of(10));
+    replica.clock.runDueTimers();
+
+    for (int reads = 0; !replica.diskReads.isEmpty(); reads++) {
+      assertThat(reads).isLessThan(2 * HistoryPage.MAX_EDITS);
+      replica.diskReads.remove().run();
+      replica.applyEdits(1, "1");
+    }
+
+    assertThat(seen)
+        .isEqualTo(
+            LongStream.rangeClosed(11, replica.board.seq()).mapToObj(i -> "edit " + i).toList());
+  }
+
+  @Test
+  void viewsComeInTheirPlaceWithinACatchUp() {
+    replica.installView();
+    replica.applyEdits(1, "1");
+    replica.installView();
+    replica.applyEdits(2, "1");
+    replica.installView();
+    var seen = replica.watch(OptionalLong.of(1));
+    replica.clock.runDueTimers();
+    replica.applyEdits(1, "1");
+    replica.installView();
+
+    replica.settle();
+
+    assertThat(seen).containsExactly("view 3", "edit 2", "edit 3", "view 4", "edit 4", "view 5");
+  }
+
+  @Test
+  void whereTheHistoryEndsASnapshotTakesOver() {
+    replica.applyEdits(4, "1");
+    replica.logged.remove(replica.position() - 1);
+    var seen = replica.watch(OptionalLong.of(0));
+
+    replica.settle();
+    replica.applyEdits(1, "1");
+
+    assertThat(seen).containsExactly("edit 1", "edit 2", "snapshot 4", "edit 5");
+  }
+
+  @Test
+  void aBacklogThatOutgrowsItsBoundBecomesASnapshot() {
+    replica.applyEdits(1, "1");
+    var seen = replica.watch(OptionalLong.of(0));
+    replica.clock.runDueTimers();
+
+    replica.applyEdits(33, "1" + " ".repeat(Watcher.MAX_BACKLOG_BYTES / 32));
+    replica.settle();
+
+    assertThat(seen).containsExactly("snapshot 33", "edit 34");
+  }
+
+  @Test
+  void aWatcherAheadOfTheReplicaWaitsForIt() {
+    var seen = replica.watch(OptionalLong.of(2));
+    replica.settle();
+
+    replica.applyEdits(1, "1");
+    replica.installView();
+    replica.applyEdits(2, "1");
+
+    assertThat(seen).containsExactly("edit 3");
+  }
+
+  @Test
+  void aRestoreBringsASnapshotButNeverOneOlderThanWhatWasSeen() {
+    var peer = ScriptedReplica.created();
+    peer.applyEdits(2, "1");
+    var behind = replica.watch(OptionalLong.of(0));
+    var ahead = replica.watch(OptionalLong.of(3));
+    replica.settle();
+
+    replica.installSnapshotOf(peer);
+    replica.ask(replica.edit(1, "1"));
+
+    assertThat(behind).containsExactly("snapshot 2", "edit 3");
+    assertThat(ahead).containsExactly("snapshot 3");
+  }
+
+  @Test
+  void aStallIsToldButAViewChangeInPassingIsNot() {
+    var seen = replica.watch(OptionalLong.of(0));
+    replica.settle();
+
+    replica.become(Status.CHANGING_VIEW);
+    replica.become(Status.STALLED);
+    replica.become(Status.CHANGING_VIEW);
+    replica.become(Status.STALLED);
+    var late = replica.watch(OptionalLong.empty());
+    replica.settle();
+    replica.become(Status.MEMBER);
+
+    assertThat(seen).containsExactly("stalled", "live");
+    assertThat(late).containsExactly("snapshot 0", "stalled", "live");
+  }
+
+  @Test
+  void whileTheReplicaIsInDoubtAWatchIsSilentAndThenItMissesNothing() {
+    var seen = replica.watch(OptionalLong.of(0));
+    replica.settle();
+    replica.submit(replica.edit(1, "1"));
+
+    replica.become(Status.DIVERGED);
+    replica.deliverAll();
+    replica.installView();
+    replica.settle();
+    assertThat(seen).isEmpty();
+    replica.become(Status.MEMBER);
+    replica.settle();
+
+    assertThat(seen).containsExactly("edit 1", "view 2");
+  }
+
+  @Test
+  void noEventFollowsACancelInTheMiddleOfAPage() {
+    replica.applyEdits(3, "1");
+    var seen = new ArrayList<Event>();
+    var watch = new ArrayList<Service.Watch>();
+    watch.add(
+        replica.board.watch(
+            OptionalLong.of(0),
+            event -> {
+              seen.add(event);
+              watch.get(0).cancel();
+            }));
+
+    replica.settle();
+    replica.applyEdits(1, "1");
+
+    assertThat(seen).hasSize(1);
+  }
+}
