@@ -1,0 +1,29 @@
+# History and watches
+
+**The problem.** Watchers resume from a `seq`, and clients look up expired edits, so applied edits
+must be readable later. The group has logged each message already, but by position, among rejected
+edits, duplicates and views, and without the hash that followed it.
+
+**Chosen: a note per applied edit**, at index `seq` on the log's history shelf: position, size, view
+and hash. A typical note is 22 bytes before the log's framing, where a second copy of the edit
+would be 200 or more. The price is a read of the disk per edit, so a page reads its notes in a batch
+and then 64 messages at a time. The size is in the note so that a page is bounded before it is read.
+
+**Notes from a diverged past.** Recovery delivers edits again, and their notes are skipped, not
+rewritten. Erasing the notes at a rebuild is then not enough. A replica can diverge in memory,
+write wrong hashes, and crash unnoticed; or crash between logging a peer's snapshot and logging the
+erasure. So when a new life reaches the last note's `seq` it compares that note with its own hash,
+and erases them all if they differ. That is one small read per board per start. With the comparison
+removed, `HistoryTest` is served the wrong hashes.
+
+**A page that would end at this replica's `seq` waits for a read barrier.** Otherwise a lagging
+replica would tell a client that its expired edit was never applied. A stalled replica serves what
+it has.
+
+**Catching up with a busy board.** Reading until level never ends if the board moves during every
+read. A watcher reads up to where the board stood when it began, and keeps later events in a backlog
+of at most 8 MiB; past that it gets a snapshot. The history holds no views, so a replica keeps its
+last four in memory and puts them in their place; older ones are left out, never misplaced.
+
+An idle board takes about 640 bytes, apart from its group, its ledgers and its application's state
+(10,000 boards, heap after collection).
