@@ -105,6 +105,7 @@ final class BatchBuilder {
     if (Position.offset(position) + prefix + Frame.HEADER_BYTES + smallestPiece() > segmentBytes) {
       position = Position.of(Position.segment(position) + 1, 0);
     }
+    manifest.start(Position.offset(position));
     reserve(prefix);
     System.arraycopy(previousManifest, 0, buffer, BatchHeader.BYTES, previousManifest.length);
     size = prefix;
@@ -135,7 +136,6 @@ final class BatchBuilder {
     position = batch.end();
     previousEnd = batch.end();
     previousManifest = manifest.toBytes();
-    manifest.clear();
     size = 0;
     limit = 0;
     framesDigest = 0;

@@ -3,6 +3,7 @@ package tessera.log;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.List;
 import tessera.log.Part.Kind;
 
 /**
@@ -25,6 +26,7 @@ record Frame(byte[] bytes, int offset) {
   /** The payload goes on in the next frame. */
   static final int CONTINUES = 0x40;
 
+  private static final List<Kind> KINDS = List.of(Kind.values());
   private static final int KIND_MASK = 0x0f;
   private static final int LENGTH = 4;
   private static final int TAG = 8;
@@ -64,7 +66,7 @@ record Frame(byte[] bytes, int offset) {
   }
 
   Kind kind() {
-    return Kind.values()[(int) tag() & KIND_MASK];
+    return KINDS.get((int) tag() & KIND_MASK);
   }
 
   boolean has(int flag) {

@@ -15,26 +15,32 @@ final class Manifest {
 
   record Line(long key, int length) {}
 
+  /** A manifest as it was read, with the offset of its batch in its segment. */
+  record Listing(int batchOffset, List<Line> lines) {}
+
   private final LongArrayList numbers = new LongArrayList();
+  private int batchOffset;
+
+  void start(int batchOffset) {
+    this.batchOffset = batchOffset;
+    numbers.clear();
+  }
 
   void add(long key, int length) {
     numbers.addLong(key);
     numbers.addLong(length);
   }
 
-  void clear() {
-    numbers.clear();
-  }
-
   byte[] toBytes() {
-    var out = new Encoder(16 + 3 * numbers.size()).number(numbers.size() / 2);
+    var out = new Encoder(16 + 3 * numbers.size()).number(batchOffset).number(numbers.size() / 2);
     for (int i = 0; i < numbers.size(); i++) {
       out.number(numbers.getLong(i));
     }
     return out.toBytes();
   }
 
-  static List<Line> read(byte[] bytes) {
-    return new Decoder(bytes).list(in -> new Line(in.number(), in.int31()));
+  static Listing read(byte[] bytes) {
+    var in = new Decoder(bytes);
+    return new Listing(in.int31(), in.list(line -> new Line(line.number(), line.int31())));
   }
 }

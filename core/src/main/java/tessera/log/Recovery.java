@@ -80,11 +80,13 @@ final class Recovery implements Scanner.Listener {
       }
     }
 
-    private void finish() {
-      if (!isHistory() && contents.basePosition() == Position.NONE) {
+    private void finish(boolean headMissing) {
+      boolean hasBase = contents.basePosition() != Position.NONE;
+      if (!hasBase && !isHistory()) {
         contents = new Contents();
-        flawed = true;
       }
+      // History needs no base, so its lack of one says nothing.
+      flawed |= !hasBase && (headMissing || !isHistory());
       if (flawed) {
         contents.markDamaged();
       }
@@ -97,12 +99,17 @@ final class Recovery implements Scanner.Listener {
   private boolean partContinues;
   private int flaws;
   private int blindFlaws;
+  private boolean headMissing;
   private boolean tornTail;
 
   @Override
   public void onFrame(Frame frame, long position) {
     if (frame.has(Frame.OPENS)) {
       abandonChange(); // If one was under way, a crash cut it short.
+      if (frame.has(Frame.CLOSES)) {
+        ledger(frame.key()).onChange(List.of(toPart(frame, position)), position);
+        return;
+      }
       changeStart = position;
     } else if (changeStart == Position.NONE) {
       return; // Its start was reclaimed or damaged.
@@ -155,9 +162,9 @@ final class Recovery implements Scanner.Listener {
     ledgers.values().forEach(Recovered::onFlaw);
   }
 
-  /** Ledgers whose base was there show it themselves, by having none. */
   @Override
   public void onHeadMissing() {
+    headMissing = true;
     blindFlaws++;
   }
 
@@ -179,7 +186,7 @@ final class Recovery implements Scanner.Listener {
   /** Reports what was found, and returns the ledgers, oldest base first. */
   List<Recovered> finish(Metrics metrics) {
     var all = new ArrayList<>(ledgers.values());
-    all.forEach(Recovered::finish);
+    all.forEach(ledger -> ledger.finish(headMissing));
     all.sort(
         Comparator.comparingLong((Recovered ledger) -> ledger.contents.basePosition())
             .thenComparingLong(Recovered::key));

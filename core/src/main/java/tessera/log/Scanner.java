@@ -38,8 +38,14 @@ final class Scanner {
   private boolean manifestIsKnown;
   private long judgedSerial = -1;
   private long floor;
+
+  /** The batch that waits to be judged. */
   private @Nullable FoundBatch latest;
-  private boolean debrisAfterLatest;
+
+  /** The one after it, which may yet turn out to have been replaced. */
+  private @Nullable FoundBatch newest;
+
+  private boolean debrisAtEnd;
 
   Scanner(Disk disk, Listener listener) {
     this.disk = disk;
@@ -61,6 +67,7 @@ final class Scanner {
     for (long segment : segments) {
       scanSegment(segment, salt.getAsLong(), checksum);
     }
+    onBatch(Objects.requireNonNull(newest), checksum);
     return judgeLast(Objects.requireNonNull(latest));
   }
 
@@ -101,13 +108,22 @@ final class Scanner {
       Long found = saltAt(bytes, segment, offset);
       if (found != null && found == salt) {
         FoundBatch batch = FoundBatch.read(bytes, Position.of(segment, offset), checksum);
-        onBatch(batch, checksum);
+        onFound(batch, checksum);
         offset = skipZeros(bytes, Position.offset(batch.end()));
       } else {
-        debrisAfterLatest = true;
+        debrisAtEnd = true;
         offset = skipZeros(bytes, offset + 1);
       }
     }
+  }
+
+  /** A batch whose serial is used again was cut off by an earlier recovery, and is no witness. */
+  private void onFound(FoundBatch batch, Checksum checksum) {
+    if (newest != null && newest.serial() != batch.serial()) {
+      onBatch(newest, checksum);
+    }
+    newest = batch;
+    debrisAtEnd = false;
   }
 
   private void onBatch(FoundBatch next, Checksum checksum) {
@@ -130,7 +146,6 @@ final class Scanner {
     }
     judgedSerial = next.serial() - 1;
     latest = next;
-    debrisAfterLatest = false;
   }
 
   /** Takes a batch's frames if all are sound. If not, it is left to be salvaged. */
@@ -139,7 +154,7 @@ final class Scanner {
     if (frames == null) {
       return;
     }
-    startManifest();
+    startManifest(Position.offset(batch.position()));
     for (Frame frame : frames) {
       manifest.add(frame.key(), frame.length());
       listener.onFrame(frame, Position.of(Position.segment(batch.position()), frame.offset()));
@@ -154,10 +169,14 @@ final class Scanner {
       loseBlindly();
       return;
     }
-    List<Manifest.Line> lines = Manifest.read(encoded);
-    long position = end - lines.stream().mapToInt(Manifest.Line::length).sum();
-    startManifest();
-    for (Manifest.Line line : lines) {
+    Manifest.Listing listing = Manifest.read(encoded);
+    long start = Position.of(Position.segment(end), listing.batchOffset());
+    if (latest == null && start > Position.of(oldestSegment(), 0)) {
+      loseBlindly(); // No earlier serial shows it, but more than this batch is missing.
+    }
+    long position = end - listing.lines().stream().mapToInt(Manifest.Line::length).sum();
+    startManifest(listing.batchOffset());
+    for (Manifest.Line line : listing.lines()) {
       var frame = new Frame(readIfThere(position, line.length()), 0);
       if (frame.isSound(checksum, position, frame.bytes().length)
           && frame.key() == line.key()
@@ -176,7 +195,7 @@ final class Scanner {
     if (last.isWhole()) {
       accept(last);
     }
-    if (!last.isWhole() || debrisAfterLatest) {
+    if (!last.isWhole() || debrisAtEnd) {
       listener.onTornTail();
     }
     // Writing over a torn batch might, in another crash, supply just the bytes that it lacked.
@@ -219,8 +238,8 @@ final class Scanner {
         floor);
   }
 
-  private void startManifest() {
-    manifest.clear();
+  private void startManifest(int batchOffset) {
+    manifest.start(batchOffset);
     manifestIsKnown = true;
   }
 
