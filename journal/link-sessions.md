@@ -1,0 +1,31 @@
+# Sessions: telling the later incarnation from the earlier
+
+**The problem.** The group layer relies on one sentence of `Links`: once a session with a new
+incarnation has begun, the earlier one is never heard again. Incarnations are random, because a
+counter would repeat after a wipe, so no datagram shows which of two is the later. Clocks may jump.
+
+**The choice.** A server keeps one challenge for each peer, begins a session only on a hello that
+echoes it, and draws a new one whenever a session begins. The earlier incarnation was dead by then,
+so it never saw the new challenge. Peers that never had a session share a first challenge, and so
+nothing is stored for a stranger.
+
+Weighed and not built:
+
+- *Remember the dead incarnations.* That misses one whose answer was delayed and which therefore
+  never had a session. `theDelayedHandshakeOfADeadIncarnationCannotDisplaceItsSuccessor` is that
+  case. A short list is kept anyway, for two running servers that were given one name.
+- *Fresh keys from each handshake.* Crossing handshakes would then give different keys, and need a
+  tie-break and a way to carry streams over. Keys derived from the secret and the two incarnations
+  alone make every handshake between them end in the same session. The price: no forward secrecy,
+  and incarnations must come from a good source of randomness, since a repeated pair repeats nonces.
+
+**Finding a restart.** The new incarnation can't read what is sent to the old one, nor tell who sent
+it. It returns the header in a signed 34-byte *prompt*, the smallest datagram there is, and the
+sender starts a handshake. A proxy may not pass prompts back, so 150 ms without an answer brings
+hellos too. All hellos are 448 bytes, so answering a replayed one amplifies nothing.
+
+**The cluster id is in every datagram**, at 8 bytes. Two servers can meet before either knows its
+cluster, and a check in the handshake alone would let that session live on.
+
+**Evidence.** `LinkPropertiesTest` passed 5,000 seeds of loss, duplication, delay, garbling, replay,
+pauses and restarts. With the drawing of a new challenge taken out, 20 of its first 100 seeds fail.

@@ -1,0 +1,31 @@
+# Suspecting within 400 ms, and not because of loss
+
+**The problem.** A dead sequencer must be replaced within a few hundred milliseconds, 5% loss must
+change no view, and an idle server with dozens of neighbours must cost next to nothing.
+
+**Evidence is an echo.** A heartbeat counts only through the stamp of ours that it repeats. That
+proves both directions, and dates the news by our own clock, so heartbeats that sat in a socket
+buffer during a pause can't pass for fresh ones.
+
+**Beat slowly, probe quickly.** Neighbours beat every 100 ms, or every 50 ms where the beat can ride
+on data. Once evidence is 130 ms old the detector asks for an answer every 25 ms, and at 375 ms it
+suspects. With the probing taken out, the test of one hour at 5% loss fails. With it, for one pair
+of idle servers over ten simulated hours:
+
+| loss each way | suspicions | datagrams a second, each way |
+| --- | --- | --- |
+| 5% | 0 | 10.6 |
+| 10% | 0 | 11.3 |
+| 20% | 1 | 13.1 |
+| 30% | 71 | 15.6 |
+
+Phi accrual was not built: it adapts to jitter, but what we must survive is loss and sudden pauses.
+
+**A server's own pause.** Verdicts get worse only on the detector's tick. A tick that is 100 ms late
+shows that this server was paused, and it then listens for 250 ms before it blames anyone. The price
+is that a server which stutters all the time suspects nobody.
+
+**Flaps.** A server is steady after 1 s of life, and each flap or restart doubles that, up to 64 s.
+Each unbroken minute forgives one flap. A server that pauses for 3 s in every 10 is therefore steady
+again after its first two pauses (2 s, 4 s), and not after the third (8 s). If those early returns
+prove too costly, the first penalty is the number to raise.
