@@ -14,6 +14,7 @@
     <module>core</module>
     <module>sim</module>
     <module>server</module>
+    <module>torture</module>
   </modules>
 
   <properties>

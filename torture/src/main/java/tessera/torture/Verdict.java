@@ -1,0 +1,27 @@
+package tessera.torture;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import picocli.CommandLine.Option;
+import tessera.torture.check.Checker;
+import tessera.torture.record.RecordFolder;
+
+/** Checks a record, and leaves the report and the timeline beside it. */
+final class Verdict {
+  @Option(
+      names = "--report-timing",
+      description =
+          "Only report missed times, without failing: for a starved machine, or a record whose"
+              + " faults are not listed.")
+  boolean reportTiming;
+
+  /** Gives the exit code. */
+  int on(RecordFolder folder) throws IOException {
+    var checker = new Checker(folder, !reportTiming);
+    String report = checker.report();
+    Files.writeString(folder.path().resolve("report.txt"), report);
+    var timeline = Files.writeString(folder.path().resolve("timeline.svg"), checker.timeline());
+    System.out.println("\n" + report + "Timeline: " + timeline);
+    return checker.passed() ? 0 : Torture.BROKEN;
+  }
+}

@@ -1,0 +1,188 @@
+package tessera.torture.check;
+
+import static tessera.torture.check.Promise.AT_LEAST;
+import static tessera.torture.check.Promise.HISTORY;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import tessera.torture.check.Sighting.Kind;
+import tessera.torture.plan.Ops;
+import tessera.torture.record.Entry;
+import tessera.torture.record.Exchange;
+import tessera.torture.record.Json;
+import tools.jackson.databind.JsonNode;
+
+/** One board's file, boiled down as it is read. Rules that need a single line are applied here. */
+final class BoardRecord {
+  /** A multi-board edit that some answer listed as pending. */
+  record Hold(Name name, long opsDigest) {}
+
+  /** The {@code seq} of each board in one answer to {@code POST /v1/reads}. */
+  record Cut(String server, long sent, Map<String, Long> seqs) {}
+
+  final String id;
+  final Run run;
+  final Findings findings;
+  final Founding founding;
+  final Order order;
+  final Views views;
+  final Watches watches;
+  final Map<Name, SentEdit> edits = new LinkedHashMap<>();
+  final List<Sighting> sightings = new ArrayList<>();
+  final List<Cut> cuts = new ArrayList<>();
+  final Map<Hold, String> holds = new LinkedHashMap<>();
+  final Map<String, Entry.Replica> lastReports = new HashMap<>();
+  private final Answers answers;
+
+  BoardRecord(String id, Run run) {
+    this.id = id;
+    this.run = run;
+    findings = new Findings(id);
+    founding = new Founding(findings);
+    order = new Order(findings);
+    views = new Views(findings);
+    watches = new Watches(findings);
+    answers = new Answers(run, findings);
+  }
+
+  void add(Entry entry) {
+    if (entry instanceof Entry.Event event) {
+      onEvent(event);
+    } else if (entry instanceof Entry.Attempt attempt) {
+      answers.onAttempt(attempt);
+      edits
+          .computeIfAbsent(
+              Name.of(attempt.subject(), attempt.edit()), n -> new SentEdit(n, id, attempt.edit()))
+          .add(id, attempt);
+    } else if (entry instanceof Entry.Read read) {
+      onRead(read.atLeast(), read.exchange());
+    } else if (entry instanceof Entry.Cut cut) {
+      onCut(cut.boards(), cut.exchange());
+    } else if (entry instanceof Entry.History page) {
+      onHistory(page);
+    } else if (entry instanceof Entry.Replica replica) {
+      onReplica(replica);
+    } else if (entry instanceof Entry.Creation creation) {
+      answers.onCreation(creation.exchange());
+      founding.onCreation(creation);
+    } else if (entry instanceof Entry.Roster roster) {
+      founding.onRoster(roster.servers());
+    } else if (entry instanceof Entry.Watch watch) {
+      watches.onWatch(watch);
+    } else if (entry instanceof Entry.WatchAnswer answer) {
+      answers.onWatch(watches.onAnswer(answer).local(), answer.exchange());
+    } else if (entry instanceof Entry.WatchEnd end) {
+      watches.onEnd(end);
+    }
+  }
+
+  /** The highest {@code seq} that anybody was shown or told. */
+  long lastSeq() {
+    long last = order.slots.isEmpty() ? 0 : order.slots.lastKey();
+    for (var sighting : sightings) {
+      last = Math.max(last, sighting.seq());
+    }
+    for (var edit : edits.values()) {
+      for (var attempt : edit.tries) {
+        last = Math.max(last, attempt.seq());
+      }
+    }
+    return last;
+  }
+
+  private void onEvent(Entry.Event entry) {
+    String server = watches.onEvent(entry).server();
+    var event = entry.event();
+    switch (Json.text(event, "type")) {
+      case "edit" -> order.onEdit(server, entry.at(), event);
+      case "view" -> views.onView(server, event);
+      case "snapshot" -> onShown(Kind.SNAPSHOT, server, entry.at(), entry.at(), event);
+      case "pending" -> onPending(server, event);
+      default -> {}
+    }
+  }
+
+  private void onRead(long atLeast, Exchange read) {
+    if (answers.onQuery(read)) {
+      var kind = atLeast == Json.ABSENT ? Kind.FRESH_READ : Kind.AT_LEAST_READ;
+      var shown = onShown(kind, read.server(), read.sent(), read.got(), read.answer());
+      if (kind == Kind.AT_LEAST_READ) {
+        findings.require(AT_LEAST, shown.seq() >= atLeast, "asked for %s: %s", atLeast, shown);
+      }
+    }
+  }
+
+  private void onCut(List<String> boards, Exchange read) {
+    if (!answers.onQuery(read)) {
+      return;
+    }
+    var parts = read.answer().path("boards");
+    onShown(Kind.FRESH_READ, read.server(), read.sent(), read.got(), parts.path(id));
+    // Every board's file has the cut; the first board's speaks for it.
+    if (boards.get(0).equals(id)) {
+      var seqs = new TreeMap<String, Long>();
+      boards.forEach(board -> seqs.put(board, Json.number(parts.path(board), "seq")));
+      cuts.add(new Cut(read.server(), read.sent(), seqs));
+    }
+  }
+
+  private Sighting onShown(Kind kind, String server, long sent, long got, JsonNode shown) {
+    var sighting = Sighting.of(kind, server, sent, got, shown);
+    boolean whole =
+        Json.text(shown, "board").equals(id)
+            && sighting.seq() >= 0
+            && sighting.view() >= 0
+            && shown.path("pending").isArray();
+    if (findings.require(
+        Promise.ANSWERS, whole, "lacks board, seq, view or pending: %s", sighting)) {
+      sightings.add(sighting);
+      onPending(server, shown);
+    }
+    return sighting;
+  }
+
+  private void onPending(String server, JsonNode shown) {
+    for (var hold : shown.path("pending")) {
+      holds.putIfAbsent(new Hold(Name.shownIn(hold), Ops.digest(hold.path("ops"))), server);
+    }
+  }
+
+  private void onHistory(Entry.History page) {
+    var exchange = page.exchange();
+    if (exchange.http() == 410 || !answers.onQuery(exchange)) {
+      return;
+    }
+    var events = exchange.answer().path("events");
+    boolean asAsked = events.isArray() && events.size() <= page.limit();
+    long seq = page.after();
+    for (var event : events) {
+      asAsked &= Json.number(event, "seq") == ++seq;
+      order.onEdit(exchange.server(), exchange.got(), event);
+    }
+    findings.require(
+        HISTORY,
+        asAsked,
+        "not up to %s edits from after %s: %s",
+        page.limit(),
+        page.after(),
+        exchange);
+  }
+
+  private void onReplica(Entry.Replica replica) {
+    lastReports.put(replica.server(), replica);
+    var report = replica.report();
+    boolean member = Json.text(report, "status").equals("member");
+    // A replica that is still empty has no state to have a hash of.
+    if (member || Json.number(report, "seq") > 0) {
+      sightings.add(
+          Sighting.of(Kind.REPLICA, replica.server(), replica.at(), replica.at(), report));
+    }
+    if (member) {
+      views.onMembers(replica.server(), report);
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package tessera.torture.check;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What the rules found. Passes are counted too, since a promise that was never put to the test has
+ * not been kept, only left alone.
+ */
+final class Findings {
+  private static final int MAX_EXAMPLES = 4;
+
+  /** The violations of one rule. */
+  static final class Breach {
+    long count;
+    final List<String> examples = new ArrayList<>();
+  }
+
+  private final String scope;
+  private final long[] tests = new long[Promise.values().length];
+  private final Map<Promise, Map<String, Breach>> breaches = new EnumMap<>(Promise.class);
+
+  /** Findings about one board, or about the whole run. */
+  Findings(String scope) {
+    this.scope = scope;
+  }
+
+  /**
+   * Tests one case of a promise.
+   *
+   * @param complaint says what went wrong, with a {@code %s} for each piece of evidence
+   */
+  @SuppressWarnings("AnnotateFormatMethod") // Its annotation is not worth a dependency.
+  boolean require(Promise promise, boolean kept, String complaint, Object... evidence) {
+    tests[promise.ordinal()]++;
+    if (!kept) {
+      var breach = breach(promise, complaint);
+      if (breach.count++ < MAX_EXAMPLES) {
+        breach.examples.add(scope + ": " + complaint.formatted(evidence));
+      }
+    }
+    return kept;
+  }
+
+  void addAll(Findings other) {
+    for (var promise : Promise.values()) {
+      tests[promise.ordinal()] += other.tests(promise);
+      other
+          .breaches
+          .getOrDefault(promise, Map.of())
+          .forEach(
+              (complaint, theirs) -> {
+                var ours = breach(promise, complaint);
+                ours.count += theirs.count;
+                int room = MAX_EXAMPLES - ours.examples.size();
+                theirs.examples.stream().limit(room).forEach(ours.examples::add);
+              });
+    }
+  }
+
+  long tests(Promise promise) {
+    return tests[promise.ordinal()];
+  }
+
+  Collection<Breach> breaches(Promise promise) {
+    return breaches.getOrDefault(promise, Map.of()).values();
+  }
+
+  long violations(Promise promise) {
+    return breaches(promise).stream().mapToLong(breach -> breach.count).sum();
+  }
+
+  private Breach breach(Promise promise, String complaint) {
+    return breaches
+        .computeIfAbsent(promise, unused -> new LinkedHashMap<>())
+        .computeIfAbsent(complaint, unused -> new Breach());
+  }
+}

@@ -1,0 +1,44 @@
+package tessera.torture.check;
+
+/** The checks, under the names that {@code docs/promises.md} and the report use. */
+enum Promise {
+  DURABLE("a confirmed edit is never lost"),
+  ONE_ORDER("everyone sees the same edit and hash at each seq"),
+  VIEWS("views end at the same edit everywhere, and hold a majority"),
+  ATOMIC("a multi-board edit is on all its boards or none"),
+  NO_CYCLE("multi-board edits fit one order"),
+  MINORITY("a minority side accepts no edit and serves no default read"),
+  CATCH_UP("an old or empty disk does not make a majority"),
+  FRESH_READS("a default read shows all that was confirmed or read before"),
+  REAL_TIME("an edit follows all that was confirmed or read before it was sent"),
+  AT_LEAST("an atLeast read is never older than asked"),
+  WHOLE_MOVES("no cut, and no later default read, lacks half of a move"),
+  PLAN("only lawful edits apply, and states are what the edits make"),
+  HASH("equal states have equal hashes, and different ones differ"),
+  REJECTIONS("a rejection's reason was true"),
+  EXACTLY_ONCE("a resent edit applies once and keeps its outcome"),
+  NO_EFFECT("only what was sent, and not turned away, is applied"),
+  EXPIRY("expired and settled are said only when true, and stale edits never apply"),
+  FOUNDING("a board is made once, and never denied afterwards"),
+  WATCH("a watch has no gap, no repeat and no event after its end"),
+  HISTORY("history gives the edits asked for"),
+  PENDING("pending lists real multi-board edits, and drains"),
+  ANSWERS("answers have the contract's form, and bad requests get its errors"),
+  RECOVERY("no server dies, and everything works once faults stop"),
+  COMPLETE("the record is whole enough to be judged"),
+  ANSWER_TIME("every request is answered within 5 s or its timeoutMs"),
+  REFUSAL_TIME("a minority side refuses within 2 s"),
+  STALL_NOTICE("a watcher on a minority side is told within 5 s"),
+  MAJORITY_WORKS("a majority takes edits again within 3 s of a fault");
+
+  final String words;
+
+  Promise(String words) {
+    this.words = words;
+  }
+
+  /** Whether a starved machine can break it, whatever the servers' code does. */
+  boolean isTiming() {
+    return compareTo(ANSWER_TIME) >= 0;
+  }
+}

@@ -1,0 +1,97 @@
+package tessera.torture.fault;
+
+import java.io.IOException;
+import java.net.DatagramSocket;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import tessera.torture.load.Target;
+
+/** Server processes on this machine, each with a loopback address of its own. */
+public final class Cluster implements AutoCloseable {
+  private static final int SEEDS = 3;
+
+  /** Below the ports that the kernel hands out, which a dead server's could be taken for. */
+  private static final int FIRST_PORT = 20_000;
+
+  private static final int PORTS = 10_000;
+
+  final List<Server> servers = new ArrayList<>();
+  final int port;
+  private final Launcher launcher;
+  private final Path folder;
+
+  /** Lays out servers at {@code subnet}.1 and up, and starts nothing yet. */
+  public Cluster(Path script, Path folder, String subnet, int size) throws IOException {
+    if (size < SEEDS || size > 254 || !subnet.matches("127\\.\\d+\\.\\d+")) {
+      throw new IllegalArgumentException("--servers must be 3 to 254, and --subnet like 127.0.8");
+    }
+    this.folder = folder;
+    var random = new SecureRandom();
+    byte[] secret = new byte[32];
+    random.nextBytes(secret);
+    Files.createDirectories(folder);
+    launcher =
+        new Launcher(
+            script, Files.writeString(folder.resolve("secret"), HexFormat.of().formatHex(secret)));
+    var hosts = IntStream.rangeClosed(1, size).mapToObj(i -> subnet + "." + i).toList();
+    port =
+        random
+            .ints(100, FIRST_PORT, FIRST_PORT + PORTS)
+            .filter(candidate -> hosts.stream().allMatch(host -> isFree(host, candidate)))
+            .findFirst()
+            .orElseThrow(() -> new IOException("cannot listen on " + hosts));
+    String seeds =
+        hosts.stream().limit(SEEDS).map(host -> host + ":" + port).collect(Collectors.joining(","));
+    for (String host : hosts) {
+      servers.add(new Server("s" + (servers.size() + 1), host, port, seeds, launcher, folder));
+    }
+  }
+
+  private static boolean isFree(String host, int port) {
+    try (var tcp = new ServerSocket();
+        var udp = new DatagramSocket(new InetSocketAddress(host, port))) {
+      tcp.bind(udp.getLocalSocketAddress());
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  public Map<String, URI> urls() {
+    var urls = new LinkedHashMap<String, URI>();
+    servers.forEach(
+        server -> urls.put(server.name, URI.create("http://" + server.host + ":" + port)));
+    return urls;
+  }
+
+  /** Starts the servers and founds the cluster. */
+  public Target start() throws IOException, InterruptedException {
+    for (var server : servers) {
+      server.start();
+    }
+    var target = launcher.target(urls());
+    launcher.run("init", "--url", urls().values().iterator().next().toString());
+    return target;
+  }
+
+  /** Frees the space that the servers took, for a run that leaves nothing to look into. */
+  public void discardDisks() throws IOException, InterruptedException {
+    Shell.run("rm", "-rf", folder.resolve("disks").toString());
+  }
+
+  @Override
+  public void close() {
+    servers.forEach(Server::retire);
+  }
+}

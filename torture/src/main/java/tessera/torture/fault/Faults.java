@@ -1,0 +1,122 @@
+package tessera.torture.fault;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tessera.torture.fault.Firewall.Rule;
+import tessera.torture.record.Entry.Fault;
+import tessera.torture.record.Recorder;
+
+/** The single faults. Each begins at once, and is recorded when it is ended. */
+final class Faults {
+  /** A fault in force. */
+  interface Ongoing {
+    void end() throws IOException, InterruptedException;
+  }
+
+  private final List<Server> all;
+  private final @Nullable Firewall firewall;
+  private final Health health;
+  private final Recorder recorder;
+
+  Faults(List<Server> all, @Nullable Firewall firewall, Health health, Recorder recorder) {
+    this.all = all;
+    this.firewall = firewall;
+    this.health = health;
+    this.recorder = recorder;
+  }
+
+  Ongoing kill(List<Server> victims) throws IOException {
+    health.revive();
+    long from = recorder.now();
+    victims.forEach(Server::strike);
+    victims.forEach(Server::kill);
+    return () -> {
+      for (var victim : victims) {
+        victim.start();
+      }
+      health.awaitListening(victims);
+      record(Fault.KILL, from, victims, List.of());
+    };
+  }
+
+  Ongoing pause(List<Server> victims) throws IOException, InterruptedException {
+    long from = recorder.now();
+    for (var victim : victims) {
+      victim.signal("STOP");
+    }
+    return () -> {
+      for (var victim : victims) {
+        victim.signal("CONT");
+      }
+      record(Fault.PAUSE, from, victims, List.of());
+    };
+  }
+
+  /**
+   * Swaps a dead server's disk for an empty one or its backup. Ending the fault waits until it has
+   * been flushed again: with groups of three, the directory among them, one bad disk at a time is
+   * all that the design allows.
+   */
+  Ongoing swapDisk(Server victim, boolean old) throws IOException, InterruptedException {
+    long from = recorder.now();
+    if (old) {
+      victim.restoreBackup();
+    } else {
+      victim.wipe();
+    }
+    return () -> {
+      boolean whole = health.awaitWhole();
+      record(old ? Fault.OLD_DISK : Fault.WIPE, from, List.of(victim), List.of());
+      if (!whole) {
+        throw new Nemesis.NotRecovered();
+      }
+    };
+  }
+
+  Ongoing partition(List<Server> side) throws IOException, InterruptedException {
+    var rest = without(side);
+    var rules = List.of(new Rule(side, rest, 100), new Rule(rest, side, 100));
+    return drop(Fault.PARTITION, side, List.of(names(side), names(rest)), rules);
+  }
+
+  Ongoing oneWay(List<Server> side, boolean deaf) throws IOException, InterruptedException {
+    var rule = deaf ? new Rule(without(side), side, 100) : new Rule(side, without(side), 100);
+    return drop(Fault.ONE_WAY, side, List.of(names(rule.from()), names(rule.to())), List.of(rule));
+  }
+
+  /** Cuts one server off from some others, while the rest reach both. */
+  Ongoing partial(Server one, List<Server> others) throws IOException, InterruptedException {
+    var rules = List.of(new Rule(List.of(one), others, 100), new Rule(others, List.of(one), 100));
+    var struck = all.stream().filter(s -> s.equals(one) || others.contains(s)).toList();
+    return drop(Fault.PARTIAL, struck, List.of(List.of(one.name), names(others)), rules);
+  }
+
+  Ongoing loss(List<Server> receivers, int percent) throws IOException, InterruptedException {
+    return drop(Fault.LOSS, receivers, List.of(), List.of(new Rule(all, receivers, percent)));
+  }
+
+  private Ongoing drop(String kind, List<Server> struck, List<List<String>> sides, List<Rule> rules)
+      throws IOException, InterruptedException {
+    var kernel = Objects.requireNonNull(firewall, "network faults need a firewall");
+    kernel.add(rules);
+    long from = recorder.now();
+    return () -> {
+      record(kind, from, struck, sides);
+      kernel.remove(rules);
+    };
+  }
+
+  private void record(String kind, long from, List<Server> struck, List<List<String>> sides) {
+    recorder.write(new Fault(kind, from, recorder.now(), names(struck), sides));
+  }
+
+  private List<Server> without(List<Server> some) {
+    return all.stream().filter(server -> !some.contains(server)).toList();
+  }
+
+  private static List<String> names(List<Server> servers) {
+    return servers.stream().map(server -> server.name).toList();
+  }
+}

@@ -1,0 +1,174 @@
+package tessera.torture.load;
+
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import tessera.torture.record.Entry;
+import tessera.torture.record.Exchange;
+import tessera.torture.record.Json;
+import tessera.torture.record.Time;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * One {@code client}: names edits and resends them through other servers until they have an
+ * outcome. It does everything awkward that the contract allows.
+ */
+final class Planner {
+  private static final long MINUTE_MS = 60_000;
+
+  /** After this long an edit is sent again, though its last attempt may yet be answered. */
+  private static final long RESEND_MS = 1_500;
+
+  private static final long MAX_BACKOFF_MS = 1_000;
+
+  /** An edit without {@code at} may be resent for only 5 minutes. */
+  private static final long UNSTAMPED_LIFE = 4 * MINUTE_MS * Time.MILLISECOND;
+
+  private final Clients clients;
+  private final User user;
+  private final String client;
+  private final boolean settles;
+  private final TreeSet<Long> open = new TreeSet<>();
+  private long lastN;
+  private long settledSent;
+  private int unanswered;
+  private boolean quiet;
+
+  Planner(Clients clients, User user, String client, boolean settles) {
+    this.clients = clients;
+    this.user = user;
+    this.client = client;
+    this.settles = settles;
+  }
+
+  /** Submits an edit, and hands over the answer that ends it, which need not be an outcome. */
+  void submit(Map<Board, ArrayNode> parts, Consumer<Exchange> onEnd) {
+    var submission = new Submission(++lastN, parts, onEnd);
+    open.add(lastN);
+    parts.keySet().forEach(board -> board.openEdits++);
+    submission.attempt();
+    if (!quiet && clients.chance(0.03)) {
+      submission.attempt();
+    }
+  }
+
+  /** Stops the mischief: from now on edits are plain, and no late copies are sent. */
+  void quieten() {
+    quiet = true;
+  }
+
+  boolean isIdle() {
+    return open.isEmpty() && unanswered == 0;
+  }
+
+  private final class Submission {
+    private final long n;
+    private final Map<Board, ArrayNode> parts;
+    private final Consumer<Exchange> onEnd;
+    private final ObjectNode edit;
+    private final long giveUpAt;
+    private int attempts;
+
+    Submission(long n, Map<Board, ArrayNode> parts, Consumer<Exchange> onEnd) {
+      this.n = n;
+      this.parts = parts;
+      this.onEnd = onEnd;
+      edit = Json.object().put("client", client).put("n", n);
+      if (quiet || !clients.chance(0.02)) {
+        edit.put("at", clients.serverClockMs() - (quiet ? 0 : ageMs()));
+      }
+      if (settles && n > 1) {
+        settledSent = Math.max(settledSent, (open.isEmpty() ? n : open.first()) - 1);
+        edit.put("settled", settledSent);
+      }
+      if (!quiet && clients.chance(0.02)) {
+        edit.put("timeoutMs", 100 + clients.random.nextInt(900));
+      }
+      var boards = edit.putObject("boards");
+      parts.forEach((board, ops) -> boards.set(board.id, ops));
+      // Only an edit that is never resent can show that "refused" had no effect.
+      boolean abandons = !quiet && clients.chance(0.2);
+      giveUpAt =
+          abandons ? 0 : edit.has("at") ? Long.MAX_VALUE : clients.recorder.now() + UNSTAMPED_LIFE;
+    }
+
+    /** Mostly new. Some expire within seconds, so that a short run sees boards forget. */
+    private long ageMs() {
+      return switch (clients.random.nextInt(400)) {
+        case 0 -> 10 * MINUTE_MS;
+        case 1 -> -10 * MINUTE_MS;
+        case 2, 3, 4, 5, 6, 7, 8, 9 -> 5 * MINUTE_MS - clients.random.nextInt(20_000);
+        default -> 0;
+      };
+    }
+
+    void attempt() {
+      int attempt = ++attempts;
+      send(exchange -> onAnswer(attempt, exchange));
+      resendAfter(RESEND_MS, attempt);
+    }
+
+    private void resendAfter(long delayMs, int attempt) {
+      clients.loop.after(
+          delayMs,
+          () -> {
+            if (open.contains(n) && attempts == attempt) {
+              attempt();
+            }
+          });
+    }
+
+    private void onAnswer(int attempt, Exchange exchange) {
+      if (!open.contains(n)) {
+        return;
+      }
+      if (exchange.undecided() && exchange.got() < giveUpAt) {
+        resendAfter(Math.min(MAX_BACKOFF_MS, 25L << Math.min(attempt, 10)), attempt);
+        return;
+      }
+      open.remove(n);
+      parts.keySet().forEach(board -> board.openEdits--);
+      if (!exchange.undecided() && clients.chance(attempts > 1 ? 0.2 : 0.05)) {
+        sendLateCopy();
+      }
+      onEnd.accept(exchange);
+    }
+
+    /** The copy arrives at once, or after some faults, or after the board may have forgotten. */
+    private void sendLateCopy() {
+      long horizonMs =
+          clients.chance(0.3)
+              ? 50
+              : clients.chance(0.9) || !edit.has("at") ? 30_000 : 7 * MINUTE_MS;
+      // An edit dated ahead would become valid while it waited.
+      if (Json.number(edit, "at") <= clients.serverClockMs()) {
+        clients.loop.after(
+            clients.random.nextLong(horizonMs),
+            () -> {
+              if (!quiet) {
+                send(exchange -> {});
+              }
+            });
+      }
+    }
+
+    private void send(Consumer<Exchange> reply) {
+      var server = user.anyServer();
+      if (server.isEmpty()) {
+        return;
+      }
+      long clockMs = clients.serverClockMs();
+      unanswered++;
+      user.edit(
+          server.get(),
+          edit,
+          exchange -> {
+            unanswered--;
+            var attempt = new Entry.Attempt(user.subject, edit, clockMs, settledSent, exchange);
+            parts.keySet().forEach(board -> clients.recorder.write(board.id, attempt));
+            reply.accept(exchange);
+          });
+    }
+  }
+}

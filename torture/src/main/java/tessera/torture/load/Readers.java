@@ -1,0 +1,92 @@
+package tessera.torture.load;
+
+import java.util.List;
+import java.util.function.Consumer;
+import tessera.torture.record.Entry;
+import tessera.torture.record.Exchange;
+import tessera.torture.record.Json;
+
+/** Asks for states, cuts and history, and records the answers. */
+final class Readers {
+  private final Clients clients;
+  private final User user;
+
+  Readers(Clients clients) {
+    this.clients = clients;
+    user = new User(clients, "reader", clients.target.reader());
+  }
+
+  /** One read of any kind that concerns a single board. */
+  void readSomething() {
+    var board = clients.anyBoard();
+    int dice = clients.random.nextInt(100);
+    if (dice < 60) {
+      read(board, Json.ABSENT, () -> {});
+    } else if (dice < 90) {
+      read(board, Math.max(0, board.seq - clients.random.nextLong(3) * 20), () -> {});
+    } else {
+      long after =
+          clients.chance(0.5)
+              ? clients.random.nextLong(board.seq + 1)
+              : Math.max(0, board.seq - 10);
+      user.anyServer()
+          .filter(clients::hasRoom)
+          .ifPresent(
+              server -> history(server, board, after, clients.random.nextInt(1, 40), page -> {}));
+    }
+  }
+
+  void read(Board board, long atLeast, Runnable then) {
+    user.anyServer().ifPresent(server -> read(server, board, atLeast, read -> then.run()));
+  }
+
+  void read(String server, Board board, long atLeast, Consumer<Exchange> reply) {
+    user.read(
+        server,
+        board.id,
+        atLeast,
+        read -> {
+          clients.recorder.write(board.id, new Entry.Read(atLeast, read));
+          board.learn(read.answer());
+          reply.accept(read);
+        });
+  }
+
+  /** Tries to catch half a move: reads one board, then the other, and both at once. */
+  void chase(List<Board> boards) {
+    int first = clients.random.nextInt(boards.size());
+    var second = boards.get((first + 1) % boards.size());
+    read(
+        boards.get(first),
+        clients.chance(0.5) ? 0 : Json.ABSENT,
+        () -> read(second, Json.ABSENT, () -> {}));
+    if (clients.chance(0.3)) {
+      user.anyServer().filter(clients::hasRoom).ifPresent(server -> cut(server, boards));
+    }
+  }
+
+  private void cut(String server, List<Board> boards) {
+    var ids = boards.stream().map(board -> board.id).toList();
+    String body = Json.object().set("boards", Json.array(ids)).toString();
+    clients.request(
+        server,
+        user.token,
+        "POST",
+        "/v1/reads",
+        body,
+        cut -> ids.forEach(id -> clients.recorder.write(id, new Entry.Cut(ids, cut))));
+  }
+
+  void history(String server, Board board, long after, int limit, Consumer<Exchange> reply) {
+    clients.request(
+        server,
+        user.token,
+        "GET",
+        "/v1/boards/%s/history?after=%d&limit=%d".formatted(board.id, after, limit),
+        "",
+        page -> {
+          clients.recorder.write(board.id, new Entry.History(after, limit, page));
+          reply.accept(page);
+        });
+  }
+}

@@ -1,0 +1,149 @@
+package tessera.torture.load;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import tessera.torture.record.Entry;
+import tessera.torture.record.Exchange;
+import tessera.torture.record.Json;
+import tessera.torture.record.Time;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * One connection that keeps some boards watched, and resumes them when it is lost. A local watcher
+ * is the record of what its server's replicas delivered.
+ */
+final class Watcher implements Socket.Listener {
+  private static final long RENEW_MS = 100;
+
+  /** Events name no watch, so a stray one must have time to arrive before the next watch. */
+  private static final long REST = 500 * Time.MILLISECOND;
+
+  private static final long OFF_ROSTER_REST = 20 * Time.SECOND;
+
+  private enum State {
+    RESTING,
+    ASKING,
+    OPEN
+  }
+
+  private static final class Watch {
+    final Board board;
+    State state = State.RESTING;
+    long id;
+    long seq;
+    long restUntil;
+    boolean stalled;
+
+    Watch(Board board) {
+      this.board = board;
+    }
+  }
+
+  private final Clients clients;
+  private final String server;
+  private final boolean local;
+  private final Socket socket;
+  private final Map<String, Watch> watches = new LinkedHashMap<>();
+
+  Watcher(Clients clients, String server, boolean local) {
+    this.clients = clients;
+    this.server = server;
+    this.local = local;
+    socket = new Socket(clients, server, clients.target.reader(), this);
+    socket.start();
+    clients.loop.every(RENEW_MS, this::renew);
+  }
+
+  void follow(Board board) {
+    watches.put(board.id, new Watch(board));
+  }
+
+  /** Ends one watch, which will be resumed shortly. */
+  void unwatchOne() {
+    var open = watches.values().stream().filter(watch -> watch.state == State.OPEN).toList();
+    if (open.isEmpty()) {
+      return;
+    }
+    var watch = clients.any(open);
+    watch.state = State.ASKING;
+    socket.send(
+        "unwatch",
+        Json.object().put("board", watch.board.id),
+        answer -> end(watch, answer.is("ok")));
+  }
+
+  /** The watches that should be open, live and up to date, and are not. */
+  List<String> laggards() {
+    return watches.values().stream()
+        .filter(watch -> !local || watch.board.roster.contains(server))
+        .filter(watch -> watch.state != State.OPEN || watch.stalled || watch.seq != watch.board.seq)
+        .map(watch -> "the watch of %s on %s".formatted(watch.board.id, server))
+        .toList();
+  }
+
+  private void renew() {
+    long now = clients.recorder.now();
+    for (var watch : watches.values()) {
+      if (watch.state == State.RESTING && watch.restUntil <= now && socket.isOpen()) {
+        ask(watch, now);
+      }
+    }
+  }
+
+  private void ask(Watch watch, long now) {
+    // Going back a little makes a restarted replica show again what it showed before.
+    long after =
+        !local && clients.chance(0.3)
+            ? Json.ABSENT
+            : Math.max(0, watch.seq - clients.random.nextLong(3) * 10);
+    var request = Json.object().put("board", watch.board.id).put("local", local);
+    if (after != Json.ABSENT) {
+      request.put("after", after);
+    }
+    watch.id = clients.nextWatchId();
+    watch.state = State.ASKING;
+    watch.stalled = false;
+    watch.seq = after == Json.ABSENT ? 0 : after;
+    clients.recorder.write(watch.board.id, new Entry.Watch(watch.id, server, local, after, now));
+    socket.send("watch", request, answer -> onAnswer(watch, answer));
+  }
+
+  private void onAnswer(Watch watch, Exchange answer) {
+    clients.recorder.write(watch.board.id, new Entry.WatchAnswer(watch.id, answer));
+    watch.state = answer.is("ok") ? State.OPEN : State.RESTING;
+    watch.restUntil = answer.got() + (answer.is("invalid") ? OFF_ROSTER_REST : REST);
+  }
+
+  private void end(Watch watch, boolean unwatched) {
+    long now = clients.recorder.now();
+    clients.recorder.write(watch.board.id, new Entry.WatchEnd(watch.id, unwatched, now));
+    watch.state = State.RESTING;
+    watch.restUntil = now + REST;
+  }
+
+  @Override
+  public void onEvent(JsonNode event, long at) {
+    var watch = watches.get(Json.text(event, "board"));
+    if (watch == null) {
+      return;
+    }
+    clients.recorder.write(watch.board.id, new Entry.Event(watch.id, at, event));
+    switch (Json.text(event, "type")) {
+      case "edit", "snapshot" -> {
+        watch.seq = Json.number(event, "seq");
+        watch.board.learn(event);
+      }
+      case "stalled" -> watch.stalled = true;
+      case "live" -> watch.stalled = false;
+      default -> {}
+    }
+  }
+
+  @Override
+  public void onClosed() {
+    watches.values().stream()
+        .filter(watch -> watch.state == State.OPEN)
+        .forEach(watch -> end(watch, false));
+  }
+}

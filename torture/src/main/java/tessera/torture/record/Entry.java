@@ -1,0 +1,113 @@
+package tessera.torture.record;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import tools.jackson.databind.JsonNode;
+
+/** One line of a record. Requests are written when they end, so lines are not in time order. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "is")
+public sealed interface Entry {
+  // In the run's file.
+
+  /** The first line. Time 0 of the record is {@code unixMs}. */
+  record Start(long unixMs, long seed, List<String> servers) implements Entry {}
+
+  /** The run reached a stage. */
+  record Mark(Stage stage, long at) implements Entry {}
+
+  enum Stage {
+    /** Every replica was seen to be a member of a working view. */
+    WHOLE,
+    /** The last fault has ended. */
+    HEALED,
+    FINISHED
+  }
+
+  /**
+   * A fault. For a process, the interval covers all the time that it may have been away; for the
+   * network, only the time when the fault was surely in force; for a disk, the time from its being
+   * swapped until it was flushed again.
+   *
+   * @param sides for a partition, the sets of servers that cannot reach each other
+   */
+  record Fault(String kind, long from, long to, List<String> servers, List<List<String>> sides)
+      implements Entry {
+    public static final String KILL = "kill";
+    public static final String POWER_LOSS = "power-loss";
+    public static final String PAUSE = "pause";
+    public static final String PARTITION = "partition";
+    public static final String ONE_WAY = "one-way";
+    public static final String PARTIAL = "partial";
+    public static final String LOSS = "loss";
+    public static final String WIPE = "wipe";
+    public static final String OLD_DISK = "old-disk";
+
+    public boolean silencesServers() {
+      return kind.equals(KILL) || kind.equals(POWER_LOSS) || kind.equals(PAUSE);
+    }
+
+    public boolean swapsDisk() {
+      return kind.equals(WIPE) || kind.equals(OLD_DISK);
+    }
+
+    public boolean overlaps(long start, long end) {
+      return from <= end && start <= to;
+    }
+
+    @Override
+    public String toString() {
+      return "%s %s from %s to %s"
+          .formatted(kind, sides.isEmpty() ? servers : sides, Time.show(from), Time.show(to));
+    }
+  }
+
+  /** The recorder itself did not get to run. */
+  record Late(long from, long to) implements Entry {}
+
+  /** Something that should have followed once faults had stopped was awaited in vain. */
+  record Stuck(String what, long at) implements Entry {}
+
+  /** A server ended without being killed. */
+  record Exit(String server, int code, long at) implements Entry {}
+
+  /** A request that must be turned down with the given HTTP status. */
+  record Probe(String what, int expected, Exchange exchange) implements Entry {}
+
+  // In a board's file. What names several boards is written to the file of each.
+
+  /** {@code PUT /v1/boards/{id}}. */
+  record Creation(JsonNode settings, Exchange exchange) implements Entry {}
+
+  /** What {@code /v1/placement} said of the board. */
+  record Roster(List<String> servers, long at) implements Entry {}
+
+  /**
+   * One sending of an edit.
+   *
+   * @param clockMs the servers' clock when it was sent
+   * @param settled the highest {@code settled} that its client had sent when the answer came
+   */
+  record Attempt(String subject, JsonNode edit, long clockMs, long settled, Exchange exchange)
+      implements Entry {}
+
+  /** A read; a default one has {@link Json#ABSENT} for {@code atLeast}. */
+  record Read(long atLeast, Exchange exchange) implements Entry {}
+
+  /** {@code POST /v1/reads}. */
+  record Cut(List<String> boards, Exchange exchange) implements Entry {}
+
+  record History(long after, int limit, Exchange exchange) implements Entry {}
+
+  /** A watch was asked for. The lines of one watch are in the order of their arrival. */
+  record Watch(long watch, String server, boolean local, long after, long at) implements Entry {}
+
+  record WatchAnswer(long watch, Exchange exchange) implements Entry {}
+
+  record Event(long watch, long at, JsonNode event) implements Entry {}
+
+  /** A watch was ended by the answer to {@code unwatch}, or else by the loss of its connection. */
+  record WatchEnd(long watch, boolean unwatched, long at) implements Entry {}
+
+  /** The board's line in one server's {@code /v1/replicas}. */
+  record Replica(String server, long at, JsonNode report) implements Entry {}
+}

@@ -1,0 +1,156 @@
+package tessera.torture.check;
+
+import static tessera.torture.check.Promise.ANSWER_TIME;
+import static tessera.torture.check.Promise.CATCH_UP;
+import static tessera.torture.check.Promise.COMPLETE;
+import static tessera.torture.check.Promise.MAJORITY_WORKS;
+import static tessera.torture.check.Promise.MINORITY;
+import static tessera.torture.check.Promise.RECOVERY;
+import static tessera.torture.check.Promise.REFUSAL_TIME;
+import static tessera.torture.check.Promise.STALL_NOTICE;
+import static tessera.torture.check.Story.answer;
+import static tessera.torture.check.Story.json;
+import static tessera.torture.record.Time.SECOND;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tessera.torture.record.Entry;
+import tessera.torture.record.Entry.Fault;
+
+class DoctoredFaultsTest extends Doctoring {
+  @Test
+  void aMinorityThatConfirms() {
+    s.fault(Fault.PARTITION, List.of("s3", "s4"), () -> s.confirm("s4", s.booking(north)));
+    caught(MINORITY, "during the partition");
+  }
+
+  @Test
+  void aMinorityThatServesADefaultRead() {
+    s.fault(Fault.PARTITION, List.of("s3"), () -> north.read("s3"));
+    caught(MINORITY, "was served");
+  }
+
+  @Test
+  void aWipedDiskThatMakesAMajority() {
+    confirmBehindAPartitionAfter(Fault.WIPE);
+    caught(CATCH_UP, "during the partition");
+  }
+
+  @Test
+  void anOldDiskThatMakesAMajority() {
+    confirmBehindAPartitionAfter(Fault.OLD_DISK);
+    caught(CATCH_UP, "during the partition");
+  }
+
+  @Test
+  void aMinorityThatDoesNotRefuse() {
+    s.fault(
+        Fault.PARTITION,
+        List.of("s3"),
+        () -> {
+          s.now += 4 * SECOND;
+          s.send("s3", s.booking(north), () -> s.now += 5 * SECOND, answer("unknown", ""));
+        });
+    caught(REFUSAL_TIME, "unknown");
+  }
+
+  @Test
+  void aWatcherLeftInTheDark() {
+    s.fault(Fault.PARTITION, List.of("s3"), () -> s.now += 7 * SECOND);
+    caught(STALL_NOTICE, "was not told");
+  }
+
+  @Test
+  void aMajorityThatStops() {
+    s.fault(
+        Fault.KILL,
+        List.of("s3"),
+        () -> {
+          s.now += 4 * SECOND;
+          for (int i = 0; i < 5; i++) {
+            s.send("s1", s.booking(north), answer("refused", "no_majority"));
+          }
+        });
+    caught(MAJORITY_WORKS, "decided none of 5");
+  }
+
+  @Test
+  void aLateAnswerWhileAnotherServerWasPaused() {
+    s.fault(
+        Fault.PAUSE,
+        List.of("s2"),
+        () -> s.send("s1", s.booking(north), () -> s.now += 7 * SECOND, answer("unknown", "")));
+    caught(ANSWER_TIME, "allowed 5000 ms");
+  }
+
+  @Test
+  void anIgnoredTimeout() {
+    s.send(
+        "s1",
+        s.booking(north).put("timeoutMs", 200),
+        () -> s.now += 2 * SECOND,
+        answer("unknown", ""));
+    caught(ANSWER_TIME, "allowed 200 ms");
+  }
+
+  @Test
+  void aServerThatDiedByItself() {
+    s.run.add(new Entry.Exit("s2", 1, s.now));
+    caught(RECOVERY, "ended by itself");
+  }
+
+  @Test
+  void anEditThatNeverEnded() {
+    s.run.add(new Entry.Stuck("open edits", s.now));
+    caught(RECOVERY, "gave up waiting");
+  }
+
+  @Test
+  void aBoardThatTakesNoMoreEdits() {
+    s.end();
+    north.entries.removeIf(entry -> entry instanceof Entry.Attempt);
+    caught(RECOVERY, "confirmed no new edit");
+  }
+
+  @Test
+  void aServerThatServesNoMoreReads() {
+    s.end();
+    north.entries.removeIf(
+        entry -> entry instanceof Entry.Read read && read.exchange().server().equals("s4"));
+    caught(RECOVERY, "s4 served no default read");
+  }
+
+  @Test
+  void aReplicaThatNeverRejoins() {
+    s.end();
+    north.report("s2").put("status", "joining");
+    caught(RECOVERY, "not a member");
+  }
+
+  @Test
+  void aWatcherThatStaysStalled() {
+    north.tell(0, json("{'type':'stalled'}"));
+    caught(RECOVERY, "never became live");
+  }
+
+  @Test
+  void aWatcherThatStaysBehind() {
+    s.end();
+    north.entries.removeIf(entry -> entry instanceof Entry.Event event && event.watch() == 1);
+    caught(RECOVERY, "stopped at seq 0 of 1");
+  }
+
+  @Test
+  void aRunThatWasCutShort() {
+    s.end();
+    s.run.remove(s.run.size() - 1);
+    caught(COMPLETE, "did not finish");
+  }
+
+  private void confirmBehindAPartitionAfter(String swap) {
+    s.fault(
+        Fault.PARTITION,
+        List.of("s2", "s3"),
+        () -> s.fault(swap, List.of("s2"), () -> s.confirm("s3", s.booking(north))));
+  }
+}
