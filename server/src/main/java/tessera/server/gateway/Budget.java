@@ -22,6 +22,11 @@ final class Budget {
     return total.get();
   }
 
+  /** For a connection that holds nothing yet. */
+  boolean hasRoomFor(long bytes) {
+    return bytes < GUARANTEED_BYTES || total.get() < maxBytesInAll / 2;
+  }
+
   Account newAccount() {
     return new Account();
   }

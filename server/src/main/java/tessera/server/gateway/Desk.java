@@ -47,14 +47,18 @@ final class Desk {
     }
   }
 
-  /** Tells {@code reply} exactly once, on the loop. */
+  /** Tells {@code reply} exactly once, on the loop. For HTTP, which has one answer at a time. */
   void submit(Request request, long timeoutMillis, Consumer<Reply> reply) {
     long sentNanos = System.nanoTime();
-    call(
-        service ->
-            service.submit(
-                request, left(timeoutMillis, sentNanos), it -> post(() -> reply.accept(it))),
-        reply);
+    Consumer<Reply> answer = given -> post(() -> reply.accept(ifAffordable(given)));
+    call(service -> service.submit(request, left(timeoutMillis, sentNanos), answer), reply);
+  }
+
+  /** Only reads have large answers, and a read may be refused even after it was done. */
+  private Reply ifAffordable(Reply reply) {
+    return shared.unsent.hasRoomFor(Wire.bytes(reply.answer()))
+        ? reply
+        : overloaded("this server holds too many large answers that clients have not read");
   }
 
   /** Asks the service's thread a question, and tells {@code answer} or {@code refused}. */

@@ -89,6 +89,7 @@ public final class Gateway implements AutoCloseable {
             new HttpRequestDecoder(new HttpDecoderConfig().setMaxHeaderSize(MAX_HEADER_BYTES)),
             new HttpConnection(
                 new Routes(tokens, desk),
+                shared.unsent.newAccount(),
                 () -> new WebSocketConnection(channel, tokens, desk, shared)));
   }
 

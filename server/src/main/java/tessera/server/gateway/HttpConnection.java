@@ -74,14 +74,16 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private final Routes routes;
+  private final Budget.Account unsent;
   private final Supplier<ChannelHandler> webSocket;
   private final Queue<Incoming> waiting = new ArrayDeque<>();
   private @Nullable Incoming arriving;
   private boolean serving;
   private boolean inputEnded;
 
-  HttpConnection(Routes routes, Supplier<ChannelHandler> webSocket) {
+  HttpConnection(Routes routes, Budget.Account unsent, Supplier<ChannelHandler> webSocket) {
     this.routes = routes;
+    this.unsent = unsent;
     this.webSocket = webSocket;
   }
 
@@ -181,7 +183,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (request.head.method().equals(HttpMethod.HEAD)) {
       response.content().clear();
     }
-    context.writeAndFlush(response).addListener(written -> onWritten(context, written.isSuccess()));
+    int bytes = response.content().readableBytes();
+    unsent.charge(bytes);
+    context
+        .writeAndFlush(response)
+        .addListener(written -> unsent.release(bytes))
+        .addListener(written -> onWritten(context, written.isSuccess()));
   }
 
   private void onWritten(ChannelHandlerContext context, boolean success) {

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.OptionalLong;
@@ -241,6 +242,23 @@ final class HttpApiTest {
     assertThat(admin.edit(EDIT).field("reason")).isEqualTo("catching_up");
     assertThat(admin.get("/healthz").code()).isEqualTo(200);
     assertThat(server.requests).isEmpty();
+  }
+
+  @Test
+  void largeAnswersThatNobodyReadsCostBoundedMemory() throws Exception {
+    server.answerWith(new Answer.Found(FakeServer.snapshot("0".repeat(16 << 20))));
+    List<Socket> idlers = new ArrayList<>();
+    for (int i = 0; i < 50; i++) {
+      idlers.add(new Socket(InetAddress.getLoopbackAddress(), server.port()));
+      idlers.get(i).getOutputStream().write(request("GET /v1/boards/north", "").getBytes(UTF_8));
+    }
+    Await.until("some are refused", () -> admin.metric("tessera_gateway_overloads_total") > 0);
+
+    for (Socket idler : idlers) {
+      idler.close();
+    }
+
+    Await.until("memory is freed", () -> admin.metric("tessera_gateway_unsent_bytes") == 0);
   }
 
   @Test

@@ -1,0 +1,59 @@
+package tessera.server.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.server.testing.Await;
+import tessera.server.testing.Http;
+
+final class DevTest {
+  @Test
+  void runsFiveServersOutlivesOneEndsThemAllAndRunsAgain(@TempDir(cleanup = ON_SUCCESS) Path dir)
+      throws Exception {
+    String hash;
+    try (var dev = Launch.in(dir, "dev", "--port=" + Cluster.freePort())) {
+      Http first = awaitWelcome(dev);
+      List<ProcessHandle> servers = dev.process().children().toList();
+      assertThat(servers).hasSize(5);
+      assertThat(first.insist("GET", "/v1/boards/north", "").json().at("/state/calls"))
+          .hasSizeGreaterThan(10);
+
+      ProcessHandle.of(Long.parseLong(find("s2 +pid (\\d+)", dev))).orElseThrow().destroyForcibly();
+      Await.until("dev says so", () -> dev.out().contains("s2 has stopped"));
+      assertThat(first.insist("POST", "/v1/edits", find("(?s)-d '(.*?)'", dev)).field("status"))
+          .isEqualTo("confirmed");
+      hash = first.insist("GET", "/v1/boards/north", "").field("hash");
+
+      dev.signal("TERM");
+      dev.exitCode();
+      assertThat(servers).noneMatch(ProcessHandle::isAlive);
+    }
+
+    List<ProcessHandle> orphans;
+    try (var dev = Launch.in(dir, "dev")) {
+      assertThat(awaitWelcome(dev).insist("GET", "/v1/boards/north", "").field("hash"))
+          .isEqualTo(hash);
+      orphans = dev.process().children().toList();
+    }
+    Await.until(
+        "the servers follow a dev that was killed",
+        () -> orphans.stream().allMatch(server -> server.info().command().isEmpty()));
+  }
+
+  private static Http awaitWelcome(Launch dev) throws Exception {
+    Await.until("dev is ready", () -> dev.out().contains("Ctrl-C") || !dev.process().isAlive());
+    return new Http(
+        Integer.parseInt(find("http://localhost:(\\d+)", dev)), find("Token: (\\S+)", dev));
+  }
+
+  private static String find(String regex, Launch dev) throws Exception {
+    var match = Pattern.compile(regex).matcher(dev.out());
+    assertThat(match.find()).as("%s in: %s%s", regex, dev.out(), dev.err()).isTrue();
+    return match.group(1);
+  }
+}

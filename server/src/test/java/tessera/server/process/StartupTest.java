@@ -1,0 +1,113 @@
+package tessera.server.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
+
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.server.testing.Await;
+
+/** An operator's mistakes each end in one line that says what is wrong. */
+final class StartupTest {
+  @AutoClose private Cluster cluster;
+  private Cluster.Server s1;
+
+  @BeforeEach
+  void prepare(@TempDir(cleanup = ON_SUCCESS) Path dir) throws Exception {
+    cluster = new Cluster(dir, 3);
+    s1 = cluster.server("s1");
+  }
+
+  @Test
+  void aDataFolderServesOneProcessOneNameAndOneSecret() throws Exception {
+    Path otherSecret = Files.writeString(cluster.dir.resolve("other"), "x".repeat(32));
+    s1.start();
+    Await.until("s1 has started", () -> s1.process().out().contains("s1 serves"));
+
+    assertFails("in use by another process", "--listen=127.0.0.1:" + Cluster.freePort());
+    assertOneLine(
+        Launch.in(
+            cluster.dir, "init", "--url=http://" + s1.advertised, "--secret-file=" + otherSecret),
+        "not signed with this cluster's secret");
+    s1.kill();
+    assertFails("belongs to the server named s1", "--name=s9");
+    assertFails("belongs to a cluster with another secret", "--secret-file=" + otherSecret);
+  }
+
+  @Test
+  void aFolderOfAnotherClusterIsToldEvenIfTheSecretIsTheSame() throws Exception {
+    cluster.found();
+    cluster.servers.forEach(Cluster.Server::kill);
+    Path foreign = Files.move(s1.data, cluster.dir.resolve("foreign"));
+    cluster.server("s2").wipe();
+    cluster.server("s3").wipe();
+    cluster.found();
+    s1.kill();
+
+    Launch stranger = launchWith("--data=" + foreign);
+
+    assertThat(stranger.exitCode()).isNotZero();
+    assertThat(stranger.err()).hasLineCount(1).contains("cluster");
+    assertThat(cluster.server("s2").http.insist("GET", "/v1/boards/none", "").code())
+        .isEqualTo(404);
+  }
+
+  @Test
+  void aTakenPort() throws Exception {
+    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), s1.port);
+    try (var tcp = new ServerSocket()) {
+      tcp.bind(address);
+      assertFails(s1.port + " (TCP): Address already in use");
+    }
+    try (var udp = new DatagramSocket(address)) {
+      assertFails(udp.getLocalPort() + " (UDP): Address already in use");
+    }
+  }
+
+  @Test
+  void badFlags() throws Exception {
+    Path brief = Files.writeString(cluster.dir.resolve("brief"), "x".repeat(31));
+
+    assertFails("has 31 bytes, and needs at least 32", "--secret-file=" + brief);
+    assertFails("there is no secret file", "--secret-file=nowhere");
+    assertFails("is not HOST:PORT", "--seeds=127.0.0.1");
+    assertFails("--name must match", "--name=s/1");
+    assertFails("as a data folder", "--data=" + brief);
+    assertFails("Unknown option", "--colour=red");
+    assertOneLine(Launch.in(cluster.dir, "token", "--subject=x"), "--secret-file");
+  }
+
+  private void assertFails(String advice, String... changes) throws Exception {
+    assertOneLine(launchWith(changes), advice);
+  }
+
+  /** s1's own command, with some flags changed. */
+  private Launch launchWith(String... changes) throws Exception {
+    Stream<String> kept =
+        Arrays.stream(s1.command())
+            .filter(flag -> Arrays.stream(changes).noneMatch(it -> name(it).equals(name(flag))));
+    return Launch.in(cluster.dir, Stream.concat(kept, Stream.of(changes)).toArray(String[]::new));
+  }
+
+  private static String name(String flag) {
+    return flag.split("=", 2)[0];
+  }
+
+  private static void assertOneLine(Launch launch, String advice) throws Exception {
+    assertThat(launch.exitCode()).isNotZero();
+    assertThat(launch.out() + launch.err())
+        .hasLineCount(1)
+        .startsWith("tessera: ")
+        .contains(advice);
+  }
+}
