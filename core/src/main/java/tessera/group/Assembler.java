@@ -60,6 +60,17 @@ final class Assembler {
     dropBefore(message.sender(), message.multicast().seq() + 1);
   }
 
+  /**
+   * A snapshot has hidden which messages are logged. One that it holds would wait here for ever, so
+   * each sender is ignored until the log shows again how far it has come.
+   */
+  void onLeap() {
+    for (int sender = 0; sender < loggedSeq.length; sender++) {
+      loggedSeq[sender] = Long.MAX_VALUE;
+      dropBefore(sender, Long.MAX_VALUE);
+    }
+  }
+
   void assemble() {
     while (!slots.isEmpty() && slots.firstKey() <= transcript.last() + 1) {
       long position = slots.firstKey();

@@ -21,8 +21,9 @@ final class OrderedMulticast {
   private long tokenPosition;
   private long noticedThrough;
 
-  OrderedMulticast(Seats seats, Holdings holdings, Site site) {
+  OrderedMulticast(long startPosition, Seats seats, Holdings holdings, Site site) {
     int batchBytes = site.settings().batchBytes();
+    this.noticedThrough = startPosition;
     this.seats = seats;
     this.transcript = holdings.transcript();
     this.audit = holdings.audit();
@@ -161,6 +162,9 @@ final class OrderedMulticast {
   }
 
   private void noticeNewMessages() {
+    if (transcript.firstInMemory() > noticedThrough + 1) {
+      assembler.onLeap();
+    }
     for (long position = Math.max(noticedThrough + 1, transcript.firstInMemory());
         position <= transcript.last();
         position++) {

@@ -36,7 +36,7 @@ final class Working implements Phase {
     this.candidacy = candidacy;
     this.site = site;
     this.seats = new Seats(start.view(), peers);
-    this.multicast = new OrderedMulticast(seats, holdings, site);
+    this.multicast = new OrderedMulticast(start.position(), seats, holdings, site);
     this.settledNanos = holdings.waker().nowNanos() + SETTLE_NANOS;
     invariant(holdings.credentials().promise() <= start.viewNumber(), "a promise is kept");
     holdings.credentials().onFlushed(start.viewNumber());
