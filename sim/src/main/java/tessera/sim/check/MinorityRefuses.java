@@ -19,6 +19,9 @@ final class MinorityRefuses implements Observer {
   private static final String PROMISE = "promise 5, the minority side refuses edits";
   private static final long NOTICED_WITHIN_NANOS = 2_000_000_000L;
 
+  /** A shorter timeout may end while the edit is still on its way to a replica that refuses it. */
+  private static final long ASKED_WITHIN_NANOS = 10_000_000;
+
   private final Witness witness;
   private final LongSupplier nanos;
   private final Set<Tag> everSent = new HashSet<>();
@@ -63,7 +66,9 @@ final class MinorityRefuses implements Observer {
       require(
           answer instanceof Answer.Refused
               || answer instanceof Answer.Invalid
-              || (answer instanceof Answer.Unknown && intoNanos < NOTICED_WITHIN_NANOS),
+              || (answer instanceof Answer.Unknown
+                  && (intoNanos < NOTICED_WITHIN_NANOS
+                      || call.timeoutNanos() < ASKED_WITHIN_NANOS)),
           PROMISE,
           "%s, sent %d ms after %s was cut off, got %s",
           call,

@@ -8,7 +8,8 @@ import tessera.api.Request;
 
 /**
  * A mark that a simulated edit carries in its operations. By it the edit is recognised in a message
- * or on a disk, without any knowledge of their formats.
+ * or on a disk, without any knowledge of their formats. It comes early in the edit, where the log
+ * never splits a record.
  */
 public record Tag(int number) {
   /** Stands for an edit that no planner made, such as one of the directory's. */

@@ -21,6 +21,7 @@ public record Layout(int servers, int seeds, boolean small) {
   private static final byte[] SECRET = "a secret that only simulated servers share".getBytes(UTF_8);
   private static final int PORT = 7400;
   private static final int ZONES = 3;
+  private static final int SEGMENT_BYTES = 128 << 10;
 
   public static Layout of(int servers) {
     return new Layout(servers, 3, false);
@@ -46,8 +47,22 @@ public record Layout(int servers, int seeds, boolean small) {
         IntStream.range(0, seeds).mapToObj(Layout::address).toList(),
         SECRET,
         List.of(new BerthPlanApp()),
-        small ? LogSettings.small() : LogSettings.DEFAULT,
+        small ? LogSettings.small() : ordinaryLog(),
         small ? GroupSettings.small() : GroupSettings.DEFAULT);
+  }
+
+  /** As in production but for shorter segments: scanning their zeros would take most of a run. */
+  private static LogSettings ordinaryLog() {
+    LogSettings log = LogSettings.DEFAULT;
+    return new LogSettings(
+        SEGMENT_BYTES,
+        SEGMENT_BYTES / 4,
+        log.spareSegments(),
+        log.budgetBytes(),
+        log.backlogBytes(),
+        log.lingerNanos(),
+        log.reclaimPauseNanos(),
+        log.retryNanos());
   }
 
   private static Address address(int index) {

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tessera.sim.world.ObservedReplica;
 
@@ -31,12 +32,23 @@ final class Recovery {
   }
 
   void await() {
-    await(this::fleetsComplaint);
+    // Edits come first: replicas compare hashes as they work, and an idle board sends nothing.
     for (SimulatedBoard board : fleet.boards()) {
+      await(
+          () ->
+              complainUnless(
+                  board.isCreated(),
+                  () -> board + " is not made: " + board.creation() + diagnosis()));
       Submission probe = fleet.planner("inspector").submit(board);
-      await(() -> complainUnless(probe.isConfirmed(), () -> board + " takes no edit: " + probe));
+      await(
+          () ->
+              complainUnless(
+                  probe.isConfirmed(), () -> board + " takes no edit: " + probe + diagnosis()));
       Submission read = fleet.planner("inspector").read(board);
-      await(() -> complainUnless(read.isFinal(), () -> board + " cannot be read: " + read));
+      await(
+          () ->
+              complainUnless(
+                  read.isFinal(), () -> board + " cannot be read: " + read + diagnosis()));
     }
     List<Long> views;
     do {
@@ -74,11 +86,25 @@ final class Recovery {
         .map(server -> server.id() + " is not ready");
   }
 
+  private String diagnosis() {
+    return groups().stream()
+        .filter(board -> !board.isLevel())
+        .map(board -> "\n" + board + " is not level: " + board.describeReplicas())
+        .collect(Collectors.joining());
+  }
+
   private Optional<String> unstableBytes() {
     return fleet.servers().stream()
         .filter(server -> server.metric("unstable_bytes") != 0)
         .findFirst()
-        .map(server -> server.id() + " still holds unstable messages");
+        .map(
+            server ->
+                server.id()
+                    + " still holds "
+                    + server.metric("unstable_bytes")
+                    + " unstable bytes, "
+                    + server.metric("group_unstable_bytes")
+                    + " of them in groups");
   }
 
   private List<Long> viewNumbers() {
