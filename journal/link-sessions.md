@@ -24,6 +24,11 @@ it. It returns the header in a signed 34-byte *prompt*, the smallest datagram th
 sender starts a handshake. A proxy may not pass prompts back, so 150 ms without an answer brings
 hellos too. All hellos are 448 bytes, so answering a replayed one amplifies nothing.
 
+**One name at two addresses.** A new incarnation at an unexpected address has either moved or been
+given a running server's name. The incumbent gets a second to echo the newcomer's incarnation; if it
+does, the newcomer is turned away. At first any hello from the incumbent counted, so a replayed one
+could have stopped a server that had really moved.
+
 **The cluster id is in every datagram**, at 8 bytes. Two servers can meet before either knows its
 cluster, and a check in the handshake alone would let that session live on.
 

@@ -100,14 +100,14 @@ final class Handshakes {
   private boolean mayHaveName(Hello hello, Link link) {
     Session session = link.session();
     if (link.isInSessionWith(hello.sender())) {
-      rivals.onIncumbentHello(hello.sender());
+      rivals.onIncumbentHello(hello);
       return true;
-    } else if (session == null || session.address().equals(hello.advertised())) {
+    } else if (session == null || link.isExpectedAt(hello.advertised())) {
       return true;
     }
     Rivals.Ruling ruling = rivals.onRivalHello(hello.sender(), clock.nanos());
     if (ruling == Rivals.Ruling.UNDECIDED) {
-      open(link, session.address());
+      send(session.address(), Rivals.challengeAbout(hello.sender()), 0, Echo.NONE, false);
     } else if (ruling == Rivals.Ruling.NAME_TAKEN) {
       send(hello.advertised(), hello(0, 0, hello.toEcho(), false, true));
     }

@@ -66,6 +66,11 @@ final class Link {
     return challenge;
   }
 
+  /** Whether that is where the peer's session, or the address book, puts it. */
+  boolean isExpectedAt(Address address) {
+    return address.equals(address()) || address.equals(learned);
+  }
+
   boolean isInSessionWith(Member peer) {
     return session != null && session.peer().equals(peer);
   }

@@ -12,7 +12,8 @@ import tessera.base.ServerId;
  *
  * <p>Either greets us as a new incarnation at another address. A session with it would retire the
  * incumbent for good, so the incumbent is first asked whether it still runs. A restart at the same
- * address needs no such care, since two processes cannot listen there.
+ * address needs no such care, since two processes cannot listen there, and nor does one at the
+ * address that the address book gives.
  */
 final class Rivals {
   private static final long GRACE_NANOS = SECONDS.toNanos(1);
@@ -52,9 +53,17 @@ final class Rivals {
     return nowNanos - claim.sinceNanos < GRACE_NANOS ? Ruling.UNDECIDED : Ruling.ADMITTED;
   }
 
-  void onIncumbentHello(Member incumbent) {
-    Claim claim = claims.get(incumbent.server());
-    if (claim != null && !claim.rival.equals(incumbent)) {
+  /**
+   * What the incumbent must echo to show that it ran after the rival started. Were any hello of its
+   * enough, a delayed or replayed one would turn away a server that had really moved.
+   */
+  static long challengeAbout(Member rival) {
+    return rival.incarnation();
+  }
+
+  void onIncumbentHello(Hello hello) {
+    Claim claim = claims.get(hello.sender().server());
+    if (claim != null && hello.echo().challenge() == challengeAbout(claim.rival)) {
       claim.contested = true;
     }
   }

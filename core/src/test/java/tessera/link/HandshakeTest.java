@@ -112,6 +112,7 @@ final class HandshakeTest {
     deliver(b, a);
     TestServer twin = network.start("b", new Address("twin", 1), SECRET);
     twin.links.learn(a.id, a.address);
+    a.links.learn(twin.id, twin.address);
     deliver(twin, a);
 
     b.send(a, 0, MESSAGE);
@@ -119,6 +120,32 @@ final class HandshakeTest {
 
     assertThat(a.sessions).containsExactly(b.member, twin.member);
     assertThat(a.metric("datagrams_dropped_superseded_total")).isPositive();
+  }
+
+  @Test
+  void aSecondServerWithTheNameOfOneThatRunsIsTurnedAway() {
+    deliver(b, a);
+    TestServer twin = network.start("b", new Address("twin", 1), SECRET);
+    twin.links.greet(a.address);
+    network.runMillis(5_000);
+
+    assertThat(twin.links.isNameTaken()).isTrue();
+    assertThat(b.links.isNameTaken()).isFalse();
+    assertThat(a.sessions).containsExactly(b.member);
+  }
+
+  @Test
+  void replayedHellosCannotTurnAwayAServerThatHasMoved() {
+    deliver(b, a);
+    List<Datagram> recording = network.sent.stream().filter(sent -> sent.isFrom(b)).toList();
+    network.kill(b);
+    TestServer moved = network.start("b", new Address("elsewhere", 1), SECRET);
+    moved.links.greet(a.address);
+    network.runMillis(100);
+    recording.forEach(network::inject);
+
+    network.runUntil(() -> a.sessions.contains(moved.member), 1_200);
+    assertThat(moved.links.isNameTaken()).isFalse();
   }
 
   @Test
