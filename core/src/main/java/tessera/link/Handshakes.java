@@ -91,9 +91,20 @@ final class Handshakes {
       endpoint.metrics.count(Drop.TOO_MANY_PEERS);
     } else if (hello.nameTaken()) {
       nameTaken |= answersUs(hello);
-    } else if (link == null || mayHaveName(hello, link)) {
+    } else if (isVouchedFor(hello) && (link == null || mayHaveName(hello, link))) {
       onPeersHello(hello, link);
     }
+  }
+
+  /** A server that has yet to learn its cluster meets only those whom its seeds would meet. */
+  private boolean isVouchedFor(Hello hello) {
+    if (endpoint.cluster() != 0 || hello.cluster() == 0) {
+      return true;
+    }
+    if (answersUs(hello)) {
+      seeds.onAnswer(hello, hello.echo().greeting());
+    }
+    return seeds.vouchFor(hello.cluster());
   }
 
   /** False for a sender whose name is, or may be, that of a server running elsewhere. */

@@ -1,5 +1,7 @@
 package tessera.link;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -18,8 +20,15 @@ final class Seeds {
 
   private record Seed(Address address, Backoff hellos) {}
 
+  /** How long after its start a server holds out for the word of a majority of its seeds. */
+  private static final long GRACE_NANOS = SECONDS.toNanos(1);
+
   private final List<Seed> seeds = new ArrayList<>();
   private final Map<Address, Occupant> occupants = new HashMap<>();
+
+  /** What each server said last, for one that has learned its cluster since it was greeted. */
+  private final Map<ServerId, Long> clusters = new HashMap<>();
+
   private final Clock clock;
   private final Clock.Timer timer;
   private final Predicate<Occupant> isMet;
@@ -54,10 +63,33 @@ final class Seeds {
     var occupant = new Occupant(hello.sender().server(), hello.cluster());
     if (occupants.size() < Peers.MAX_PEERS || occupants.containsKey(hello.advertised())) {
       occupants.put(hello.advertised(), occupant);
+      clusters.put(occupant.server(), occupant.cluster());
     }
     if (greeting >= 1 && greeting <= seeds.size()) {
       occupants.put(seeds.get(greeting - 1).address(), occupant);
     }
+  }
+
+  /**
+   * Whether a server that does not know its cluster may take it to be this one. Every cluster
+   * numbers its groups alike, so a stray folder of another would fill an empty disk with wrong
+   * replicas. A majority of the seeds settles it; failing that, the most of those that answer.
+   */
+  boolean vouchFor(long cluster) {
+    var votes = new HashMap<Long, Integer>();
+    for (Seed seed : seeds) {
+      Occupant occupant = occupants.get(seed.address());
+      if (occupant != null) {
+        votes.merge(clusters.getOrDefault(occupant.server(), 0L), 1, Integer::sum);
+      }
+    }
+    int inFavour = votes.getOrDefault(cluster, 0);
+    votes.remove(cluster);
+    votes.remove(0L);
+    int against = votes.values().stream().max(Integer::compare).orElse(0);
+    return seeds.isEmpty()
+        || inFavour > seeds.size() / 2
+        || (inFavour > against && clock.nanos() >= GRACE_NANOS);
   }
 
   void onOwnAddress(Address address, ServerId self) {

@@ -35,8 +35,8 @@ final class BoardCreations implements Mirror.Listener {
   static final int MIN_REPLICAS = 3;
   static final int MAX_REPLICAS = 9;
 
-  /** An {@code init} must fit one message of the directory's group, as a JSON string. */
-  static final int MAX_INIT_BYTES = 240 << 10;
+  /** The entry, {@code init} and all, must fit one message of the directory's group. */
+  static final int MAX_ENTRY_BYTES = 384 << 10;
 
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(100);
 
@@ -94,10 +94,10 @@ final class BoardCreations implements Mirror.Listener {
       return malformed(
           "servers must name " + request.replicas() + " different servers, one for each replica");
     }
-    if (request.initJson().length > MAX_INIT_BYTES) {
+    if (changeFor(request, List.of()).toJson().length > MAX_ENTRY_BYTES) {
       return new Answer.Invalid(
           Answer.Invalid.Reason.TOO_LARGE,
-          "init is at most " + MAX_INIT_BYTES + " bytes: add the rest by edits");
+          "init is too large: start with less, and add the rest by edits");
     }
     Optional<App> app =
         apps.stream().filter(known -> known.name().equals(request.app())).findFirst();
@@ -113,7 +113,14 @@ final class BoardCreations implements Mirror.Listener {
       return null;
     } catch (BadInputException e) {
       return malformed("init: " + e.getMessage());
+    } catch (RuntimeException e) {
+      return malformed("the application could not read init: " + e);
     }
+  }
+
+  private static Change changeFor(Request.CreateBoard request, List<ServerId> down) {
+    return new Change.CreateBoard(
+        request.board(), BoardSettings.of(request), new String(request.initJson(), UTF_8), down);
   }
 
   private static Answer.Invalid malformed(String message) {
@@ -174,13 +181,7 @@ final class BoardCreations implements Mirror.Listener {
         return;
       }
       asking = true;
-      var change =
-          new Change.CreateBoard(
-              request.board(),
-              settings,
-              new String(request.initJson(), UTF_8),
-              foundings.serversDown());
-      directory.submit(change, deadlineNanos, this::onOutcome);
+      directory.submit(changeFor(request, foundings.serversDown()), deadlineNanos, this::onOutcome);
     }
 
     private void onOutcome(Answer outcome) {

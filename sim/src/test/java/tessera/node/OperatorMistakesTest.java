@@ -1,5 +1,6 @@
 package tessera.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,7 +10,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tessera.api.Answer;
 import tessera.api.Reply;
@@ -17,6 +20,7 @@ import tessera.api.Request;
 import tessera.api.Service;
 import tessera.base.Address;
 import tessera.base.ServerId;
+import tessera.berthplan.BerthPlanApp;
 import tessera.group.GroupSettings;
 import tessera.log.LogSettings;
 import tessera.sim.world.SimulatedDisk;
@@ -66,6 +70,30 @@ class OperatorMistakesTest {
   }
 
   @Test
+  void aFolderOfAnotherClusterDoesNotInfectAServerWithAnEmptyDisk() {
+    List<Server> old = foundClusterWithBoard("old", "s4", "s5", "s1");
+    old.forEach(Server::kill);
+    List<Server> healthy = foundClusterWithBoard("north", "s1", "s2", "s3", "s4", "s5");
+
+    // The two hear each other long before either hears a seed.
+    healthy.forEach(server -> server.latencyNanos = MILLISECONDS.toNanos(100));
+    healthy.subList(3, 5).forEach(Server::kill);
+    Server stray = new Server("s4", address(4), old.get(3).disk);
+    Server wiped = new Server("s5", address(5), newDisk());
+    runSeconds(10);
+
+    assertThat(stray.lastWords).singleElement().asString().contains("another cluster");
+    assertThat(wiped.isReady()).isTrue();
+    assertThat(wiped.node.service().replicas())
+        .singleElement()
+        .returns("member", Service.ReplicaInfo::status);
+    assertThat(wiped.ask(new Request.Read("north", OptionalLong.of(0))))
+        .isInstanceOfSatisfying(
+            Answer.Found.class,
+            found -> assertThat(new String(found.snapshot().stateJson(), UTF_8)).contains("north"));
+  }
+
+  @Test
   void aSecondServerOfOneNameIsTurnedAway() {
     List<Server> seeds = foundCluster();
     Server first = new Server("s4", address(4), newDisk());
@@ -107,6 +135,27 @@ class OperatorMistakesTest {
     return seeds;
   }
 
+  /** Five servers, and a board whose one berth bears its name. */
+  private List<Server> foundClusterWithBoard(String board, String... roster) {
+    var servers = new ArrayList<>(foundCluster());
+    servers.add(new Server("s4", address(4), newDisk()));
+    servers.add(new Server("s5", address(5), newDisk()));
+    byte[] init = ("{\"berths\":[\"" + board + "\"],\"cranes\":[]}").getBytes(UTF_8);
+    assertThat(
+            servers
+                .get(0)
+                .ask(
+                    new Request.CreateBoard(
+                        board,
+                        "berth-plan",
+                        roster.length,
+                        "",
+                        Stream.of(roster).map(ServerId::new).toList(),
+                        init)))
+        .isEqualTo(new Answer.Created(true));
+    return servers;
+  }
+
   private void runSeconds(int seconds) {
     long limitNanos = world.nanos() + SECONDS.toNanos(seconds);
     while (world.timeline().step(limitNanos)) {
@@ -128,6 +177,7 @@ class OperatorMistakesTest {
     final Node node;
     final List<String> lastWords = new ArrayList<>();
     final long startNanos = world.nanos();
+    long latencyNanos = TURN_NANOS;
 
     Server(String name, Address address, SimulatedDisk disk) {
       this.address = address;
@@ -139,7 +189,7 @@ class OperatorMistakesTest {
               "",
               SEEDS,
               new byte[32],
-              List.of(),
+              List.of(new BerthPlanApp()),
               LogSettings.small(),
               GroupSettings.DEFAULT);
       this.node = new Node(config, this::send, disk, world.newRandom(), 0, lastWords::add);
@@ -148,8 +198,12 @@ class OperatorMistakesTest {
     }
 
     Answer init() {
+      return ask(new Request.FoundCluster());
+    }
+
+    Answer ask(Request request) {
       var replies = new ArrayList<Reply>();
-      node.service().submit(new Request.FoundCluster(), 3000, replies::add);
+      node.service().submit(request, 3000, replies::add);
       runSeconds(3);
       return replies.get(0).answer();
     }
@@ -165,7 +219,7 @@ class OperatorMistakesTest {
 
     private void send(Address to, byte[] datagram) {
       world.after(
-          TURN_NANOS,
+          latencyNanos,
           () ->
               Optional.ofNullable(running.get(to))
                   .ifPresent(peer -> peer.node.onDatagram(address, datagram)));

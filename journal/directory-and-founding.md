@@ -1,0 +1,29 @@
+# The directory, and founding a board exactly once
+
+**The problem.** Any server must find any board, say "no such board" only when that is true, and
+make 20,000 boards within a minute. No wiped disk or old copy may found a board a second time.
+
+**A board like any other.** The directory is an application in group 0, and every server mirrors it
+with an ordinary watch. It got replication, resends and failover without code of its own. The mirror
+is not kept on disk: it starts empty and only moves forward, so within one incarnation nothing old
+can reappear. The price is that after a total restart with the seeds down, a server can find only
+its own replicas, and only those that have applied an edit.
+
+**"No such board" needs a barrier, not a read.** A linearizable read of the directory would return
+all of it. `Request.Barrier` returns only the `seq`; the server waits for its mirror to reach that,
+and one barrier serves all who asked before it left.
+
+**Placement runs in the state machine.** If each server chose from its mirror, a burst of requests
+would all see the same least loaded server. The asker contributes only whom it believes down. The
+cost: placement is replicated behaviour, so changing it needs a new kind of edit. It also scans the
+servers for each replica, on every mirror, which suits dozens of servers and not 800.
+
+**Giving up a founding takes evidence.** A short timeout would place boards afresh just when
+servers are slow from making boards. A founding is given up once fewer than a majority of its
+founders are both alive and in the incarnation named, and otherwise only after 10 s.
+
+**Measured.** 9 server processes on one shared 32-core machine (load average about 30; each JVM with
+1 GiB of heap and told of 2 cores), 64 HTTP connections, replicas 3, 5, 7 and 9 as 50:35:10:5, from
+cold, one run: 20,000 boards in **15.8 s**, every answer 201, and no founding given up on the two
+servers whose counters we read. Each server led 2,222 or 2,223 boards. Idle afterwards, a server took
+1.4 to 2.2% of a core; the two had 138 and 153 MB live. A wiped server was ready again in 10.7 s.

@@ -1,0 +1,24 @@
+# A wrong name or a wrong folder must not harm the cluster
+
+**The problem.** The plan was to catch both mistakes in the directory: a server would look up its
+name before it registered, and would stop once the seeds proved to be of another cluster. Both checks
+come too late, because the harm is done by the handshake.
+
+**A second server of one name.** Reading the handshake showed that its first greeting would begin a
+session at each seed and retire the running server there for good, before it could see any directory.
+So the links decide (`Rivals`): a new incarnation at a new address waits up to a second while the
+incumbent is asked whether it still runs, and is turned away if it does. A restart at the same
+address does not wait. A server that has no session with the incumbent cannot know, and admits the
+newcomer.
+
+**A stray folder beside an empty disk.** An empty server has no cluster id, so it met anyone who had
+the secret. The first test of this passed, because both clusters had happened to put group 1 on the
+same five servers. With different rosters it failed: the stray server told the empty one of its own
+group 1 before any seed had answered, and the empty one never became ready, though the stray had
+stopped. Now a server without an id meets only the cluster that a majority of its seeds name, or
+after a second the most of those that answer.
+
+We also considered holding back group messages until the directory had told the id. That needs a
+buffer for every stream, and makes a wiped server useless whenever the directory lacks a majority.
+The price of what we chose is smaller, but real: a wiped server that reaches no seed at all stays
+out of its groups until it does.
