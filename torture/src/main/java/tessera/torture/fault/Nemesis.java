@@ -44,7 +44,7 @@ public final class Nemesis {
   /** The first round keeps this order, so that a short run meets the harshest faults. */
   private List<Episode> episodes() {
     return List.of(
-        new Episode("partition", true, () -> hold(faults.partition(minority()), 4_000, 8_000)),
+        new Episode("partition", true, () -> hold(faults.partition(minority()), 6_500, 8_000)),
         new Episode("kill all", false, this::killAll),
         new Episode("old disk behind a partition", true, () -> amnesia(true)),
         new Episode(
