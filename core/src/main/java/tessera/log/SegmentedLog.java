@@ -67,6 +67,7 @@ public final class SegmentedLog implements Log {
         ledger(found.key()).recordDamage(found.lastChange());
       }
     }
+    reclaimer.wake();
   }
 
   @Override

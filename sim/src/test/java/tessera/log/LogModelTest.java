@@ -67,7 +67,6 @@ final class LogModelTest {
 
     private int synced;
     private int flips;
-    private long damagedLedgers;
     private boolean reclaimed;
     private int payloads;
 
@@ -222,9 +221,9 @@ final class LogModelTest {
           .isGreaterThanOrEqualTo(synced);
       List<LedgerModel> prefix = timeline.get(kept);
       past.addAll(timeline.subList(0, kept + 1));
-      damagedLedgers = Math.max(damagedLedgers, rig.metric("log_damaged_ledgers_total"));
+      long newlyDamaged = rig.metric("log_damaged_ledgers_total");
       if (flips <= 1) {
-        assertThat(damagedLedgers).as("ledgers damaged").isLessThanOrEqualTo(flips);
+        assertThat(newlyDamaged).as("ledgers damaged").isLessThanOrEqualTo(flips);
         assertThat(found.stream().filter(LedgerModel::damaged)).hasSizeLessThanOrEqualTo(flips);
       }
       timeline.clear();
@@ -239,7 +238,7 @@ final class LogModelTest {
     /** The model goes on with all the old records, as any of them may still turn up. */
     private LedgerModel goOn(int id, LedgerModel expected, LedgerModel found) {
       if (!found.damaged() && found.isWhatRemainsOf(expected, isHistory(id))) {
-        return expected;
+        return expected.withDamaged(false);
       }
       if (isHistory(id)) {
         return found;

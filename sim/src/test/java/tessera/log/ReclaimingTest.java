@@ -95,6 +95,56 @@ final class ReclaimingTest {
   }
 
   @Test
+  void theStartOfACheckpointIsNotFreedWhileItsEndIsBeingWritten() {
+    String checkpoint = "x".repeat(3 * (int) BUDGET);
+    rig.group(1).replace(5, bytes(checkpoint), List.of());
+    rig.settle();
+
+    rig.restart();
+
+    assertThat(replay(rig.group(1))).containsExactly("[" + checkpoint + "]");
+  }
+
+  @Test
+  void whatADamagedLedgerFellBackOnIsNotFreed() {
+    rig.restartWith(SETTINGS.withBudgetBytes(1L << 30));
+    rig.group(1).append(1, bytes("old"));
+    writeHistory(2 * BUDGET);
+    rig.group(1).checkpoint(1, bytes("rots"), List.of());
+    rig.settle();
+    rig.corrupt("rots");
+
+    rig.restartWith(SETTINGS);
+    rig.disk.stall(true);
+    rig.runFor(SECONDS.toNanos(1));
+    rig.disk.stall(false);
+    rig.runFor(SECONDS.toNanos(1));
+    rig.restart();
+
+    assertThat(replay(rig.group(1))).containsExactly("old");
+  }
+
+  @Test
+  void reclaimingDoesNotUseUpTheReserveOfAFullDisk() {
+    rig.restartWith(SETTINGS.withBudgetBytes(1L << 30));
+    String checkpoint = "x".repeat(2_000);
+    for (int group = 1; group <= 50; group++) {
+      rig.group(group).checkpoint(0, bytes(checkpoint), List.of());
+      checkpointWhenAsked(group, checkpoint);
+    }
+    writeHistory(4 * BUDGET);
+    rig.disk.setFull(true);
+    writeHistoryWhileThereIsRoom();
+    rig.runFor(SECONDS.toNanos(30));
+
+    rig.group(1).putState(bytes("promise"));
+    rig.sync();
+    rig.restart();
+
+    assertThat(rig.group(1).state()).isEqualTo(bytes("promise"));
+  }
+
+  @Test
   void manyLedgersAreAskedAFewAtATime() {
     for (int group = 1; group <= 100; group++) {
       rig.group(group).append(1, bytes("a"));

@@ -48,6 +48,23 @@ final class RecoveryTest {
   }
 
   @Test
+  void twoTornWritesToOnePlaceDoNotMakeAWholeBatch() {
+    appendAndSync(1, "kept");
+    SimulatedDisk.Image before = rig.disk.image();
+    appendAndSync(1, "aaaa");
+    long frame = rig.find("aaaa") - Frame.HEADER_BYTES;
+    byte[] firstTry = rig.disk.readNow(0, Position.offset(frame), Frame.HEADER_BYTES + 4);
+    rig.disk.restore(before);
+    rig.restart();
+    appendAndSync(1, "bbbb");
+
+    rig.overwrite(frame, firstTry);
+    rig.restart();
+
+    assertThat(replay(rig.group(1))).containsExactly("kept");
+  }
+
+  @Test
   void rotInTheLastBatchOfAnIdleLogIsNotTakenForATornTail() {
     appendAndSync(1, "kept");
     appendAndSync(1, "rots");
@@ -83,6 +100,35 @@ final class RecoveryTest {
             .isEqualTo(!replay(rig.group(group)).equals(List.of("record 1", "record 2")));
       }
     }
+  }
+
+  @Test
+  void aTornManifestDoesNotBlindLaterRecoveries() {
+    appendAndSync(2, "bystander");
+    appendAndSync(1, "rots", "torn");
+    long tornManifest = rig.find("rots") + "rots".length() + BatchHeader.BYTES;
+    rig.disk.flipBit(0, Position.offset(tornManifest));
+    rig.restart();
+    rig.settle();
+    rig.corrupt("rots");
+
+    rig.restart();
+
+    assertThat(damaged()).containsExactly(1);
+  }
+
+  @Test
+  void aStretchLostAtTheLogsHeadIsNoticed() {
+    rig.history(1).putState(bytes("lost"));
+    rig.sync();
+    rig.history(1).append(1, bytes("salvaged"));
+    rig.settle();
+    rig.overwrite(0, new byte[Position.offset(rig.find("salvaged")) - Frame.HEADER_BYTES]);
+
+    rig.restart();
+
+    assertThat(rig.history(1).wasDamaged()).isTrue();
+    assertThat(replay(rig.history(1))).containsExactly("salvaged");
   }
 
   @Test
@@ -205,6 +251,22 @@ final class RecoveryTest {
 
     assertThat(damaged()).isEmpty();
     assertThat(replay(rig.group(1))).containsExactly("kept", "again");
+  }
+
+  @Test
+  void aCrashWhileDamageIsPutOnRecordForgetsNoneOfIt() {
+    for (int group = 1; group <= 200; group++) {
+      appendAndSync(group, "kept");
+    }
+    appendAndSync(200, "lost");
+    long lost = rig.find("lost");
+    rig.disk.truncate(Position.segment(lost), Position.offset(lost));
+    rig.restart();
+    rig.runUntil(() -> rig.metric("log_syncs_total") == 1);
+
+    rig.restart();
+
+    assertThat(damaged()).hasSize(200);
   }
 
   @Test
