@@ -49,9 +49,14 @@ final class Delivery {
     onCheckpoint(state);
   }
 
+  /** False while this replica's state may be wrong. Its log is right all the same. */
+  boolean canGiveSnapshot() {
+    return !audit.isInDoubt();
+  }
+
   /** A snapshot for a peer, unless this replica's state may be wrong. */
   Optional<Snapshot> snapshot() {
-    return audit.isInDoubt()
+    return !canGiveSnapshot()
         ? Optional.empty()
         : Optional.of(new Snapshot(transcript.delivered(), application.snapshot()));
   }
@@ -64,7 +69,11 @@ final class Delivery {
   void install(Snapshot snapshot) {
     transcript.install(snapshot);
     onCheckpoint(snapshot.state());
-    outbox.giveUp();
+    if (!outbox.isEmpty()) {
+      outbox.giveUp();
+      // Members hold copies that may never be ordered, until they log a later one of this sender's.
+      outbox.add(Multicast.Audience.NOBODY, new byte[0]);
+    }
     audit.onRestored();
     site.counters().snapshotsInstalled.increment();
     application.restore(snapshot.state());
@@ -104,6 +113,7 @@ final class Delivery {
               multicast.payload(),
               isAwaited ? multicast.seq() : Application.NO_TICKET);
       case AUDIT -> audit.onMessage(message.position(), sender.server(), multicast.payload());
+      case NOBODY -> {}
     }
   }
 }

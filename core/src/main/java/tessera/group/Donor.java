@@ -26,7 +26,7 @@ final class Donor {
       peer.donate(fetch, List.of(new TransferMessage.Unavailable(fetch.id())));
     } else if (fetch.needsSnapshot()
         || !transcript.keeps(fetch.after() + 1)
-        || delivered - fetch.after() > settings.longestTail()) {
+        || prefersSnapshot(delivered - fetch.after())) {
       donateSnapshot(peer, fetch);
     } else {
       transcript.read(
@@ -43,6 +43,11 @@ final class Donor {
             }
           });
     }
+  }
+
+  /** Two members in doubt need the third to catch up and testify, however long its tail. */
+  private boolean prefersSnapshot(long tailEntries) {
+    return tailEntries > settings.longestTail() && delivery.canGiveSnapshot();
   }
 
   private void donateSnapshot(Peer peer, TransferMessage.Fetch fetch) {

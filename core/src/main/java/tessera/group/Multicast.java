@@ -12,7 +12,9 @@ record Multicast(long seq, Audience audience, byte[] payload) {
   /** Whom it is delivered to. */
   enum Audience {
     APPLICATION,
-    AUDIT
+    AUDIT,
+    /** Empty. It shows the members that its sender has given up its earlier messages. */
+    NOBODY
   }
 
   private static final Audience[] AUDIENCES = Audience.values();

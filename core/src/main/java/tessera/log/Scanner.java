@@ -273,9 +273,11 @@ final class Scanner {
   }
 
   private static int skipZeros(byte[] bytes, int from) {
-    while (from < bytes.length && bytes[from] == 0) {
-      from++;
+    if (from >= bytes.length || bytes[from] != 0) {
+      return from;
     }
-    return from;
+    // The run ends where a byte first differs from the next, which the JVM finds many at a time.
+    int last = Arrays.mismatch(bytes, from, bytes.length - 1, bytes, from + 1, bytes.length);
+    return last < 0 ? bytes.length : from + last + 1;
   }
 }
