@@ -10,13 +10,17 @@ import static tessera.sim.fleet.SimulatedFleet.F;
 import static tessera.sim.fleet.SimulatedFleet.G;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tessera.api.Answer;
 import tessera.api.Event;
+import tessera.api.Request;
 import tessera.base.ServerId;
 import tessera.link.Links;
 import tessera.sim.fleet.Layout;
@@ -83,6 +87,62 @@ class RoutingTest {
             found ->
                 assertThat(found.snapshot().stateJson().length)
                     .isGreaterThan(Links.MAX_MESSAGE_BYTES));
+  }
+
+  @Test
+  void anAnswerNamesTheSequencerUnlessThatGaveIt() {
+    var sooner = new TreeMap<ServerId, Optional<ServerId>>();
+    for (ServerId server : List.of(D, E, G)) {
+      fleet
+          .server(server)
+          .service()
+          .submit(
+              new Request.Read("north", OptionalLong.empty()),
+              5000,
+              reply -> sooner.put(server, Optional.ofNullable(reply.sooner())));
+    }
+    fleet.runUntil(() -> sooner.size() == 3);
+
+    assertThat(sooner.values()).containsExactly(Optional.empty(), Optional.of(D), Optional.of(D));
+  }
+
+  @Test
+  void aLocalWatchIsInvalidOffTheRoster() {
+    var answers = new ArrayList<Answer>();
+
+    fleet
+        .server(G)
+        .connect(() -> {})
+        .orElseThrow()
+        .watch("north", OptionalLong.empty(), true, answers::add, event -> {});
+    fleet.runUntil(() -> !answers.isEmpty());
+
+    assertThat(answers.get(0))
+        .isInstanceOfSatisfying(
+            Answer.Invalid.class,
+            invalid -> assertThat(invalid.reason()).isEqualTo(Answer.Invalid.Reason.NOT_A_REPLICA));
+  }
+
+  @Test
+  void historyThatOneMemberLacksComesFromAnother() {
+    var small = SimulatedFleet.withSeed(2, Layout.of(3).withSmallSettings());
+    var south = small.createBoard("south", A, B, C);
+    small.wipe(C);
+    for (int i = 0; i < 100; i++) {
+      small.runUntil(small.planner("omar").submit(south)::isConfirmed);
+    }
+    small.restart(C);
+    small.runUntil(() -> south.isLevel() && small.server(C).service().isReady());
+
+    Submission history = small.planner("omar").via(C).withAttempts(1).history(south, 0, 2);
+    long forwarded = small.server(C).metric("requests_forwarded_total");
+    small.runUntil(history::isAnswered);
+
+    assertThat(small.server(C).metric("requests_forwarded_total")).isGreaterThan(forwarded);
+    assertThat(history.lastAnswer())
+        .isInstanceOfSatisfying(
+            Answer.Edits.class,
+            edits -> assertThat(edits.events()).map(Event.Edit::seq).containsExactly(1L, 2L));
   }
 
   @Test
