@@ -35,6 +35,11 @@ public final class Torture implements Callable<Integer> {
   @Option(names = "--servers", description = "Server processes (${DEFAULT-VALUE}).")
   int servers = 5;
 
+  @Option(
+      names = "--episodes",
+      description = "Go on until so many episodes of faults were played, however slow the machine.")
+  int episodes;
+
   @Option(names = "--subnet", description = "Servers listen on SUBNET.1 and up (${DEFAULT-VALUE}).")
   String subnet = "127.0.8";
 
@@ -92,7 +97,7 @@ public final class Torture implements Callable<Integer> {
       nemesis.awaitCluster();
       try (var load = new Load(target, workload, recorder)) {
         load.start();
-        nemesis.play(options.seconds, episode -> showProgress(recorder, load, episode));
+        nemesis.play(options.seconds, episodes, episode -> showProgress(recorder, load, episode));
         showProgress(recorder, load, "settling and reading back");
         load.finish();
         nemesis.lastLook();

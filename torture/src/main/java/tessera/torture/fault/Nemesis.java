@@ -81,8 +81,8 @@ public final class Nemesis {
     }
   }
 
-  /** Begins episodes for so long, and tells {@code progress} of each. */
-  public void play(int seconds, Consumer<String> progress)
+  /** Begins episodes for so long, and at least so many, and tells {@code progress} of each. */
+  public void play(int seconds, int minEpisodes, Consumer<String> progress)
       throws IOException, InterruptedException {
     long end = recorder.now() + seconds * Time.SECOND;
     var round = new ArrayList<>(episodes());
@@ -90,7 +90,7 @@ public final class Nemesis {
     try {
       sleep(1_500, 2_000);
       requireWhole();
-      for (int played = 0; recorder.now() < end; played++) {
+      for (int played = 0; played < minEpisodes || recorder.now() < end; played++) {
         if (played > 0 && played % round.size() == 0) {
           Collections.shuffle(round, random);
         }

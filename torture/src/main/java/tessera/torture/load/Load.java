@@ -72,7 +72,11 @@ public final class Load implements AutoCloseable {
         () -> {
           running = true;
           traffic.start();
-          whileRunning(1_000L * workload.seconds() / workload.boards(), founder::foundAnother);
+          for (int i = 0; i < workload.boards(); i++) {
+            clients.loop.after(
+                1_000L * workload.seconds() * (i + 1) / (workload.boards() + 1),
+                () -> ifRunning(founder::foundAnother));
+          }
           whileRunning(300, founder::foundAgain);
           whileRunning(500, new Intruder(clients)::probe);
           whileRunning(500, () -> clients.any(otherWatchers).unwatchOne());
@@ -80,13 +84,13 @@ public final class Load implements AutoCloseable {
   }
 
   private void whileRunning(long periodMs, Runnable task) {
-    clients.loop.every(
-        periodMs,
-        () -> {
-          if (running) {
-            task.run();
-          }
-        });
+    clients.loop.every(periodMs, () -> ifRunning(task));
+  }
+
+  private void ifRunning(Runnable task) {
+    if (running) {
+      task.run();
+    }
   }
 
   /** How many edits have been confirmed so far. */
