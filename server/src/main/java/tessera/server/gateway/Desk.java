@@ -51,7 +51,7 @@ final class Desk {
   void submit(Request request, long timeoutMillis, Consumer<Reply> reply) {
     long sentNanos = System.nanoTime();
     Consumer<Reply> answer = given -> post(() -> reply.accept(ifAffordable(given)));
-    call(service -> service.submit(request, left(timeoutMillis, sentNanos), answer), reply);
+    call(service -> submitInTime(service, request, timeoutMillis, sentNanos, answer), reply);
   }
 
   /** Only reads have large answers, and a read may be refused even after it was done. */
@@ -99,10 +99,18 @@ final class Desk {
     return refusal(Answer.Refused.Reason.OVERLOADED, message);
   }
 
-  /** The time spent waiting in the queue is the client's too. */
-  static long left(long timeoutMillis, long sentNanos) {
-    return Math.max(
-        1, timeoutMillis - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - sentNanos));
+  /**
+   * On the service's thread. Time in the queue is the client's too, and a request that has used up
+   * half of it there is refused: the client can safely go elsewhere, and the queue drains.
+   */
+  void submitInTime(
+      Service service, Request request, long timeoutMillis, long sentNanos, Consumer<Reply> reply) {
+    long waitedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - sentNanos);
+    if (waitedMillis > timeoutMillis / 2) {
+      reply.accept(overloaded("this server is too far behind to answer in time; try another"));
+    } else {
+      service.submit(request, timeoutMillis - waitedMillis, reply);
+    }
   }
 
   static Reply refusal(Answer.Refused.Reason reason, String message) {

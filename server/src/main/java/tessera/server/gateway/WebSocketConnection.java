@@ -153,7 +153,7 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
           if (request instanceof Request.Read && !sender.hasRoomForBoard()) {
             postAnswer.accept(sender.backlogged());
           } else {
-            service.submit(request, Desk.left(timeoutMillis, sentNanos), postAnswer);
+            desk.submitInTime(service, request, timeoutMillis, sentNanos, postAnswer);
           }
         },
         refusal -> {

@@ -11,6 +11,9 @@ import java.util.OptionalLong;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import tessera.api.Answer;
@@ -39,6 +42,7 @@ final class FakeServer implements Service, ServiceThread, AutoCloseable {
   volatile long lastTimeoutMillis;
   volatile boolean started = true;
   volatile boolean full;
+  volatile long queueMillis;
   volatile boolean ready = true;
 
   private final ExecutorService thread = Executors.newSingleThreadExecutor();
@@ -138,7 +142,11 @@ final class FakeServer implements Service, ServiceThread, AutoCloseable {
     if (full) {
       return false;
     }
-    execute(() -> call.accept(this));
+    Executor queue =
+        queueMillis == 0
+            ? this::execute
+            : CompletableFuture.delayedExecutor(queueMillis, TimeUnit.MILLISECONDS, this::execute);
+    queue.execute(() -> call.accept(this));
     return true;
   }
 

@@ -202,11 +202,11 @@ final class HttpApiTest {
             + "'state':{'a':1},'pending':[]";
 
     assertResponse(
-        planner.get("/v1/boards/north?atLeast=5&timeoutMs=200"),
+        planner.get("/v1/boards/north?atLeast=5&timeoutMs=200000"),
         200,
         "{'status':'ok'," + board + "}");
     assertThat(server.requests).containsExactly(new Request.Read("north", OptionalLong.of(5)));
-    assertThat(server.lastTimeoutMillis).isLessThan(200);
+    assertThat(server.lastTimeoutMillis).isBetween(100_000L, 199_999L);
     assertResponse(
         planner.send("POST", "/v1/reads", "{'boards':['north']}"),
         200,
@@ -245,6 +245,16 @@ final class HttpApiTest {
   }
 
   @Test
+  void aRequestThatHasSpentItsTimeInTheQueueIsRefusedAndHasNoEffect() throws Exception {
+    server.queueMillis = 50;
+
+    var response = admin.send("POST", "/v1/edits?timeoutMs=50", EDIT);
+
+    assertThat(response.field("reason")).isEqualTo("overloaded");
+    assertThat(server.requests).isEmpty();
+  }
+
+  @Test
   void largeAnswersThatNobodyReadsCostBoundedMemory() throws Exception {
     server.answerWith(new Answer.Found(FakeServer.snapshot("0".repeat(16 << 20))));
     List<Socket> idlers = new ArrayList<>();
@@ -274,7 +284,7 @@ final class HttpApiTest {
                 + request("GET /healthz", "").repeat(3000)
                 + request("GET /last", ""));
 
-    assertThat(responses).startsWith("HTTP/1.1 504").containsSubsequence("first", "ok", "/last");
+    assertThat(responses).startsWith("HTTP/1.1 504").endsWith("lists the routes\"}\n");
     assertThat(responses.split("HTTP/1.1 200", -1)).hasSize(3001);
   }
 
