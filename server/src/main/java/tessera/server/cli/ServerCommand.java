@@ -6,7 +6,10 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -35,6 +38,7 @@ import tessera.server.runtime.StartupException;
 @Command(name = "server", description = "Runs one server.", sortOptions = false)
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class ServerCommand implements Runnable {
+  private static final long PARENT_POLL_MILLIS = 250;
   private static final int MAX_SEEDS = 9;
   private static final int MAX_GATEWAY_THREADS = 256;
 
@@ -140,10 +144,18 @@ final class ServerCommand implements Runnable {
     return node;
   }
 
+  /** Polls, as {@link ProcessHandle#onExit} does too, but that can be five seconds late. */
   @SuppressWarnings("FutureReturnValueIgnored")
   private static void exitWith(long pid) {
-    Runnable exit = () -> halt("process " + pid + ", which started this server, has ended");
-    ProcessHandle.of(pid).ifPresentOrElse(parent -> parent.onExit().thenRun(exit), exit);
+    Optional<ProcessHandle> parent = ProcessHandle.of(pid);
+    Runnable check =
+        () -> {
+          if (parent.filter(ProcessHandle::isAlive).isEmpty()) {
+            halt("process " + pid + ", which --exit-with names, has ended");
+          }
+        };
+    Executors.newSingleThreadScheduledExecutor()
+        .scheduleWithFixedDelay(check, 0, PARENT_POLL_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   /** A server that has broken one of its rules must not answer again; its peers carry on. */
