@@ -27,3 +27,9 @@ founders are both alive and in the incarnation named, and otherwise only after 1
 cold, one run: 20,000 boards in **15.8 s**, every answer 201, and no founding given up on the two
 servers whose counters we read. Each server led 2,222 or 2,223 boards. Idle afterwards, a server took
 1.4 to 2.2% of a core; the two had 138 and 153 MB live. A wiped server was ready again in 10.7 s.
+
+Three more runs, with the machine starved (load average 80 to 90), took 32 to 35 s. In each, some
+requests had to be sent again because the directory had stalled, and a few foundings were given up.
+In two of the four wipes made then, the server was not ready after 40 s. In the one that we looked
+into, the boards that we sampled were stalled on all their other members too, at views 19 and 20:
+changing thousands of views at once can feed on itself when servers lack CPU. That is not solved here.
