@@ -123,6 +123,22 @@ final class HandshakeTest {
   }
 
   @Test
+  void anIncarnationThatWasReplacedStaysOutAfterItsSuccessorHasDied() {
+    deliver(b, a);
+    TestServer twin = network.start("b", new Address("twin", 1), SECRET);
+    twin.links.learn(a.id, a.address);
+    a.links.learn(twin.id, twin.address);
+    deliver(twin, a);
+
+    // No incumbent can contest the name now, so only the memory of its session keeps it out.
+    network.kill(twin);
+    b.send(a, 0, MESSAGE);
+    network.runMillis(10_000);
+
+    assertThat(a.sessions).containsExactly(b.member, twin.member);
+  }
+
+  @Test
   void aSecondServerWithTheNameOfOneThatRunsIsTurnedAway() {
     deliver(b, a);
     TestServer twin = network.start("b", new Address("twin", 1), SECRET);
