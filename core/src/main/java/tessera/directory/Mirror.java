@@ -8,8 +8,12 @@ import java.util.List;
 import tessera.api.Event;
 
 /**
- * One server's copy of the directory, kept by watching it. It starts empty at every start, and is
- * always a state that the directory was in: what it shows is so, but what it lacks may exist.
+ * One server's copy of the directory, kept by watching it. It starts empty at every start, and is a
+ * state that the directory was in: what it shows is so, but what it lacks may exist.
+ *
+ * <p>The exception is a replica that has diverged, which may feed it a wrong edit or snapshot just
+ * before the audit finds out. That shows when an edit does not fit. The mirror cannot tell whether
+ * it or the edit is at fault, so it takes no more edits until it has had a fresh snapshot.
  */
 public final class Mirror {
   /** Hears of changes once the mirror shows them. */
@@ -21,11 +25,15 @@ public final class Mirror {
 
     /** The mirror has moved to a later {@link #seq}. */
     default void onAdvanced() {}
+
+    /** The present watch is of no more use: the mirror {@link #needsSnapshot}. */
+    default void onDisagreement() {}
   }
 
   private final List<Listener> listeners = new ArrayList<>();
   private Directory directory = new Directory();
   private long seq;
+  private boolean needsSnapshot;
 
   public void addListener(Listener listener) {
     listeners.add(listener);
@@ -40,19 +48,29 @@ public final class Mirror {
     return seq;
   }
 
+  /** Whether the copy has disagreed with the directory, and may be wrong. */
+  public boolean needsSnapshot() {
+    return needsSnapshot;
+  }
+
   /** Takes the next event of a watch on the directory. */
   public void onEvent(Event event) {
     if (event instanceof Event.Snapshot snapshot) {
       onSnapshot(snapshot);
-    } else if (event instanceof Event.Edit edit) {
+    } else if (event instanceof Event.Edit edit && !needsSnapshot) {
       onEdit(edit);
     }
   }
 
   private void onSnapshot(Event.Snapshot snapshot) {
     // Going back could show a founding again, to a founder that has dissolved that very group.
-    invariant(snapshot.seq() >= seq, "the mirror never goes back");
-    Directory old = directory;
+    if (snapshot.seq() < seq) {
+      disagree();
+      return;
+    }
+    // The edit that did not fit may have changed a board without a word to the listeners.
+    Directory old = needsSnapshot ? new Directory() : directory;
+    needsSnapshot = false;
     directory = Directory.fromJson(snapshot.stateJson());
     seq = snapshot.seq();
     listeners.forEach(Listener::onFleetChanged);
@@ -68,7 +86,10 @@ public final class Mirror {
     invariant(edit.seq() == seq + 1, "the mirror sees every edit once");
     Change change = Change.fromJson(edit.opsJson());
     boolean applied = directory.apply(change).isEmpty();
-    invariant(applied && directory.hash().equals(edit.hash()), "the mirror equals the directory");
+    if (!applied || !directory.hash().equals(edit.hash())) {
+      disagree();
+      return;
+    }
     seq = edit.seq();
     if (change instanceof Change.CreateBoard create) {
       announce(create.board());
@@ -80,6 +101,11 @@ public final class Mirror {
       listeners.forEach(Listener::onFleetChanged);
     }
     listeners.forEach(Listener::onAdvanced);
+  }
+
+  private void disagree() {
+    needsSnapshot = true;
+    listeners.forEach(Listener::onDisagreement);
   }
 
   private void announce(String name) {

@@ -1,5 +1,6 @@
 package tessera.node;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -14,7 +15,9 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Request;
 import tessera.api.Service;
+import tessera.base.Counter;
 import tessera.base.Member;
+import tessera.base.Metrics;
 import tessera.base.ServerId;
 import tessera.directory.Change;
 import tessera.directory.Mirror;
@@ -57,7 +60,7 @@ final class DirectoryClient {
     }
 
     void finishIfLevel() {
-      if (mirror.seq() >= seq && end()) {
+      if (mirror.seq() >= seq && !mirror.needsSnapshot() && end()) {
         level.run();
       }
     }
@@ -75,6 +78,7 @@ final class DirectoryClient {
   private final Liveness liveness;
   private final Deadlines deadlines;
   private final Clock clock;
+  private final Counter resyncs;
   private final Set<CatchUp> catchUps = new LinkedHashSet<>();
   private final TreeSet<Long> openEdits = new TreeSet<>();
   private long lastEdit;
@@ -89,7 +93,8 @@ final class DirectoryClient {
       Mirror mirror,
       Liveness liveness,
       Deadlines deadlines,
-      Clock clock) {
+      Clock clock,
+      Metrics metrics) {
     this.self = self;
     this.seeds = seeds;
     this.router = router;
@@ -97,11 +102,20 @@ final class DirectoryClient {
     this.liveness = liveness;
     this.deadlines = deadlines;
     this.clock = clock;
+    this.resyncs =
+        metrics.counter("mirror_resyncs_total", "Times the mirror disagreed with the directory");
     mirror.addListener(
         new Mirror.Listener() {
           @Override
           public void onAdvanced() {
             finishCatchUps();
+          }
+
+          @Override
+          public void onDisagreement() {
+            resyncs.increment();
+            requireNonNull(watch).cancel();
+            watchAgainSoon();
           }
         });
   }
@@ -116,7 +130,10 @@ final class DirectoryClient {
     if (watch != null) {
       watch.cancel();
     }
-    OptionalLong after = mirror.seq() == 0 ? OptionalLong.empty() : OptionalLong.of(mirror.seq());
+    OptionalLong after =
+        mirror.seq() == 0 || mirror.needsSnapshot()
+            ? OptionalLong.empty()
+            : OptionalLong.of(mirror.seq());
     watch =
         router.watch(
             route, after, clock.nanos() + CALL_NANOS, this::onWatchAnswer, mirror::onEvent);
@@ -124,9 +141,13 @@ final class DirectoryClient {
 
   private void onWatchAnswer(Answer answer) {
     if (!(answer instanceof Answer.Watching)) {
-      watched = null;
-      deadlines.after(REWATCH_NANOS, this::watch);
+      watchAgainSoon();
     }
+  }
+
+  private void watchAgainSoon() {
+    watched = null;
+    deadlines.after(REWATCH_NANOS, this::watch);
   }
 
   void submit(Change change, Consumer<Answer> answer) {

@@ -102,7 +102,8 @@ public final class Node {
             name, links, liveness, neighbours, boards, founder::tryFounding, deadlines, metrics);
 
     var mirror = new Mirror();
-    var directory = new DirectoryClient(self, seeds, router, mirror, liveness, deadlines, clock);
+    var directory =
+        new DirectoryClient(self, seeds, router, mirror, liveness, deadlines, clock, metrics);
     var entry = new ServerEntry(self, config.advertised(), config.zone());
     var enrolment =
         new Enrolment(entry, identity, seeds, links, mirror, directory, clock, this::stop);

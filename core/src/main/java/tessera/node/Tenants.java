@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
 import java.util.TreeSet;
+import tessera.board.Board;
 import tessera.board.Boards;
 import tessera.directory.BoardEntry;
 import tessera.directory.Directory;
@@ -58,11 +59,14 @@ final class Tenants implements Host, Mirror.Listener {
   }
 
   private void vet() {
+    if (mirror.needsSnapshot()) {
+      return;
+    }
     Directory directory = mirror.directory();
     for (int number : new ArrayList<>(unvetted.headSet(directory.nextGroup()))) {
       var id = new GroupId(number);
       BoardEntry board = directory.boardOf(id);
-      if (board == null) {
+      if (board == null && !hasEdits(id)) {
         groups.dissolve(id);
         boards.close(id);
       }
@@ -70,5 +74,11 @@ final class Tenants implements Host, Mirror.Listener {
         unvetted.remove(number);
       }
     }
+  }
+
+  /** A group that was given up never took an edit. If the mirror says otherwise, it is wrong. */
+  private boolean hasEdits(GroupId id) {
+    Board replica = boards.get(id);
+    return replica != null && replica.seq() > 0;
   }
 }

@@ -6,7 +6,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayList;
 import java.util.List;
 import tessera.app.StateHash;
+import tessera.base.Address;
+import tessera.base.Member;
+import tessera.base.ServerId;
 import tessera.board.Board;
+import tessera.directory.Change;
+import tessera.directory.ServerEntry;
 import tessera.group.Application;
 import tessera.group.Group;
 import tessera.group.View;
@@ -68,9 +73,18 @@ public final class ObservedReplica implements Application {
 
   /** Changes a berth plan behind its group's back, as a bug or bad memory would. */
   public void tamper() {
+    tamper(("[{\"op\":\"equip\",\"addCranes\":[\"" + GHOST + "\"]}]").getBytes(UTF_8));
+  }
+
+  /** The same for a replica of the directory, which gains a server that does not exist. */
+  public void tamperWithDirectory() {
+    var ghost = new ServerEntry(new Member(new ServerId(GHOST), 1), new Address(GHOST, 1), "");
+    tamper(new Change.Register(ghost, 0).toJson());
+  }
+
+  private void tamper(byte[] opsJson) {
     world.fault("tamper with " + copy);
-    String ops = "[{\"op\":\"equip\",\"addCranes\":[\"" + GHOST + "\"]}]";
-    board.state().apply(ops.getBytes(UTF_8), board.seq());
+    board.state().apply(opsJson, board.seq());
     tampered = true;
     tellState();
   }
