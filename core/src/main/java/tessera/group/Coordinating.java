@@ -1,7 +1,6 @@
 package tessera.group;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.Comparator;
@@ -18,13 +17,12 @@ import tessera.runtime.Clock;
  * then logs the new view as its sequencer, and its standing tells the others to flush.
  */
 final class Coordinating implements Phase {
-  /** How long a quorum waits for a straggler, who would otherwise cost a second view change. */
-  private static final long GRACE_NANOS = MILLISECONDS.toNanos(150);
-
   private static final long GIVE_UP_NANOS = SECONDS.toNanos(3);
 
   private final long number;
   private final boolean founding;
+  private final long graceNanos;
+  private final Candidacy candidacy;
   private final Peers peers;
   private final Transcript transcript;
   private final Fetcher fetcher;
@@ -38,8 +36,11 @@ final class Coordinating implements Phase {
   private Reports.@Nullable Cut cut;
   private boolean hasFetched;
 
-  Coordinating(List<Peer> servers, boolean founding, Holdings holdings, Site site) {
-    this.founding = founding;
+  Coordinating(
+      List<Peer> servers, boolean canWait, Candidacy candidacy, Holdings holdings, Site site) {
+    this.founding = candidacy.isFounding();
+    this.graceNanos = candidacy.graceNanos(canWait);
+    this.candidacy = candidacy;
     this.peers = holdings.peers();
     this.transcript = holdings.transcript();
     this.fetcher = holdings.fetcher();
@@ -122,7 +123,7 @@ final class Coordinating implements Phase {
       return Optional.empty();
     }
     if (!reports.isRechecking()) {
-      reportGraceNanos = Math.min(reportGraceNanos, waker.nowNanos() + GRACE_NANOS);
+      reportGraceNanos = Math.min(reportGraceNanos, waker.nowNanos() + graceNanos);
       if (reports.count() < invited.size() && !waker.isPast(reportGraceNanos)) {
         return Optional.empty();
       }
@@ -133,7 +134,7 @@ final class Coordinating implements Phase {
     if (found.isEmpty() || reports.areAllRechecked()) {
       return found;
     }
-    recheckGraceNanos = Math.min(recheckGraceNanos, waker.nowNanos() + GRACE_NANOS);
+    recheckGraceNanos = Math.min(recheckGraceNanos, waker.nowNanos() + graceNanos);
     return waker.isPast(recheckGraceNanos) ? found : Optional.empty();
   }
 
@@ -160,6 +161,7 @@ final class Coordinating implements Phase {
             .toList();
     var start = Entry.ViewStart.after(transcript.logged().end(), new View(number, members));
     transcript.append(start);
+    candidacy.onCut(members.size() < invited.size());
     counters.decidedBy(decided.rule()).increment();
     if (decided.adopts()) {
       counters.viewsAdopted.increment();

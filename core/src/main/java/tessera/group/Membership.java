@@ -79,7 +79,8 @@ final class Membership implements Phase.Next {
   @Override
   public Phase coordinate(List<Peer> invited) {
     candidacy.onProposed();
-    return new Coordinating(invited, candidacy.isFounding(), holdings, site);
+    boolean canWait = phase.mood() == Standing.Mood.SEQUENCING;
+    return new Coordinating(invited, canWait, candidacy, holdings, site);
   }
 
   @Override

@@ -51,7 +51,7 @@ final class OrderedMulticast {
     } else if (message instanceof ViewMessage.HowFar question) {
       reads.onHowFar(seat, question);
     } else if (message instanceof ViewMessage.ThisFar answer) {
-      reads.onThisFar(answer);
+      reads.onThisFar(seat, answer);
     }
   }
 

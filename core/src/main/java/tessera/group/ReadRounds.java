@@ -7,6 +7,9 @@ import java.util.ArrayDeque;
  * arrived, shows that no later view had been installed, and one of them holds each entry that was
  * safe. So the read waits for the furthest of their last positions.
  *
+ * <p>That position may never become safe, if full disks keep the others from logging it. So a read
+ * also goes ahead once too few members are left that could have made a later position safe.
+ *
  * <p>A round is named by the latest barrier that it serves. One is under way at a time, and serves
  * all that came during the one before.
  */
@@ -18,6 +21,8 @@ final class ReadRounds {
   private final Barriers barriers;
   private final long[] askedRound;
   private final long[] owedRound;
+  private final long[] answeredRound;
+  private final long[] answeredLast;
   private final ArrayDeque<Vouched> vouched = new ArrayDeque<>(0);
   private long round;
   private int answersNeeded;
@@ -29,13 +34,17 @@ final class ReadRounds {
     this.barriers = barriers;
     this.askedRound = new long[seats.count()];
     this.owedRound = new long[seats.count()];
+    this.answeredRound = new long[seats.count()];
+    this.answeredLast = new long[seats.count()];
   }
 
   void onHowFar(int seat, ViewMessage.HowFar question) {
     owedRound[seat] = question.round();
   }
 
-  void onThisFar(ViewMessage.ThisFar answer) {
+  void onThisFar(int seat, ViewMessage.ThisFar answer) {
+    answeredRound[seat] = answer.round();
+    answeredLast[seat] = answer.last();
     if (answer.round() == round && answersNeeded > 0) {
       count(answer.last());
     }
@@ -48,8 +57,7 @@ final class ReadRounds {
       answersNeeded = seats.majority();
       count(transcript.last());
     }
-    while (!vouched.isEmpty()
-        && vouched.getFirst().position() <= transcript.delivered().position()) {
+    while (!vouched.isEmpty() && isDeliveredFor(vouched.getFirst())) {
       barriers.passThrough(vouched.removeFirst().round());
     }
   }
@@ -66,6 +74,15 @@ final class ReadRounds {
     }
     askedRound[seat] = round;
     return new ViewMessage.HowFar(seats.viewNumber(), round);
+  }
+
+  private boolean isDeliveredFor(Vouched reads) {
+    long delivered = transcript.delivered().position();
+    int mayHoldMore = 0;
+    for (int seat = 0; seat < answeredRound.length; seat++) {
+      mayHoldMore += answeredRound[seat] < reads.round() || answeredLast[seat] > delivered ? 1 : 0;
+    }
+    return reads.position() <= delivered || mayHoldMore < seats.majority();
   }
 
   private void count(long last) {

@@ -1,6 +1,5 @@
 package tessera.group;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static tessera.base.Invariants.invariant;
 
 import java.util.List;
@@ -15,9 +14,6 @@ import tessera.runtime.Clock;
 final class Working implements Phase {
   /** A member this near to the end of the order can take the token without a pause. */
   private static final int LEVEL_ENTRIES = 64;
-
-  /** A joiner that was too slow for one view change must not wedge the group over and over. */
-  private static final long SETTLE_NANOS = MILLISECONDS.toNanos(250);
 
   private final Entry.ViewStart start;
   private final Seats seats;
@@ -37,7 +33,7 @@ final class Working implements Phase {
     this.site = site;
     this.seats = new Seats(start.view(), peers);
     this.multicast = new OrderedMulticast(start.position(), seats, holdings, site);
-    this.settledNanos = holdings.waker().nowNanos() + SETTLE_NANOS;
+    this.settledNanos = holdings.waker().nowNanos() + candidacy.settleNanos();
     invariant(holdings.credentials().promise() <= start.viewNumber(), "a promise is kept");
     holdings.credentials().onFlushed(start.viewNumber());
   }
@@ -117,6 +113,9 @@ final class Working implements Phase {
     if (sequencer == seats.own()) {
       return hasMajority ? Standing.Mood.SEQUENCING : Standing.Mood.SEEKING;
     }
+    if (isTokenStranded(sequencer)) {
+      return Standing.Mood.SEEKING;
+    }
     // A sequencer that answers is still missed if it says that it has no majority.
     Standing theirs = seats.peer(sequencer).standing();
     if (theirs.promise() == start.viewNumber() && theirs.mood().isSeeking()) {
@@ -128,6 +127,14 @@ final class Working implements Phase {
   @Override
   public void close() {
     multicast.close();
+  }
+
+  /** A taker whose disk has filled since the pass cannot log it, and so cannot pass it on. */
+  private boolean isTokenStranded(int taker) {
+    long passPosition = holdings.transcript().logged().tokenPosition();
+    return passPosition > start.position()
+        && !seats.peer(taker).hasRoom()
+        && multicast.syncedBy(taker) < passPosition;
   }
 
   private boolean isPresent(Peer peer) {

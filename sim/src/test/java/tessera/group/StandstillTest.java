@@ -1,0 +1,115 @@
+package tessera.group;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.fleet.SimulatedFleet.A;
+import static tessera.sim.fleet.SimulatedFleet.B;
+import static tessera.sim.fleet.SimulatedFleet.D;
+import static tessera.sim.fleet.SimulatedFleet.E;
+import static tessera.sim.fleet.SimulatedFleet.F;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tessera.base.ServerId;
+import tessera.sim.fleet.Layout;
+import tessera.sim.fleet.Ops;
+import tessera.sim.fleet.SimulatedBoard;
+import tessera.sim.fleet.SimulatedFleet;
+import tessera.sim.fleet.Submission;
+import tessera.sim.world.RarePath;
+
+/** Faults that break no promise, but that once kept a group from getting on for good. */
+class StandstillTest {
+  private final SimulatedFleet fleet = SimulatedFleet.withSeed(1, Layout.of(6).withSmallSettings());
+
+  @Test
+  void aDistantServerRejoinsAndThenTheViewsStopChanging() {
+    SimulatedBoard board = fleet.createBoard("north", D, E, F);
+    fleet.crash(F);
+    for (ServerId near : List.of(D, E)) {
+      fleet.network().delay(near, F, Duration.ofMillis(100).toNanos());
+      fleet.network().delay(F, near, Duration.ofMillis(100).toNanos());
+    }
+
+    fleet.restart(F);
+    fleet.runUntil(() -> board.hasView(D, E, F));
+
+    View rejoined = board.on(F).view();
+    fleet.runFor(Duration.ofSeconds(5));
+    assertThat(board.on(D).view()).isEqualTo(rejoined);
+  }
+
+  @Test
+  void aTokenIsNotLostWithATakerWhoseDiskFillsAsItIsPassed() {
+    SimulatedBoard board = fleet.createBoard("north", D, E, F);
+    SimulatedBoard filler = fleet.createBoard("filler", A, B, D);
+    fleet.restart(D);
+    fleet.runUntil(() -> board.hasSequencer(E));
+
+    // The token is on its way home when home runs out of room to log it.
+    fleet.runUntil(() -> D.equals(board.on(E).replica().group().sequencer()));
+    fleet.network().hold(E, D);
+    fleet.network().hold(F, D);
+    fill(filler, D);
+    fleet.network().heal();
+
+    Submission edit = fleet.planner("ines").via(E).submit(board);
+    fleet.runUntil(edit::isConfirmed);
+    assertThat(isFull(D)).isTrue();
+  }
+
+  @Test
+  void aBoardCanBeReadThoughFullDisksHaveLeftAnEditHalfLogged() {
+    SimulatedBoard board = fleet.createBoard("north", D, E, F);
+    SimulatedBoard fillerOfE = fleet.createBoard("filler-e", A, B, E);
+    SimulatedBoard fillerOfF = fleet.createBoard("filler-f", A, B, F);
+    fill(fillerOfE, E);
+
+    // The sequencer takes an edit before it hears that F is full too.
+    fleet.network().hold(F, D);
+    fill(fillerOfF, F);
+    Submission edit = fleet.planner("ines").withAttempts(1).submit(board);
+    fleet.runFor(Duration.ofMillis(10));
+    fleet.network().heal();
+
+    Submission read = fleet.planner("omar").read(board);
+    fleet.runUntil(read::isFinal);
+    assertThat(read.seq()).isZero();
+    assertThat(edit.isConfirmed()).isFalse();
+
+    fleet.heal();
+    fleet.runUntil(() -> board.seq() == 1);
+  }
+
+  @Test
+  void twoReplicasThatDifferLetALaggingThirdCatchUpToJudgeThem() {
+    SimulatedBoard board = fleet.createBoard("north", D, E, F);
+    fleet.crash(F);
+    for (int i = 0; i < 2 * GroupSettings.small().longestTail(); i++) {
+      fleet.runUntil(fleet.planner("ines").submit(board)::isConfirmed);
+    }
+    board.on(E).replica().tamper();
+    fleet.planner("ines").submit(board);
+    fleet.runUntil(
+        () ->
+            board.on(D).status() == Group.Status.DIVERGED
+                && board.on(E).status() == Group.Status.DIVERGED);
+
+    fleet.restart(F);
+    fleet.settle();
+    assertThat(fleet.server(E).count(RarePath.REPLICAS_REBUILT)).isOne();
+  }
+
+  /** Takes away the server's free space, and uses up its spare segments through another board. */
+  private void fill(SimulatedBoard filler, ServerId server) {
+    fleet.server(server).fillDisk(true);
+    while (!isFull(server)) {
+      fleet.runUntil(fleet.planner("bulk").submit(filler, Ops.annotate("none", 1000))::isFinal);
+    }
+    fleet.runFor(Duration.ofMillis(100)); // Its groups hear of it on the next tick.
+  }
+
+  private boolean isFull(ServerId server) {
+    return fleet.server(server).metric("log_disk_full") == 1;
+  }
+}
