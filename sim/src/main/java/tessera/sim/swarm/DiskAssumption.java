@@ -59,6 +59,17 @@ final class DiskAssumption implements Observer {
     return allows(server, false);
   }
 
+  /** As {@link #allowsLosing}, for damage that recovery will notice. An old disk stays old. */
+  boolean allowsDamaging(ServerId server) {
+    History history = history(server);
+    return allows(
+        server,
+        history.old
+            && rosters.entrySet().stream()
+                .anyMatch(
+                    entry -> entry.getValue().contains(server) && history.isBad(entry.getKey())));
+  }
+
   /** If the disk may silently forget something now, counts it as old and returns true. */
   boolean allowsAgeing(ServerId server) {
     return allows(server, true);

@@ -82,7 +82,9 @@ final class ServerFaults {
    */
   static void flipBit(Stage stage, SimulatedServer victim) {
     boolean inLastWrite = stage.dice.oneIn(4);
-    if (!stage.disks.allowsAgeing(victim.id())) {
+    if (!(inLastWrite
+        ? stage.disks.allowsAgeing(victim.id())
+        : stage.disks.allowsDamaging(victim.id()))) {
       return;
     }
     // Hidden damage could later cost a group that does not exist yet, and is not counted.

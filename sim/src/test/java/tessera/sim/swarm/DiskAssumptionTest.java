@@ -40,6 +40,16 @@ final class DiskAssumptionTest {
   }
 
   @Test
+  void damageCountsAsLossButDoesNotMakeAnOldDiskNew() {
+    flush(1, A, B, C, D, E);
+
+    assertThat(disks.allowsAgeing(A)).isTrue();
+    assertThat(disks.allowsDamaging(A)).isTrue();
+    assertThat(disks.allowsAgeing(B)).isFalse();
+    assertThat(disks.allowsDamaging(B)).isTrue();
+  }
+
+  @Test
   void aDiskCountsUntilALaterLifeHasBeenFlushed() {
     flush(1, A, B, C, D, E);
     assertThat(disks.allowsAgeing(A)).isTrue();

@@ -1,0 +1,83 @@
+# The simulator: whole servers, a witness, and faults that aim
+
+**The problem.** The promises must hold through failures that last microseconds and combine in ways
+that no list of scenarios covers. A failure must replay, and 100,000 runs must be affordable.
+
+**Whole servers.** Simulating the group layer alone, on perfect links, would be faster. But the first
+bugs were expected where layers meet, so a simulated server is the production `Node`, encryption and
+log format included, and only sockets, files and time are replaced. Sealing and opening datagrams
+turned out to be about 6% of a run.
+
+**A witness instead of a search.** Deciding linearizability from the clients' record alone is a
+search, and edits whose answer was lost leave holes in it. Here the first replica to apply each `seq`
+names the edit, and the checkers verify that order: it is lawful under a naive model of the berth
+plan, the same on every replica, and in keeping with every answer and its time. That is linear, and
+runs at every step, so a trace ends at the event that broke the promise. Each edit carries a tag in
+its operations, by which it is known in a message or on a disk without any of the core's decoders.
+The tag also checks promise 1 directly: no edit is applied before a majority of disks have synced its
+bytes. A missing sync is thus caught at the first edit, with no need of a well-timed crash.
+
+**Aim.** Each seed draws a few kinds of fault and leaves out the rest. Some lie in wait for a cue,
+such as a sync between views or a coordinator finding its quorum. One is a plot: two majorities in
+turn that share a single server, which in between restarts, goes back to an old disk or is wiped.
+We did not measure the planted bugs below without cues or plots, so how much they help is unknown.
+
+**The disk assumption** is kept per group, the directory included, from what replicas are seen to
+do. A flipped bit was first counted as an old disk. That was too kind: the rules tolerate one old
+disk, so a replica that ignored known damage would have passed. Only a flip in the newest write, which
+no recovery can tell from a torn tail, counts as old now. Any other counts as lost.
+
+**Speed.** The first version took about 490 ms a seed, and 70% of the profile was recovery reading
+16 MiB segments of zeros at each restart. The ordinary settings are therefore simulated with 128 KiB
+segments. With that, and a faster skip over zeros, 20,000 seeds took 128 s on 11 threads of a busy
+machine (JDK 25): 70 ms a seed, for 5 simulated seconds.
+
+## What the first runs found
+
+None was a wrong answer. Of the first 1,000 seeds 30 failed, and after the first fix 24 of 20,000.
+
+- A member that leapt ahead by a snapshot kept, for ever, copies of messages that the snapshot held.
+- Members kept copies of messages that their sender had given up when *it* took a snapshot. We first
+  blamed a former sequencer that never released its entries, and that fix changed nothing.
+- One replica of three diverges while another lags. The two that disagree are both in doubt, so
+  neither gives a snapshot, so the third never catches up to testify. A member in doubt now gives its
+  log's tail however long that is. If the tail is no longer kept, the board still waits.
+
+Three were the simulator's own mistakes. A client with a 1 ms timeout retried a read from disk for
+ever. A minority was blamed for `unknown` when that timeout ended first. And divergence was expected
+to be found on an idle board, which sends nothing; boards now take an edit before they are compared.
+
+After these, seeds 1 to 20,000 passed, and reached:
+
+| path | times | share of seeds |
+| --- | ---: | ---: |
+| views installed | 878,829 | 100% |
+| half-installed view adopted | 1,884 | 6.2% |
+| suffix dropped | 4,269 | 14.4% |
+| snapshot installed | 23,444 | 40.1% |
+| quorum of a proven majority | 110,933 | 79.0% |
+| quorum of an intact majority plus one | 60,916 | 54.5% |
+| quorum of the whole roster | 25,531 | 32.2% |
+| Recheck restarted | 257 | 1.0% |
+| token passed | 15,513 | 33.4% |
+| diverged replica rebuilt | 1,227 | 3.6% |
+
+## A first trial of its teeth
+
+One-line bugs, one at a time, with seeds from 1 on:
+
+| bug | first failing seed | caught by |
+| --- | ---: | --- |
+| acknowledging before the sync | 1 | promise 1 |
+| reading without a round | 1 | linearizability |
+| serving before catching up | 1 | promise 6 |
+| cutting at the nearest report | 1 | recovery |
+| a majority of the view, not the roster | 7 | promise 1 |
+| trusting a restarted disk | 16 | promise 2 |
+| cutting by position, whatever the view | 388 | promise 2 |
+| counting an empty disk | 444 | promise 2 |
+| not logging a promise | none of 3,000 | |
+
+Skipping Recheck was not caught in a run of under three minutes. The coordinator also drops a reporter
+that it suspects, so the whole story (a report, a wipe, a flush into an earlier view, a confirmed edit,
+the other reports) must fit into the few hundred milliseconds before that. It needs a scenario.
