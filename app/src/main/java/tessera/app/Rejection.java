@@ -6,4 +6,7 @@ package tessera.app;
  * @param reason one word for programs, such as {@code overlap}
  * @param message what collided, for a person
  */
-public record Rejection(String reason, String message) {}
+public record Rejection(String reason, String message) implements HoldAttempt {
+  /** The reason for an edit that collides with a {@link Hold}. It outranks every other. */
+  public static final String HELD = "held";
+}

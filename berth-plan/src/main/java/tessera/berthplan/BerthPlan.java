@@ -2,11 +2,14 @@ package tessera.berthplan;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tessera.app.Hold;
+import tessera.app.HoldAttempt;
 import tessera.app.Rejection;
 import tessera.app.State;
 import tessera.app.StateHash;
@@ -21,6 +24,7 @@ final class BerthPlan implements State {
 
   private StateHash callsHash = StateHash.ZERO;
   private Size size = Size.EMPTY;
+  private final Holds holds = new Holds();
 
   /** What a plan can be too full of, apart from equipment. */
   record Size(int calls, int bytes) {
@@ -30,11 +34,25 @@ final class BerthPlan implements State {
   @Override
   public Optional<Rejection> apply(byte[] opsJson, long seq) {
     var draft = new Draft(this);
-    Optional<Rejection> rejection = draft.run(Parser.ops(opsJson), seq).or(draft::check);
+    Optional<Rejection> rejection = judge(Parser.ops(opsJson), seq, draft);
     if (rejection.isEmpty()) {
       draft.commit();
     }
     return rejection;
+  }
+
+  @Override
+  public HoldAttempt hold(byte[] opsJson) {
+    List<Op> ops = Parser.ops(opsJson);
+    var draft = new Draft(this);
+    // The part's seq is not known yet, so room is held for the longest that a version can be.
+    Optional<Rejection> rejection = judge(ops, Limits.MAX_INTEGER, draft);
+    return rejection.isPresent() ? rejection.get() : new HeldPart(ops, Footprint.of(ops, draft));
+  }
+
+  private Optional<Rejection> judge(List<Op> ops, long seq, Draft draft) {
+    Optional<Rejection> own = draft.run(ops, seq).or(draft::check);
+    return holds.isEmpty() ? own : holds.collision(Footprint.of(ops, draft), this).or(() -> own);
   }
 
   @Override
@@ -95,5 +113,36 @@ final class BerthPlan implements State {
 
   private static Predicate<Booking> placeOf(byte[] id) {
     return booking -> booking.compareId(id) >= 0;
+  }
+
+  private final class HeldPart implements Hold {
+    private final List<Op> ops;
+    private final Footprint footprint;
+
+    HeldPart(List<Op> ops, Footprint footprint) {
+      this.ops = ops;
+      this.footprint = footprint;
+      holds.add(footprint);
+    }
+
+    @Override
+    public void apply(long seq) {
+      release();
+      var draft = new Draft(BerthPlan.this);
+      draft
+          .run(ops, seq)
+          .or(draft::check)
+          .ifPresent(
+              rejection -> {
+                throw new IllegalStateException(
+                    "a held part does not apply: " + rejection.message());
+              });
+      draft.commit();
+    }
+
+    @Override
+    public void release() {
+      holds.remove(footprint);
+    }
   }
 }

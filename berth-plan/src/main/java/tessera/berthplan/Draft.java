@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
@@ -38,6 +39,7 @@ final class Draft {
   private final Map<String, Change> changes = new LinkedHashMap<>();
   private int grownCalls;
   private int grownCallBytes;
+  private Growth peak = Growth.NONE;
 
   Draft(BerthPlan plan) {
     this.plan = plan;
@@ -123,6 +125,13 @@ final class Draft {
 
   private Optional<Rejection> checkRoom() {
     BerthPlan.Size size = size();
+    peak =
+        peak.max(
+            new Growth(
+                grownCalls,
+                size.bytes() - plan.size().bytes(),
+                berths.grownCount(),
+                cranes.grownCount()));
     if (size.calls() > Limits.MAX_CALLS) {
       return Rejections.full(Limits.MAX_CALLS, "calls");
     }
@@ -163,7 +172,17 @@ final class Draft {
     plan.setSize(size());
   }
 
-  private List<Call> written() {
+  Growth peak() {
+    return peak;
+  }
+
+  /** The calls that the edit names, as the plan has them. */
+  List<Call> replaced() {
+    return changes.values().stream().map(change -> change.before).filter(Objects::nonNull).toList();
+  }
+
+  /** The calls that the edit names, as it leaves them. */
+  List<Call> written() {
     var calls = new ArrayList<Call>(changes.size());
     for (Change change : changes.values()) {
       if (change.after != null) {

@@ -29,6 +29,10 @@ final class EquipmentDraft {
     this.equipment = equipment;
   }
 
+  int grownCount() {
+    return added.size() - removed.size();
+  }
+
   int grownBytes() {
     return grownBytes;
   }
@@ -50,7 +54,7 @@ final class EquipmentDraft {
       }
       grownBytes -= PlanJson.bytesOfEquipment(name);
     }
-    return equipment.size() + added.size() - removed.size() > Limits.MAX_EQUIPMENT
+    return equipment.size() + grownCount() > Limits.MAX_EQUIPMENT
         ? Rejections.full(Limits.MAX_EQUIPMENT, equipment.kind() + "s")
         : Optional.empty();
   }

@@ -27,6 +27,10 @@ final class Rejections {
     return of("full", "a board holds at most " + limit + " " + things);
   }
 
+  static Optional<Rejection> held(String what) {
+    return of(Rejection.HELD, what + " is held by a multi-board edit that is under way; try again");
+  }
+
   static Optional<Rejection> badWindow(Call call) {
     return of(
         "bad_window",

@@ -3,22 +3,27 @@ package tessera.berthplan;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
 import net.jqwik.api.Combinators;
 import net.jqwik.api.EdgeCasesMode;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
 import net.jqwik.api.RandomDistribution;
 import net.jqwik.api.Tuple;
 import net.jqwik.api.statistics.Statistics;
+import tessera.app.Hold;
 import tessera.app.Rejection;
 import tessera.app.State;
 import tessera.app.StateHash;
@@ -76,6 +81,77 @@ class BerthPlanPropertiesTest {
                     "unequipped",
                     "overlap")
                 .forEach(outcome -> coverage.check(outcome).count(count -> count >= 20)));
+  }
+
+  /**
+   * Parts are held, applied and released in any order, among other edits. The naive plan knows
+   * nothing of holds, and must accept each part at the moment when it is applied.
+   */
+  @Property(tries = 1_000, edgeCases = EdgeCasesMode.NONE)
+  void aHeldPartAlwaysApplies(
+      @ForAll("edits") List<List<Map<String, Object>>> edits, @ForAll long seed) {
+    var random = new Random(seed);
+    State plan = app.create(INIT.getBytes(UTF_8));
+    var model = new NaivePlan(JSON.readTree(plan.toJson()));
+    var parts = new ArrayList<byte[]>();
+    var holds = new ArrayList<Hold>();
+    int seq = 0;
+    for (var edit : edits) {
+      byte[] ops = JSON.writeValueAsBytes(edit);
+      if (random.nextBoolean()) {
+        if (plan.hold(ops) instanceof Hold hold) {
+          parts.add(ops);
+          holds.add(hold);
+        }
+      } else {
+        Optional<String> reason = plan.apply(ops, seq + 1).map(Rejection::reason);
+        if (reason.equals(Optional.of(Rejection.HELD))) {
+          assertThat(holds).isNotEmpty();
+          Statistics.collect("held");
+        } else {
+          assertThat(model.apply(JSON.readTree(ops), seq + 1)).isEqualTo(reason);
+        }
+        seq += reason.isEmpty() ? 1 : 0;
+      }
+      if (random.nextInt(10) == 0) {
+        plan = app.restore(plan.toJson());
+        for (int i = 0; i < parts.size(); i++) {
+          holds.set(i, (Hold) plan.hold(parts.get(i)));
+        }
+      }
+      if (!holds.isEmpty() && random.nextInt(12) == 0) {
+        int which = random.nextInt(holds.size());
+        Statistics.collect(holds.size() > 1 ? "ended among others" : "ended alone");
+        byte[] part = parts.remove(which);
+        if (random.nextInt(3) == 0) {
+          holds.remove(which).release();
+        } else {
+          holds.remove(which).apply(++seq);
+          assertThat(model.apply(JSON.readTree(part), seq)).isEmpty();
+        }
+      }
+      assertThat(JSON.readTree(plan.toJson()).equals(model.state())).isTrue();
+    }
+    Statistics.coverage(
+        coverage ->
+            List.of("held", "ended among others")
+                .forEach(label -> coverage.check(label).count(count -> count >= 100)));
+  }
+
+  @Example
+  void aHoldKeepsRoomForWhatItWillAdd() {
+    String berths =
+        IntStream.range(1, Limits.MAX_EQUIPMENT)
+            .mapToObj(i -> "\"B" + i + "\"")
+            .collect(Collectors.joining(","));
+    State plan = app.create(("{\"berths\": [" + berths + "]}").getBytes(UTF_8));
+    byte[] other = "[{\"op\": \"equip\", \"addBerths\": [\"other\"]}]".getBytes(UTF_8);
+
+    var hold = (Hold) plan.hold("[{\"op\": \"equip\", \"addBerths\": [\"last\"]}]".getBytes(UTF_8));
+
+    assertThat(plan.apply(other, 1).map(Rejection::reason)).contains(Rejection.HELD);
+    hold.apply(1);
+    assertThat(plan.apply(other, 2).map(Rejection::reason)).contains("full");
   }
 
   @Property(tries = 20)

@@ -2,6 +2,7 @@ package tessera.api;
 
 import java.util.List;
 import java.util.Map;
+import tessera.app.Rejection;
 
 /** How a {@link Request} ended. */
 public sealed interface Answer {
@@ -9,7 +10,15 @@ public sealed interface Answer {
   record Confirmed(Map<String, Long> seqs) implements Answer {}
 
   /** Final: applied nowhere, for a reason that was true of {@code board} at {@code seq}. */
-  record Rejected(String board, long seq, String reason, String message) implements Answer {}
+  record Rejected(String board, long seq, String reason, String message) implements Answer {
+    /** The reason when one of an edit's boards did not answer in time, or is in doubt. */
+    public static final String ABORTED = "aborted";
+
+    /** Whether it says nothing against the edit itself, which may well succeed under a new name. */
+    public boolean isWorthRetrying() {
+      return reason.equals(Rejection.HELD) || reason.equals(ABORTED);
+    }
+  }
 
   /** This attempt had no effect, and never will. */
   record Refused(Refused.Reason reason, String message, int retryAfterMillis) implements Answer {
@@ -17,7 +26,8 @@ public sealed interface Answer {
     public enum Reason {
       NO_MAJORITY,
       OVERLOADED,
-      CATCHING_UP
+      CATCHING_UP,
+      IN_DOUBT
     }
   }
 
@@ -46,6 +56,22 @@ public sealed interface Answer {
 
   /** A read's answer. */
   record Found(Event.Snapshot snapshot) implements Answer {}
+
+  /** Several boards as one cut, in the order asked. */
+  record Cut(List<Event.Snapshot> boards) implements Answer {}
+
+  /** A board's yes to a {@link Step.Ask} or a {@link Step.Fence}. */
+  record Voted(long timestamp) implements Answer {}
+
+  /** What a decider tells a voter: to commit at a timestamp, or one of the two constants. */
+  record Verdict(long timestamp) implements Answer {
+    public static final Verdict RELEASE = new Verdict(0);
+    public static final Verdict WAIT = new Verdict(-1);
+
+    public static Verdict commitAt(long timestamp) {
+      return new Verdict(timestamp);
+    }
+  }
 
   /** A barrier's answer: no edit beyond {@code seq} was confirmed before it was asked. */
   record Reached(long seq) implements Answer {}

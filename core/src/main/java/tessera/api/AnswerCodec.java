@@ -19,7 +19,10 @@ public final class AnswerCodec {
     REACHED,
     EDITS,
     CREATED,
-    WATCHING
+    WATCHING,
+    CUT,
+    VOTED,
+    VERDICT
   }
 
   private AnswerCodec() {}
@@ -48,6 +51,12 @@ public final class AnswerCodec {
       out.choice(Kind.EDITS).list(edits.events(), EventCodec::writeEdit);
     } else if (answer instanceof Answer.Created created) {
       out.choice(Kind.CREATED).flag(created.fresh());
+    } else if (answer instanceof Answer.Cut cut) {
+      out.choice(Kind.CUT).list(cut.boards(), EventCodec::writeSnapshot);
+    } else if (answer instanceof Answer.Voted voted) {
+      out.choice(Kind.VOTED).number(voted.timestamp());
+    } else if (answer instanceof Answer.Verdict verdict) {
+      out.choice(Kind.VERDICT).number(verdict.timestamp());
     } else {
       invariant(answer instanceof Answer.Watching, "every answer has an encoding");
       out.choice(Kind.WATCHING);
@@ -67,6 +76,9 @@ public final class AnswerCodec {
       case EDITS -> new Answer.Edits(in.list(EventCodec::readEdit));
       case CREATED -> new Answer.Created(in.flag());
       case WATCHING -> new Answer.Watching();
+      case CUT -> new Answer.Cut(in.list(EventCodec::readSnapshot));
+      case VOTED -> new Answer.Voted(in.number());
+      case VERDICT -> new Answer.Verdict(in.number());
     };
   }
 

@@ -8,11 +8,20 @@ import tessera.base.ServerId;
 public sealed interface Event {
   String board();
 
+  /** A multi-board edit that holds something on a board, with that board's part. */
+  record Held(EditId id, byte[] opsJson) {}
+
+  /**
+   * What is held, once a hold has lasted long enough for a person to notice, and when that ends.
+   */
+  record Pending(String board, List<Held> pending) implements Event {}
+
   /** The whole board, which replaces the watcher's copy. */
-  record Snapshot(String board, long seq, StateHash hash, long view, byte[] stateJson)
+  record Snapshot(
+      String board, long seq, StateHash hash, long view, byte[] stateJson, List<Held> pending)
       implements Event {}
 
-  /** One applied edit, and the hash after it. */
+  /** One applied edit: this board's part, the hash after it, and the edit's other boards. */
   record Edit(
       String board,
       long seq,
@@ -21,7 +30,8 @@ public sealed interface Event {
       String subject,
       String client,
       long n,
-      byte[] opsJson)
+      byte[] opsJson,
+      List<String> with)
       implements Event {}
 
   /** A view that was installed after edit {@code seq}. */

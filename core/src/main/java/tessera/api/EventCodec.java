@@ -14,7 +14,8 @@ public final class EventCodec {
     EDIT,
     VIEW,
     STALLED,
-    LIVE
+    LIVE,
+    PENDING
   }
 
   private EventCodec() {}
@@ -29,6 +30,10 @@ public final class EventCodec {
       out.list(view.members(), ServerId::write);
     } else if (event instanceof Event.Stalled stalled) {
       out.choice(Kind.STALLED).string(stalled.board()).string(stalled.reason());
+    } else if (event instanceof Event.Pending pending) {
+      out.choice(Kind.PENDING)
+          .string(pending.board())
+          .list(pending.pending(), EventCodec::writeHeld);
     } else {
       invariant(event instanceof Event.Live, "every event has an encoding");
       out.choice(Kind.LIVE).string(event.board());
@@ -42,22 +47,31 @@ public final class EventCodec {
       case VIEW -> new Event.View(in.string(), in.number(), in.number(), in.list(ServerId::read));
       case STALLED -> new Event.Stalled(in.string(), in.string());
       case LIVE -> new Event.Live(in.string());
+      case PENDING -> new Event.Pending(in.string(), in.list(EventCodec::readHeld));
     };
   }
 
   static void writeSnapshot(Event.Snapshot snapshot, Encoder out) {
     writeHash(snapshot.hash(), out.string(snapshot.board()).number(snapshot.seq()));
-    out.number(snapshot.view()).bytes(snapshot.stateJson());
+    out.number(snapshot.view())
+        .bytes(snapshot.stateJson())
+        .list(snapshot.pending(), EventCodec::writeHeld);
   }
 
   static Event.Snapshot readSnapshot(Decoder in) {
-    return new Event.Snapshot(in.string(), in.number(), readHash(in), in.number(), in.bytes());
+    return new Event.Snapshot(
+        in.string(),
+        in.number(),
+        readHash(in),
+        in.number(),
+        in.bytes(),
+        in.list(EventCodec::readHeld));
   }
 
   static void writeEdit(Event.Edit edit, Encoder out) {
     writeHash(edit.hash(), out.string(edit.board()).number(edit.seq()));
     out.number(edit.view()).string(edit.subject()).string(edit.client());
-    out.number(edit.n()).bytes(edit.opsJson());
+    out.number(edit.n()).bytes(edit.opsJson()).list(edit.with(), (board, to) -> to.string(board));
   }
 
   static Event.Edit readEdit(Decoder in) {
@@ -69,7 +83,8 @@ public final class EventCodec {
         in.string(),
         in.string(),
         in.number(),
-        in.bytes());
+        in.bytes(),
+        in.list(Decoder::string));
   }
 
   private static void writeHash(StateHash hash, Encoder out) {
@@ -78,5 +93,14 @@ public final class EventCodec {
 
   private static StateHash readHash(Decoder in) {
     return new StateHash(in.fixed64(), in.fixed64());
+  }
+
+  private static void writeHeld(Event.Held held, Encoder out) {
+    held.id().write(out);
+    out.bytes(held.opsJson());
+  }
+
+  private static Event.Held readHeld(Decoder in) {
+    return new Event.Held(EditId.read(in), in.bytes());
   }
 }

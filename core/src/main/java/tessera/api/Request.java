@@ -5,7 +5,15 @@ import java.util.OptionalLong;
 import tessera.base.ServerId;
 
 /** Something that a client wants done. The gateway has checked its form and its rights. */
-public sealed interface Request {
+public sealed interface Request
+    permits Request.Edit,
+        Request.Read,
+        Request.ReadCut,
+        Request.Barrier,
+        Request.History,
+        Request.CreateBoard,
+        Request.FoundCluster,
+        Step {
   /** One board's share of an edit. */
   record Part(String board, byte[] opsJson) {}
 
@@ -20,6 +28,9 @@ public sealed interface Request {
 
   /** A read: linearizable, or with {@code atLeast} from any replica that has come so far. */
   record Read(String board, OptionalLong atLeast) implements Request {}
+
+  /** A linearizable read of several boards, in which every multi-board edit is whole or absent. */
+  record ReadCut(List<String> boards) implements Request {}
 
   /** A linearizable read of nothing but the board's {@code seq}. */
   record Barrier(String board) implements Request {}

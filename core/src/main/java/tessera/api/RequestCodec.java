@@ -15,7 +15,9 @@ public final class RequestCodec {
     BARRIER,
     HISTORY,
     CREATE_BOARD,
-    FOUND_CLUSTER
+    FOUND_CLUSTER,
+    READ_CUT,
+    STEP
   }
 
   private RequestCodec() {}
@@ -36,6 +38,10 @@ public final class RequestCodec {
       out.choice(Kind.CREATE_BOARD).string(create.board()).string(create.app());
       out.number(create.replicas()).string(create.affinity());
       out.list(create.servers(), ServerId::write).bytes(create.initJson());
+    } else if (request instanceof Request.ReadCut cut) {
+      out.choice(Kind.READ_CUT).list(cut.boards(), (board, to) -> to.string(board));
+    } else if (request instanceof Step step) {
+      step.write(out.choice(Kind.STEP));
     } else {
       invariant(request instanceof Request.FoundCluster, "every request has an encoding");
       out.choice(Kind.FOUND_CLUSTER);
@@ -64,6 +70,8 @@ public final class RequestCodec {
               in.list(ServerId::read),
               in.bytes());
       case FOUND_CLUSTER -> new Request.FoundCluster();
+      case READ_CUT -> new Request.ReadCut(in.list(Decoder::string));
+      case STEP -> Step.read(in);
     };
   }
 

@@ -31,6 +31,7 @@ public interface Service {
       @Nullable ServerId sequencer,
       long seq,
       StateHash hash,
+      int pending,
       String status) {}
 
   /** Answers exactly once, within the timeout, forwarding the request if it must. */

@@ -3,13 +3,16 @@ package tessera.board;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
 import tessera.app.App;
+import tessera.app.BadInputException;
 
 /** The kinds of board that this server can hold. */
-final class Apps {
+public final class Apps {
   private final Map<String, App> byName = new HashMap<>();
 
-  Apps(List<App> apps) {
+  public Apps(List<App> apps) {
     apps.forEach(app -> byName.put(app.name(), app));
   }
 
@@ -20,5 +23,22 @@ final class Apps {
       throw new IllegalStateException("this server lacks the app '" + name + "' of a board");
     }
     return app;
+  }
+
+  /** Why no board of this kind could make sense of the operations, or null if one could. */
+  public @Nullable Answer validate(String app, byte[] opsJson) {
+    App named = named(app);
+    try {
+      named.validate(opsJson);
+      return null;
+    } catch (BadInputException e) {
+      return malformed(String.valueOf(e.getMessage()));
+    } catch (RuntimeException e) {
+      return malformed("the application could not read the operations: " + e);
+    }
+  }
+
+  private static Answer malformed(String message) {
+    return new Answer.Invalid(Answer.Invalid.Reason.MALFORMED, message);
   }
 }

@@ -2,6 +2,7 @@ package tessera.board;
 
 import static tessera.base.Invariants.invariant;
 
+import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -12,6 +13,7 @@ import tessera.api.Answer;
 import tessera.api.Event;
 import tessera.api.Request;
 import tessera.api.Service;
+import tessera.api.Step;
 import tessera.app.App;
 import tessera.app.State;
 import tessera.app.StateHash;
@@ -21,8 +23,6 @@ import tessera.base.Member;
 import tessera.group.Application;
 import tessera.group.Group;
 import tessera.group.View;
-import tessera.log.Log;
-import tessera.runtime.Clock;
 
 /**
  * This server's replica of one board.
@@ -37,12 +37,14 @@ public final class Board implements Application {
   private static final int SNAPSHOT_FORMAT = 1;
 
   private final Group group;
-  private final Apps apps;
-  private final Counters counters;
+  private final Shared shared;
   private final Consumer<Board> listener;
   private final History history;
-  private final Edits edits;
+  private final Tickets tickets;
   private final Reads reads;
+  private final Steps steps;
+  private final Edits edits;
+  private final Vigil vigil;
   private final Watchers watchers;
 
   // Replicated.
@@ -52,22 +54,17 @@ public final class Board implements Application {
   private boolean creating;
   private boolean closed;
 
-  Board(
-      Group group,
-      Apps apps,
-      Log log,
-      FloorClock floorClock,
-      Clock clock,
-      Counters counters,
-      Consumer<Board> listener) {
+  Board(Group group, Shared shared, Consumer<Board> listener) {
     this.group = group;
-    this.apps = apps;
-    this.counters = counters;
+    this.shared = shared;
     this.listener = listener;
-    this.history = new History(group, log, counters);
-    this.edits = new Edits(group, floorClock, counters);
-    this.reads = new Reads(this, history, counters);
-    this.watchers = new Watchers(this, history, clock, counters);
+    this.history = new History(group, shared.log(), shared.counters());
+    this.tickets = new Tickets(group);
+    this.reads = new Reads(this, history, shared.counters());
+    this.steps = new Steps(this, tickets, reads, shared.apps());
+    this.edits = new Edits(this, tickets, steps, shared);
+    this.vigil = new Vigil(this, steps, shared);
+    this.watchers = new Watchers(this, history, shared.clock(), shared.counters());
   }
 
   public Group group() {
@@ -80,25 +77,35 @@ public final class Board implements Application {
 
   /** Empty until the board is created. */
   public String name() {
-    return machine == null ? "" : machine.name();
+    return machine == null ? "" : machine.content().name();
   }
 
   /** Empty until the board is created. */
   public String app() {
-    return machine == null ? "" : machine.app().name();
+    return machine == null ? "" : machine.content().app().name();
   }
 
   public long seq() {
-    return machine == null ? 0 : machine.seq();
+    return machine == null ? 0 : machine.content().seq();
   }
 
   public StateHash hash() {
-    return machine == null ? StateHash.ZERO : machine.state().hash();
+    return machine == null ? StateHash.ZERO : machine.content().state().hash();
   }
 
   /** The state of a created board, to be looked at only. A restore replaces the object. */
   public State state() {
-    return created().state();
+    return machine().content().state();
+  }
+
+  /** The multi-board edits that hold something here, oldest first. */
+  public List<Event.Held> pending() {
+    return machine == null ? List.of() : machine.claims().pending().map(Claim::toHeld).toList();
+  }
+
+  /** Whether it has voted for a multi-board edit, and has long been waiting for the outcome. */
+  public boolean isInDoubt() {
+    return vigil.isInDoubt();
   }
 
   /** Multicasts the board's first message, unless it is created or one is on its way. */
@@ -109,10 +116,22 @@ public final class Board implements Application {
     }
   }
 
-  /** The answer is "unknown" if the replica stalls while the edit is in flight. */
+  /**
+   * Takes an edit whose first part is this board's. If it has others, this board decides it. The
+   * answer is "unknown" if the replica stalls while the edit is in flight.
+   */
   public void edit(Request.Edit edit, Consumer<Answer> answer) {
     if (canAnswer()) {
-      edits.submit(created(), edit, answer);
+      edits.submit(edit, answer);
+    } else {
+      answer.accept(refusal());
+    }
+  }
+
+  /** Takes another board's step in a multi-board edit or read. */
+  public void step(Step step, Consumer<Answer> answer) {
+    if (canAnswer()) {
+      steps.serve(step, answer);
     } else {
       answer.accept(refusal());
     }
@@ -149,10 +168,16 @@ public final class Board implements Application {
     Message message = Message.read(bytes);
     if (message instanceof Message.Create create) {
       onCreate(create);
-    } else if (message instanceof Message.Edit edit && machine != null) {
-      Answer answer = onEdit(machine, edit, position, bytes.length);
+    } else if (machine != null) {
+      Answer answer = machine.deliver(message, position);
+      if (answer instanceof Answer.Rejected) {
+        shared.counters().rejected().increment();
+      }
+      if (!(message instanceof Message.Edit)) {
+        onClaimsChanged();
+      }
       if (ticket != NO_TICKET) {
-        edits.onDelivered(ticket, answer);
+        tickets.onDelivered(ticket, answer);
       }
     }
   }
@@ -162,11 +187,13 @@ public final class Board implements Application {
     if (machine != null) {
       return;
     }
-    App app = apps.named(create.app());
+    App app = shared.apps().named(create.app());
     try {
-      machine = new Machine(create.name(), app, app.create(create.initJson()));
+      var content =
+          new Content(create.name(), app, app.create(create.initJson()), 0, new Recorder());
+      machine = new Machine(content, new Outcomes(), steps::onTurn);
     } catch (RuntimeException e) {
-      counters.appFailures().increment();
+      shared.counters().appFailures().increment();
       LOG.error("app {} could not make board {}", app.name(), create.name(), e);
       return;
     }
@@ -174,36 +201,12 @@ public final class Board implements Application {
     listener.accept(this);
   }
 
-  private Answer onEdit(Machine current, Message.Edit edit, long position, int messageBytes) {
-    long seqBefore = current.seq();
-    StateHash hashBefore = hash();
-    Answer answer = current.deliver(edit);
-    if (current.seq() > seqBefore) {
-      counters.applied().increment();
-      var note = new Note(position, messageBytes, view, hash());
-      history.onApplied(current.seq(), note);
-      if (watchers.size() > 0) {
-        watchers.onEdit(note.toEvent(current.name(), current.seq(), edit));
-      }
-    } else if (answer instanceof Answer.Rejected rejected) {
-      counters.rejected().increment();
-      if (rejected.reason().equals(Machine.APP_FAILED)) {
-        counters.appFailures().increment();
-      }
-      // An application that threw half way left its mark on every replica alike.
-      if (!hash().equals(hashBefore)) {
-        watchers.onStateReplaced();
-      }
-    }
-    return answer;
-  }
-
   @Override
   public void onView(long position, View installed) {
     view = installed.number();
     if (machine != null) {
       var members = installed.members().stream().map(Member::server).toList();
-      watchers.onView(new Event.View(machine.name(), view, machine.seq(), members));
+      watchers.onView(new Event.View(name(), view, seq(), members));
     }
     listener.accept(this);
   }
@@ -223,7 +226,10 @@ public final class Board implements Application {
     invariant(in.number() == SNAPSHOT_FORMAT, "a board's snapshot is in a known format");
     boolean hadPast = machine != null;
     view = in.number();
-    machine = in.flag() ? Machine.read(in, apps) : null;
+    machine =
+        in.flag()
+            ? Machine.read(Content.read(in, shared.apps(), new Recorder()), in, steps::onTurn)
+            : null;
     creating = false;
     if (hadPast) {
       // The notes lead to messages that the group has dropped, and may tell of a diverged past.
@@ -232,10 +238,14 @@ public final class Board implements Application {
       history.onStartedAt(seq(), hash());
     }
     watchers.onStateReplaced();
+    steps.abandon("this replica fell behind its group");
     if (canTakeEdits()) {
-      edits.onRestored(created());
+      tickets.onRestored(machine());
     } else {
-      edits.abandon("this replica fell behind its group");
+      tickets.abandon("this replica fell behind its group");
+    }
+    if (machine != null) {
+      onClaimsChanged();
     }
     listener.accept(this);
   }
@@ -250,7 +260,7 @@ public final class Board implements Application {
   @Override
   public void onStatusChanged() {
     if (!canTakeEdits()) {
-      edits.abandon("this replica lost touch with its group while the edit was under way");
+      abandon("this replica lost touch with its group while the edit was under way");
     }
     watchers.onStatusChanged();
     listener.accept(this);
@@ -260,7 +270,8 @@ public final class Board implements Application {
     closed = true;
     watchers.close();
     history.erase();
-    edits.abandon("this replica was dissolved while the edit was under way");
+    vigil.close();
+    abandon("this replica was dissolved while the edit was under way");
     reads.close();
   }
 
@@ -282,18 +293,64 @@ public final class Board implements Application {
   }
 
   Event.Snapshot toEvent() {
-    return new Event.Snapshot(name(), seq(), hash(), view, state().toJson());
+    return new Event.Snapshot(name(), seq(), hash(), view, state().toJson(), pending());
   }
 
   int rememberedEntries() {
     return machine == null ? 0 : machine.outcomes().entries();
   }
 
-  private boolean canTakeEdits() {
+  int openMultiBoardEntries() {
+    return machine == null ? 0 : machine.claims().all().size() + machine.decisions().size();
+  }
+
+  boolean canTakeEdits() {
     return canAnswer() && !isStalled();
   }
 
-  private Machine created() {
+  Machine machine() {
     return Objects.requireNonNull(machine, "the board is not created yet");
+  }
+
+  /** Time has passed with claims open, or just after the last one ended. */
+  void onVigil(boolean isLingering) {
+    reads.reconsider();
+    watchers.onVigil(isLingering);
+  }
+
+  private void onClaimsChanged() {
+    vigil.onClaimsChanged();
+    reads.reconsider();
+  }
+
+  private void abandon(String why) {
+    tickets.abandon(why);
+    steps.abandon(why);
+    reads.reconsider();
+  }
+
+  /** Passes each change of the content on to the history and the watchers. */
+  private final class Recorder implements Content.Observer {
+    /** About what a message takes beside its operations. */
+    private static final int ENVELOPE_BYTES = 64;
+
+    @Override
+    public void onApplied(Part part) {
+      shared.counters().applied().increment();
+      var note = new Note(part.position(), ENVELOPE_BYTES + part.opsJson().length, view, hash());
+      history.onApplied(seq(), note);
+      if (watchers.size() > 0) {
+        watchers.onEdit(note.toEvent(name(), seq(), part));
+      }
+    }
+
+    /** An application that threw half way has left its mark on every replica alike. */
+    @Override
+    public void onAppFailed(boolean stateChanged) {
+      shared.counters().appFailures().increment();
+      if (stateChanged) {
+        watchers.onStateReplaced();
+      }
+    }
   }
 }

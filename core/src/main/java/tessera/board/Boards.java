@@ -20,20 +20,24 @@ import tessera.runtime.Clock;
 
 /** The table of this server's replicas, and what they share. */
 public final class Boards {
-  private final Apps apps;
-  private final Log log;
-  private final FloorClock floorClock;
-  private final Clock clock;
-  private final Counters counters;
+  private final Shared shared;
   private final Map<GroupId, Board> byId = new LinkedHashMap<>();
   private final List<Consumer<Board>> listeners = new ArrayList<>();
 
-  public Boards(List<App> apps, Log log, Liveness liveness, Clock clock, Metrics metrics) {
-    this.apps = new Apps(apps);
-    this.log = log;
-    this.floorClock = new FloorClock(liveness, clock);
-    this.clock = clock;
-    this.counters = Counters.in(metrics);
+  public Boards(
+      List<App> apps, Log log, Liveness liveness, Courier courier, Clock clock, Metrics metrics) {
+    this.shared =
+        new Shared(
+            new Apps(apps),
+            log,
+            clock,
+            new FloorClock(liveness, clock),
+            courier,
+            Counters.in(metrics));
+    metrics.gauge(
+        "multi_board_open",
+        "Holds, receipts and commits of multi-board edits that are not finished.",
+        () -> byId.values().stream().mapToLong(Board::openMultiBoardEntries).sum());
     metrics.gauge(
         "remembered_outcomes",
         "Outcomes and clients that this server's replicas remember, to apply edits once.",
@@ -42,7 +46,7 @@ public final class Boards {
 
   /** Makes the application of a replica that has just come to be. */
   public Board open(Group group) {
-    var board = new Board(group, apps, log, floorClock, clock, counters, this::tellListeners);
+    var board = new Board(group, shared, this::tellListeners);
     invariant(byId.put(group.id(), board) == null, "a server has one replica of a group");
     return board;
   }

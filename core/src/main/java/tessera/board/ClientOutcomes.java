@@ -2,7 +2,8 @@ package tessera.board;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import tessera.app.Rejection;
+import tessera.api.Answer;
+import tessera.api.AnswerCodec;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 
@@ -21,7 +22,7 @@ final class ClientOutcomes {
   private long[] ns = new long[MIN_CAPACITY];
   private long[] seqs = new long[MIN_CAPACITY];
   private long[] expiries = new long[MIN_CAPACITY];
-  private @Nullable Rejection[] rejections = new Rejection[MIN_CAPACITY];
+  private @Nullable Answer[] others = new Answer[MIN_CAPACITY];
   private int start;
   private int end;
 
@@ -51,7 +52,7 @@ final class ClientOutcomes {
 
   @Nullable Outcome find(long n) {
     int index = Arrays.binarySearch(ns, start, end, n);
-    return index < 0 ? null : new Outcome(seqs[index], rejections[index]);
+    return index < 0 ? null : new Outcome(seqs[index], others[index]);
   }
 
   /** Adds the outcome of an edit that has none. */
@@ -64,13 +65,24 @@ final class ClientOutcomes {
       System.arraycopy(ns, index, ns, index + 1, end - index);
       System.arraycopy(seqs, index, seqs, index + 1, end - index);
       System.arraycopy(expiries, index, expiries, index + 1, end - index);
-      System.arraycopy(rejections, index, rejections, index + 1, end - index);
+      System.arraycopy(others, index, others, index + 1, end - index);
     }
     end++;
     ns[index] = n;
     seqs[index] = outcome.seq();
     expiries[index] = expiresMillis;
-    rejections[index] = outcome.rejection();
+    others[index] = outcome.other();
+    expiryMillis = Math.max(expiryMillis, expiresMillis);
+  }
+
+  /**
+   * Makes whatever stands for this edit, its outcome or the settled mark, last at least so long.
+   */
+  void keep(long n, long expiresMillis) {
+    int index = Arrays.binarySearch(ns, start, end, n);
+    if (index >= 0) {
+      expiries[index] = Math.max(expiries[index], expiresMillis);
+    }
     expiryMillis = Math.max(expiryMillis, expiresMillis);
   }
 
@@ -78,7 +90,7 @@ final class ClientOutcomes {
   void trim(long settledNow, long floorMillis) {
     settled = Math.max(settled, settledNow);
     while (start < end && (ns[start] <= settled || expiries[start] < floorMillis)) {
-      rejections[start++] = null;
+      others[start++] = null;
     }
     if (ns.length > 8 * Math.max(MIN_CAPACITY, size())) {
       resize();
@@ -90,7 +102,7 @@ final class ClientOutcomes {
     ns = Arrays.copyOfRange(ns, start, limit);
     seqs = Arrays.copyOfRange(seqs, start, limit);
     expiries = Arrays.copyOfRange(expiries, start, limit);
-    rejections = Arrays.copyOfRange(rejections, start, limit);
+    others = Arrays.copyOfRange(others, start, limit);
     end -= start;
     start = 0;
   }
@@ -101,10 +113,10 @@ final class ClientOutcomes {
     out.number(settled).number(expiryMillis).number(size());
     for (int i = start; i < end; i++) {
       out.number(difference(ns, i)).number(difference(seqs, i)).number(difference(expiries, i));
-      Rejection rejection = rejections[i];
-      out.flag(rejection != null);
-      if (rejection != null) {
-        out.string(rejection.reason()).string(rejection.message());
+      Answer other = others[i];
+      out.flag(other != null);
+      if (other != null) {
+        AnswerCodec.write(other, out);
       }
     }
   }
@@ -124,8 +136,7 @@ final class ClientOutcomes {
       n += in.number();
       seq += in.number();
       expiresMillis += in.number();
-      Rejection rejection = in.flag() ? new Rejection(in.string(), in.string()) : null;
-      client.add(n, new Outcome(seq, rejection), expiresMillis);
+      client.add(n, new Outcome(seq, in.flag() ? AnswerCodec.read(in) : null), expiresMillis);
     }
     return client;
   }

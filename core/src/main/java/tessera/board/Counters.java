@@ -10,7 +10,10 @@ record Counters(
     Counter appFailures,
     Counter overloads,
     Counter historyMisses,
-    Counter backlogOverflows) {
+    Counter backlogOverflows,
+    Counter reminders,
+    Counter commitsResumed,
+    Counter doubts) {
   static Counters in(Metrics metrics) {
     return new Counters(
         metrics.counter("edits_applied_total", "Edits that this server's replicas applied."),
@@ -20,6 +23,12 @@ record Counters(
         metrics.counter("history_misses_total", "Reads of history that was no longer kept."),
         metrics.counter(
             "watch_backlog_overflows_total",
-            "Catch-ups that the board outran, ending in a snapshot."));
+            "Catch-ups that the board outran, ending in a snapshot."),
+        metrics.counter(
+            "votes_repeated_total", "Reminders sent to the deciders of multi-board edits."),
+        metrics.counter(
+            "commits_resumed_total", "Resends that found their edit committed but unfinished."),
+        metrics.counter(
+            "doubts_total", "Times that a replica came to be in doubt about a multi-board edit."));
   }
 }

@@ -80,8 +80,10 @@ final class HistoryPage {
 
   private void onMessage(int index, byte @Nullable [] message) {
     inFlight--;
-    if (message != null && Message.read(message) instanceof Message.Edit edit) {
-      events.set(index, notes.get(index).toEvent(board, after + 1 + index, edit));
+    Note note = notes.get(index);
+    Part part = message == null ? null : Part.in(Message.read(message), note.position());
+    if (part != null) {
+      events.set(index, note.toEvent(board, after + 1 + index, part));
     } else {
       hasHole = true;
     }

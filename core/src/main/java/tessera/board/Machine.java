@@ -1,114 +1,120 @@
 package tessera.board;
 
-import java.util.Optional;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
-import tessera.app.App;
-import tessera.app.Rejection;
-import tessera.app.State;
+import tessera.api.EditId;
+import tessera.api.Step;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 
 /** A created board as a state machine: a function of the messages delivered, and nothing else. */
 final class Machine {
-  /** The reason given for an edit on which the application threw. */
-  static final String APP_FAILED = "app_failed";
-
-  private static final Logger LOG = LoggerFactory.getLogger(Machine.class);
-
-  private final String name;
-  private final App app;
-  private final State state;
+  private final Content content;
   private final Outcomes outcomes;
-  private long seq;
-  private boolean failureLogged;
+  private final Claims claims;
+  private final Decisions decisions;
+  private final Consumer<Claim> onTurn;
 
-  Machine(String name, App app, State state) {
-    this(name, app, state, new Outcomes(), 0);
-  }
-
-  private Machine(String name, App app, State state, Outcomes outcomes, long seq) {
-    this.name = name;
-    this.app = app;
-    this.state = state;
+  /** The listener is told of each claim whose turn came, while the state is as that left it. */
+  Machine(Content content, Outcomes outcomes, Consumer<Claim> onTurn) {
+    this.content = content;
     this.outcomes = outcomes;
-    this.seq = seq;
+    this.onTurn = onTurn;
+    this.claims = new Claims(content, this::onTurn);
+    this.decisions = new Decisions(content, claims, outcomes);
   }
 
-  String name() {
-    return name;
-  }
-
-  App app() {
-    return app;
-  }
-
-  State state() {
-    return state;
+  Content content() {
+    return content;
   }
 
   Outcomes outcomes() {
     return outcomes;
   }
 
-  long seq() {
-    return seq;
+  Claims claims() {
+    return claims;
   }
 
-  /** Judges one attempt. It was applied just now if {@link #seq} has grown. */
-  Answer deliver(Message.Edit edit) {
-    outcomes.raiseFloor(edit.floorMillis());
-    Outcome outcome = outcomes.find(edit.client(), edit.n());
-    if (outcome != null) {
-      return outcome.toAnswer(name);
-    }
-    if (outcomes.isSettled(edit.client(), edit.n())) {
-      return new Answer.Invalid(
-          Answer.Invalid.Reason.SETTLED,
-          "this client has settled edit " + edit.n() + "; give a new edit a new n");
-    }
-    if (outcomes.isExpired(edit.atMillis())) {
-      return new Answer.Invalid(
-          Answer.Invalid.Reason.EXPIRED,
-          "'at' is older than what the board remembers; its history tells what became of the edit");
-    }
-    Optional<Rejection> rejection = apply(edit.opsJson());
-    if (rejection.isEmpty()) {
-      seq++;
-    }
-    outcome = new Outcome(seq, rejection.orElse(null));
-    outcomes.remember(edit, outcome);
-    return outcome.toAnswer(name);
+  Decisions decisions() {
+    return decisions;
   }
 
-  /**
-   * The edit is in every replica's log. If its exception escaped, it would stop them all, with all
-   * their other boards, and again at each restart.
-   */
-  private Optional<Rejection> apply(byte[] opsJson) {
-    try {
-      return state.apply(opsJson, seq + 1);
-    } catch (RuntimeException e) {
-      if (!failureLogged) {
-        failureLogged = true;
-        LOG.error("app {} threw on an edit of board {} at seq {}", app.name(), name, seq, e);
+  /** The edit's final answer, if this replica has come to it. */
+  @Nullable Answer outcomeOf(EditId id) {
+    Outcome outcome = outcomes.find(id);
+    return outcome == null ? null : outcome.toAnswer(content.name());
+  }
+
+  /** Acts on any message but the board's first, and gives what its sender is to be told. */
+  Answer deliver(Message message, long position) {
+    if (message instanceof Message.Edit edit) {
+      Answer earlier = judgedBefore(edit);
+      if (earlier instanceof Answer.Verdict) {
+        return new Answer.Unknown("a multi-board edit of this name is under way");
       }
-      // The text is replicated state, and an exception's own message may differ between JVMs.
-      return Optional.of(
-          new Rejection(APP_FAILED, "the application failed on this edit; see the server's log"));
+      return earlier != null ? earlier : apply(edit, position);
     }
+    if (message instanceof Message.Decide decide) {
+      Answer earlier = judgedBefore(decide.own());
+      return earlier != null ? earlier : decisions.decide(decide, position);
+    }
+    return onStep(((Message.Asked) message).step(), position);
   }
 
   void write(Encoder out) {
-    out.string(name).string(app.name()).bytes(state.toJson());
+    content.write(out);
     outcomes.write(out);
-    out.number(seq);
+    claims.write(out);
+    decisions.write(out);
   }
 
-  static Machine read(Decoder in, Apps apps) {
-    String name = in.string();
-    App app = apps.named(in.string());
-    return new Machine(name, app, app.restore(in.bytes()), Outcomes.read(in), in.number());
+  static Machine read(Content content, Decoder in, Consumer<Claim> onTurn) {
+    var machine = new Machine(content, Outcomes.read(in), onTurn);
+    machine.claims.read(in);
+    machine.decisions.read(in);
+    return machine;
+  }
+
+  private @Nullable Answer judgedBefore(Message.Edit edit) {
+    outcomes.raiseFloor(edit.floorMillis());
+    Commitment commitment = decisions.find(edit.id());
+    return commitment != null
+        ? Answer.Verdict.commitAt(commitment.timestamp())
+        : outcomes.recall(edit.id(), edit.atMillis(), content.name());
+  }
+
+  private Answer apply(Message.Edit edit, long position) {
+    Outcome outcome =
+        content
+            .apply(new Part(edit.id(), edit.opsJson(), List.of(), position))
+            .map(rejection -> Outcome.of(content.toAnswer(rejection)))
+            .orElseGet(() -> Outcome.appliedAt(content.seq()));
+    outcomes.remember(edit.id(), edit.atMillis(), edit.settled(), outcome);
+    return outcome.toAnswer(content.name());
+  }
+
+  private Answer onStep(Step step, long position) {
+    if (step instanceof Step.Ask ask) {
+      return claims.onAsk(ask, position);
+    } else if (step instanceof Step.Fence fence) {
+      return claims.onFence(fence.id());
+    } else if (step instanceof Step.Remind remind) {
+      return decisions.onRemind(remind);
+    } else if (step instanceof Step.Commit commit) {
+      claims.commit(commit.vote(), commit.timestamp());
+    } else {
+      claims.release(((Step.Release) step).vote());
+    }
+    return new Answer.Reached(content.seq());
+  }
+
+  private void onTurn(Claim claim) {
+    if (!claim.isFence() && claim.decider() == null) {
+      decisions.onApplied(claim.part().id(), claim.seq());
+    }
+    onTurn.accept(claim);
   }
 }

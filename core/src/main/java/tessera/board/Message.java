@@ -1,5 +1,11 @@
 package tessera.board;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
+import tessera.api.AnswerCodec;
+import tessera.api.EditId;
+import tessera.api.Step;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 
@@ -8,7 +14,9 @@ sealed interface Message {
   /** The first field of every message. New kinds go last. */
   enum Kind {
     CREATE,
-    EDIT
+    EDIT,
+    DECIDE,
+    STEP
   }
 
   byte[] toBytes();
@@ -17,9 +25,13 @@ sealed interface Message {
     var in = new Decoder(bytes);
     return switch (in.choice(Kind.values())) {
       case CREATE -> new Create(in.string(), in.string(), in.bytes());
-      case EDIT ->
-          new Edit(
-              ClientId.read(in), in.number(), in.number(), in.number(), in.number(), in.bytes());
+      case EDIT -> Edit.read(in);
+      case DECIDE ->
+          new Decide(
+              Edit.read(in),
+              in.list(Vote::read),
+              in.flag() && AnswerCodec.read(in) instanceof Answer.Rejected no ? no : null);
+      case STEP -> new Asked(Step.read(in));
     };
   }
 
@@ -36,15 +48,49 @@ sealed interface Message {
    *
    * @param floorMillis how far its sender thinks that the floor on {@code at} may rise
    */
-  record Edit(
-      ClientId client, long n, long atMillis, long settled, long floorMillis, byte[] opsJson)
+  record Edit(EditId id, long atMillis, long settled, long floorMillis, byte[] opsJson)
+      implements Message {
+    static Edit read(Decoder in) {
+      return new Edit(EditId.read(in), in.number(), in.number(), in.number(), in.bytes());
+    }
+
+    @Override
+    public byte[] toBytes() {
+      return writeAs(Kind.EDIT).toBytes();
+    }
+
+    private Encoder writeAs(Kind kind) {
+      var out = new Encoder(opsJson.length + 128).choice(kind);
+      id.write(out);
+      return out.number(atMillis).number(settled).number(floorMillis).bytes(opsJson);
+    }
+  }
+
+  /**
+   * One attempt at a multi-board edit that this board decides, once the others have been asked.
+   *
+   * @param own the edit, with this board's part
+   * @param objection the weightiest "no", or null if every other board voted yes
+   */
+  record Decide(Edit own, List<Vote> votes, Answer.@Nullable Rejected objection)
       implements Message {
     @Override
     public byte[] toBytes() {
-      var out = new Encoder(opsJson.length + 128).choice(Kind.EDIT);
-      client.write(out);
-      out.number(n).number(atMillis).number(settled).number(floorMillis);
-      return out.bytes(opsJson).toBytes();
+      Encoder out = own.writeAs(Kind.DECIDE).list(votes, Vote::write).flag(objection != null);
+      if (objection != null) {
+        AnswerCodec.write(objection, out);
+      }
+      return out.toBytes();
+    }
+  }
+
+  /** Another board's step, which takes effect in this board's order. */
+  record Asked(Step step) implements Message {
+    @Override
+    public byte[] toBytes() {
+      var out = new Encoder().choice(Kind.STEP);
+      step.write(out);
+      return out.toBytes();
     }
   }
 }

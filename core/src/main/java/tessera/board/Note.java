@@ -1,5 +1,6 @@
 package tessera.board;
 
+import tessera.api.EditId;
 import tessera.api.Event;
 import tessera.app.StateHash;
 import tessera.base.Decoder;
@@ -9,7 +10,7 @@ import tessera.base.Encoder;
  * What the history must know of an applied edit, beyond the message that the group has logged.
  *
  * @param position where the group keeps that message
- * @param messageBytes its size, so that a page can be bounded before it is read
+ * @param messageBytes about its size, so that a page can be bounded before it is read
  * @param hash of the state after the edit
  */
 record Note(long position, int messageBytes, long view, StateHash hash) {
@@ -27,9 +28,9 @@ record Note(long position, int messageBytes, long view, StateHash hash) {
     return out.fixed64(hash.high()).fixed64(hash.low()).toBytes();
   }
 
-  Event.Edit toEvent(String board, long seq, Message.Edit edit) {
-    ClientId client = edit.client();
+  Event.Edit toEvent(String board, long seq, Part part) {
+    EditId id = part.id();
     return new Event.Edit(
-        board, seq, hash, view, client.subject(), client.name(), edit.n(), edit.opsJson());
+        board, seq, hash, view, id.subject(), id.client(), id.n(), part.opsJson(), part.with());
   }
 }

@@ -3,17 +3,23 @@ package tessera.board;
 import java.util.Collections;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
-import tessera.app.Rejection;
 
 /**
- * What finally became of an edit.
+ * What finally became of an edit. Nearly all are confirmed on this board alone, and take only a
+ * number to remember.
  *
- * @param seq the sequence number that it was given, or at which it was rejected
+ * @param other the answer, if it is anything but that
  */
-record Outcome(long seq, @Nullable Rejection rejection) {
+record Outcome(long seq, @Nullable Answer other) {
+  static Outcome appliedAt(long seq) {
+    return new Outcome(seq, null);
+  }
+
+  static Outcome of(Answer answer) {
+    return new Outcome(0, answer);
+  }
+
   Answer toAnswer(String board) {
-    return rejection == null
-        ? new Answer.Confirmed(Collections.singletonMap(board, seq))
-        : new Answer.Rejected(board, seq, rejection.reason(), rejection.message());
+    return other != null ? other : new Answer.Confirmed(Collections.singletonMap(board, seq));
   }
 }

@@ -5,6 +5,8 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
+import tessera.api.EditId;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 
@@ -37,18 +39,43 @@ final class Outcomes {
   private long floorMillis;
   private int outcomes;
 
-  @Nullable Outcome find(ClientId id, long n) {
-    ClientOutcomes client = byId.get(id);
-    return client == null ? null : client.find(n);
+  @Nullable Outcome find(EditId id) {
+    ClientOutcomes client = byId.get(ClientId.of(id));
+    return client == null ? null : client.find(id.n());
   }
 
-  boolean isSettled(ClientId id, long n) {
-    ClientOutcomes client = byId.get(id);
-    return client != null && n <= client.settled();
+  /**
+   * The answer to an attempt that must not be judged afresh, or null. Any copy with the same {@code
+   * at} is from now on stopped for good, whatever the clocks do: a voter lets go of its hold on the
+   * strength of that.
+   */
+  @Nullable Answer recall(EditId id, long atMillis, String board) {
+    ClientOutcomes client = byId.get(ClientId.of(id));
+    if (client != null) {
+      Outcome outcome = client.find(id.n());
+      if (outcome != null || id.n() <= client.settled()) {
+        byExpiry.remove(client);
+        client.keep(id.n(), atMillis);
+        byExpiry.add(client);
+        return outcome != null
+            ? outcome.toAnswer(board)
+            : new Answer.Invalid(
+                Answer.Invalid.Reason.SETTLED,
+                "this client has settled edit " + id.n() + "; give a new edit a new n");
+      }
+    }
+    return atMillis < floorMillis
+        ? new Answer.Invalid(
+            Answer.Invalid.Reason.EXPIRED,
+            "'at' is older than what the board remembers; its history tells what became of the edit")
+        : null;
   }
 
-  boolean isExpired(long atMillis) {
-    return atMillis < floorMillis;
+  /** Whether an edit is settled, or will have expired once the floor has risen so far. */
+  boolean isStale(EditId id, long atMillis, long nextFloorMillis) {
+    ClientOutcomes client = byId.get(ClientId.of(id));
+    return atMillis < Math.max(floorMillis, nextFloorMillis)
+        || (client != null && id.n() <= client.settled());
   }
 
   int entries() {
@@ -70,16 +97,16 @@ final class Outcomes {
     }
   }
 
-  void remember(Message.Edit edit, Outcome outcome) {
-    ClientOutcomes client = byId.computeIfAbsent(edit.client(), ClientOutcomes::new);
-    long expiryMillis = expiryOf(edit.atMillis());
+  void remember(EditId id, long atMillis, long settled, Outcome outcome) {
+    ClientOutcomes client = byId.computeIfAbsent(ClientId.of(id), ClientOutcomes::new);
+    long expiryMillis = expiryOf(atMillis);
     boolean moves = expiryMillis > client.expiryMillis();
     if (moves) {
       byExpiry.remove(client);
     }
     outcomes -= client.size();
-    client.add(edit.n(), outcome, expiryMillis);
-    client.trim(edit.settled(), floorMillis);
+    client.add(id.n(), outcome, expiryMillis);
+    client.trim(settled, floorMillis);
     outcomes += client.size();
     if (moves) {
       byExpiry.add(client);

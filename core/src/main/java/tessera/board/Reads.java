@@ -1,22 +1,27 @@
 package tessera.board;
 
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Request;
-import tessera.group.Group;
 
 /** Answers reads of a board's state and of its history. */
 final class Reads {
   /** Beyond this many reads that wait for the group or the disk, new ones are refused. */
   static final int MAX_WAITING = 4_096;
 
+  /** A read that waits for the holds made up to a time of the logical clock. */
+  private record BehindHolds(long id, long clock, Consumer<Consumer<Answer>> then) {}
+
   private final Board board;
   private final History history;
   private final Counters counters;
   private final Map<Long, Consumer<Answer>> waiting = new LinkedHashMap<>();
+  private final ArrayDeque<BehindHolds> behindHolds = new ArrayDeque<>(0);
   private long lastId;
 
   Reads(Board board, History history, Counters counters) {
@@ -26,18 +31,64 @@ final class Reads {
   }
 
   void read(Request.Read read, Consumer<Answer> answer) {
-    Group group = board.group();
     if (read.atLeast().isPresent()) {
       boolean farEnough = board.seq() >= read.atLeast().getAsLong();
       answer.accept(farEnough ? new Answer.Found(board.toEvent()) : board.refusal());
-    } else if (board.isStalled()) {
-      answer.accept(Refusals.noMajority(group));
+    } else {
+      whenCurrent(answer, current -> current.accept(new Answer.Found(board.toEvent())));
+    }
+  }
+
+  /**
+   * Hands the answering over to {@code then} once this replica shows all that was confirmed, or
+   * shown on any board, before the call. A move that another board has shown is at least held here,
+   * so after the barrier it waits for the holds that it finds.
+   */
+  void whenCurrent(Consumer<Answer> answer, Consumer<Consumer<Answer>> then) {
+    Answer refusal = whyNotCurrent();
+    if (refusal != null) {
+      answer.accept(refusal);
     } else if (admit(answer)) {
       long id = lastId;
-      group.afterBarrier(
-          () -> finish(id, board.canAnswer() ? new Answer.Found(board.toEvent()) : board.refusal()),
-          () -> finish(id, Refusals.noMajority(group)));
+      board
+          .group()
+          .afterBarrier(
+              () -> {
+                behindHolds.add(new BehindHolds(id, board.machine().claims().clock(), then));
+                reconsider();
+              },
+              () -> finish(id, Refusals.noMajority(board.group())));
     }
+  }
+
+  /** Lets through the reads whose holds have ended, or refuses all if the board cannot tell. */
+  void reconsider() {
+    while (!behindHolds.isEmpty()) {
+      Answer refusal = whyNotCurrent();
+      BehindHolds read = behindHolds.getFirst();
+      if (refusal == null
+          && board
+              .machine()
+              .claims()
+              .pending()
+              .limit(1)
+              .anyMatch(claim -> claim.vote() <= read.clock())) {
+        return;
+      }
+      behindHolds.removeFirst();
+      if (refusal != null) {
+        finish(read.id(), refusal);
+      } else {
+        read.then().accept(result -> finish(read.id(), result));
+      }
+    }
+  }
+
+  private @Nullable Answer whyNotCurrent() {
+    if (!board.canTakeEdits()) {
+      return board.refusal();
+    }
+    return board.isInDoubt() ? Refusals.inDoubt(board.name()) : null;
   }
 
   /**

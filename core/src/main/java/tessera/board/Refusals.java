@@ -1,7 +1,9 @@
 package tessera.board;
 
+import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Answer.Refused;
+import tessera.app.Rejection;
 import tessera.group.Group;
 
 /** The ways in which a replica says "not here, not now". */
@@ -33,6 +35,28 @@ final class Refusals {
 
   static Answer overloaded(String why) {
     return new Refused(Refused.Reason.OVERLOADED, why, LATER_MILLIS);
+  }
+
+  static Answer inDoubt(String board) {
+    return new Refused(
+        Refused.Reason.IN_DOUBT,
+        "board "
+            + board
+            + " has not heard how a multi-board edit ended; until it does, it serves only single-board edits, atLeast reads and watchers",
+        LATER_MILLIS);
+  }
+
+  static Answer.Rejected aborted(String board, String why) {
+    return new Answer.Rejected(board, 0, Answer.Rejected.ABORTED, why);
+  }
+
+  /** Of two boards' objections, "held" outranks a lasting reason, and that outranks "aborted". */
+  static Answer.Rejected weightier(Answer.Rejected one, Answer.@Nullable Rejected other) {
+    return other == null || weight(one) >= weight(other) ? one : other;
+  }
+
+  private static int weight(Answer.Rejected objection) {
+    return objection.reason().equals(Rejection.HELD) ? 2 : objection.isWorthRetrying() ? 0 : 1;
   }
 
   static Answer closed() {

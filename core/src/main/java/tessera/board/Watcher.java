@@ -58,6 +58,7 @@ final class Watcher {
   private long view;
   private boolean needsSnapshot;
   private boolean toldStalled;
+  private List<Event.Held> toldPending = List.of();
 
   Watcher(
       Board board,
@@ -115,6 +116,17 @@ final class Watcher {
     sendStatus(board.group());
   }
 
+  /** Holds come and go within milliseconds, so only those that linger are news, and their end. */
+  void onVigil(boolean isLingering, List<Event.Held> pending) {
+    if (phase == Simple.LIVE && board.canAnswer() && (isLingering || !toldPending.isEmpty())) {
+      List<Event.Held> shown = isLingering ? pending : List.of();
+      if (!shown.equals(toldPending)) {
+        toldPending = shown;
+        send(new Event.Pending(board.name(), shown));
+      }
+    }
+  }
+
   /** An edit or a view, which the board already reflects. */
   void onDelivered(Event event) {
     if (phase == Simple.WAITING || !board.canAnswer()) {
@@ -168,6 +180,7 @@ final class Watcher {
     Event.Snapshot snapshot = board.toEvent();
     seq = snapshot.seq();
     view = snapshot.view();
+    toldPending = snapshot.pending();
     send(snapshot);
   }
 

@@ -64,6 +64,11 @@ final class Watchers {
     all.forEach(Watcher::onStateReplaced);
   }
 
+  void onVigil(boolean isLingering) {
+    List<Event.Held> pending = isLingering && !all.isEmpty() ? board.pending() : List.of();
+    all.forEach(watcher -> watcher.onVigil(isLingering, pending));
+  }
+
   void onStatusChanged() {
     all.forEach(Watcher::reconsider);
   }

@@ -7,6 +7,12 @@
  * tessera.board.History} on its disk, and its {@link tessera.board.Watchers}. {@link
  * tessera.board.Board} joins them. An idle board has no timer and sends nothing.
  *
+ * <p>An edit of several boards takes three steps, each a message in one board's own order. The
+ * other boards <em>hold</em> their parts and vote ({@link tessera.board.Claims}); the first board
+ * by name <em>decides</em> ({@link tessera.board.Decisions}); and all <em>apply</em> it in the
+ * order of Skeen's timestamps. A {@link tessera.board.Coordination} drives one attempt, and each
+ * board's {@link tessera.board.Vigil} finishes those whose driver was lost.
+ *
  * <p>The server's one thread owns everything here.
  */
 @NullMarked

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import tessera.app.HoldAttempt;
 import tessera.app.Rejection;
 import tessera.app.State;
 import tessera.app.StateHash;
@@ -129,6 +130,12 @@ public final class Directory implements State {
       return refound(refound);
     }
     return markFounded((Change.MarkFounded) change);
+  }
+
+  /** Clients cannot name the directory, so it is part of no multi-board edit. */
+  @Override
+  public HoldAttempt hold(byte[] opsJson) {
+    return new Rejection("unsupported", "the directory is edited alone");
   }
 
   @Override

@@ -33,6 +33,9 @@ public interface Group {
   /** Who holds the ordering token, as far as this replica knows. */
   @Nullable ServerId sequencer();
 
+  /** Whether this replica holds it, and so is the one to do what a single member should. */
+  boolean isSequencer();
+
   /** The servers that are missing or unfit, and whose return would let a stalled group go on. */
   List<ServerId> waitingFor();
 

@@ -196,6 +196,11 @@ final class Replica implements Group {
   }
 
   @Override
+  public boolean isSequencer() {
+    return peers.self().standing().mood() == Standing.Mood.SEQUENCING;
+  }
+
+  @Override
   public List<ServerId> waitingFor() {
     return availability.waitingFor();
   }

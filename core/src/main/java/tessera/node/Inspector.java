@@ -133,6 +133,7 @@ final class Inspector {
                 group.sequencer(),
                 replica.seq(),
                 replica.hash(),
+                replica.pending().size(),
                 group.status().name().toLowerCase(Locale.ROOT)));
       }
     }

@@ -5,13 +5,17 @@ import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import tessera.api.Answer;
 import tessera.api.Service;
+import tessera.api.Step;
 import tessera.app.App;
 import tessera.base.Address;
 import tessera.base.Member;
 import tessera.base.Metrics;
 import tessera.base.ServerId;
+import tessera.board.Apps;
 import tessera.board.Boards;
+import tessera.board.Courier;
 import tessera.directory.DirectoryApp;
 import tessera.directory.Mirror;
 import tessera.directory.ServerEntry;
@@ -48,6 +52,7 @@ public final class Node {
   private final SegmentedLog log;
   private final DatagramLinks links;
   private final Groups groups;
+  private final Courier courier;
   private final Service service;
   private boolean stopped;
 
@@ -91,7 +96,7 @@ public final class Node {
     var liveness = new FailureDetector(name, links, healthOf(log), clock, random, metrics);
     this.groups = new Groups(self, links, liveness, log, config.groups(), clock, random, metrics);
     List<App> apps = Stream.concat(config.apps().stream(), Stream.of(new DirectoryApp())).toList();
-    var boards = new Boards(apps, log, liveness, clock, metrics);
+    var boards = new Boards(apps, log, liveness, this::sendStep, clock, metrics);
 
     var deadlines = new Deadlines(clock);
     var neighbours = new Neighbours(liveness, clock);
@@ -109,11 +114,14 @@ public final class Node {
         new Enrolment(entry, identity, seeds, links, mirror, directory, clock, this::stop);
     var foundings =
         new Foundings(self, mirror, directory, groups, boards, neighbours, clock, metrics);
+    var resolver = new Resolver(mirror, directory, boards);
+    this.courier = new Couriers(resolver, router, clock);
     this.service =
         new NodeService(
             name,
-            new Resolver(mirror, directory, boards),
+            resolver,
             router,
+            new MultiBoardRequests(self, resolver, router, courier, new Apps(apps), deadlines),
             boards,
             new BoardCreations(config.apps(), mirror, directory, foundings, deadlines),
             (deadlineNanos, answer) ->
@@ -178,6 +186,11 @@ public final class Node {
       }
     }
     return stopped ? Clock.NEVER : clock.nanos();
+  }
+
+  /** The boards come before the router that serves from them, and send through it. */
+  private void sendStep(Step step, long timeoutNanos, Consumer<Answer> answer) {
+    courier.send(step, timeoutNanos, answer);
   }
 
   private void stop(String why) {

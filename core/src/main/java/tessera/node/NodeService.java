@@ -29,6 +29,7 @@ final class NodeService implements Service {
   private final ServerId self;
   private final Resolver resolver;
   private final Router router;
+  private final MultiBoardRequests multiBoard;
   private final Boards boards;
   private final BoardCreations boardCreations;
   private final ClusterCreator clusterCreator;
@@ -39,6 +40,7 @@ final class NodeService implements Service {
       ServerId self,
       Resolver resolver,
       Router router,
+      MultiBoardRequests multiBoard,
       Boards boards,
       BoardCreations boardCreations,
       ClusterCreator clusterCreator,
@@ -47,6 +49,7 @@ final class NodeService implements Service {
     this.self = self;
     this.resolver = resolver;
     this.router = router;
+    this.multiBoard = multiBoard;
     this.boards = boards;
     this.boardCreations = boardCreations;
     this.clusterCreator = clusterCreator;
@@ -62,10 +65,10 @@ final class NodeService implements Service {
       boardCreations.submit(create, deadlineNanos, answer);
     } else if (request instanceof Request.FoundCluster) {
       clusterCreator.submit(deadlineNanos, answer);
-    } else if (request instanceof Request.Edit edit && edit.parts().size() != 1) {
-      answer.accept(
-          new Answer.Invalid(
-              Answer.Invalid.Reason.MALFORMED, "this version takes edits of exactly one board"));
+    } else if (request instanceof Request.Edit edit && edit.parts().size() > 1) {
+      multiBoard.edit(edit, deadlineNanos, reply);
+    } else if (request instanceof Request.ReadCut cut) {
+      multiBoard.read(cut, deadlineNanos, answer);
     } else {
       resolver.resolve(
           boardOf(request),

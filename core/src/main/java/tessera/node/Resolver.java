@@ -1,5 +1,7 @@
 package tessera.node;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -38,6 +40,14 @@ final class Resolver {
     return replica != null && replica.seq() > 0
         ? new Route(name, replica.group().id(), replica.group().roster())
         : null;
+  }
+
+  /** The kind of a board that this server has a route to. */
+  String appOf(Route route) {
+    BoardEntry board = mirror.directory().board(route.board());
+    return board != null
+        ? board.settings().app()
+        : requireNonNull(latestReplicas.get(route.board())).app();
   }
 
   /** Calls one of the two by the deadline. "No such board" is said only on the directory's word. */

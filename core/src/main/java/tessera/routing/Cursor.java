@@ -15,6 +15,7 @@ final class Cursor {
   private long seq;
   private long view;
   private boolean stalled;
+  private boolean showsHolds;
 
   Cursor(OptionalLong after) {
     this.seq = after.orElse(NOWHERE);
@@ -35,7 +36,12 @@ final class Cursor {
       return moveTo(edit.seq(), edit.view());
     } else if (event instanceof Event.Snapshot snapshot) {
       boolean older = snapshot.seq() < seq || (snapshot.seq() == seq && snapshot.view() < view);
+      showsHolds = older ? showsHolds : !snapshot.pending().isEmpty();
       return !older && moveTo(snapshot.seq(), snapshot.view());
+    } else if (event instanceof Event.Pending holds) {
+      boolean showedHolds = showsHolds;
+      showsHolds = !holds.pending().isEmpty();
+      return showedHolds || showsHolds;
     } else if (event instanceof Event.View installed) {
       return installed.seq() == seq && installed.view() > view && moveTo(seq, installed.view());
     }
@@ -54,7 +60,12 @@ final class Cursor {
 
   /** Whether the two watchers are due exactly the same events from here on. */
   boolean isLevelWith(Cursor other) {
-    return seq != NOWHERE && seq == other.seq && view == other.view && stalled == other.stalled;
+    return seq != NOWHERE
+        && seq == other.seq
+        && view == other.view
+        && stalled == other.stalled
+        && !showsHolds
+        && !other.showsHolds;
   }
 
   private boolean moveTo(long newSeq, long newView) {

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Reply;
 import tessera.api.Request;
+import tessera.api.Step;
 import tessera.base.ServerId;
 import tessera.board.Board;
 import tessera.board.Boards;
@@ -38,6 +39,8 @@ final class Replicas {
     Consumer<Answer> answer = given -> reply.accept(new Reply(given, sequencerElsewhere(board)));
     if (request instanceof Request.Edit edit) {
       board.edit(edit, answer);
+    } else if (request instanceof Step step) {
+      board.step(step, answer);
     } else if (request instanceof Request.Read read) {
       board.read(read, answer);
     } else if (request instanceof Request.History history) {

@@ -194,6 +194,8 @@ final class Subscriptions {
       feedOpened = true;
       round = null;
       everyWatcher().forEach(watcher -> watcher.answer(new Answer.Watching()));
+      // The new feed will name the holds that linger, but not the end of those that the last named.
+      onEvent(new Event.Pending(route.board(), List.of()));
       if (!stalled) {
         // A stalled replica says so itself, after the history that it has.
         onEvent(new Event.Live(route.board()));

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -21,9 +22,12 @@ class CodecsTest {
   private static final byte[] JSON = "{\"vessel\":\"Ægir\"}".getBytes(UTF_8);
   private static final StateHash HASH = new StateHash(-1, 2);
   private static final List<ServerId> SERVERS = List.of(new ServerId("s2"), new ServerId("s1"));
-  private static final Event.Snapshot SNAPSHOT = new Event.Snapshot("north", 7, HASH, 3, JSON);
+  private static final EditId ID = new EditId("ines", "9f2c", 12);
+  private static final List<Event.Held> HELD = List.of(new Event.Held(ID, JSON));
+  private static final Event.Snapshot SNAPSHOT =
+      new Event.Snapshot("north", 7, HASH, 3, JSON, HELD);
   private static final Event.Edit EDIT =
-      new Event.Edit("north", 8, HASH, 3, "ines", "9f2c", 12, JSON);
+      new Event.Edit("north", 8, HASH, 3, "ines", "9f2c", 12, JSON, List.of("south"));
 
   @Test
   void everyRequestSurvivesTheWire() {
@@ -44,7 +48,13 @@ class CodecsTest {
             new Request.Barrier("north"),
             new Request.History("north", 4, 100),
             new Request.CreateBoard("north", "berth-plan", 5, "rotterdam", SERVERS, JSON),
-            new Request.FoundCluster()));
+            new Request.FoundCluster(),
+            new Request.ReadCut(List.of("north", "south")),
+            new Step.Ask("south", ID, 1_799, List.of("north", "south"), 4, JSON),
+            new Step.Fence("south", ID),
+            new Step.Commit("south", 5, 8),
+            new Step.Release("south", 5),
+            new Step.Remind("north", ID, 1_799, "south", 5, 7, 4)));
   }
 
   @Test
@@ -63,7 +73,10 @@ class CodecsTest {
             new Answer.Reached(9),
             new Answer.Edits(List.of(EDIT)),
             new Answer.Created(true),
-            new Answer.Watching()));
+            new Answer.Watching(),
+            new Answer.Cut(List.of(SNAPSHOT)),
+            new Answer.Voted(5),
+            Answer.Verdict.WAIT));
   }
 
   @Test
@@ -77,13 +90,14 @@ class CodecsTest {
             EDIT,
             new Event.View("north", 4, 8, SERVERS),
             new Event.Stalled("north", "cut off"),
-            new Event.Live("north")));
+            new Event.Live("north"),
+            new Event.Pending("north", HELD)));
   }
 
   @Property
   void anyBytesDecodeOrAreMalformed(@ForAll byte kind, @ForAll byte[] bytes) {
     if (bytes.length > 0) {
-      bytes[0] = (byte) Math.floorMod(kind, 11);
+      bytes[0] = (byte) Math.floorMod(kind, 14);
     }
     for (Function<Decoder, ?> reader :
         List.<Function<Decoder, ?>>of(RequestCodec::read, AnswerCodec::read, EventCodec::read)) {
@@ -98,7 +112,7 @@ class CodecsTest {
   private static <T> void assertRoundTrips(
       Class<T> type, BiConsumer<T, Encoder> write, Function<Decoder, T> read, List<T> samples) {
     assertThat(samples.stream().<Class<?>>map(Object::getClass))
-        .contains(type.getPermittedSubclasses());
+        .containsAll(kindsOf(type).toList());
     for (T sample : samples) {
       var out = new Encoder();
       write.accept(sample, out);
@@ -109,5 +123,11 @@ class CodecsTest {
           .isEqualTo(sample);
       assertThat(in.remaining()).isZero();
     }
+  }
+
+  private static Stream<Class<?>> kindsOf(Class<?> type) {
+    return type.isSealed()
+        ? Stream.of(type.getPermittedSubclasses()).flatMap(CodecsTest::kindsOf)
+        : Stream.of(type);
   }
 }

@@ -67,7 +67,7 @@ class BoardTest {
 
   @Test
   void editsAndReadsThatWaitAreBounded() {
-    for (int n = 1; n <= Edits.MAX_IN_FLIGHT; n++) {
+    for (int n = 1; n <= Tickets.MAX_IN_FLIGHT; n++) {
       assertThat(replica.submit(replica.edit(n, "1"))).isEmpty();
     }
     for (int i = 0; i < Reads.MAX_WAITING; i++) {

@@ -68,7 +68,14 @@ final class ScriptedReplica implements Group {
 
   /** Starts a blank board on the same disk. */
   void restart() {
-    boards = new Boards(List.of(new TallyApp()), notes, clocks, clock, new Metrics());
+    boards =
+        new Boards(
+            List.of(new TallyApp()),
+            notes,
+            clocks,
+            (step, timeoutNanos, answer) -> answer.accept(new Answer.Unknown("no other board")),
+            clock,
+            new Metrics());
     board = boards.open(this);
   }
 
@@ -211,6 +218,11 @@ final class ScriptedReplica implements Group {
   @Override
   public ServerId sequencer() {
     return A;
+  }
+
+  @Override
+  public boolean isSequencer() {
+    return true;
   }
 
   @Override

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Optional;
 import tessera.app.App;
 import tessera.app.BadInputException;
+import tessera.app.HoldAttempt;
 import tessera.app.Rejection;
 import tessera.app.State;
 import tessera.app.StateHash;
@@ -53,6 +54,11 @@ final class TallyApp implements App {
       }
       total = next;
       return Optional.empty();
+    }
+
+    @Override
+    public HoldAttempt hold(byte[] opsJson) {
+      return new Rejection("unsupported", "a tally is edited alone");
     }
 
     @Override

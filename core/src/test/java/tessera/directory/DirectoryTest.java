@@ -135,7 +135,8 @@ class DirectoryTest {
               : new Change.MarkFounded("b" + i, board("b" + i).group()));
       // From here on the mirror is a restored copy, and it checks its hash at each edit.
       mirror.onEvent(
-          new Event.Snapshot(DirectoryApp.NAME, seq, directory.hash(), 1, directory.toJson()));
+          new Event.Snapshot(
+              DirectoryApp.NAME, seq, directory.hash(), 1, directory.toJson(), List.of()));
     }
 
     assertThat(mirror.directory().hash()).isEqualTo(directory.hash());
@@ -157,7 +158,8 @@ class DirectoryTest {
 
     directory.apply(create("missed", 3, "{}"));
     mirror.onEvent(
-        new Event.Snapshot(DirectoryApp.NAME, seq + 1, directory.hash(), 1, directory.toJson()));
+        new Event.Snapshot(
+            DirectoryApp.NAME, seq + 1, directory.hash(), 1, directory.toJson(), List.of()));
 
     assertThat(announced).containsExactly("missed");
   }
@@ -176,7 +178,15 @@ class DirectoryTest {
     if (rejection.isEmpty()) {
       mirror.onEvent(
           new Event.Edit(
-              DirectoryApp.NAME, ++seq, directory.hash(), 1, "s1", "c", seq, change.toJson()));
+              DirectoryApp.NAME,
+              ++seq,
+              directory.hash(),
+              1,
+              "s1",
+              "c",
+              seq,
+              change.toJson(),
+              List.of()));
     }
     return rejection.map(Rejection::reason).orElse("applied");
   }

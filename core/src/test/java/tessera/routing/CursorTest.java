@@ -52,11 +52,11 @@ class CursorTest {
   }
 
   private static Event snapshot(long seq, long view) {
-    return new Event.Snapshot("b", seq, StateHash.ZERO, view, new byte[0]);
+    return new Event.Snapshot("b", seq, StateHash.ZERO, view, new byte[0], List.of());
   }
 
   private static Event edit(long seq, long view) {
-    return new Event.Edit("b", seq, StateHash.ZERO, view, "ines", "c", seq, new byte[0]);
+    return new Event.Edit("b", seq, StateHash.ZERO, view, "ines", "c", seq, new byte[0], List.of());
   }
 
   private static Event view(long view, long seq) {

@@ -10,7 +10,7 @@ import tessera.torture.record.RecordFolder;
 /** The options of every command that makes load. */
 final class LoadOptions {
   /** The share of multi-board edits when {@code --moves} is not given. */
-  private static final double DEFAULT_MOVES = 0;
+  private static final double DEFAULT_MOVES = 0.15;
 
   @Option(names = "--seconds", description = "How long the load lasts (${DEFAULT-VALUE}).")
   int seconds = 300;

@@ -95,14 +95,13 @@ record Admission(Rights rights) {
   }
 
   /** {@code POST /v1/reads}. */
-  Request.Read cut(Message message) {
+  Request.ReadCut cut(Message message) {
     List<String> boards = message.boards;
     require(
         !boards.isEmpty() && boards.size() <= MAX_BOARDS,
         "a read needs \"boards\", an array of 1 to 8 ids");
     boards.forEach(this::readable);
-    require(boards.size() == 1, "this version reads one board at a time; send a read for each");
-    return new Request.Read(boards.get(0), OptionalLong.empty());
+    return new Request.ReadCut(boards.stream().distinct().toList());
   }
 
   Request.History history(Message message) {

@@ -71,7 +71,7 @@ final class JsonWriter {
     return this;
   }
 
-  private JsonWriter string(String text) {
+  JsonWriter string(String text) {
     beforeValue();
     out.writeByte('"');
     ByteBufUtil.writeUtf8(out, needsEscapes(text) ? escaped(text) : text);

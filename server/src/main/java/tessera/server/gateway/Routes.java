@@ -179,14 +179,7 @@ final class Routes {
     void cut() {
       Admission bearer = bearer();
       Message message = fromBody();
-      desk.submit(
-          bearer.cut(message),
-          Admission.timeoutMillis(message),
-          reply ->
-              respond.accept(
-                  reply.answer() instanceof Answer.Found found
-                      ? Responses.ok(json -> Wire.cut(json, found.snapshot()))
-                      : Responses.of(reply)));
+      submit(bearer.cut(message), message);
     }
 
     void init() {

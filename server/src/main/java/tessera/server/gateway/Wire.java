@@ -48,7 +48,11 @@ final class Wire {
       json.endObject();
     } else if (answer instanceof Answer.Rejected rejected) {
       error(json, "rejected", rejected.reason(), rejected.message());
-      json.field("board", rejected.board()).field("seq", rejected.seq());
+      if (rejected.isWorthRetrying()) {
+        json.field("retryAfterMs", retryAfterMillis(rejected));
+      } else {
+        json.field("board", rejected.board()).field("seq", rejected.seq());
+      }
     } else if (answer instanceof Answer.Refused refused) {
       error(json, "refused", lowerCase(refused.reason()), refused.message());
       json.field("retryAfterMs", refused.retryAfterMillis());
@@ -64,9 +68,21 @@ final class Wire {
     }
   }
 
+  /** A hold lasts a few milliseconds; whatever caused an abort, about as long as a failover. */
+  private static int retryAfterMillis(Answer.Rejected rejected) {
+    return rejected.reason().equals(Answer.Rejected.ABORTED) ? 100 : 5;
+  }
+
   private static void success(JsonWriter json, Answer answer) {
     if (answer instanceof Answer.Found found) {
       board(json, found.snapshot());
+    } else if (answer instanceof Answer.Cut cut) {
+      json.name("boards").beginObject();
+      for (Event.Snapshot snapshot : cut.boards()) {
+        board(json.name(snapshot.board()).beginObject(), snapshot);
+        json.endObject();
+      }
+      json.endObject();
     } else if (answer instanceof Answer.Edits edits) {
       json.name("events").beginArray();
       for (Event.Edit edit : edits.events()) {
@@ -88,12 +104,16 @@ final class Wire {
       json.field("type", "edit").field("board", edit.board()).field("seq", edit.seq());
       json.field("hash", edit.hash().toString()).field("view", edit.view());
       json.field("client", edit.client()).field("n", edit.n()).field("subject", edit.subject());
-      json.rawField("ops", edit.opsJson()).name("with").literal("[]");
+      json.rawField("ops", edit.opsJson()).name("with").beginArray();
+      edit.with().forEach(json::string);
+      json.endArray();
     } else if (event instanceof Event.Snapshot snapshot) {
       board(json.field("type", "snapshot"), snapshot);
     } else if (event instanceof Event.View view) {
       json.field("type", "view").field("board", view.board()).field("view", view.view());
       json.field("seq", view.seq()).field("members", view.members());
+    } else if (event instanceof Event.Pending holds) {
+      pending(json.field("type", "pending").field("board", holds.board()), holds.pending());
     } else if (event instanceof Event.Stalled stalled) {
       json.field("type", "stalled").field("board", event.board()).field("reason", stalled.reason());
     } else {
@@ -101,15 +121,19 @@ final class Wire {
     }
   }
 
-  static void cut(JsonWriter json, Event.Snapshot snapshot) {
-    board(json.name("boards").beginObject().name(snapshot.board()).beginObject(), snapshot);
-    json.endObject().endObject();
+  private static void pending(JsonWriter json, List<Event.Held> pending) {
+    json.name("pending").beginArray();
+    for (Event.Held held : pending) {
+      json.beginObject().field("client", held.id().client()).field("n", held.id().n());
+      json.field("subject", held.id().subject()).rawField("ops", held.opsJson()).endObject();
+    }
+    json.endArray();
   }
 
   private static void board(JsonWriter json, Event.Snapshot snapshot) {
     json.field("board", snapshot.board()).field("seq", snapshot.seq());
     json.field("hash", snapshot.hash().toString()).field("view", snapshot.view());
-    json.rawField("state", snapshot.stateJson()).name("pending").literal("[]");
+    pending(json.rawField("state", snapshot.stateJson()), snapshot.pending());
   }
 
   static void servers(JsonWriter json, List<Service.ServerInfo> servers) {
@@ -139,7 +163,7 @@ final class Wire {
         json.field("sequencer", replica.sequencer().name());
       }
       json.field("seq", replica.seq()).field("hash", replica.hash().toString());
-      json.field("pending", 0).field("status", replica.status()).endObject();
+      json.field("pending", replica.pending()).field("status", replica.status()).endObject();
     }
     json.endArray();
   }
@@ -147,6 +171,8 @@ final class Wire {
   static long bytes(Answer answer) {
     if (answer instanceof Answer.Found found) {
       return bytes(found.snapshot());
+    } else if (answer instanceof Answer.Cut cut) {
+      return cut.boards().stream().mapToLong(Wire::bytes).sum();
     } else if (answer instanceof Answer.Edits edits) {
       return edits.events().stream().mapToLong(Wire::bytes).sum();
     }
@@ -157,9 +183,15 @@ final class Wire {
     if (event instanceof Event.Edit edit) {
       return (long) ENVELOPE_BYTES + edit.opsJson().length;
     } else if (event instanceof Event.Snapshot snapshot) {
-      return (long) ENVELOPE_BYTES + snapshot.stateJson().length;
+      return (long) ENVELOPE_BYTES + snapshot.stateJson().length + bytes(snapshot.pending());
+    } else if (event instanceof Event.Pending holds) {
+      return ENVELOPE_BYTES + bytes(holds.pending());
     }
     return ENVELOPE_BYTES;
+  }
+
+  private static long bytes(List<Event.Held> pending) {
+    return pending.stream().mapToLong(held -> (long) ENVELOPE_BYTES + held.opsJson().length).sum();
   }
 
   private static String lowerCase(Enum<?> reason) {

@@ -57,11 +57,13 @@ final class FakeServer implements Service, ServiceThread, AutoCloseable {
   }
 
   static Event.Snapshot snapshot(String stateJson) {
-    return new Event.Snapshot("north", 7, new StateHash(1, 2), 3, stateJson.getBytes(UTF_8));
+    return new Event.Snapshot(
+        "north", 7, new StateHash(1, 2), 3, stateJson.getBytes(UTF_8), List.of());
   }
 
   static Event.Edit edit(long seq, byte[] opsJson) {
-    return new Event.Edit("north", seq, new StateHash(1, 2), 3, "ines", "c\"é", seq, opsJson);
+    return new Event.Edit(
+        "north", seq, new StateHash(1, 2), 3, "ines", "c\"é", seq, opsJson, List.of());
   }
 
   void answerWith(Answer answer) {
@@ -129,7 +131,7 @@ final class FakeServer implements Service, ServiceThread, AutoCloseable {
 
   @Override
   public List<ReplicaInfo> replicas() {
-    return List.of(new ReplicaInfo("north", 3, List.of(S1), null, 7, StateHash.ZERO, "member"));
+    return List.of(new ReplicaInfo("north", 3, List.of(S1), null, 7, StateHash.ZERO, 0, "member"));
   }
 
   @Override

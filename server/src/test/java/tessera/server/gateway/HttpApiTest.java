@@ -207,10 +207,11 @@ final class HttpApiTest {
         "{'status':'ok'," + board + "}");
     assertThat(server.requests).containsExactly(new Request.Read("north", OptionalLong.of(5)));
     assertThat(server.lastTimeoutMillis).isBetween(100_000L, 199_999L);
+    server.answerWith(new Answer.Cut(List.of(FakeServer.snapshot("{\"a\":1}"))));
     assertResponse(
         planner.send("POST", "/v1/reads", "{'boards':['north']}"),
         200,
-        "{'boards':{'north':{" + board + "}}}");
+        "{'status':'ok','boards':{'north':{" + board + "}}}");
     assertResponse(
         planner.get("/v1/cluster"),
         200,

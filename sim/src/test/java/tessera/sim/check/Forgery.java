@@ -80,7 +80,7 @@ final class Forgery {
   }
 
   static Event.Snapshot emptyBoard() {
-    return new Event.Snapshot(BOARD, 0, hash(0), 1, INIT.getBytes(UTF_8));
+    return new Event.Snapshot(BOARD, 0, hash(0), 1, INIT.getBytes(UTF_8), List.of());
   }
 
   static Event.Edit event(Request.Edit edit, long seq) {
@@ -92,7 +92,8 @@ final class Forgery {
         edit.subject(),
         edit.client(),
         edit.n(),
-        Witness.opsOn(BOARD, edit));
+        Witness.opsOn(BOARD, edit),
+        List.of());
   }
 
   void tell(Consumer<Observer> event) {

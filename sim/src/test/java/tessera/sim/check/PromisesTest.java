@@ -210,7 +210,7 @@ final class PromisesTest {
   @Test
   void aReadOfAStateThatNeverWas() {
     record.confirm(1);
-    var forged = new Event.Snapshot(BOARD, 1, hash(1), 1, emptyBoard().stateJson());
+    var forged = new Event.Snapshot(BOARD, 1, hash(1), 1, emptyBoard().stateJson(), List.of());
     caughtBy(
         TrueAnswers.class, () -> record.answer(record.send(A, READ), new Answer.Found(forged)));
   }

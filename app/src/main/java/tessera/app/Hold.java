@@ -1,0 +1,13 @@
+package tessera.app;
+
+/**
+ * A state's promise that its part of a multi-board edit will apply. Exactly one of the two methods
+ * is called, once.
+ */
+public non-sealed interface Hold extends HoldAttempt {
+  /** Applies the part, exactly as {@link State#apply} would now, and frees what was held. */
+  void apply(long seq);
+
+  /** Frees what was held, and changes nothing else. */
+  void release();
+}

@@ -1,0 +1,94 @@
+package tessera.berthplan;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import tessera.app.Rejection;
+
+/**
+ * The footprints of the parts that a plan has promised to apply. No other edit or hold may touch
+ * one, so each part will meet the very calls and free time that it was checked against.
+ *
+ * <p>The windows that a part gives up are held too. An edit that wants one is then told "held", and
+ * tries again, where "overlap" might name a ship that another board already shows as its own.
+ */
+final class Holds {
+  private final Set<String> ids = new HashSet<>();
+  private final Set<Footprint.Piece> equipped = new HashSet<>();
+  private final Map<Footprint.Piece, List<Call>> windows = new HashMap<>();
+  private Growth reserved = Growth.NONE;
+  private int count;
+
+  boolean isEmpty() {
+    return count == 0;
+  }
+
+  void add(Footprint part) {
+    count++;
+    reserved = reserved.plus(part.peak(), 1);
+    ids.addAll(part.ids());
+    equipped.addAll(part.equipped());
+    forEachWindow(
+        part,
+        (piece, call) -> windows.computeIfAbsent(piece, unused -> new ArrayList<>(2)).add(call));
+  }
+
+  void remove(Footprint part) {
+    count--;
+    reserved = reserved.plus(part.peak(), -1);
+    part.ids().forEach(ids::remove);
+    part.equipped().forEach(equipped::remove);
+    forEachWindow(
+        part,
+        (piece, call) -> {
+          List<Call> held = requireNonNull(windows.get(piece));
+          held.remove(call);
+          if (held.isEmpty()) {
+            windows.remove(piece);
+          }
+        });
+  }
+
+  Optional<Rejection> collision(Footprint edit, BerthPlan plan) {
+    for (String id : edit.ids()) {
+      if (ids.contains(id)) {
+        return Rejections.held("call '" + id + "'");
+      }
+    }
+    for (Footprint.Piece piece : edit.equipped()) {
+      if (equipped.contains(piece) || windows.containsKey(piece)) {
+        return Rejections.held(piece.toString());
+      }
+    }
+    for (Call call : edit.after()) {
+      for (Footprint.Piece piece : Footprint.Piece.neededBy(call)) {
+        if (equipped.contains(piece) || isTaken(piece, call)) {
+          return Rejections.held(piece + ", which call '" + call.id() + "' needs,");
+        }
+      }
+    }
+    boolean needsReservedRoom = edit.peak().fits(plan) && !edit.peak().plus(reserved, 1).fits(plan);
+    return needsReservedRoom
+        ? Rejections.held("the room that is left on this board")
+        : Optional.empty();
+  }
+
+  private boolean isTaken(Footprint.Piece piece, Call call) {
+    return windows.getOrDefault(piece, List.of()).stream()
+        .anyMatch(held -> held.start() < call.end() && call.start() < held.end());
+  }
+
+  private static void forEachWindow(Footprint part, BiConsumer<Footprint.Piece, Call> action) {
+    for (List<Call> calls : List.of(part.before(), part.after())) {
+      calls.forEach(
+          call -> Footprint.Piece.neededBy(call).forEach(piece -> action.accept(piece, call)));
+    }
+  }
+}

@@ -1,0 +1,28 @@
+package tessera.api;
+
+import java.util.Comparator;
+import tessera.base.Decoder;
+import tessera.base.Encoder;
+
+/**
+ * An edit's name. The order of names breaks ties between equal timestamps, on every board alike.
+ */
+public record EditId(String subject, String client, long n) implements Comparable<EditId> {
+  private static final Comparator<EditId> ORDER =
+      Comparator.comparing(EditId::client)
+          .thenComparing(EditId::subject)
+          .thenComparingLong(EditId::n);
+
+  public static EditId read(Decoder in) {
+    return new EditId(in.string(), in.string(), in.number());
+  }
+
+  public void write(Encoder out) {
+    out.string(subject).string(client).number(n);
+  }
+
+  @Override
+  public int compareTo(EditId other) {
+    return ORDER.compare(this, other);
+  }
+}

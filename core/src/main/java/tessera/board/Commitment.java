@@ -1,0 +1,40 @@
+package tessera.board;
+
+import java.util.List;
+import java.util.TreeMap;
+import tessera.api.EditId;
+import tessera.base.Decoder;
+import tessera.base.Encoder;
+
+/**
+ * A decider's record of an edit that it has committed, kept until every board's {@code seq} is in.
+ *
+ * @param votes every board's, the decider's own first
+ * @param seqs those that are in so far
+ */
+record Commitment(
+    EditId id, long atMillis, long settled, List<Vote> votes, TreeMap<String, Long> seqs) {
+  long timestamp() {
+    return votes.stream().mapToLong(Vote::timestamp).max().orElseThrow();
+  }
+
+  boolean isComplete() {
+    return seqs.size() == votes.size();
+  }
+
+  static Commitment read(Decoder in) {
+    var commitment =
+        new Commitment(
+            EditId.read(in), in.number(), in.number(), in.list(Vote::read), new TreeMap<>());
+    for (int left = in.int31(); left > 0; left--) {
+      commitment.seqs.put(in.string(), in.number());
+    }
+    return commitment;
+  }
+
+  void write(Encoder out) {
+    id.write(out);
+    out.number(atMillis).number(settled).list(votes, Vote::write);
+    out.list(seqs.entrySet(), (seq, to) -> to.string(seq.getKey()).number(seq.getValue()));
+  }
+}

@@ -1,0 +1,139 @@
+package tessera.board;
+
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.api.Answer;
+import tessera.app.App;
+import tessera.app.Hold;
+import tessera.app.HoldAttempt;
+import tessera.app.Rejection;
+import tessera.app.State;
+import tessera.app.StateHash;
+import tessera.base.Decoder;
+import tessera.base.Encoder;
+
+/**
+ * A board's state and its {@code seq}, and the only place where the application is run.
+ *
+ * <p>An edit is in every replica's log. If an exception of the application's escaped, it would stop
+ * them all, with all their other boards, and again at each restart.
+ */
+final class Content {
+  /** The reason given for an edit on which the application threw. */
+  static final String APP_FAILED = "app_failed";
+
+  private static final Logger LOG = LoggerFactory.getLogger(Content.class);
+
+  /** Hears of each change as it is made. */
+  interface Observer {
+    void onApplied(Part part);
+
+    /** The application threw, and may have left a mark that no edit describes. */
+    void onAppFailed(boolean stateChanged);
+  }
+
+  private final String name;
+  private final App app;
+  private final State state;
+  private final Observer observer;
+  private long seq;
+  private boolean failureLogged;
+
+  Content(String name, App app, State state, long seq, Observer observer) {
+    this.name = name;
+    this.app = app;
+    this.state = state;
+    this.seq = seq;
+    this.observer = observer;
+  }
+
+  String name() {
+    return name;
+  }
+
+  App app() {
+    return app;
+  }
+
+  State state() {
+    return state;
+  }
+
+  long seq() {
+    return seq;
+  }
+
+  Optional<Rejection> apply(Part part) {
+    Optional<Rejection> rejection =
+        guarded(() -> state.apply(part.opsJson(), seq + 1), Optional::of);
+    if (rejection.isEmpty()) {
+      advance(part);
+    }
+    return rejection;
+  }
+
+  HoldAttempt hold(Part part) {
+    return guarded(() -> state.hold(part.opsJson()), failure -> failure);
+  }
+
+  /** The other boards have applied their parts, so this one counts even if the app throws. */
+  void apply(Part part, Hold hold) {
+    guarded(() -> hold.apply(seq + 1));
+    advance(part);
+  }
+
+  void release(Hold hold) {
+    guarded(hold::release);
+  }
+
+  Answer.Rejected toAnswer(Rejection rejection) {
+    return new Answer.Rejected(name, seq, rejection.reason(), rejection.message());
+  }
+
+  void write(Encoder out) {
+    out.string(name).string(app.name()).bytes(state.toJson()).number(seq);
+  }
+
+  static Content read(Decoder in, Apps apps, Observer observer) {
+    String name = in.string();
+    App app = apps.named(in.string());
+    return new Content(name, app, app.restore(in.bytes()), in.number(), observer);
+  }
+
+  private void advance(Part part) {
+    seq++;
+    observer.onApplied(part);
+  }
+
+  private void guarded(Runnable call) {
+    StateHash before = state.hash();
+    try {
+      call.run();
+    } catch (RuntimeException e) {
+      onFailure(e, before);
+    }
+  }
+
+  private <T> T guarded(Supplier<T> call, Function<Rejection, T> failed) {
+    StateHash before = state.hash();
+    try {
+      return call.get();
+    } catch (RuntimeException e) {
+      onFailure(e, before);
+      // The text is replicated state, and an exception's own message may differ between JVMs.
+      return failed.apply(
+          new Rejection(APP_FAILED, "the application failed on this edit; see the server's log"));
+    }
+  }
+
+  private void onFailure(RuntimeException failure, StateHash before) {
+    if (!failureLogged) {
+      failureLogged = true;
+      LOG.error("app {} threw on an edit of board {} at seq {}", app.name(), name, seq, failure);
+    }
+    observer.onAppFailed(!state.hash().equals(before));
+  }
+}

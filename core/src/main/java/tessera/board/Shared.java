@@ -1,0 +1,8 @@
+package tessera.board;
+
+import tessera.log.Log;
+import tessera.runtime.Clock;
+
+/** What all the boards on one server share. */
+record Shared(
+    Apps apps, Log log, Clock clock, FloorClock floorClock, Courier courier, Counters counters) {}

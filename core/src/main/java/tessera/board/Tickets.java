@@ -1,0 +1,84 @@
+package tessera.board;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import tessera.api.Answer;
+import tessera.group.Group;
+
+/**
+ * The messages that this replica has multicast for somebody, from then until their answer. Such an
+ * answer is never "refused", as that promises that the attempt has no effect.
+ */
+final class Tickets {
+  /** Beyond this many in flight on one board, new work is refused. */
+  static final int MAX_IN_FLIGHT = 16_384;
+
+  /**
+   * A message that awaits its delivery.
+   *
+   * @param again whether it was multicast before, under a ticket that is void
+   */
+  private record InFlight(Message message, Consumer<Answer> answer, boolean again) {}
+
+  private final Group group;
+  private Map<Long, InFlight> byTicket = new LinkedHashMap<>();
+
+  Tickets(Group group) {
+    this.group = group;
+  }
+
+  boolean hasRoom() {
+    return group.hasRoom() && !isFull();
+  }
+
+  boolean isFull() {
+    return byTicket.size() >= MAX_IN_FLIGHT;
+  }
+
+  void multicast(Message message, Consumer<Answer> answer) {
+    multicast(new InFlight(message, answer, false));
+  }
+
+  void onDelivered(long ticket, Answer answer) {
+    InFlight waiting = byTicket.remove(ticket);
+    if (waiting == null) {
+      return;
+    }
+    // "Invalid" promises that this attempt had no effect, but its first copy may have had one.
+    boolean inDoubt = waiting.again() && answer instanceof Answer.Invalid;
+    waiting.answer().accept(inDoubt ? new Answer.Unknown("its outcome is forgotten") : answer);
+  }
+
+  /**
+   * Every ticket is void. The machine knows which edits are done, and takes a copy in its stride.
+   */
+  void onRestored(Machine machine) {
+    for (InFlight waiting : takeAll()) {
+      Answer outcome =
+          waiting.message() instanceof Message.Edit edit ? machine.outcomeOf(edit.id()) : null;
+      if (outcome != null) {
+        waiting.answer().accept(outcome);
+      } else {
+        multicast(new InFlight(waiting.message(), waiting.answer(), true));
+      }
+    }
+  }
+
+  /** Lets the askers try elsewhere. The group may still deliver what it was given. */
+  void abandon(String why) {
+    takeAll().forEach(waiting -> waiting.answer().accept(new Answer.Unknown(why)));
+  }
+
+  private void multicast(InFlight waiting) {
+    byTicket.put(group.multicast(waiting.message().toBytes()), waiting);
+  }
+
+  /** An answer's callback may multicast again, so the table is swapped before any is given. */
+  private List<InFlight> takeAll() {
+    var all = List.copyOf(byTicket.values());
+    byTicket = new LinkedHashMap<>();
+    return all;
+  }
+}

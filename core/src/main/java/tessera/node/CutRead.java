@@ -1,0 +1,100 @@
+package tessera.node;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import tessera.api.Answer;
+import tessera.api.EditId;
+import tessera.api.Event;
+import tessera.api.Step;
+import tessera.board.Courier;
+import tessera.routing.Deadlines;
+import tessera.routing.Refusals;
+
+/**
+ * Reads several boards as one cut. It is an empty multi-board edit: it takes a place in the one
+ * order over all boards, and each board is copied when that place comes up.
+ *
+ * <p>It changes nothing, so it needs no decider. A board may drop its fence at any time, and the
+ * read is then refused.
+ */
+final class CutRead {
+  private final Courier courier;
+  private final Deadlines deadlines;
+  private final long deadlineNanos;
+  private final Consumer<Answer> answer;
+  private final List<String> boards;
+  private final Map<String, Long> votes = new TreeMap<>();
+  private final Map<String, Event.Snapshot> copies = new TreeMap<>();
+  private boolean hasFailed;
+
+  CutRead(
+      List<String> boards,
+      Courier courier,
+      Deadlines deadlines,
+      long deadlineNanos,
+      Consumer<Answer> answer) {
+    this.boards = boards;
+    this.courier = courier;
+    this.deadlines = deadlines;
+    this.deadlineNanos = deadlineNanos;
+    this.answer = answer;
+  }
+
+  /** Begins under a name that no other read or edit has. */
+  void begin(EditId id) {
+    boards.forEach(board -> send(new Step.Fence(board, id), given -> onVote(board, given)));
+  }
+
+  private void onVote(String board, Answer given) {
+    if (!(given instanceof Answer.Voted voted)) {
+      fail(board, given);
+    } else if (hasFailed) {
+      release(board, voted.timestamp());
+    } else {
+      votes.put(board, voted.timestamp());
+      if (votes.size() == boards.size()) {
+        long timestamp = Collections.max(votes.values());
+        votes.forEach(
+            (each, vote) ->
+                send(new Step.Commit(each, vote, timestamp), copy -> onCopy(each, copy)));
+      }
+    }
+  }
+
+  private void onCopy(String board, Answer given) {
+    if (given instanceof Answer.Found found) {
+      copies.put(board, found.snapshot());
+      if (copies.size() == boards.size()) {
+        answer.accept(
+            new Answer.Cut(boards.stream().map(each -> requireNonNull(copies.get(each))).toList()));
+      }
+    } else {
+      fail(board, given);
+    }
+  }
+
+  private void fail(String board, Answer why) {
+    if (!hasFailed) {
+      hasFailed = true;
+      votes.forEach(this::release);
+      boolean isTelling = why instanceof Answer.Refused || why instanceof Answer.Invalid;
+      answer.accept(
+          isTelling ? why : Refusals.noMajority("board " + board + " did not answer in time"));
+    }
+  }
+
+  /** Moves queue up behind a fence, so it is taken down even if the reader's time is up. */
+  private void release(String board, long vote) {
+    courier.send(new Step.Release(board, vote), SECONDS.toNanos(1), unused -> {});
+  }
+
+  private void send(Step step, Consumer<Answer> given) {
+    courier.send(step, deadlineNanos - deadlines.nanos(), given);
+  }
+}
