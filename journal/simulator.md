@@ -47,7 +47,7 @@ Three were the simulator's own mistakes. A client with a 1 ms timeout retried a 
 ever. A minority was blamed for `unknown` when that timeout ended first. And divergence was expected
 to be found on an idle board, which sends nothing; boards now take an edit before they are compared.
 
-After these, seeds 1 to 20,000 passed, and reached:
+After these, seeds 1 to 20,000 passed (with every flip still counted as an old disk), and reached:
 
 | path | times | share of seeds |
 | --- | ---: | ---: |
@@ -77,7 +77,12 @@ One-line bugs, one at a time, with seeds from 1 on:
 | cutting by position, whatever the view | 388 | promise 2 |
 | counting an empty disk | 444 | promise 2 |
 | not logging a promise | none of 3,000 | |
+| reporting before the promise is synced | none of 3,000 | |
+| counting a damaged replica as intact | none of 6,000 | |
+| skipping Recheck | none of 6,000 | |
 
-Skipping Recheck was not caught in a run of under three minutes. The coordinator also drops a reporter
-that it suspects, so the whole story (a report, a wipe, a flush into an earlier view, a confirmed edit,
-the other reports) must fit into the few hundred milliseconds before that. It needs a scenario.
+The misses need several exact steps, as far as we can tell. A damaged replica that is trusted is no
+worse than one old disk, so it takes five replicas and an old disk as well. Without Recheck a
+coordinator still drops a reporter that it suspects,
+so the whole story (a report, a wipe, a flush into an earlier view, a confirmed edit,
+the other reports) must fit into the few hundred milliseconds before that. Those need scenarios.
