@@ -25,6 +25,10 @@ its pass. We turned down logging the pass from the reserve: everything before it
 waits for the furthest position that its majority reports, which then never became safe. A read now
 also goes ahead once fewer than a majority could hold anything beyond what is delivered.
 
+**A member that reached only its sequencer sat on reads.** It kept up with edits and so counted as
+well, but no majority could answer its read rounds. It now refuses them, and the router asks another
+member. This one came from some 5,000 random runs in which a minority's faults were never ended.
+
 **One diverged copy of the directory stopped the servers that mirrored it.** A follower hands an
 edit to its watchers just before it compares digests, and the mirror treated a wrong hash as a broken
 invariant. It now asks for a fresh snapshot. Our first two stories tampered with the sequencer and
@@ -37,3 +41,8 @@ wrong, a replica that holds edits is no longer erased on its word.
   may give one. Nothing then says which is right.
 - Messages of groups that have lost their majority stay in memory until it returns. Enough large
   ones overdraw the server's budget, and then its healthy boards refuse edits too.
+- A sequencer that reaches a bare majority, one of them with a full disk, keeps the token and
+  confirms nothing, even if the members that it cannot reach would make a majority with room. It
+  takes five replicas, a partial partition and a full disk, and ends when either does.
+- Candidates are ranked by trust and view, not by position. A distant one that lags fetches up to
+  the cut at one batch a round trip while everyone is wedged.

@@ -150,7 +150,9 @@ final class Replica implements Group {
       status = assessed;
       application.onStatusChanged();
     }
-    if (status == Status.MEMBER || status == Status.CHANGING_VIEW) {
+    // A secluded member keeps up through its sequencer, but no majority would answer its reads.
+    boolean isSecluded = peers.self().standing().mood() == Standing.Mood.SECLUDED;
+    if ((status == Status.MEMBER && !isSecluded) || status == Status.CHANGING_VIEW) {
       barriers.runPassed();
     } else {
       barriers.stallAll();

@@ -3,6 +3,7 @@ package tessera.group;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.B;
+import static tessera.sim.fleet.SimulatedFleet.C;
 import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
@@ -79,6 +80,19 @@ class StandstillTest {
 
     fleet.heal();
     fleet.runUntil(() -> board.seq() == 1);
+  }
+
+  @Test
+  void aMemberThatReachesOnlyItsSequencerDoesNotSitOnReads() {
+    SimulatedBoard board = fleet.createBoard("north", A, B, C, D, E);
+    List.of(C, D, E).forEach(other -> fleet.network().cut(B, other));
+    fleet.runFor(Duration.ofSeconds(1));
+
+    // B hears of every edit, but cannot ask a majority how far it has come.
+    Submission read = fleet.planner("omar").via(B).withAttempts(1).read(board);
+    fleet.runFor(Duration.ofMillis(100));
+
+    assertThat(read.isFinal()).isTrue();
   }
 
   @Test
