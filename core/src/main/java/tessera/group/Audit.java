@@ -146,6 +146,7 @@ final class Audit {
       finding = Finding.SOUND;
     } else if (testimony.values().stream().anyMatch(this::hasMajority)) {
       finding = Finding.DIVERGED;
+      waker.wake(); // The rebuild begins in the next step, and an idle group would take none.
       counters.diverged.increment();
       LOG.error(
           "GROUP {} HAS DIVERGED from its majority at position {}, and will be rebuilt",

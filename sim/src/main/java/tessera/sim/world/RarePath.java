@@ -4,6 +4,7 @@ import java.util.Locale;
 
 /** The parts of the group protocol that only faults reach, by the counters that they leave. */
 public enum RarePath {
+  VIEWS_PROPOSED,
   VIEWS_INSTALLED,
   VIEWS_ADOPTED,
   SUFFIXES_DROPPED,

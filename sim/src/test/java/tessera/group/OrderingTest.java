@@ -1,0 +1,195 @@
+package tessera.group;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.fleet.SimulatedFleet.D;
+import static tessera.sim.fleet.SimulatedFleet.E;
+import static tessera.sim.fleet.SimulatedFleet.F;
+import static tessera.sim.fleet.SimulatedFleet.G;
+import static tessera.sim.fleet.SimulatedFleet.H;
+import static tessera.sim.world.RarePath.REPLICAS_DIVERGED;
+import static tessera.sim.world.RarePath.REPLICAS_REBUILT;
+import static tessera.sim.world.RarePath.TAIL_ENTRIES_FETCHED;
+import static tessera.sim.world.RarePath.TOKENS_PASSED;
+import static tessera.sim.world.RarePath.VIEWS_PROPOSED;
+import static tessera.sim.world.Timeline.MILLIS;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import tessera.api.Answer;
+import tessera.base.ServerId;
+import tessera.sim.fleet.Submission;
+
+/** Multicast by any member, and the token, within one view. */
+final class OrderingTest extends Story {
+  @Test
+  void aMessageWhoseSenderDiedHalfWayIsFetchedFromTheSequencer() {
+    begin(FIVE);
+    Stream.of(F, G, H).forEach(member -> network.cut(E, member));
+    var edit = attemptVia(E);
+    fleet.runFor(ofMillis(10));
+    assertThat(board.seq()).isZero();
+
+    fleet.crash(E);
+    fleet.runUntil(() -> board.on(H).seq() == 1);
+
+    assertThat(count(H, TAIL_ENTRIES_FETCHED)).isOne();
+    assertThat(count(VIEWS_PROPOSED)).isZero();
+    assertThat(board.on(H).appliedEdits()).containsExactly(edit.id());
+    recover();
+  }
+
+  @Test
+  void aMessageThatAllButTheSequencerGotIsNotDeliveredAndMayBeResent() {
+    begin(THREE);
+    network.cut(E, D);
+    var edit = attemptVia(E);
+    fleet.runUntil(() -> fleet.server(F).metric("group_unstable_bytes") > 0);
+    fleet.crash(E);
+    var other = confirmVia(F);
+
+    edit.resendVia(F);
+    fleet.runUntil(edit::isConfirmed);
+
+    assertThat(board.on(F).appliedEdits()).containsExactly(other.id(), edit.id());
+    recover();
+  }
+
+  @Test
+  void aMemberThatLagsWithNoFaultAtAllAnswersNoStaleRead() {
+    begin(THREE);
+    network.delay(D, F, 50 * MILLIS);
+    var edit = confirmVia(D);
+
+    var read = fleet.planner("ines").via(F).read(board);
+    assertThat(board.on(F).seq()).isZero();
+
+    assertThat(answerTo(read)).isInstanceOf(Answer.Found.class);
+    assertThat(read.seq()).isEqualTo(edit.seq());
+    recover();
+  }
+
+  @Test
+  void theTokenGoesHomeWithoutAFlushAndAmongMessagesUnderWay() {
+    beginWithTheTokenAtE();
+    View view = board.on(F).view();
+    for (ServerId from : board.roster()) {
+      board.roster().forEach(to -> network.delay(from, to, 30 * MILLIS));
+    }
+
+    var edits = new ArrayList<Submission>();
+    while (count(E, TOKENS_PASSED) == 0) {
+      edits.addAll(List.of(attemptVia(D), attemptVia(E), attemptVia(F)));
+      fleet.runFor(MOMENT);
+    }
+    assertThat(board.seq()).isLessThan(edits.size());
+    fleet.runUntil(() -> edits.stream().allMatch(Submission::isAnswered));
+
+    assertThat(edits).allMatch(Submission::isConfirmed);
+    assertThat(board.sequencer()).contains(D);
+    assertThat(board.on(F).view()).isEqualTo(view);
+    recover();
+  }
+
+  @Test
+  void aPassThatOnlyTheTakerHeardOutlivesThePasser() {
+    beginWithTheTokenAtE();
+    View view = board.on(F).view();
+    runUntilNext(E, TOKENS_PASSED);
+    network.cut(E, F);
+    fleet.runUntil(() -> hasLoggedAsSequencer(D, D));
+
+    fleet.crash(E);
+    runUntilNext(F, TAIL_ENTRIES_FETCHED);
+    confirmVia(F);
+    fleet.runFor(AGES);
+
+    assertThat(board.sequencer()).contains(D);
+    assertThat(board.on(F).view()).isEqualTo(view);
+    recover();
+  }
+
+  @Test
+  void aPassThatAllButTheTakerHeardOutlivesThePasser() {
+    beginWithTheTokenAtE();
+    View view = board.on(F).view();
+    runUntilNext(E, TOKENS_PASSED);
+    network.cut(E, D);
+    fleet.runUntil(() -> hasLoggedAsSequencer(F, D));
+    fleet.runFor(ofMillis(10));
+
+    fleet.crash(E);
+    runUntilNext(D, TAIL_ENTRIES_FETCHED);
+    confirmVia(F);
+
+    assertThat(board.sequencer()).contains(D);
+    assertThat(board.on(F).view()).isEqualTo(view);
+    recover();
+  }
+
+  @Test
+  void aTokenThatDiesWithItsPasserIsReplacedByAViewChange() {
+    beginWithTheTokenAtE();
+    runUntilNext(E, TOKENS_PASSED);
+
+    network.partition(List.of(E));
+    fleet.crash(E);
+
+    assertThat(timeOf(() -> confirmVia(F))).isLessThan(ofSeconds(1));
+    assertThat(board.on(F).view().members()).hasSize(2);
+    recover();
+  }
+
+  @Test
+  void aTokenPassedToTheDeadIsReplacedByAViewChange() {
+    beginWithTheTokenAtE();
+    runUntilNext(E, TOKENS_PASSED);
+
+    fleet.crash(D);
+
+    assertThat(timeOf(() -> confirmVia(F))).isLessThan(ofSeconds(1));
+    assertThat(board.on(F).view().members()).hasSize(2);
+    recover();
+  }
+
+  @Test
+  void aReplicaThatDivergesStopsServingAndIsRebuilt() {
+    begin(THREE);
+    board.on(F).replica().tamper();
+    submitVia(D);
+
+    runUntilNext(F, REPLICAS_DIVERGED);
+    assertThat(board.on(F).status()).isEqualTo(Group.Status.DIVERGED);
+
+    // The board is idle again, so nothing but the verdict itself can start the rebuild.
+    assertThat(timeOf(() -> fleet.runUntil(board::isLevel))).isLessThan(ofMillis(200));
+    assertThat(count(REPLICAS_DIVERGED)).isOne();
+    assertThat(count(F, REPLICAS_REBUILT)).isOne();
+    recover();
+  }
+
+  @Test
+  void aSequencerThatDivergesIsOutvotedLikeAnyOther() {
+    begin(THREE);
+    board.on(D).replica().tamper();
+    confirmManyVia(E, 2);
+
+    fleet.runUntil(board::isLevel);
+
+    assertThat(count(REPLICAS_DIVERGED)).isOne();
+    assertThat(count(D, REPLICAS_REBUILT)).isOne();
+    recover();
+  }
+
+  /** D is back in the view, and will be given the token as soon as it is steady. */
+  private void beginWithTheTokenAtE() {
+    begin(THREE);
+    fleet.crash(D);
+    fleet.runUntil(() -> board.hasView(E, F));
+    fleet.restart(D);
+    fleet.runUntil(() -> board.hasView(D, E, F) && board.hasSequencer(E));
+  }
+}

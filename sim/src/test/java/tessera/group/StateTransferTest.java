@@ -1,0 +1,154 @@
+package tessera.group;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.fleet.Ops.annotate;
+import static tessera.sim.fleet.Ops.book;
+import static tessera.sim.fleet.Ops.cancel;
+import static tessera.sim.fleet.SimulatedFleet.D;
+import static tessera.sim.fleet.SimulatedFleet.E;
+import static tessera.sim.fleet.SimulatedFleet.F;
+import static tessera.sim.world.RarePath.SNAPSHOTS_INSTALLED;
+import static tessera.sim.world.RarePath.TAIL_ENTRIES_FETCHED;
+import static tessera.sim.world.RarePath.VIEWS_PROPOSED;
+
+import org.junit.jupiter.api.Test;
+import tessera.base.ServerId;
+
+/** Members that are slow or empty, and what it costs the others to bring them level. */
+final class StateTransferTest extends Story {
+  private static final int NOTE_BYTES = 3_500;
+
+  @Test
+  void aSlowMemberIsServedFromDiskAndNothingIsKeptInMemoryForIt() {
+    begin(THREE);
+    fallBehind(F);
+    fleet.runFor(MOMENT);
+    assertThat(fleet.server(D).metric("group_unstable_bytes")).isZero();
+
+    fleet.resume(F);
+    fleet.runUntil(board::isLevel);
+
+    assertThat(count(F, TAIL_ENTRIES_FETCHED)).isGreaterThan(50);
+    assertThat(count(F, SNAPSHOTS_INSTALLED)).isZero();
+    assertThat(count(VIEWS_PROPOSED)).isZero();
+    recover();
+  }
+
+  @Test
+  void aMemberWithAStalledDiskCostsTheSequencerNoMoreThanItsBudget() {
+    begin(THREE.withSmallSettings());
+    fleet.server(F).stallDisk(true);
+
+    long most = 0;
+    for (int edit = 0; edit < 100; edit++) {
+      confirmVia(D);
+      most = Math.max(most, fleet.server(D).metric("group_unstable_bytes"));
+    }
+
+    long budget = GroupSettings.small().unstableBytes();
+    assertThat(most).isBetween(budget / 2, budget);
+    recover();
+  }
+
+  @Test
+  void aMemberTooFarBehindGetsASnapshotAndStillKnowsAResend() {
+    begin(THREE.withSmallSettings());
+    fallBehind(F);
+    var edit = confirmVia(D);
+
+    fleet.resume(F);
+    fleet.runUntil(board::isLevel);
+    edit.resendVia(F);
+    fleet.runFor(MOMENT);
+
+    assertThat(count(F, SNAPSHOTS_INSTALLED)).isOne();
+    assertThat(count(VIEWS_PROPOSED)).isZero();
+    assertThat(edit.answers()).hasSize(2).containsOnly(edit.outcome());
+    assertThat(board.on(F).seq()).isEqualTo(edit.seq());
+    recover();
+  }
+
+  @Test
+  void aSecondSnapshotMayFollowOnTheHeelsOfTheFirst() {
+    begin(THREE.withSmallSettings());
+    fallBehind(F);
+    fleet.resume(F);
+    runUntilNext(F, SNAPSHOTS_INSTALLED);
+
+    fallBehind(F);
+    fleet.resume(F);
+    runUntilNext(F, SNAPSHOTS_INSTALLED);
+    fleet.runUntil(board::isLevel);
+    fleet.runFor(ofSeconds(1));
+    fleet.restart(F);
+
+    assertThat(board.on(F).seq()).isEqualTo(board.seq());
+    recover();
+  }
+
+  @Test
+  void aJoinerIsServedByAFollowerAndEntersOnlyWhenItIsLevel() {
+    beginWithASnapshotOnItsWayToF();
+    assertThat(board.on(F).status()).isEqualTo(Group.Status.CATCHING_UP);
+    assertThat(fleet.server(D).metric("group_unstable_bytes")).isZero();
+
+    runUntilNext(D, VIEWS_PROPOSED);
+
+    assertThat(board.on(F).seq()).isEqualTo(board.seq());
+    recover();
+  }
+
+  @Test
+  void aCrashInTheMiddleOfASnapshotLeavesNoneOfIt() {
+    beginWithASnapshotOnItsWayToF();
+    runUntilNext(F, SNAPSHOTS_INSTALLED);
+    long syncs = fleet.server(F).metric("log_syncs_total");
+    fleet.runUntil(() -> fleet.server(F).metric("log_syncs_total") > syncs + 3);
+
+    fleet.restart(F);
+
+    assertThat(board.on(F).seq()).isZero();
+    runUntilNext(F, SNAPSHOTS_INSTALLED);
+    recover();
+  }
+
+  @Test
+  void aTransferWhoseDonorIsLostBeginsAgainWithAnother() {
+    beginWithASnapshotOnItsWayToF();
+
+    network.cut(E, F);
+    fleet.runFor(MOMENT);
+    assertThat(count(F, SNAPSHOTS_INSTALLED)).isZero();
+    runUntilNext(F, SNAPSHOTS_INSTALLED);
+    fleet.runFor(ofSeconds(1));
+
+    assertThat(board.on(F).seq()).isEqualTo(board.seq());
+    assertThat(fleet.server(E).metric("group_unstable_bytes")).isZero();
+    recover();
+  }
+
+  /** Leaves the member paused, and further behind than its link's window reaches. */
+  private void fallBehind(ServerId member) {
+    fleet.pause(member);
+    fleet.runFor(ofSeconds(1));
+    for (int edit = 0; edit < 100; edit++) {
+      confirmVia(D, book("aurora", "B1", 0, 10), annotate("aurora", NOTE_BYTES), cancel("aurora"));
+    }
+  }
+
+  /** F has lost its disk, and E has begun to send it a state of many chunks. */
+  private void beginWithASnapshotOnItsWayToF() {
+    begin(THREE.withSmallSettings());
+    for (int call = 0; call < 15; call++) {
+      confirmVia(D, book("c" + call, "B1", call, call + 1), annotate("c" + call, NOTE_BYTES));
+    }
+    confirmManyVia(D, 30);
+    fleet.runFor(ofSeconds(1));
+    fleet.wipe(F);
+    network.hold(D, F); // So that F hears of the follower no later than of the sequencer.
+    fleet.restart(F);
+    fleet.runUntil(() -> fleet.server(E).metric("group_unstable_bytes") > NOTE_BYTES);
+    network.mend(D, F);
+  }
+}
