@@ -28,6 +28,9 @@ public interface Observer {
 
   default void onOpened(Copy copy) {}
 
+  /** A board has handed its group a message. */
+  default void onMulticast(Copy copy, byte[] message) {}
+
   default void onMessage(Copy copy, long position, byte[] message) {}
 
   default void onView(Copy copy, long position, View view) {}

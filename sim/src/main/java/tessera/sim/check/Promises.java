@@ -11,6 +11,7 @@ public final class Promises {
   public static List<Observer> checkers(Witness witness, LongSupplier nanos) {
     return List.of(
         new OneOrder(),
+        new NoDuplicates(),
         new ViewSynchrony(),
         new MajorityViews(),
         new FoundedOnce(),

@@ -42,6 +42,7 @@ final class Ambush implements Observer {
         switch (cue) {
           case QUORUM_FOUND ->
               List.of(RarePath.QUORUM_PROVEN, RarePath.QUORUM_INTACT, RarePath.QUORUM_WHOLE_ROSTER);
+          case VIEW_PROPOSED -> List.of(RarePath.VIEWS_PROPOSED);
           case TOKEN_PASSED -> List.of(RarePath.TOKENS_PASSED);
           case ENTRIES_FETCHED -> List.of(RarePath.TAIL_ENTRIES_FETCHED);
           default -> List.of();

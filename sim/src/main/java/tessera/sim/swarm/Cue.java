@@ -11,6 +11,8 @@ enum Cue {
   SYNC_BETWEEN_VIEWS,
   /** Any turn of a server that is between views: most follow a message of the view change. */
   TURN_BETWEEN_VIEWS,
+  /** A proposal has just left its coordinator. */
+  VIEW_PROPOSED,
   /** A coordinator has just found its quorum. */
   QUORUM_FOUND,
   VIEW_DELIVERED,

@@ -26,14 +26,17 @@ enum Fault {
   OLD_DISK(ServerFaults::bringBackOldDisk),
   WIPED_DISK(ServerFaults::wipe),
   PIVOT(Plots::pivot),
+  AMNESIA(Amnesia::strike),
+  HALF_HEARD_PROPOSAL(HalfHeardProposal::strike),
+  BUSY_HANDOVER(Plots::busyHandover),
   ATTRITION(Plots::attrition),
   CLEAN_PARTITION(Plots::cleanPartition),
   TAMPER(Plots::tamper);
 
-  /** All but tampering, with more weight on those that test the rules for restarts. */
+  /** All that mix well, with more weight on those that test the rules for restarts. */
   static final List<Fault> USUAL =
       Stream.concat(
-              EnumSet.complementOf(EnumSet.of(TAMPER)).stream(),
+              EnumSet.complementOf(EnumSet.of(TAMPER, HALF_HEARD_PROPOSAL, BUSY_HANDOVER)).stream(),
               Stream.of(PIVOT, PIVOT, OLD_DISK, WIPED_DISK, ISOLATE))
           .toList();
 
@@ -42,6 +45,10 @@ enum Fault {
    * refilled from the wrong one, which no rule can put right, so those faults stay out.
    */
   static final List<Fault> WHILE_TAMPERING = List.of(TAMPER, TAMPER, PAUSE, SLOW_WIRES, ISOLATE);
+
+  /** Plots that need five members or the stage to themselves, and so get seeds of their own. */
+  static final List<Fault> INTRICATE =
+      List.of(HALF_HEARD_PROPOSAL, HALF_HEARD_PROPOSAL, AMNESIA, BUSY_HANDOVER);
 
   @SuppressWarnings("ImmutableEnumChecker") // References to static methods.
   private final BiConsumer<Stage, SimulatedServer> action;

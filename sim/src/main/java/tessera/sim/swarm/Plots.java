@@ -61,6 +61,28 @@ final class Plots {
     stage.later(stage.dice.scaled(300 * MILLIS, 900 * MILLIS), () -> behead(stage, board, fallen));
   }
 
+  /**
+   * Restarts the token's home, which gets it back two seconds later. By then the wires are slow and
+   * the clients busy, so that the pass falls among messages that are ordered but not delivered.
+   */
+  static void busyHandover(Stage stage, SimulatedServer victim) {
+    List<ServerId> roster = stage.boardOf(victim).roster();
+    stage.interlude(2_300 * MILLIS);
+    stage.fleet.restart(roster.get(0));
+    stage.later(
+        1_900 * MILLIS,
+        () -> {
+          for (ServerId from : roster) {
+            for (ServerId to : stage.others(stage.fleet.server(from))) {
+              stage.network().delay(from, to, stage.dice.scaled(5 * MILLIS, 50 * MILLIS));
+            }
+          }
+        });
+    for (long millis = 1_950; millis <= 2_100; millis += 30) {
+      stage.later(millis * MILLIS, stage.workload::burst);
+    }
+  }
+
   /** A partition with nothing else going on, long enough that the minority must have noticed. */
   static void cleanPartition(Stage stage, SimulatedServer victim) {
     long durationNanos = 2_200 * MILLIS + stage.dice.below(500 * MILLIS);

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import tessera.base.ServerId;
 import tessera.group.GroupId;
@@ -37,6 +38,7 @@ final class Stage {
   long skippedMillis;
 
   private final Map<ServerId, List<SimulatedDisk.Image>> images = new HashMap<>();
+  private final Ambush lookout;
   private long truceEndNanos;
   private int era;
 
@@ -47,7 +49,9 @@ final class Stage {
     this.dice = new Dice(fleet.world().newRandom());
     this.disks = new DiskAssumption(fleet.directory().roster(), this::matters);
     this.wildClock = dice.pick(fleet.serverIds());
+    this.lookout = new Ambush(fleet);
     fleet.world().observe(disks);
+    fleet.world().observe(lookout);
   }
 
   SimulatedNetwork network() {
@@ -74,11 +78,35 @@ final class Stage {
             });
   }
 
+  /** As {@link #later}, at the next cue and with the server where it came. One step may wait so. */
+  void upon(Cue cue, Consumer<ServerId> step) {
+    int eraThen = era;
+    lookout.await(
+        cue,
+        0,
+        server -> {
+          if (era == eraThen) {
+            later(0, () -> step.accept(server));
+          }
+        });
+  }
+
   /** Calls off every fault under way, mends everything, and allows no new fault for a time. */
   void truce(long durationNanos) {
     era++;
     truceEndNanos = fleet.world().nanos() + durationNanos;
     fleet.heal();
+  }
+
+  /** Clears the stage for a plot that other faults would spoil, and mends everything after it. */
+  void interlude(long durationNanos) {
+    truce(durationNanos);
+    later(
+        durationNanos,
+        () -> {
+          truce(0);
+          network().setWeather(swarm.weather());
+        });
   }
 
   boolean isInTruce() {

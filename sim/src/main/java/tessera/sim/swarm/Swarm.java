@@ -42,10 +42,14 @@ record Swarm(
     if (servers == 0) {
       servers = dice.between(6, 9);
     }
+    boolean intricate = dice.oneIn(8);
+    if (intricate) {
+      servers = 5;
+    }
     long durationNanos = dice.scaled(1 * SECONDS, 5 * SECONDS);
     long faultGapNanos = dice.scaled(40 * MILLIS, 600 * MILLIS);
     long longestOutageNanos = dice.scaled(300 * MILLIS, 2 * SECONDS);
-    if (dice.oneIn(40)) {
+    if (!intricate && dice.oneIn(40)) {
       // Long enough for the silent to be dropped from views, and now and then for edits to expire.
       boolean veryLong = servers == 3 && dice.oneIn(10);
       durationNanos = veryLong ? 330 * SECONDS : 35 * SECONDS;
@@ -54,9 +58,9 @@ record Swarm(
     }
     var replicas = new ArrayList<Integer>();
     for (int boards = dice.pick(List.of(1, 1, 2, 2, 3, 4)); boards > 0; boards--) {
-      replicas.add(dice.oneIn(2) ? servers : dice.between(3, servers));
+      replicas.add(intricate || dice.oneIn(2) ? servers : dice.between(3, servers));
     }
-    boolean tampering = dice.oneIn(25);
+    boolean tampering = !intricate && dice.oneIn(25);
     boolean roughStart = !tampering && dice.oneIn(8);
     return new Swarm(
         new Layout(
@@ -67,7 +71,7 @@ record Swarm(
         durationNanos,
         durationNanos / dice.scaled(30, MOST_REQUESTS),
         dice.oneIn(2) ? Weather.CALM : weather(dice, 0.1),
-        tampering ? Fault.WHILE_TAMPERING : faults(dice),
+        tampering ? Fault.WHILE_TAMPERING : faults(dice, intricate),
         dice.some(dice.between(0, 3), List.of(Cue.values())),
         faultGapNanos,
         longestOutageNanos,
@@ -83,7 +87,10 @@ record Swarm(
         dice.oneIn(3) ? dice.upTo(worst / 4) : 0);
   }
 
-  private static List<Fault> faults(Dice dice) {
+  private static List<Fault> faults(Dice dice, boolean intricate) {
+    if (intricate) {
+      return List.of(dice.pick(Fault.INTRICATE));
+    }
     var faults = new ArrayList<Fault>();
     for (long count = dice.scaled(2, 16); count > 0; count--) {
       faults.add(dice.pick(Fault.USUAL));

@@ -198,13 +198,14 @@ final class Life {
 
       @Override
       public Application open(Group group) {
-        return observe(group, (Board) host.open(group));
+        return observe(group, host);
       }
     };
   }
 
-  private Application observe(Group group, Board board) {
+  private Application observe(Group group, Host host) {
     var copy = new Copy(server.id(), number, group.id(), group.roster());
+    var board = (Board) host.open(new ObservedGroup(world, copy, group));
     var replica = new ObservedReplica(world, copy, group, board);
     replicas.put(group.id(), replica);
     world.tell(observer -> observer.onOpened(copy));

@@ -58,6 +58,15 @@ final class PromisesTest {
   }
 
   @Test
+  void oneMulticastAtTwoPositions() {
+    byte[] message = {1};
+    record.tell(checker -> checker.onMulticast(copy(A), message));
+    record.tell(checker -> checker.onMessage(copy(A), 2, message));
+    record.tell(checker -> checker.onMessage(copy(B), 2, message));
+    caughtBy(NoDuplicates.class, checker -> checker.onMessage(copy(A), 3, message));
+  }
+
+  @Test
   void anotherHashAtTheSameSeq() {
     record.confirm(1);
     caughtBy(OneOrder.class, checker -> checker.onState(copy(B), 1, hash(9)));

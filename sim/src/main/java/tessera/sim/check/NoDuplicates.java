@@ -1,0 +1,44 @@
+package tessera.sim.check;
+
+import static tessera.sim.check.Violation.require;
+
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import tessera.group.GroupId;
+
+/**
+ * A group delivers a message no more often than it was multicast. Boards pass over a second copy of
+ * an edit, so no checker that looks only at edits would see this broken.
+ */
+final class NoDuplicates implements Observer {
+  private static final String PROMISE = "a multicast is delivered at most once";
+
+  private record Message(GroupId group, ByteBuffer bytes) {}
+
+  private final Map<Message, Integer> undelivered = new HashMap<>();
+  private final Map<GroupId, Long> furthestPosition = new HashMap<>();
+
+  @Override
+  public void onMulticast(Copy copy, byte[] message) {
+    undelivered.merge(new Message(copy.group(), ByteBuffer.wrap(message)), 1, Integer::sum);
+  }
+
+  @Override
+  public void onMessage(Copy copy, long position, byte[] message) {
+    if (position <= furthestPosition.getOrDefault(copy.group(), 0L)) {
+      return;
+    }
+    furthestPosition.put(copy.group(), position);
+    Integer left =
+        undelivered.computeIfPresent(
+            new Message(copy.group(), ByteBuffer.wrap(message)), (unused, count) -> count - 1);
+    require(
+        left == null || left >= 0,
+        PROMISE,
+        "%s delivered %s again, at position %d",
+        copy,
+        Tag.firstIn(message),
+        position);
+  }
+}

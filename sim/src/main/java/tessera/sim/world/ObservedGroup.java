@@ -1,0 +1,70 @@
+package tessera.sim.world;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.base.ServerId;
+import tessera.group.Group;
+import tessera.group.GroupId;
+import tessera.group.Roster;
+import tessera.group.View;
+import tessera.sim.check.Copy;
+
+/** A group as its board sees it. The observers are told of each multicast. */
+record ObservedGroup(World world, Copy copy, Group group) implements Group {
+  @Override
+  public long multicast(byte[] message) {
+    world.tell(observer -> observer.onMulticast(copy, message));
+    return group.multicast(message);
+  }
+
+  @Override
+  public GroupId id() {
+    return group.id();
+  }
+
+  @Override
+  public Roster roster() {
+    return group.roster();
+  }
+
+  @Override
+  public Status status() {
+    return group.status();
+  }
+
+  @Override
+  public View view() {
+    return group.view();
+  }
+
+  @Override
+  public @Nullable ServerId sequencer() {
+    return group.sequencer();
+  }
+
+  @Override
+  public List<ServerId> waitingFor() {
+    return group.waitingFor();
+  }
+
+  @Override
+  public boolean isSequencer() {
+    return group.isSequencer();
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return group.hasRoom();
+  }
+
+  @Override
+  public void afterBarrier(Runnable action, Runnable stalled) {
+    group.afterBarrier(action, stalled);
+  }
+
+  @Override
+  public void readMessage(long position, Consumer<byte @Nullable []> done) {
+    group.readMessage(position, done);
+  }
+}
