@@ -41,7 +41,7 @@ final class Replay {
     var plan = Plan.parse(board.founding.settings().path("init"));
     var untouched = sightings.getOrDefault(0L, List.of());
     if (!untouched.isEmpty()) {
-      checkState(plan, 0, untouched.get(0).hash());
+      checkState(plan, 0, untouched.get(0).hash(), untouched.get(0));
     }
     checkRejections(plan, 0);
     long last = board.lastSeq();
@@ -66,12 +66,12 @@ final class Replay {
           result.objections(),
           edit);
       plan = result.plan();
-      checkState(plan, seq, slot.hash());
+      checkState(plan, seq, slot.hash(), slot);
       checkRejections(plan, seq);
     }
   }
 
-  private void checkState(Plan plan, long seq, String hash) {
+  private void checkState(Plan plan, long seq, String hash, Object witness) {
     var state = new State(seq, plan.digest(), hash);
     var sameHash = byHash.computeIfAbsent(hash, unused -> state);
     var sameState = byDigest.computeIfAbsent(state.digest, unused -> state);
@@ -90,7 +90,11 @@ final class Replay {
         seq);
     for (var sighting : sightings.getOrDefault(seq, List.of())) {
       findings.require(
-          ONE_ORDER, sighting.hash().equals(hash), "%s should have the hash %s", sighting, hash);
+          ONE_ORDER,
+          sighting.hash().equals(hash),
+          "%s and %s differ in their hashes",
+          sighting,
+          witness);
       if (sighting.state().isPresent()) {
         findings.require(
             PLAN,

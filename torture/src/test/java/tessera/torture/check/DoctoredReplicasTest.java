@@ -37,7 +37,7 @@ class DoctoredReplicasTest extends Doctoring {
   void aReplicaThatReportsAnotherHash() {
     deliver();
     north.report("s2").put("hash", "other");
-    caught(ONE_ORDER, "should have the hash");
+    caught(ONE_ORDER, "differ in their hashes");
   }
 
   @Test
