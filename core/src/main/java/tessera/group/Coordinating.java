@@ -17,7 +17,8 @@ import tessera.runtime.Clock;
  * then logs the new view as its sequencer, and its standing tells the others to flush.
  */
 final class Coordinating implements Phase {
-  private static final long GIVE_UP_NANOS = SECONDS.toNanos(3);
+  /** A last resort. Giving up a change that is merely slow adds work where there is too much. */
+  private static final long GIVE_UP_NANOS = SECONDS.toNanos(15);
 
   private final long number;
   private final boolean founding;
@@ -30,7 +31,7 @@ final class Coordinating implements Phase {
   private final GroupCounters counters;
   private final Reports reports;
   private final Map<Peer, Member> invited = new LinkedHashMap<>();
-  private final long giveUpNanos;
+  private final long proposedNanos;
   private long reportGraceNanos = Clock.NEVER;
   private long recheckGraceNanos = Clock.NEVER;
   private Reports.@Nullable Cut cut;
@@ -48,7 +49,7 @@ final class Coordinating implements Phase {
     this.counters = site.counters();
     this.number = nextNumber(peers, holdings.credentials().promise());
     this.reports = new Reports(number, peers, founding, counters.rechecksRestarted);
-    this.giveUpNanos = waker.nowNanos() + GIVE_UP_NANOS;
+    this.proposedNanos = waker.nowNanos();
 
     counters.viewsProposed.increment();
     holdings.credentials().promise(number);
@@ -96,7 +97,7 @@ final class Coordinating implements Phase {
       List<Peer> remaining = List.copyOf(invited.keySet());
       if (!remaining.contains(peers.self())
           || !peers.couldFormQuorum(remaining, founding)
-          || waker.isPast(giveUpNanos)) {
+          || waker.isPast(proposedNanos + GIVE_UP_NANOS)) {
         return next.seek();
       }
       reports.retain(remaining);
@@ -112,10 +113,17 @@ final class Coordinating implements Phase {
 
   private boolean isStillInvited(Peer peer) {
     Member member = invited.get(peer);
+    Standing standing = peer.standing();
+    boolean isWedged = standing.promise() == number && standing.mood() == Standing.Mood.CHANGING;
     return member != null
         && member.equals(peer.incarnation())
         && !peer.isSuspected()
-        && peer.standing().promise() <= number;
+        && (standing.promise() < number || isWedged);
+  }
+
+  /** When everything is slow, a straggler is given as long again as the quorum took. */
+  private long endOfGrace() {
+    return waker.nowNanos() + Math.max(graceNanos, waker.nowNanos() - proposedNanos);
   }
 
   private Optional<Reports.Cut> decide() {
@@ -123,7 +131,7 @@ final class Coordinating implements Phase {
       return Optional.empty();
     }
     if (!reports.isRechecking()) {
-      reportGraceNanos = Math.min(reportGraceNanos, waker.nowNanos() + graceNanos);
+      reportGraceNanos = Math.min(reportGraceNanos, endOfGrace());
       if (reports.count() < invited.size() && !waker.isPast(reportGraceNanos)) {
         return Optional.empty();
       }
@@ -134,7 +142,7 @@ final class Coordinating implements Phase {
     if (found.isEmpty() || reports.areAllRechecked()) {
       return found;
     }
-    recheckGraceNanos = Math.min(recheckGraceNanos, waker.nowNanos() + graceNanos);
+    recheckGraceNanos = Math.min(recheckGraceNanos, endOfGrace());
     return waker.isPast(recheckGraceNanos) ? found : Optional.empty();
   }
 

@@ -18,6 +18,7 @@ import tessera.runtime.Clock;
 /** All of one server's replicas, on its one set of links, one failure detector and one log. */
 public final class Groups {
   private static final int MAX_CATCH_UPS = 64;
+  private static final int MAX_STEPS_PER_FLUSH = 256;
 
   private final Links links;
   private final Clock clock;
@@ -98,14 +99,19 @@ public final class Groups {
     return !awake.isEmpty() || site.catchUps().canWakeNext();
   }
 
-  /** Gives each replica that has been disturbed its step. */
-  public void flush() {
-    while (wantsFlush()) {
+  /**
+   * Gives the replicas that have been disturbed their steps, and says whether all have had one. One
+   * verdict on a neighbour disturbs thousands. A server that saw to them all before its next
+   * heartbeat would be suspected in its turn, and so on round the fleet.
+   */
+  public boolean flush() {
+    for (int steps = 0; steps < MAX_STEPS_PER_FLUSH && wantsFlush(); steps++) {
       if (awake.isEmpty()) {
         site.catchUps().wakeNext();
       }
       awake.remove().step();
     }
+    return !wantsFlush();
   }
 
   private Optional<Replica> findOrOpen(GroupId id, Roster roster) {

@@ -180,10 +180,15 @@ public final class FailureDetector implements Liveness {
   }
 
   private boolean judge(Neighbour neighbour) {
-    if (neighbour.isMissed(clock.nanos())) {
-      return miss(neighbour.server(), neighbour.reputation());
-    }
-    return neighbour.isAlive(clock.nanos()) && credit(neighbour.server(), neighbour.reputation());
+    long nowNanos = clock.nanos();
+    Reputation reputation = neighbour.reputation();
+    boolean stumbled =
+        nowNanos >= listeningUntilNanos && reputation.setLate(neighbour.isLate(nowNanos), nowNanos);
+    boolean judged =
+        neighbour.isMissed(nowNanos)
+            ? miss(neighbour.server(), reputation)
+            : neighbour.isAlive(nowNanos) && credit(neighbour.server(), reputation);
+    return stumbled || judged;
   }
 
   private boolean credit(ServerId server, Reputation reputation) {

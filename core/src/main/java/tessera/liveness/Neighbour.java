@@ -91,6 +91,7 @@ final class Neighbour {
     boolean changed = !hasRoom();
     changed |= hadSession && reputation.flap(nowNanos);
     hadSession = true;
+    reputation.onRestarted();
     // The stamps of another incarnation's clock must be neither echoed nor compared.
     latest = null;
     hasEvidence = false;
@@ -111,7 +112,7 @@ final class Neighbour {
       // stopped hearing us.
       long provenNanos = beat.echoNanos() + Math.min(beat.heldNanos(), BEAT_NANOS);
       inTouchNanos = Math.max(inTouchNanos, Math.min(provenNanos, nowNanos));
-      hasEvidence |= nowNanos - provenNanos < SUSPECT_AFTER_NANOS;
+      hasEvidence |= nowNanos - provenNanos < patienceNanos(nowNanos);
     }
     if (!isMonitored()) {
       return beat.kind() != Kind.ANSWER;
@@ -138,8 +139,12 @@ final class Neighbour {
     return hasEvidence && !isMissed(nowNanos);
   }
 
+  boolean isLate(long nowNanos) {
+    return nowNanos - inTouchNanos >= SUSPECT_AFTER_NANOS;
+  }
+
   boolean isMissed(long nowNanos) {
-    return nowNanos - inTouchNanos >= SUSPECT_AFTER_NANOS
+    return nowNanos - inTouchNanos >= patienceNanos(nowNanos)
         || (latest != null && latest.diskStalled());
   }
 
@@ -150,6 +155,10 @@ final class Neighbour {
     long echoNanos = latest == null ? Heartbeat.NO_STAMP : latest.stampNanos();
     long heldNanos = Math.min(nowNanos - heardNanos, BEAT_NANOS);
     return new Heartbeat(kind, nowNanos, echoNanos, heldNanos, wallMillis, diskStalled, hasRoom);
+  }
+
+  private long patienceNanos(long nowNanos) {
+    return SUSPECT_AFTER_NANOS * reputation.patience(nowNanos);
   }
 
   private boolean lacksEvidence(long nowNanos) {

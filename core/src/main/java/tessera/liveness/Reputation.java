@@ -1,5 +1,6 @@
 package tessera.liveness;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import tessera.liveness.Liveness.Verdict;
@@ -17,10 +18,22 @@ final class Reputation {
   /** Each stretch of unbroken life this long makes up for one flap. */
   private static final long FORGIVE_NANOS = SECONDS.toNanos(60);
 
+  /** A server that is back this soon after it was suspected had only been slow. */
+  private static final long MISTAKE_NANOS = MILLISECONDS.toNanos(1_500);
+
+  /** Caps the patience at 1.5 s, within which a minority must still find out that it is one. */
+  private static final int MAX_MISTAKES = 4;
+
+  private static final long FORGET_MISTAKE_NANOS = SECONDS.toNanos(10);
+
   private Verdict verdict = Verdict.UNKNOWN;
+  private int mistakes;
+  private long mistakenNanos;
   private long sinceNanos;
   private int flaps;
   private boolean steady;
+  private boolean isVindicated;
+  private boolean isLate;
 
   Verdict verdict() {
     return verdict;
@@ -30,8 +43,26 @@ final class Reputation {
     return steady;
   }
 
+  /**
+   * How many times the usual silence it takes to suspect this server. On a machine that is short of
+   * processors each false suspicion starts view changes, whose work causes the next. So patience
+   * grows with each mistake after the first, as in Chandra and Toueg's detector, and wears off.
+   */
+  int patience(long nowNanos) {
+    return Math.max(1, recentMistakes(nowNanos));
+  }
+
+  /** A restart shows that a suspicion was right, however soon it comes. */
+  void onRestarted() {
+    isVindicated = true;
+  }
+
   /** True if the verdict or the steadiness changed. */
   boolean onAlive(long nowNanos) {
+    if (verdict == Verdict.SUSPECTED && !isVindicated && nowNanos - sinceNanos < MISTAKE_NANOS) {
+      mistakes = Math.min(recentMistakes(nowNanos) + 1, MAX_MISTAKES);
+      mistakenNanos = nowNanos;
+    }
     if (verdict != Verdict.ALIVE) {
       become(Verdict.ALIVE, nowNanos);
       return true;
@@ -41,10 +72,22 @@ final class Reputation {
     return settles;
   }
 
+  /**
+   * Says whether it is silent for the usual timeout. That is a flap even if patience spares it the
+   * suspicion, so that tokens keep away from it. True if its steadiness changed.
+   */
+  boolean setLate(boolean late, long nowNanos) {
+    boolean changed = late && !isLate && flap(nowNanos);
+    isLate = late;
+    return changed;
+  }
+
   /** True if the verdict changed. */
   boolean onMissed(long nowNanos) {
     if (verdict == Verdict.ALIVE || verdict == Verdict.UNKNOWN) {
-      flap(nowNanos);
+      if (!isLate) {
+        flap(nowNanos);
+      }
       become(Verdict.SUSPECTED, nowNanos);
       return true;
     }
@@ -71,7 +114,12 @@ final class Reputation {
     become(Verdict.UNKNOWN, nowNanos);
   }
 
+  private int recentMistakes(long nowNanos) {
+    return (int) Math.max(0, mistakes - (nowNanos - mistakenNanos) / FORGET_MISTAKE_NANOS);
+  }
+
   private void become(Verdict next, long nowNanos) {
+    isVindicated = false;
     verdict = next;
     sinceNanos = nowNanos;
     steady = false;

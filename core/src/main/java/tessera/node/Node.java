@@ -178,9 +178,12 @@ public final class Node {
       clock.runDueTimers();
     }
     for (int round = 0; !stopped && round < MAX_FLUSH_ROUNDS; round++) {
-      groups.flush();
+      boolean hasKeptUp = groups.flush();
       log.flush();
       links.flush();
+      if (!hasKeptUp) {
+        break;
+      }
       if (!groups.wantsFlush() && !log.wantsFlush() && !links.wantsFlush()) {
         return clock.nextDueNanos();
       }

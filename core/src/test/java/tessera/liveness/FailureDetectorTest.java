@@ -105,6 +105,28 @@ final class FailureDetectorTest {
   }
 
   @Test
+  void aServerThatWasOnlySlowTwiceIsGivenLongerUntilThatWearsOff() {
+    befriend();
+    silenceFor(600);
+    silenceFor(600);
+    assertThat(a.verdictsOn(b)).filteredOn(SUSPECTED::equals).hasSize(2);
+
+    silenceFor(600);
+    assertThat(a.verdictsOn(b)).filteredOn(SUSPECTED::equals).hasSize(2);
+
+    network.runMillis(10_000);
+    network.kill(b.server);
+    network.runUntil(() -> a.verdict(b) == SUSPECTED, 400);
+  }
+
+  private void silenceFor(int millis) {
+    network.blocked = datagram -> true;
+    network.runMillis(millis);
+    network.blocked = datagram -> false;
+    network.runMillis(1_000);
+  }
+
+  @Test
   void anHourOfFivePercentLossRaisesNoSuspicion() {
     befriend();
     network.loss = 0.05;
