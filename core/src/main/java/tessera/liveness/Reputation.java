@@ -78,6 +78,9 @@ final class Reputation {
    */
   boolean setLate(boolean late, long nowNanos) {
     boolean changed = late && !isLate && flap(nowNanos);
+    if (isLate && verdict == Verdict.ALIVE) {
+      sinceNanos = nowNanos;
+    }
     isLate = late;
     return changed;
   }
