@@ -36,6 +36,9 @@ public interface Group {
   /** Whether this replica holds it, and so is the one to do what a single member should. */
   boolean isSequencer();
 
+  /** Whether that server last said that it works in a view, with a sequencer that is well. */
+  boolean isWorkingAt(ServerId server);
+
   /** The servers that are missing or unfit, and whose return would let a stalled group go on. */
   List<ServerId> waitingFor();
 

@@ -203,6 +203,12 @@ final class Replica implements Group {
   }
 
   @Override
+  public boolean isWorkingAt(ServerId server) {
+    Peer peer = peers.find(server);
+    return peer != null && peer.standing().mood().isSatisfied();
+  }
+
+  @Override
   public List<ServerId> waitingFor() {
     return availability.waitingFor();
   }

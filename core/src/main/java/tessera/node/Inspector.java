@@ -134,10 +134,15 @@ final class Inspector {
                 replica.seq(),
                 replica.hash(),
                 replica.pending().size(),
-                group.status().name().toLowerCase(Locale.ROOT)));
+                statusOf(replica).name().toLowerCase(Locale.ROOT)));
       }
     }
     return replicas;
+  }
+
+  /** A replica that has yet to deliver the board's first message has no hash to stand by. */
+  private static Group.Status statusOf(Board replica) {
+    return replica.isCreated() ? replica.group().status() : Group.Status.CATCHING_UP;
   }
 
   private static boolean isClients(Board replica) {

@@ -12,6 +12,7 @@ import tessera.api.Service;
 import tessera.base.ServerId;
 import tessera.board.Board;
 import tessera.board.Boards;
+import tessera.group.Group;
 import tessera.routing.Deadlines;
 import tessera.routing.Refusals;
 import tessera.routing.Route;
@@ -22,12 +23,15 @@ final class WatchRequest implements Service.Watch {
   /** How often a local watch looks for a replica that the roster promises. */
   private static final long POLL_NANOS = MILLISECONDS.toNanos(20);
 
+  private static final long CATCH_UP_PATIENCE_NANOS = MILLISECONDS.toNanos(1_500);
+
   private final OptionalLong after;
   private final long deadlineNanos;
   private final Consumer<Reply> reply;
   private final Consumer<Event> events;
   private Service.@Nullable Watch source;
   private boolean cancelled;
+  private boolean toldCatchingUp;
 
   WatchRequest(
       OptionalLong after, long deadlineNanos, Consumer<Reply> reply, Consumer<Event> events) {
@@ -55,12 +59,51 @@ final class WatchRequest implements Service.Watch {
                   + "; ask one of "
                   + route.roster().servers()));
     } else if (replica != null) {
-      draw(replica.watch(after, events));
+      draw(replica.watch(after, this::onLocalEvent));
       answer(new Answer.Watching());
+      mindCatchingUp(route.board(), replica, deadlines);
     } else if (deadlines.nanos() + POLL_NANOS < deadlineNanos) {
       deadlines.after(POLL_NANOS, () -> beginLocally(route, self, boards, deadlines));
     } else {
       answer(Refusals.catchingUp(self + " has no copy of " + route.board() + " yet"));
+    }
+  }
+
+  /**
+   * A replica is silent until it has caught up, and may not even know its name. If that lasts, as
+   * it does on a minority side, the watcher must not take it for a quiet board.
+   */
+  private void mindCatchingUp(String name, Board replica, Deadlines deadlines) {
+    Group.Status status = replica.group().status();
+    if (cancelled) {
+      return;
+    }
+    if (status == Group.Status.CATCHING_UP || (toldCatchingUp && status != Group.Status.MEMBER)) {
+      deadlines.after(
+          CATCH_UP_PATIENCE_NANOS,
+          () -> {
+            if (!cancelled
+                && !toldCatchingUp
+                && replica.group().status() == Group.Status.CATCHING_UP) {
+              toldCatchingUp = true;
+              events.accept(
+                  new Event.Stalled(
+                      name, "this server's replica has yet to catch up with its group"));
+            }
+            mindCatchingUp(name, replica, deadlines);
+          });
+    } else if (toldCatchingUp) {
+      toldCatchingUp = false;
+      events.accept(new Event.Live(name));
+    }
+  }
+
+  /** Once the replica says that it is stalled, it will also say when that ends. */
+  private void onLocalEvent(Event event) {
+    if (toldCatchingUp && event instanceof Event.Stalled) {
+      toldCatchingUp = false;
+    } else {
+      events.accept(event);
     }
   }
 

@@ -105,11 +105,13 @@ final class Errands {
         round = new Round(route.roster(), likelySequencerRank(route), self, neighbours);
       }
       ServerId peer = round.next();
+      while (peer != null
+          && request instanceof Request.Edit
+          && !replicas.mayTakeEdits(route.group(), peer)) {
+        peer = round.next();
+      }
       if (peer != null) {
-        call = calls.call(peer, route.group(), request, remote -> onReply(peer, remote));
-        if (call == null) {
-          onReply(peer, new Reply(Refusals.overloaded("too much is queued for " + peer), null));
-        }
+        forwardTo(peer);
       } else if (round.isOver()) {
         fail(
             failure != null
@@ -117,6 +119,13 @@ final class Errands {
                 : Refusals.noMajority(self + " can reach none of " + route.roster().servers()));
       } else {
         neighbours.awaitVerdict(this);
+      }
+    }
+
+    private void forwardTo(ServerId peer) {
+      call = calls.call(peer, route.group(), request, remote -> onReply(peer, remote));
+      if (call == null) {
+        onReply(peer, new Reply(Refusals.overloaded("too much is queued for " + peer), null));
       }
     }
 

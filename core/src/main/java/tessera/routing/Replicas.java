@@ -61,6 +61,15 @@ final class Replicas {
         : null;
   }
 
+  /**
+   * False if the local replica knows that the peer is as stalled as itself. Were an edit sent
+   * there, and the peer then fell silent, a sure "refused" would have become an "unknown".
+   */
+  boolean mayTakeEdits(GroupId group, ServerId peer) {
+    Board board = boards.get(group);
+    return board == null || !isStalled(board) || board.group().isWorkingAt(peer);
+  }
+
   static boolean isStalled(Board board) {
     return board.group().status() == Group.Status.STALLED;
   }

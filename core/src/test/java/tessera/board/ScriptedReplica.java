@@ -226,6 +226,11 @@ final class ScriptedReplica implements Group {
   }
 
   @Override
+  public boolean isWorkingAt(ServerId server) {
+    return status == Status.MEMBER;
+  }
+
+  @Override
   public List<ServerId> waitingFor() {
     return List.of(B, C);
   }

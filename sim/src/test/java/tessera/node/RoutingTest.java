@@ -107,6 +107,39 @@ class RoutingTest {
   }
 
   @Test
+  void aStalledReplicaRefusesWithoutAskingAPeerThatIsStalledToo() {
+    SimulatedBoard wide = fleet.createBoard("wide", A, B, C, D, E);
+    fleet.isolate(D, E);
+    fleet.runFor(Duration.ofSeconds(2));
+
+    fleet.pause(E);
+    Submission edit = fleet.planner("omar").via(D).withAttempts(1).submit(wide);
+
+    assertThat(await(edit)).isInstanceOf(Answer.Refused.class);
+  }
+
+  @Test
+  void aLocalWatcherIsToldWhenARestartedReplicaCannotCatchUp() {
+    fleet.crash(F);
+    fleet.isolate(D, E);
+    fleet.restart(F);
+    fleet.runFor(Duration.ofSeconds(1));
+    var events = new ArrayList<Event>();
+
+    fleet
+        .server(F)
+        .connect(() -> {})
+        .orElseThrow()
+        .watch("north", OptionalLong.empty(), true, answer -> {}, events::add);
+    fleet.runFor(Duration.ofSeconds(2));
+
+    assertThat(events).singleElement().isInstanceOf(Event.Stalled.class);
+    fleet.heal();
+    fleet.runUntil(() -> events.contains(new Event.Live("north")));
+    assertThat(events).hasAtLeastOneElementOfType(Event.Snapshot.class);
+  }
+
+  @Test
   void aLocalWatchIsInvalidOffTheRoster() {
     var answers = new ArrayList<Answer>();
 

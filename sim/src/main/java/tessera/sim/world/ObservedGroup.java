@@ -44,6 +44,11 @@ record ObservedGroup(World world, Copy copy, Group group) implements Group {
   }
 
   @Override
+  public boolean isWorkingAt(ServerId server) {
+    return group.isWorkingAt(server);
+  }
+
+  @Override
   public List<ServerId> waitingFor() {
     return group.waitingFor();
   }
