@@ -13,8 +13,10 @@
     <module>berth-plan</module>
     <module>core</module>
     <module>sim</module>
+    <module>client</module>
     <module>server</module>
     <module>torture</module>
+    <module>bench</module>
   </modules>
 
   <properties>
@@ -58,6 +60,11 @@
       <dependency>
         <groupId>tessera</groupId>
         <artifactId>tessera-core</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>tessera</groupId>
+        <artifactId>tessera-client</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

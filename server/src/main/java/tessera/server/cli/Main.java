@@ -19,6 +19,7 @@ import tessera.server.runtime.StartupException;
     subcommands = {DevCommand.class, ServerCommand.class, InitCommand.class, TokenCommand.class},
     footer = {
       "Tools, each with its own --help:",
+      "  bench     Measures a cluster under load.",
       "  simulate  Runs the protocol under simulated faults.",
       "  torture   Checks the promises on real processes under faults."
     })

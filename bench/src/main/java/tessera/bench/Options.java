@@ -1,0 +1,162 @@
+package tessera.bench;
+
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import tessera.bench.workload.Workload;
+
+/** The command line of a run. */
+final class Options {
+  @Option(
+      names = "--workload",
+      paramLabel = "FILE",
+      description = "A file, or peak (the default), or smoke.")
+  String workload = "peak";
+
+  @Option(
+      names = "--set",
+      paramLabel = "KEY=VALUE",
+      description = "Changes a setting of the workload, as in seconds=60.")
+  Map<String, String> settings = new HashMap<>();
+
+  @Option(names = "--scale", paramLabel = "X", description = "Multiplies the total rate.")
+  double scale = 1;
+
+  @Option(
+      names = "--size",
+      paramLabel = "X",
+      description = "Multiplies the boards, ports and connections.")
+  double size = 1;
+
+  @Option(
+      names = "--threads",
+      paramLabel = "N",
+      description = "The generator's; one per 25,000 edits/s by default.")
+  @Nullable Integer threads;
+
+  @Option(
+      names = "--out",
+      paramLabel = "DIR",
+      description = "For the report and logs; target/bench/RUN by default.")
+  @Nullable Path out;
+
+  @Option(
+      names = "--servers",
+      paramLabel = "N",
+      description = "How many to start on this machine; 9 by default.")
+  int servers = 9;
+
+  @Option(names = "--host", description = "The address that they listen on; 127.0.0.1 by default.")
+  String host = "127.0.0.1";
+
+  @Option(
+      names = "--data",
+      paramLabel = "DIR",
+      description =
+          "Where they keep data meanwhile, and the floor is measured: a real disk. By default, target/bench.")
+  Path data = Path.of("target", "bench");
+
+  @Option(
+      names = "--server-java-opts",
+      paramLabel = "OPTS",
+      description = "Their TESSERA_JAVA_OPTS, if not the generator's.")
+  @Nullable String serverJavaOptions;
+
+  @Option(
+      names = "--kill",
+      paramLabel = "SECOND",
+      description = "Kills one with -9, so long after the warm-up.")
+  @Nullable Integer killAt;
+
+  @Option(
+      names = "--pause",
+      paramLabel = "SECOND",
+      description = "Pauses one, so long after the warm-up.")
+  @Nullable Integer pauseAt;
+
+  @Option(
+      names = "--fault-for",
+      paramLabel = "SECONDS",
+      description = "Until it is restarted or resumed; 5 by default.")
+  int faultSeconds = 5;
+
+  @Option(
+      names = "--victim",
+      paramLabel = "NAME",
+      description = "Which; by default the busiest board's sequencer.")
+  @Nullable String victim;
+
+  @Option(
+      names = "--url",
+      split = ",",
+      description = "Loads a running cluster instead, and leaves its boards there.")
+  List<URI> urls = new ArrayList<>();
+
+  @Option(
+      names = "--token",
+      defaultValue = "${env:TESSERA_TOKEN}",
+      description = "An admin's, for that cluster; by default TESSERA_TOKEN.")
+  @Nullable String token;
+
+  @Option(names = "--secret-file", paramLabel = "F", description = "To make such a token from.")
+  @Nullable Path secretFile;
+
+  @Option(
+      names = "--parts",
+      paramLabel = "N",
+      description = "How many load machines share the run.")
+  int parts = 1;
+
+  @Option(names = "--part", paramLabel = "I", description = "Which of them this is, from 1.")
+  int part = 1;
+
+  @Option(
+      names = "--run",
+      paramLabel = "NAME",
+      description = "A new name, the same on each; it seeds and names the boards.")
+  @Nullable String run;
+
+  @Option(
+      names = "--start-at",
+      paramLabel = "UNIX_SECONDS",
+      description = "When they all start the load, having set up.")
+  @Nullable Long startAt;
+
+  void validate(Workload workload) {
+    require(scale > 0 && size > 0, "--scale and --size must be above 0");
+    require(threads == null || threads >= 1, "--threads must be 1 or more");
+    require(servers >= 3, "a cluster has 3 servers or more");
+    require(part >= 1 && part <= parts, "--part must be from 1 to --parts");
+    require(
+        run == null || run.matches("[A-Za-z0-9]{1,24}"), "--run takes up to 24 letters and digits");
+    require(
+        parts == 1 || (run != null && startAt != null && !urls.isEmpty()),
+        "several load machines need --url, --run and --start-at");
+    require(
+        urls.isEmpty() || token != null || secretFile != null,
+        "--url needs --token or --secret-file");
+    require(faultSeconds >= 1, "--fault-for must be 1 or more");
+    for (Integer at : Arrays.asList(killAt, pauseAt)) {
+      require(
+          at == null || urls.isEmpty(), "only a local cluster's servers can be killed or paused");
+      require(
+          at == null || (at >= 0 && at + faultSeconds < workload.count("seconds")),
+          "a fault must begin and end within the run's seconds");
+    }
+    require(
+        killAt == null || pauseAt == null || Math.abs(killAt - pauseAt) > faultSeconds,
+        "the two faults overlap");
+  }
+
+  private static void require(boolean holds, String advice) {
+    if (!holds) {
+      throw new IllegalArgumentException(advice);
+    }
+  }
+}

@@ -1,0 +1,173 @@
+package tessera.bench.load;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.channel.EventLoop;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import tessera.bench.report.Kind;
+import tessera.bench.workload.Layout;
+import tessera.bench.workload.Workload;
+import tessera.client.Edit;
+import tessera.client.Outcome;
+import tessera.client.Session;
+
+/** Offers one share of the load, on one event loop. It never waits for an answer to send more. */
+@SuppressWarnings("FutureReturnValueIgnored") // Outcomes come by callback, and timers always fire.
+final class Driver {
+  /** Beyond this many, edits that fall due are not sent, and count as waiting for ever. */
+  private static final int MAX_UNDER_WAY = 200_000;
+
+  /** A driver that has fallen behind still reads its answers, or it would add to their waits. */
+  private static final int MAX_EDITS_PER_TURN = 64;
+
+  /** What a right server may turn a well-formed edit away for. */
+  private static final Set<String> EXCUSES =
+      Set.of(
+          "no_majority",
+          "overloaded",
+          "catching_up",
+          "in_doubt",
+          "held",
+          "aborted",
+          "unreachable",
+          "expired",
+          "backlog",
+          "closed");
+
+  final EventLoop loop;
+  final List<Board> boards;
+  final Mix mix;
+  final Meter meter;
+
+  private final RandomGenerator random = new SplittableRandom();
+  private long endNanos;
+  private long dueNanos;
+  private int underWay;
+  private boolean offering;
+
+  Driver(EventLoop loop, Layout share, Workload workload, Meter meter) {
+    var operations = new Operations(workload.count("noteBytes"), random);
+    this.loop = loop;
+    this.meter = meter;
+    this.boards = share.boards().stream().map(plan -> new Board(plan, operations, meter)).toList();
+    this.mix = new Mix(boards, workload, random);
+  }
+
+  void start(long startNanos) {
+    endNanos = meter.start(startNanos);
+    dueNanos = startNanos + Math.round(mix.nextGapNanos());
+    offering = true;
+    offerWhatIsDue();
+  }
+
+  void stop() {
+    offering = false;
+  }
+
+  boolean isDrained() {
+    return !offering
+        && underWay == 0
+        && boards.stream()
+            .allMatch(board -> board.unsettled > 0 || board.ledger.watchersAreLevel());
+  }
+
+  private void offerWhatIsDue() {
+    long nowNanos = System.nanoTime();
+    for (int i = 0; i < MAX_EDITS_PER_TURN && offering; i++) {
+      if (dueNanos - endNanos >= 0) {
+        offering = false;
+      } else if (dueNanos - nowNanos <= 0) {
+        offer(dueNanos, nowNanos);
+        dueNanos += Math.round(mix.nextGapNanos());
+        nowNanos = System.nanoTime();
+      } else {
+        break;
+      }
+    }
+    if (offering) {
+      loop.schedule(this::offerWhatIsDue, dueNanos - nowNanos, NANOSECONDS);
+    }
+  }
+
+  private void offer(long due, long nowNanos) {
+    Board board = mix.nextBoard();
+    List<Mix.Part> parts = mix.nextEdit(board);
+    Kind kind = parts.size() > 1 ? Kind.MOVES : board.plan.busy() ? Kind.BUSY : Kind.QUIET;
+    meter.onDue(kind, due, nowNanos);
+    if (underWay < MAX_UNDER_WAY) {
+      new Flight(kind, due, parts).send();
+    } else {
+      parts.forEach(part -> part.change().onNotApplied().run());
+      meter.onGivenUp("backlog");
+    }
+  }
+
+  /** One edit, until its outcome. Its first part is on the board that decides it. */
+  private final class Flight {
+    private final Kind kind;
+    private final long due;
+    private final List<Mix.Part> parts;
+    private final long[] afterSeqs;
+    private final Session planner;
+
+    Flight(Kind kind, long due, List<Mix.Part> parts) {
+      this.kind = kind;
+      this.due = due;
+      this.parts = parts;
+      this.afterSeqs = new long[parts.size()];
+      List<Session> crew = parts.get(0).board().crew;
+      this.planner = crew.get(random.nextInt(crew.size()));
+    }
+
+    void send() {
+      Edit edit = null;
+      for (int i = 0; i < parts.size(); i++) {
+        Board board = parts.get(i).board();
+        String ops = '[' + parts.get(i).change().op() + ']';
+        edit = edit == null ? Edit.on(board.id(), ops) : edit.and(board.id(), ops);
+        afterSeqs[i] = board.ledger.onSent();
+        board.unsettled++;
+      }
+      underWay++;
+      planner.edit(requireNonNull(edit)).thenAccept(this::onOutcome).exceptionally(this::onBug);
+    }
+
+    private void onOutcome(Outcome outcome) {
+      underWay--;
+      if (outcome instanceof Outcome.Confirmed confirmed) {
+        onConfirmed(confirmed);
+      } else if (outcome instanceof Outcome.Unknown) {
+        meter.onGivenUp("unknown");
+      } else if (outcome instanceof Outcome.Failed failed && EXCUSES.contains(failed.reason())) {
+        meter.onGivenUp(failed.reason());
+        for (Mix.Part part : parts) {
+          part.change().onNotApplied().run();
+          part.board().unsettled--;
+        }
+      } else {
+        parts.get(0).board().ledger.wrong("an edit that must apply was " + outcome);
+      }
+    }
+
+    private void onConfirmed(Outcome.Confirmed confirmed) {
+      meter.onConfirmed(kind, due, System.nanoTime());
+      for (int i = 0; i < parts.size(); i++) {
+        Board board = parts.get(i).board();
+        long seq = confirmed.seq(board.id());
+        parts.get(i).change().onApplied().accept(seq);
+        board.ledger.onConfirmed(seq, afterSeqs[i], planner.id(), confirmed.n(), due);
+        board.unsettled--;
+      }
+    }
+
+    private @Nullable Void onBug(Throwable failure) {
+      parts.get(0).board().ledger.wrong("an answer could not be checked: " + failure);
+      return null;
+    }
+  }
+}

@@ -1,0 +1,243 @@
+package tessera.bench.load;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import tessera.bench.report.Tally;
+import tessera.bench.workload.BoardPlan;
+import tessera.bench.workload.Layout;
+import tessera.bench.workload.Workload;
+import tessera.client.BoardSpec;
+import tessera.client.Counters;
+import tessera.client.Edit;
+import tessera.client.Outcome;
+import tessera.client.Placement;
+import tessera.client.Session;
+import tessera.client.TesseraClient;
+import tessera.client.TesseraException;
+
+/**
+ * One machine's load, step by step. Its caller's thread reaches drivers only through their loops.
+ */
+@SuppressWarnings("FutureReturnValueIgnored")
+public final class Load implements AutoCloseable {
+  private static final int BOARDS_AT_ONCE = 128;
+  private static final int CONNECTIONS_AT_ONCE = 32;
+
+  /** A board, its driver, and a session on that driver's loop for setting up and checking. */
+  private record Site(Board board, Driver driver, Session clerk) {}
+
+  private record Seat(Crews.Planner planner, Driver driver) {}
+
+  private final Workload workload;
+  private final EventLoopGroup loops;
+  private final TesseraClient client;
+  private final Session surveyor;
+  private final Progress progress = new Progress();
+  private final Map<Driver, Layout> drivers = new LinkedHashMap<>();
+  private final List<Site> sites = new ArrayList<>();
+  private final List<Seat> seats = new ArrayList<>();
+
+  public Load(Workload workload, List<URI> urls, String token, int threads) {
+    // Epoll's timers are finer than a millisecond, and NIO's are not.
+    boolean epoll = Epoll.isAvailable();
+    this.workload = workload;
+    this.loops =
+        new MultiThreadIoEventLoopGroup(
+            threads,
+            new DefaultThreadFactory("driver", true),
+            epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    this.client =
+        TesseraClient.builder(urls, () -> token)
+            .eventLoops(loops, epoll ? EpollSocketChannel.class : NioSocketChannel.class)
+            .build();
+    this.surveyor = client.openSession();
+  }
+
+  public Placement placement() {
+    return surveyor.placement().join();
+  }
+
+  public Progress progress() {
+    return progress;
+  }
+
+  public Counters counters() {
+    return client.counters();
+  }
+
+  /** Takes one share for each thread. */
+  public void createBoards(List<Layout> shares) throws InterruptedException {
+    for (Layout share : shares) {
+      var driver =
+          new Driver(loops.next(), share, workload, new Meter(workload, progress.newSource()));
+      Session clerk = client.openSession(driver.loop);
+      drivers.put(driver, share);
+      driver.boards.forEach(board -> sites.add(new Site(board, driver, clerk)));
+    }
+    Collections.shuffle(sites);
+    String init = Operations.equipment();
+    Batch.run(
+        "Making boards",
+        sites,
+        BOARDS_AT_ONCE,
+        site -> {
+          BoardPlan plan = site.board().plan;
+          var spec = new BoardSpec("berth-plan", plan.replicas(), plan.port(), List.of(), init);
+          return site.clerk().createBoard(plan.id(), spec);
+        });
+  }
+
+  public void bookFirstCalls() throws InterruptedException {
+    placement();
+    Batch.run(
+        "Booking their first calls",
+        sites,
+        BOARDS_AT_ONCE,
+        site -> on(site.driver(), () -> bookFirstCalls(site)).thenCompose(booked -> booked));
+  }
+
+  private static CompletableFuture<Void> bookFirstCalls(Site site) {
+    String id = site.board().id();
+    List<Change> bookings = site.driver().mix.firstCalls(site.board());
+    String ops = bookings.stream().map(Change::op).collect(Collectors.joining(",", "[", "]"));
+    return site.clerk()
+        .edit(Edit.on(id, ops))
+        .thenAccept(
+            outcome -> {
+              if (!(outcome instanceof Outcome.Confirmed first)
+                  || first.seq(id) != Ledger.FIRST_SEQ) {
+                throw new IllegalStateException("is " + id + " new? Its first edit was " + outcome);
+              }
+              bookings.forEach(booking -> booking.onApplied().accept(Ledger.FIRST_SEQ));
+            });
+  }
+
+  /** Opens every planner's connection and watches. */
+  public void connect() throws InterruptedException {
+    Map<String, List<String>> rosters = placement().rosters();
+    Function<Board, String> sequencerOf =
+        board -> rosters.getOrDefault(board.id(), List.of("")).get(0);
+    drivers.forEach(
+        (driver, share) -> {
+          var crews = new Crews(workload, () -> client.openSession(driver.loop));
+          on(driver, () -> crews.assign(driver.boards, share.connections(), sequencerOf))
+              .join()
+              .forEach(planner -> seats.add(new Seat(planner, driver)));
+        });
+    Collections.shuffle(seats);
+    Batch.run(
+        "Connecting planners",
+        seats,
+        CONNECTIONS_AT_ONCE,
+        seat -> on(seat.driver(), () -> connect(seat.planner())).thenCompose(read -> read));
+    // A server that was slow just now may have lost its place in some routes.
+    placement();
+  }
+
+  private static CompletableFuture<?> connect(Crews.Planner planner) {
+    for (Board board : planner.watched()) {
+      planner
+          .session()
+          .watch(board.id(), Ledger.FIRST_SEQ, board.ledger.newWatcher(System::nanoTime));
+    }
+    return planner.session().readAtLeast(planner.home().id(), Ledger.FIRST_SEQ);
+  }
+
+  public int connections() {
+    return seats.size();
+  }
+
+  public int watches() {
+    return seats.stream().mapToInt(seat -> seat.planner().watched().size()).sum();
+  }
+
+  public void start(long startNanos) {
+    drivers.keySet().forEach(driver -> driver.loop.execute(() -> driver.start(startNanos)));
+  }
+
+  public boolean isDrained() {
+    return drivers.keySet().stream().allMatch(driver -> on(driver, driver::isDrained).join());
+  }
+
+  /** Gives up on whatever is still unanswered. */
+  public void stop() {
+    drivers.keySet().forEach(driver -> driver.loop.execute(driver::stop));
+    seats.forEach(seat -> seat.planner().session().close());
+    sites.forEach(site -> site.driver().loop.execute(site.board().ledger::close));
+  }
+
+  /**
+   * Reads back each board whose every edit has a known outcome, and compares it call by call.
+   *
+   * @return the seq and hash of each that could be read
+   */
+  public Map<String, Head> checkFinalStates() throws InterruptedException {
+    var heads = new ConcurrentHashMap<String, Head>();
+    try {
+      Batch.run(
+          "Checking final states",
+          sites,
+          BOARDS_AT_ONCE,
+          site -> on(site.driver(), () -> checkFinal(site, heads)).thenCompose(done -> done));
+    } catch (IllegalStateException unreadable) {
+      // The figures still stand, and the report says how many boards went unchecked.
+      System.err.println(unreadable.getMessage());
+    }
+    return heads;
+  }
+
+  private static CompletableFuture<?> checkFinal(Site site, Map<String, Head> heads) {
+    Board board = site.board();
+    if (board.unsettled > 0) {
+      return CompletableFuture.completedFuture(board);
+    }
+    return site.clerk()
+        .read(board.id())
+        .whenComplete(
+            (read, failure) -> {
+              if (failure == null) {
+                board.checkFinal(read);
+                heads.put(board.id(), new Head(read.seq(), read.hash()));
+              } else if (failure.getCause() instanceof TesseraException answer
+                  && answer.reason().equals("no_such_board")) {
+                board.ledger.wrong("it has vanished");
+              }
+            });
+  }
+
+  /** Only after {@link #stop}. */
+  public Tally tally() {
+    var total = new Tally();
+    drivers.keySet().forEach(driver -> on(driver, () -> total.add(driver.meter.tally())).join());
+    return total;
+  }
+
+  @Override
+  public void close() {
+    client.close();
+    loops.shutdownGracefully(0, 1, SECONDS);
+  }
+
+  private static <T> CompletableFuture<T> on(Driver driver, Supplier<T> task) {
+    return CompletableFuture.supplyAsync(task, driver.loop);
+  }
+}

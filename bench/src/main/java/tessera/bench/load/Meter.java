@@ -1,0 +1,84 @@
+package tessera.bench.load;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import tessera.bench.report.Kind;
+import tessera.bench.report.Tally;
+import tessera.bench.workload.Workload;
+
+/** One driver's measurements. Every wait is counted from when its edit was due. */
+final class Meter implements Ledger.Judge {
+  private final Tally tally = new Tally();
+  private final Progress.Source progress;
+  private final int warmupSeconds;
+  private final int endSecond;
+  private long startNanos;
+
+  Meter(Workload workload, Progress.Source progress) {
+    this.progress = progress;
+    this.warmupSeconds = workload.count("warmup");
+    this.endSecond = warmupSeconds + workload.count("seconds");
+  }
+
+  Tally tally() {
+    return tally;
+  }
+
+  /** Returns when the load ends. */
+  long start(long nanos) {
+    startNanos = nanos;
+    return nanos + SECONDS.toNanos(endSecond);
+  }
+
+  /** An edit counts as waiting for ever until it is confirmed. */
+  void onDue(Kind kind, long dueNanos, long nowNanos) {
+    progress.onDue();
+    tally.second(secondOf(dueNanos)).waits().begin(1);
+    if (counts(dueNanos)) {
+      tally.waits(kind).begin(1);
+      tally.waits(Kind.LATENESS).add(nowNanos - dueNanos);
+    }
+  }
+
+  void onConfirmed(Kind kind, long dueNanos, long nowNanos) {
+    progress.onConfirmed(nowNanos - dueNanos);
+    tally.second(secondOf(dueNanos)).waits().end(nowNanos - dueNanos);
+    tally.second(secondOf(nowNanos)).onApplied();
+    if (counts(dueNanos)) {
+      tally.waits(kind).end(nowNanos - dueNanos);
+    }
+  }
+
+  void onGivenUp(String reason) {
+    tally.countGivenUp(reason);
+  }
+
+  @Override
+  public void onSeen(long dueNanos, long seenNanos) {
+    if (counts(dueNanos)) {
+      tally.waits(Kind.WATCHERS).add(seenNanos - dueNanos);
+    }
+  }
+
+  @Override
+  public void onNeverSeen(long dueNanos, int watchers) {
+    if (counts(dueNanos)) {
+      tally.waits(Kind.WATCHERS).begin(watchers);
+    }
+  }
+
+  @Override
+  public void onWrong(String what) {
+    progress.onWrong();
+    tally.addWrong(what);
+  }
+
+  private boolean counts(long dueNanos) {
+    return secondOf(dueNanos) >= warmupSeconds;
+  }
+
+  private int secondOf(long nanos) {
+    return (int) NANOSECONDS.toSeconds(nanos - startNanos);
+  }
+}

@@ -1,0 +1,59 @@
+package tessera.bench.load;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.atomic.LongAdder;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.SingleWriterRecorder;
+
+/** How a run is going, for a thread other than the drivers' to print. */
+public final class Progress {
+  private final List<Source> sources = new ArrayList<>();
+  private final LongAdder unconfirmed = new LongAdder();
+  private volatile boolean wrong;
+
+  /** One driver's end of it. */
+  final class Source {
+    private final SingleWriterRecorder waitsMicros = new SingleWriterRecorder(2);
+
+    void onDue() {
+      unconfirmed.increment();
+    }
+
+    void onConfirmed(long waitNanos) {
+      unconfirmed.decrement();
+      waitsMicros.recordValue(NANOSECONDS.toMicros(waitNanos));
+    }
+
+    void onWrong() {
+      wrong = true;
+    }
+  }
+
+  Source newSource() {
+    var source = new Source();
+    sources.add(source);
+    return source;
+  }
+
+  public boolean sawWrongAnswer() {
+    return wrong;
+  }
+
+  /** What has happened since the last call. */
+  public String line() {
+    var waits = new Histogram(2);
+    sources.forEach(source -> waits.add(source.waitsMicros.getIntervalHistogram()));
+    return String.format(
+        Locale.ROOT,
+        "%,9d applied   p50 %7.1f   p99 %7.1f   longest %7.1f ms   %,d waiting",
+        waits.getTotalCount(),
+        waits.getValueAtPercentile(50) / 1e3,
+        waits.getValueAtPercentile(99) / 1e3,
+        waits.getMaxValue() / 1e3,
+        unconfirmed.sum());
+  }
+}

@@ -1,0 +1,16 @@
+package tessera.bench.report;
+
+/** The waits that are reported apart. */
+public enum Kind {
+  QUIET("quiet boards"),
+  BUSY("busy boards"),
+  MOVES("moves"),
+  WATCHERS("until watchers see it"),
+  LATENESS("generator's lateness");
+
+  final String title;
+
+  Kind(String title) {
+    this.title = title;
+  }
+}

@@ -1,0 +1,99 @@
+package tessera.bench.report;
+
+import java.util.List;
+
+/** A line chart in SVG, so that the page needs no script and no network. */
+final class Plot {
+  private static final int WIDTH = 920;
+  private static final int HEIGHT = 290;
+  private static final int LEFT = 76;
+  private static final int RIGHT = WIDTH - 30;
+  private static final int TOP = 34;
+  private static final int BOTTOM = HEIGHT - 26;
+
+  /** Okabe and Ito's, which the colour-blind can tell apart. */
+  private static final List<String> COLOURS =
+      List.of("#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#7f8892");
+
+  /** A value for each x. One that is not a number leaves a gap. */
+  record Line(String name, double[] ys) {}
+
+  /** A shaded stretch of the x axis. */
+  record Band(String name, double from, double to) {}
+
+  private final Axis x;
+  private final Axis y;
+  private final StringBuilder svg = new StringBuilder();
+
+  private Plot(Axis x, Axis y) {
+    this.x = x;
+    this.y = y;
+  }
+
+  static String of(Axis x, Axis y, double[] xs, List<Line> lines, List<Band> bands) {
+    var plot = new Plot(x, y);
+    plot.drawGrid();
+    bands.forEach(plot::drawBand);
+    int legendAt = LEFT;
+    for (int i = 0; i < lines.size(); i++) {
+      plot.drawLine(xs, lines.get(i), COLOURS.get(i), legendAt);
+      legendAt += 44 + 6 * lines.get(i).name().length();
+    }
+    return "<svg role='img' viewBox='0 0 " + WIDTH + " " + HEIGHT + "'>\n" + plot.svg + "</svg>\n";
+  }
+
+  private void drawGrid() {
+    String line = "<line class='grid' x1='%.1f' y1='%.1f' x2='%.1f' y2='%.1f'/>";
+    x.ticks()
+        .forEach(
+            (value, label) -> {
+              add(line, across(value), (double) TOP, across(value), (double) BOTTOM);
+              add(
+                  "<text x='%.1f' y='%d' text-anchor='middle'>%s</text>",
+                  across(value), BOTTOM + 18, label);
+            });
+    y.ticks()
+        .forEach(
+            (value, label) -> {
+              add(line, (double) LEFT, up(value), (double) RIGHT, up(value));
+              add(
+                  "<text x='%d' y='%.1f' text-anchor='end'>%s</text>",
+                  LEFT - 8, up(value) + 4, label);
+            });
+  }
+
+  private void drawBand(Band band) {
+    double left = across(band.from());
+    add(
+        "<rect class='band' x='%.1f' y='%d' width='%.1f' height='%d'/>",
+        left, TOP, across(band.to()) - left, BOTTOM - TOP);
+    add("<text x='%.1f' y='%d'>%s</text>", left + 5, TOP + 14, Page.escaped(band.name()));
+  }
+
+  private void drawLine(double[] xs, Line line, String colour, int legendAt) {
+    var path = new StringBuilder(Text.format("M%d 12h16", legendAt));
+    boolean drawing = false;
+    for (int i = 0; i < xs.length; i++) {
+      boolean known = !Double.isNaN(line.ys()[i]);
+      if (known) {
+        path.append(
+            Text.format(drawing ? "L%.1f %.1f" : "M%.1f %.1fh0", across(xs[i]), up(line.ys()[i])));
+      }
+      drawing = known;
+    }
+    add("<path stroke='%s' d='%s'/>", colour, path);
+    add("<text x='%d' y='16'>%s</text>", legendAt + 22, Page.escaped(line.name()));
+  }
+
+  private double across(double value) {
+    return LEFT + x.place(value) * (RIGHT - LEFT);
+  }
+
+  private double up(double value) {
+    return BOTTOM - y.place(value) * (BOTTOM - TOP);
+  }
+
+  private void add(String pattern, Object... values) {
+    svg.append(Text.format(pattern, values)).append('\n');
+  }
+}

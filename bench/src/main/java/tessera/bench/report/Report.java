@@ -1,0 +1,125 @@
+package tessera.bench.report;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.SerializationFeature;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * A run's figures.
+ *
+ * @param idle the servers with their boards made, before any planner connects
+ * @param loaded the servers after the warm-up; of several load machines only the first measures
+ *     them
+ */
+public record Report(
+    Setup setup,
+    double createSeconds,
+    double firstCallsSeconds,
+    @Nullable Usage idle,
+    @Nullable Usage loaded,
+    Floor floor,
+    List<Fault> faults,
+    Tally tally) {
+  private static final JsonMapper JSON =
+      JsonMapper.builder().enable(SerializationFeature.INDENT_OUTPUT).build();
+
+  public static Report read(Path file) throws IOException {
+    return JSON.readValue(Files.readString(file), Report.class);
+  }
+
+  /** The parts of one run, from several load machines. The floor is the first part's. */
+  public static Report merge(List<Report> parts) {
+    Report first = Collections.min(parts, Comparator.comparing(part -> part.setup.parts().get(0)));
+    Setup one = first.setup;
+    List<Integer> covered =
+        parts.stream().flatMap(part -> part.setup.parts().stream()).sorted().toList();
+    var tally = new Tally();
+    for (Report part : parts) {
+      Setup other = part.setup;
+      if (!other.run().equals(one.run())
+          || !other.workload().equals(one.workload())
+          || other.ofParts() != one.ofParts()
+          || other.scale() != one.scale()
+          || other.size() != one.size()
+          || Set.copyOf(covered).size() < covered.size()) {
+        throw new IllegalArgumentException("these are not different parts of one run");
+      }
+      tally.add(part.tally);
+    }
+    return new Report(
+        new Setup(
+            one.run(),
+            covered,
+            one.ofParts(),
+            one.startedAt(),
+            one.machine(),
+            one.servers(),
+            one.scale(),
+            one.size(),
+            one.workload()),
+        parts.stream().mapToDouble(Report::createSeconds).max().orElseThrow(),
+        parts.stream().mapToDouble(Report::firstCallsSeconds).max().orElseThrow(),
+        first.idle,
+        first.loaded,
+        first.floor,
+        first.faults,
+        tally);
+  }
+
+  /**
+   * Writes {@code report.json}, {@code report.txt} and {@code report.html}, and returns the text.
+   */
+  public String write(Path dir) throws IOException {
+    String text = Text.of(this);
+    Files.createDirectories(dir);
+    Files.writeString(dir.resolve("report.json"), JSON.writeValueAsString(this));
+    Files.writeString(dir.resolve("report.txt"), text);
+    Files.writeString(dir.resolve("report.html"), Page.of(this));
+    return text;
+  }
+
+  @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+  public double offeredPerSecond() {
+    return measured().mapToLong(second -> second.waits().count()).sum()
+        / (double) setup.seconds("seconds");
+  }
+
+  /**
+   * Only what was confirmed while the load lasted: a backlog that drains afterwards is not speed.
+   */
+  @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+  public double appliedPerSecond() {
+    return measured().mapToLong(Second::applied).sum() / (double) setup.seconds("seconds");
+  }
+
+  /** Unknown while some load machine's edits are missing from the count. */
+  @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+  public @Nullable Double serverCpuMicrosPerEdit() {
+    return loaded == null || setup.parts().size() < setup.ofParts() || appliedPerSecond() == 0
+        ? null
+        : loaded.cores() * 1e6 / appliedPerSecond();
+  }
+
+  /** The waits of all edits that were due in these seconds after the warm-up. */
+  Waits waitsBetween(int fromSecond, int toSecond) {
+    Waits waits = Waits.coarse();
+    measured()
+        .skip(fromSecond)
+        .limit(Math.max(0, toSecond - fromSecond))
+        .forEach(second -> waits.add(second.waits()));
+    return waits;
+  }
+
+  private Stream<Second> measured() {
+    return tally.timeline().stream().skip(setup.seconds("warmup")).limit(setup.seconds("seconds"));
+  }
+}

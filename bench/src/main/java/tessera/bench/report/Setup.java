@@ -1,0 +1,30 @@
+package tessera.bench.report;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What a run was, and where.
+ *
+ * @param parts which of the run's load machines this covers, counted from 1
+ */
+public record Setup(
+    String run,
+    List<Integer> parts,
+    int ofParts,
+    String startedAt,
+    String machine,
+    int servers,
+    double scale,
+    double size,
+    Map<String, String> workload) {
+  String name() {
+    return requireNonNull(workload.get("name"));
+  }
+
+  int seconds(String setting) {
+    return (int) Double.parseDouble(requireNonNull(workload.get(setting)));
+  }
+}

@@ -1,0 +1,188 @@
+package tessera.bench.report;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** A report in words. The page shows the same words, around its plots. */
+final class Text {
+  static final List<String> COLUMNS =
+      List.of("wait, ms", "p50", "p99", "p99.9", "longest", "count", "unanswered");
+
+  private Text() {}
+
+  static String of(Report report) {
+    var text = new StringBuilder(report.setup().name() + ": " + summary(report) + "\n\n");
+    for (List<String> row : Stream.concat(Stream.of(COLUMNS), waits(report).stream()).toList()) {
+      text.append(format("%-24s%9s%9s%9s%9s%13s%12s\n", row.toArray()));
+    }
+    text.append('\n');
+    facts(report).forEach((name, value) -> text.append(format("%-14s%s\n", name, value)));
+    text.append('\n').append(verdict(report)).append('\n');
+    report
+        .tally()
+        .wrongExamples()
+        .forEach(example -> text.append("  ").append(example).append('\n'));
+    return text.toString();
+  }
+
+  static String summary(Report report) {
+    Setup setup = report.setup();
+    Tally tally = report.tally();
+    return format(
+        "%d servers, %,d boards, %,d connections, %,d watches; %d s after %d s of warm-up",
+        setup.servers(),
+        tally.count(Tally.Count.BOARDS),
+        tally.count(Tally.Count.CONNECTIONS),
+        tally.count(Tally.Count.WATCHES),
+        setup.seconds("seconds"),
+        setup.seconds("warmup"));
+  }
+
+  static List<List<String>> waits(Report report) {
+    var rows = new ArrayList<List<String>>();
+    for (Kind kind : Kind.values()) {
+      rows.add(row(kind.title, report.tally().waits(kind)));
+    }
+    rows.add(row("floor: sync", report.floor().sync()));
+    rows.add(row("floor: round trip", report.floor().roundTrip()));
+    rows.add(row("floor: one edit", report.floor().edit()));
+    return rows;
+  }
+
+  static Map<String, String> facts(Report report) {
+    Tally tally = report.tally();
+    Setup setup = report.setup();
+    var facts = new LinkedHashMap<String, String>();
+    facts.put(
+        "edits",
+        format(
+            "%,.0f applied a second, of %,.0f offered",
+            report.appliedPerSecond(), report.offeredPerSecond()));
+    Usage loaded = report.loaded();
+    Double cpuMicros = report.serverCpuMicrosPerEdit();
+    if (loaded != null) {
+      facts.put("under load", usage(loaded));
+    }
+    if (loaded != null && cpuMicros != null) {
+      Function<String, Double> perEdit =
+          name ->
+              loaded.perSecond().getOrDefault("tessera_" + name + "_total", 0.0)
+                  / report.appliedPerSecond();
+      facts.put(
+          "per edit",
+          format(
+              "%,.0f us of server CPU, %.2f datagrams, %,.0f bytes between servers, %.2f syncs",
+              cpuMicros,
+              perEdit.apply("datagrams_sent"),
+              perEdit.apply("sent_bytes"),
+              perEdit.apply("log_syncs")));
+    }
+    for (Fault fault : report.faults()) {
+      facts.put(fault.server() + " " + fault.action(), fault(report, fault));
+    }
+    facts.put(
+        "setbacks",
+        format(
+            "%,d resends, %,d retries after held or aborted, %,d further connections%s",
+            tally.count(Tally.Count.RESENDS),
+            tally.count(Tally.Count.RETRIES),
+            tally.count(Tally.Count.EXTRA_CONNECTIONS),
+            tally.givenUp().isEmpty() ? "" : "; given up: " + tally.givenUp()));
+    facts.put(
+        "set-up",
+        format(
+            "boards made in %.1f s, their first calls booked in %.1f s",
+            report.createSeconds(), report.firstCallsSeconds()));
+    if (report.idle() != null) {
+      facts.put("idle", usage(report.idle()));
+    }
+    facts.put(
+        "generator",
+        format(
+            "%.2f cores on %d threads",
+            tally.count(Tally.Count.GENERATOR_CPU_MILLIS) / 1e3 / setup.seconds("seconds"),
+            tally.count(Tally.Count.GENERATOR_THREADS)));
+    facts.put(
+        "run",
+        format(
+            "%s%s, scale %s, size %s; %s; %s",
+            setup.run(),
+            setup.ofParts() > 1 ? ", parts " + setup.parts() + " of " + setup.ofParts() : "",
+            setup.scale(),
+            setup.size(),
+            setup.startedAt(),
+            setup.machine()));
+    return facts;
+  }
+
+  static String verdict(Report report) {
+    Tally tally = report.tally();
+    if (tally.wrongAnswers() > 0) {
+      return format("WRONG: %,d checks failed.", tally.wrongAnswers());
+    }
+    return format(
+        "No wrong answer%s. Final states match on %,d of %,d boards, and hashes on %,d replicas.",
+        tally.unanswered() == 0
+            ? ""
+            : format(", but %,d edits were NEVER CONFIRMED", tally.unanswered()),
+        tally.count(Tally.Count.BOARDS_CHECKED),
+        tally.count(Tally.Count.BOARDS),
+        tally.count(Tally.Count.REPLICAS_CHECKED));
+  }
+
+  /** From the second before, since edits that were under way are hit too. */
+  private static String fault(Report report, Fault fault) {
+    int back = fault.atSecond() + fault.forSeconds();
+    int next =
+        report.faults().stream()
+            .mapToInt(Fault::atSecond)
+            .filter(at -> at > fault.atSecond())
+            .min()
+            .orElse(Integer.MAX_VALUE);
+    return format(
+        "at %d s for %d s: longest wait %s ms, and %s ms from its return on",
+        fault.atSecond(),
+        fault.forSeconds(),
+        millis(report.waitsBetween(Math.max(0, fault.atSecond() - 1), back).millisAt(100)),
+        millis(report.waitsBetween(back, next - 1).millisAt(100)));
+  }
+
+  private static String usage(Usage usage) {
+    return format(
+        "%.2f cores in %d servers; the largest has %,d MiB live%s",
+        usage.cores(),
+        usage.servers(),
+        usage.liveBytes() >> 20,
+        usage.residentBytes() == 0
+            ? ""
+            : format(", %,d MiB resident", usage.residentBytes() >> 20));
+  }
+
+  private static List<String> row(String title, Waits waits) {
+    return List.of(
+        title,
+        millis(waits.millisAt(50)),
+        millis(waits.millisAt(99)),
+        millis(waits.millisAt(99.9)),
+        millis(waits.millisAt(100)),
+        format("%,d", waits.count()),
+        format("%,d", waits.unanswered()));
+  }
+
+  private static String millis(double millis) {
+    if (!Double.isFinite(millis)) {
+      return Double.isNaN(millis) ? "-" : "for ever";
+    }
+    return format(millis < 10 ? "%.2f" : millis < 100 ? "%.1f" : "%,.0f", millis);
+  }
+
+  @SuppressWarnings("AnnotateFormatMethod")
+  static String format(String pattern, Object... values) {
+    return String.format(Locale.ROOT, pattern, values);
+  }
+}

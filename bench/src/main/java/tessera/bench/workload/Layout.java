@@ -1,0 +1,122 @@
+package tessera.bench.workload;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Boards, and the connections that edit them: all of a run's, or one machine's or thread's share.
+ */
+public record Layout(List<BoardPlan> boards, int connections) {
+  /**
+   * Draws a run's boards. Every load machine that is given the same arguments draws the same.
+   *
+   * <p>Which boards are busy, and the cap on the busiest, are judged at the rate that this many
+   * boards would have in the workload. So changing {@code scale} alone keeps the load's shape, and
+   * changing both alike keeps a board's load, as when a smaller fleet stands in for a larger.
+   *
+   * @param size multiplies the boards, ports and connections
+   * @param scale multiplies the total rate
+   */
+  public static Layout draw(Workload workload, String run, double size, double scale, int servers) {
+    var random = new SplittableRandom(run.hashCode());
+    int count = scaled(workload.count("boards"), size);
+    int ports = Math.min(count, scaled(workload.count("ports"), size));
+    double[] rates =
+        cappedZipf(
+            count,
+            workload.number("zipf"),
+            workload.number("rate") * size,
+            workload.number("busiestRate"));
+    int hottest = scaled(workload.count("hottestBoards"), size);
+    var boards = new ArrayList<BoardPlan>();
+    for (int rank = 0; rank < count; rank++) {
+      String port = run + "-p" + (rank % ports);
+      boards.add(
+          new BoardPlan(
+              // Not by rank: the first name decides a move, and would always be the busier board.
+              port + '-' + random.nextInt(100, 1_000) + '.' + (rank / ports),
+              port,
+              Math.min(servers, drawReplicas(workload.replicaRatio(), random)),
+              random.nextInt(workload.count("minCalls"), workload.count("maxCalls") + 1),
+              rates[rank] * scale / size,
+              rates[rank] >= workload.number("busyRate"),
+              rank < hottest ? workload.count("hottestExtraWatchers") : 0));
+    }
+    return new Layout(boards, scaled(workload.count("connections"), size));
+  }
+
+  public double rate() {
+    return boards.stream().mapToDouble(BoardPlan::rate).sum();
+  }
+
+  public int ports() {
+    return (int) boards.stream().map(BoardPlan::port).distinct().count();
+  }
+
+  /** Whole ports, the busiest first, each to the share that has least. */
+  public List<Layout> split(int shares) {
+    if (shares > ports()) {
+      throw new IllegalArgumentException(ports() + " ports can't be split " + shares + " ways");
+    }
+    var byPort = new TreeMap<String, List<BoardPlan>>();
+    boards.forEach(
+        board -> byPort.computeIfAbsent(board.port(), p -> new ArrayList<>()).add(board));
+    List<Layout> ports =
+        byPort.values().stream()
+            .map(port -> new Layout(port, 0))
+            .sorted(Comparator.comparingDouble(Layout::rate).reversed())
+            .toList();
+    List<List<BoardPlan>> groups =
+        Stream.<List<BoardPlan>>generate(ArrayList::new).limit(shares).toList();
+    var rates = new double[shares];
+    for (Layout port : ports) {
+      int least = 0;
+      for (int i = 1; i < shares; i++) {
+        least = rates[i] < rates[least] ? i : least;
+      }
+      groups.get(least).addAll(port.boards());
+      rates[least] += port.rate();
+    }
+    return IntStream.range(0, shares)
+        .mapToObj(i -> new Layout(groups.get(i), scaled(connections, rates[i] / rate())))
+        .toList();
+  }
+
+  /** Rates by rank that add up to {@code total}: what the cap takes off goes to the others. */
+  static double[] cappedZipf(int count, double exponent, double total, double cap) {
+    if (cap * count < total) {
+      throw new IllegalArgumentException("the boards can't take that rate; raise busiestRate");
+    }
+    double[] rates =
+        IntStream.rangeClosed(1, count).mapToDouble(k -> Math.pow(k, -exponent)).toArray();
+    double weightLeft = Arrays.stream(rates).sum();
+    double rateLeft = total;
+    for (int rank = 0; rank < count; rank++) {
+      double weight = rates[rank];
+      rates[rank] = Math.min(cap, rateLeft * weight / weightLeft);
+      rateLeft -= rates[rank];
+      weightLeft -= weight;
+    }
+    return rates;
+  }
+
+  private static int drawReplicas(int[] ratio, RandomGenerator random) {
+    int draw = random.nextInt(Arrays.stream(ratio).sum());
+    int index = 0;
+    while (draw >= ratio[index]) {
+      draw -= ratio[index++];
+    }
+    return 3 + 2 * index;
+  }
+
+  private static int scaled(int count, double factor) {
+    return count == 0 ? 0 : (int) Math.max(1, Math.round(count * factor));
+  }
+}

@@ -1,0 +1,55 @@
+package tessera.client;
+
+import java.util.List;
+import java.util.stream.Stream;
+import tools.jackson.core.JsonToken;
+
+/** Operations on 1 to 8 boards, which are applied on all of them or on none. Immutable. */
+public final class Edit {
+  private static final int MAX_BOARDS = 8;
+  private static final int MAX_CHARS = 256 << 10;
+
+  private final List<String> boards;
+  private final String members;
+
+  private Edit(List<String> boards, String members) {
+    if (boards.size() > MAX_BOARDS || members.length() > MAX_CHARS) {
+      throw new IllegalArgumentException("an edit takes up to 8 boards and 256 KiB");
+    }
+    this.boards = boards;
+    this.members = members;
+  }
+
+  /**
+   * An edit of one board.
+   *
+   * @param opsJson a JSON array of the operations of the board's application
+   */
+  public static Edit on(String board, String opsJson) {
+    return new Edit(List.of(board), member(board, opsJson));
+  }
+
+  /** This edit, with operations on one more board. */
+  public Edit and(String board, String opsJson) {
+    if (boards.contains(board)) {
+      throw new IllegalArgumentException("an edit names each board once: " + board);
+    }
+    List<String> all = Stream.concat(boards.stream(), Stream.of(board)).sorted().toList();
+    return new Edit(all, members + ',' + member(board, opsJson));
+  }
+
+  /** In order of name. The first decides the edit, so its sequencer answers soonest. */
+  public List<String> boards() {
+    return boards;
+  }
+
+  private static String member(String board, String opsJson) {
+    return '"' + Json.boardId(board) + "\":" + Json.checked(opsJson, JsonToken.START_ARRAY);
+  }
+
+  /** The edit's {@code boards}, as JSON. */
+  @Override
+  public String toString() {
+    return '{' + members + '}';
+  }
+}

@@ -1,0 +1,87 @@
+package tessera.client;
+
+/** A request that goes from server to server until it has an answer worth keeping. */
+abstract class Errand implements Link.Call {
+  /** How long a server may work on one attempt, before another server gets the chance. */
+  static final long ATTEMPT_MILLIS = 2_000;
+
+  private static final int PROMPT_ATTEMPTS = 2;
+  private static final long MIN_BACKOFF_MILLIS = 10;
+  private static final long MAX_BACKOFF_MILLIS = 200;
+
+  final Links links;
+  final String board;
+  private final long startNanos;
+  private int setbacks;
+
+  Errand(Links links, String board) {
+    this.links = links;
+    this.board = board;
+    this.startNanos = links.environment.nanos();
+  }
+
+  /** An answer that is neither {@code refused} nor {@code unknown}. */
+  abstract void onOutcome(Link link, Message answer);
+
+  /** One that is. Returns whether to try again; if not, {@link #giveUp} follows. */
+  abstract boolean persists(Link link, Message setback);
+
+  abstract void giveUp(String reason, String message);
+
+  void send() {
+    if (links.isClosed()) {
+      giveUp("closed", "the session was closed");
+    } else {
+      sendOn(links.linkFor(board));
+    }
+  }
+
+  void sendOn(Link link) {
+    link.send(this);
+  }
+
+  @Override
+  public final void onAnswer(Link link, Message answer) {
+    boolean setback = answer.status.equals("refused") || answer.status.equals("unknown");
+    // These two are the board's troubles more than the server's: asking around would add to them.
+    boolean moves =
+        setback && !answer.reason.equals("overloaded") && !answer.reason.equals("in_doubt");
+    if (moves && !links.isClosed()) {
+      links.fleet.moveOn(board, link.server(), links.environment.nanos());
+    } else if (!answer.sooner.isEmpty()) {
+      // Not after a setback: two servers on a minority side would name each other for ever.
+      links.fleet.prefer(board, answer.sooner);
+    }
+    if (!setback) {
+      onOutcome(link, answer);
+    } else if (!persists(link, answer)) {
+      giveUp(answer.reason, answer.message);
+    } else {
+      links.counters.resends.increment();
+      if (moves && setbacks < PROMPT_ATTEMPTS) {
+        setbacks++;
+        send();
+      } else {
+        sendAfterBackoff(moves ? 0 : answer.retryAfterMillis);
+      }
+    }
+  }
+
+  /** With jitter, so that those who collided, or failed together, do not return together. */
+  final void sendAfterBackoff(long atLeastMillis) {
+    long spreadMillis = Math.min(MAX_BACKOFF_MILLIS, MIN_BACKOFF_MILLIS << Math.min(setbacks++, 8));
+    links.sendLater(this, atLeastMillis + 1 + links.environment.random().nextLong(spreadMillis));
+  }
+
+  final int setbacks() {
+    return setbacks;
+  }
+
+  final void forgetSetbacks() {
+    setbacks = 0;
+  }
+
+  final boolean hasPatience() {
+    return links.environment.nanos() - startNanos < links.patienceNanos;
+  }
+}

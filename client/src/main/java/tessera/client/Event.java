@@ -1,0 +1,40 @@
+package tessera.client;
+
+import java.util.List;
+
+/** What a watcher is told. States, operations and holds are JSON, as the server sent them. */
+public sealed interface Event {
+  String board();
+
+  /** The whole board, which replaces the watcher's copy. A read gives one too. */
+  record Snapshot(String board, long seq, String hash, long view, String state, String pending)
+      implements Event {}
+
+  /** One edit's operations on this board, the hash after them, and the edit's other boards. */
+  record Applied(
+      String board,
+      long seq,
+      String hash,
+      long view,
+      String subject,
+      String client,
+      long n,
+      String ops,
+      List<String> with)
+      implements Event {}
+
+  /** A view that was installed after edit {@code seq}. */
+  record View(String board, long view, long seq, List<String> members) implements Event {}
+
+  /** The multi-board edits that have held something here for long enough to notice. */
+  record Pending(String board, String pending) implements Event {}
+
+  /** The copy may be falling behind. The session is looking for a server that can do better. */
+  record Stalled(String board, String reason) implements Event {}
+
+  /** The watch is in touch with the board's majority again. */
+  record Live(String board) implements Event {}
+
+  /** The last event of a watch that cannot go on, as for {@code no_such_board}. */
+  record Ended(String board, String reason, String message) implements Event {}
+}

@@ -1,0 +1,88 @@
+package tessera.client;
+
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Finds out what became of an edit that is too old to resend.
+ *
+ * <p>No copy of an expired edit is applied afresh, so history has the last word. But the end of a
+ * page is not the end of history, as a cut-off replica serves what it has. A default read therefore
+ * says first how far the search must go.
+ */
+final class HistorySearch {
+  private static final int PAGE_EVENTS = 1_000;
+
+  private final Queries queries;
+  private final String client;
+  private final long n;
+  private final Map<String, Long> seqs = new LinkedHashMap<>();
+  private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+
+  HistorySearch(Queries queries, String client, long n) {
+    this.queries = queries;
+    this.client = client;
+    this.n = n;
+  }
+
+  /** Looks on each board in turn, after the seq given for it. */
+  CompletableFuture<Outcome> outcome(List<String> boards, long[] seqsBefore) {
+    searchNextBoard(boards, seqsBefore);
+    return outcome;
+  }
+
+  private void searchNextBoard(List<String> boards, long[] seqsBefore) {
+    int next = seqs.size();
+    if (next == boards.size()) {
+      outcome.complete(new Outcome.Confirmed(n, Collections.unmodifiableMap(seqs)));
+    } else {
+      String board = boards.get(next);
+      await(
+          queries.read(board),
+          now ->
+              search(
+                  board, seqsBefore[next], now.seq(), () -> searchNextBoard(boards, seqsBefore)));
+    }
+  }
+
+  private void search(String board, long afterSeq, long throughSeq, Runnable onFound) {
+    if (afterSeq >= throughSeq) {
+      outcome.complete(
+          seqs.isEmpty()
+              ? new Outcome.Failed("expired", "the board's history shows that it was not applied")
+              : new Outcome.Unknown("it expired, and history shows it only on " + seqs.keySet()));
+      return;
+    }
+    await(
+        queries.history(board, afterSeq, PAGE_EVENTS),
+        page -> {
+          for (Event.Applied edit : page) {
+            if (edit.n() == n && edit.client().equals(client)) {
+              seqs.put(board, edit.seq());
+              onFound.run();
+              return;
+            }
+          }
+          if (page.isEmpty()) {
+            outcome.complete(new Outcome.Unknown("it expired, and history ends too soon to tell"));
+          } else {
+            search(board, page.get(page.size() - 1).seq(), throughSeq, onFound);
+          }
+        });
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // Its failure becomes the outcome.
+  private <T> void await(CompletableFuture<T> step, Consumer<T> then) {
+    step.thenAccept(then)
+        .exceptionally(
+            failure -> {
+              outcome.complete(
+                  new Outcome.Unknown("it expired, and history can't tell: " + failure.getCause()));
+              return null;
+            });
+  }
+}

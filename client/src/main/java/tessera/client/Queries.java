@@ -1,0 +1,75 @@
+package tessera.client;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/** Reads, history, and the other requests that need no name. */
+final class Queries {
+  private final Links links;
+  private final SeenSeqs seen;
+
+  Queries(Links links, SeenSeqs seen) {
+    this.links = links;
+    this.seen = seen;
+  }
+
+  CompletableFuture<Event.Snapshot> read(String board) {
+    return read(board, "");
+  }
+
+  CompletableFuture<Event.Snapshot> readAtLeast(String board, long seq) {
+    return seen.knows(board)
+        ? read(board, ",\"atLeast\":" + Math.max(seq, seen.highest(board)))
+        : read(board);
+  }
+
+  private CompletableFuture<Event.Snapshot> read(String board, String condition) {
+    String fields =
+        ",\"timeoutMs\":" + Errand.ATTEMPT_MILLIS + ",\"board\":\"" + board + '"' + condition;
+    return Query.ask(
+            links, board, (to, ref) -> to.send("{\"type\":\"read\",\"ref\":" + ref + fields + '}'))
+        .thenApply(this::snapshot);
+  }
+
+  CompletableFuture<Map<String, Event.Snapshot>> readTogether(List<String> boards) {
+    String body = "{\"boards\":" + Json.array(boards) + '}';
+    return http(Collections.min(boards), "POST", "/v1/reads", body)
+        .thenApply(
+            cut ->
+                cut.parts.stream()
+                    .collect(Collectors.toUnmodifiableMap(part -> part.board, this::snapshot)));
+  }
+
+  CompletableFuture<List<Event.Applied>> history(String board, long after, int limit) {
+    String path = "/v1/boards/" + board + "/history?after=" + after + "&limit=" + limit;
+    return http(board, "GET", path, "")
+        .thenApply(page -> page.parts.stream().map(Message::toApplied).toList());
+  }
+
+  CompletableFuture<Void> createBoard(String board, BoardSpec spec) {
+    return http(board, "PUT", "/v1/boards/" + board, spec.toJson()).thenAccept(created -> {});
+  }
+
+  /** Asks where everything is, and tells the fleet. */
+  CompletableFuture<Placement> survey() {
+    return http(Fleet.ANY_BOARD, "GET", "/v1/cluster", "")
+        .thenCombine(http(Fleet.ANY_BOARD, "GET", "/v1/placement", ""), Placement::of)
+        .thenApply(
+            placement -> {
+              links.fleet.learn(placement);
+              return placement;
+            });
+  }
+
+  private CompletableFuture<Message> http(String board, String method, String path, String body) {
+    return Query.ask(links, board, (to, ref) -> to.http(ref, method, path, body));
+  }
+
+  private Event.Snapshot snapshot(Message message) {
+    seen.raise(message.board, message.seq);
+    return message.toSnapshot();
+  }
+}

@@ -1,0 +1,199 @@
+package tessera.client;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One user: a name, connections of their own, and an order among their edits to each board.
+ *
+ * <p>Any thread may call it, and no call blocks. Futures are completed and watchers are told on the
+ * session's own thread, which must not be made to wait. A read, or any request but an edit, fails
+ * with a {@link TesseraException} if it is invalid or when the client's patience runs out.
+ */
+public final class Session implements AutoCloseable {
+  /** Requests and watches together. Beyond this many, new ones fail as {@code backlog}. */
+  public static final int MAX_OPEN = 1 << 16;
+
+  /** The session's thread. Runs a task at once if called there. */
+  interface Owner {
+    /** Returns false if the thread has ended. */
+    boolean run(Runnable task);
+  }
+
+  private static final Outcome.Failed BACKLOG =
+      new Outcome.Failed("backlog", "this session has too many open requests");
+  private static final Outcome.Failed CLOSED = new Outcome.Failed("closed", "the client is closed");
+
+  private final Owner owner;
+  private final Links links;
+  private final Consumer<Session> onClose;
+  private final SeenSeqs seen = new SeenSeqs();
+  private final Queries queries;
+  private final Edits edits;
+  private final Map<String, Subscription> watches = new HashMap<>();
+  private final AtomicInteger open = new AtomicInteger();
+
+  Session(String id, Owner owner, Links links, Consumer<Session> onClose) {
+    this.owner = owner;
+    this.links = links;
+    this.onClose = onClose;
+    this.queries = new Queries(links, seen);
+    this.edits = new Edits(id, links, queries, seen);
+  }
+
+  /** The {@code client} that this session's edits bear. */
+  public String id() {
+    return edits.client;
+  }
+
+  /**
+   * Applies an edit at most once, after this session's earlier edits to any of its boards. The
+   * future never fails, and cancelling it does not take the edit back.
+   */
+  public CompletableFuture<Outcome> edit(Edit edit) {
+    var result = new CompletableFuture<Outcome>();
+    Consumer<Outcome> done =
+        outcome -> {
+          open.decrementAndGet();
+          result.complete(outcome);
+        };
+    admit(() -> edits.submit(edit, done), result::complete);
+    return result;
+  }
+
+  /** Shows every edit, by anyone, that was confirmed before this call. */
+  public CompletableFuture<Event.Snapshot> read(String board) {
+    Json.boardId(board);
+    return query(() -> queries.read(board));
+  }
+
+  /**
+   * Works on a minority side too, and may be old: but never older than {@code seq}, than this
+   * session's confirmed edits, or than anything that it has read or watched.
+   */
+  public CompletableFuture<Event.Snapshot> readAtLeast(String board, long seq) {
+    Json.boardId(board);
+    return query(() -> queries.readAtLeast(board, seq));
+  }
+
+  /** One cut of 1 to 8 boards, in which every multi-board edit is whole or absent. */
+  public CompletableFuture<Map<String, Event.Snapshot>> readTogether(List<String> boards) {
+    List<String> ids = boards.stream().map(Json::boardId).toList();
+    if (ids.isEmpty()) {
+      throw new IllegalArgumentException("a read needs a board");
+    }
+    return query(() -> queries.readTogether(ids));
+  }
+
+  /** Up to {@code limit} of the edits that follow {@code after}. */
+  public CompletableFuture<List<Event.Applied>> history(String board, long after, int limit) {
+    Json.boardId(board);
+    return query(() -> queries.history(board, after, limit));
+  }
+
+  /** Done once the board takes edits, also if it exists with the same settings. For an admin. */
+  public CompletableFuture<Void> createBoard(String board, BoardSpec spec) {
+    Json.boardId(board);
+    return query(() -> queries.createBoard(board, spec));
+  }
+
+  /** Asks afresh where servers and boards are. The client also does so by itself, when it must. */
+  public CompletableFuture<Placement> placement() {
+    return query(queries::survey);
+  }
+
+  /**
+   * Streams a snapshot and then every edit, across failures, with no gap or repeat between
+   * snapshots. A session has one watch of a board: a second ends the first, as {@code replaced}.
+   */
+  public Watch watch(String board, Consumer<Event> listener) {
+    return subscribe(board, Subscription.FROM_SNAPSHOT, listener);
+  }
+
+  /** The same for a watcher that has the board up to {@code after}, and may need no snapshot. */
+  public Watch watch(String board, long after, Consumer<Event> listener) {
+    if (after < 0) {
+      throw new IllegalArgumentException("a seq is 0 or more");
+    }
+    return subscribe(board, after, listener);
+  }
+
+  /** Ends everything that is open. An edit that is on its way ends as {@link Outcome.Unknown}. */
+  @Override
+  public void close() {
+    onClose.accept(this);
+    owner.run(links::close);
+  }
+
+  private Watch subscribe(String board, long after, Consumer<Event> listener) {
+    var started = new AtomicReference<@Nullable Subscription>();
+    Runnable onEnd =
+        () -> {
+          open.decrementAndGet();
+          watches.remove(board, started.get());
+        };
+    var subscription =
+        new Subscription(links, queries, seen, Json.boardId(board), after, listener, onEnd);
+    admit(
+        () -> {
+          started.set(subscription);
+          Subscription earlier = watches.put(board, subscription);
+          if (earlier != null) {
+            earlier.giveUp("replaced", "the session has begun another watch of this board");
+          }
+          subscription.send();
+        },
+        failed -> listener.accept(new Event.Ended(board, failed.reason(), failed.message())));
+    return () ->
+        owner.run(
+            () -> {
+              if (started.get() != null) {
+                subscription.cancel();
+              }
+            });
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // It is passed on to the result.
+  private <T> CompletableFuture<T> query(Supplier<CompletableFuture<T>> start) {
+    var result = new CompletableFuture<T>();
+    BiConsumer<T, Throwable> done =
+        (value, failure) -> {
+          open.decrementAndGet();
+          if (failure == null) {
+            result.complete(value);
+          } else {
+            result.completeExceptionally(failure);
+          }
+        };
+    admit(
+        () -> start.get().whenComplete(done),
+        failed ->
+            result.completeExceptionally(new TesseraException(failed.reason(), failed.message())));
+    return result;
+  }
+
+  /** Counts on the caller's thread, so that the bound covers the queue to the session's too. */
+  private void admit(Runnable task, Consumer<Outcome.Failed> turnedAway) {
+    boolean full = open.incrementAndGet() > MAX_OPEN;
+    if (full || !owner.run(() -> start(task))) {
+      open.decrementAndGet();
+      turnedAway.accept(full ? BACKLOG : CLOSED);
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // Without a survey, servers forward.
+  private void start(Runnable task) {
+    task.run();
+    if (!links.isClosed() && links.fleet.claimSurvey(links.environment.nanos())) {
+      queries.survey();
+    }
+  }
+}

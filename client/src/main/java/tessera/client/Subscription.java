@@ -1,0 +1,184 @@
+package tessera.client;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One watch, carried from server to server.
+ *
+ * <p>It listens to one link at a time, and only from that link's answer on; and it always asks for
+ * what follows the last {@code seq} that it passed on. So a change of server leaves no gap and no
+ * repeat, whatever the old one goes on sending.
+ */
+final class Subscription extends Errand implements Link.Feed {
+  static final long FROM_SNAPSHOT = -1;
+
+  /** Fewer are a failover, which is no news to a watcher. */
+  private static final int SETBACKS_BEFORE_STALL = 6;
+
+  private static final long PROBE_GAP_MILLIS = 1_000;
+  private static final Logger LOG = LoggerFactory.getLogger(Subscription.class);
+
+  private final Queries queries;
+  private final SeenSeqs seen;
+  private final Consumer<Event> listener;
+  private final Runnable onEnd;
+  private @Nullable Link link;
+  private long seq;
+  private long view;
+  private boolean stalled;
+  private boolean probing;
+  private boolean ended;
+
+  Subscription(
+      Links links,
+      Queries queries,
+      SeenSeqs seen,
+      String board,
+      long after,
+      Consumer<Event> listener,
+      Runnable onEnd) {
+    super(links, board);
+    this.queries = queries;
+    this.seen = seen;
+    this.seq = after;
+    this.listener = listener;
+    this.onEnd = onEnd;
+  }
+
+  void cancel() {
+    if (!ended) {
+      ended = true;
+      leave();
+      onEnd.run();
+    }
+  }
+
+  @Override
+  void sendOn(Link next) {
+    if (!ended) {
+      leave();
+      link = next;
+      next.send(this);
+    }
+  }
+
+  @Override
+  public void transmit(Environment.Connection connection, long ref, long serverMillis) {
+    String after = seq == FROM_SNAPSHOT ? "" : ",\"after\":" + seq;
+    connection.send(
+        "{\"type\":\"watch\",\"ref\":" + ref + ",\"board\":\"" + board + '"' + after + '}');
+  }
+
+  @Override
+  void onOutcome(Link from, Message answer) {
+    if (answer.status.equals("invalid")) {
+      giveUp(answer.reason, answer.message);
+    } else {
+      forgetSetbacks();
+      from.attach(board, this);
+    }
+  }
+
+  @Override
+  boolean persists(Link from, Message setback) {
+    leave();
+    if (setbacks() >= SETBACKS_BEFORE_STALL && !links.isClosed()) {
+      stall(setback.reason);
+    }
+    return true;
+  }
+
+  @Override
+  void giveUp(String reason, String message) {
+    if (!ended) {
+      cancel();
+      tell(new Event.Ended(board, reason, message));
+    }
+  }
+
+  @Override
+  public void onLost(Link from, Message why) {
+    onAnswer(from, why);
+  }
+
+  @Override
+  public void onEvent(Message event) {
+    switch (event.type) {
+      case "edit" -> advance(event.seq, event.toApplied());
+      case "snapshot" -> advance(event.seq, event.toSnapshot());
+      case "view" -> {
+        // A new server may tell again of views that followed the same edit.
+        if (event.view > view) {
+          view = event.view;
+          tell(new Event.View(board, event.view, event.seq, event.members));
+        }
+      }
+      case "pending" -> tell(new Event.Pending(board, event.pending));
+      case "stalled" -> stall(event.reason);
+      case "live" -> revive();
+      default -> {} // Of a later version.
+    }
+  }
+
+  private void advance(long next, Event event) {
+    seq = next;
+    seen.raise(board, next);
+    tell(event);
+  }
+
+  private void stall(String reason) {
+    if (!stalled) {
+      stalled = true;
+      tell(new Event.Stalled(board, reason));
+    }
+    if (!probing) {
+      probe();
+    }
+  }
+
+  private void revive() {
+    if (stalled && !ended) {
+      stalled = false;
+      tell(new Event.Live(board));
+    }
+  }
+
+  /**
+   * Only the majority's side answers a default read, and the read leaves the route pointing there.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void probe() {
+    probing = stalled && !ended && !links.isClosed();
+    if (probing) {
+      queries
+          .read(board)
+          .whenComplete(
+              (found, failure) -> {
+                if (failure == null && stalled) {
+                  send();
+                  revive();
+                }
+                links.environment.schedule(PROBE_GAP_MILLIS, this::probe);
+              });
+    }
+  }
+
+  private void leave() {
+    if (link != null) {
+      link.unwatch(board, this);
+      link = null;
+    }
+  }
+
+  /** A listener's bug must not take down a connection that others share. */
+  private void tell(Event event) {
+    try {
+      listener.accept(event);
+    } catch (RuntimeException e) {
+      LOG.error("A watcher of {} failed", board, e);
+    }
+  }
+}

@@ -1,0 +1,134 @@
+package tessera.client;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.URI;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A way into one cluster: threads, a token, and what is known of where boards are. Make one, and
+ * open a {@link Session} for each user.
+ *
+ * <pre>{@code
+ * try (var client = TesseraClient.builder(List.of(url), () -> token).build()) {
+ *   Session ines = client.openSession();
+ *   Outcome outcome = ines.edit(Edit.on("north", "[{\"op\":\"cancel\",\"id\":\"c17\"}]")).join();
+ * }
+ * }</pre>
+ */
+public final class TesseraClient implements AutoCloseable {
+  /** A client's settings. */
+  public static final class Builder {
+    private final List<URI> seeds;
+    private final Supplier<String> token;
+    private Duration patience = Duration.ofSeconds(30);
+    private @Nullable EventLoopGroup loops;
+    private Class<? extends SocketChannel> channelType = NioSocketChannel.class;
+
+    private Builder(List<URI> seeds, Supplier<String> token) {
+      if (seeds.isEmpty()
+          || !seeds.stream().allMatch(url -> "http".equals(url.getScheme()) && url.getPort() > 0)) {
+        throw new IllegalArgumentException("give one or more servers as http://HOST:PORT");
+      }
+      this.seeds = seeds.stream().map(url -> URI.create("http://" + url.getAuthority())).toList();
+      this.token = token;
+    }
+
+    /** How long to keep trying a request that has had no effect so far; 30 s by default. */
+    public Builder patience(Duration patience) {
+      this.patience = patience;
+      return this;
+    }
+
+    /** Runs on the caller's event loops, which stay the caller's to end, instead of on its own. */
+    public Builder eventLoops(EventLoopGroup loops, Class<? extends SocketChannel> channelType) {
+      this.loops = loops;
+      this.channelType = channelType;
+      return this;
+    }
+
+    /** Connects to nothing until a session has a request. */
+    public TesseraClient build() {
+      return new TesseraClient(this);
+    }
+  }
+
+  private final Fleet fleet;
+  private final Counters counters = new Counters();
+  private final Duration patience;
+  private final EventLoopGroup loops;
+  private final boolean ownsLoops;
+  private final Transport transport;
+  private final Set<Session> sessions = ConcurrentHashMap.newKeySet();
+
+  private TesseraClient(Builder settings) {
+    this.fleet = new Fleet(settings.seeds, System.nanoTime());
+    this.patience = settings.patience;
+    this.ownsLoops = settings.loops == null;
+    this.loops =
+        settings.loops != null
+            ? settings.loops
+            : new MultiThreadIoEventLoopGroup(
+                1, new DefaultThreadFactory("tessera-client", true), NioIoHandler.newFactory());
+    this.transport = new Transport(settings.channelType, settings.token);
+  }
+
+  /**
+   * Starts on a client's settings.
+   *
+   * @param seeds some of the cluster's servers; it learns the rest from them
+   * @param token asked at each connection and HTTP request, so that it can be renewed; must not
+   *     block
+   */
+  public static Builder builder(List<URI> seeds, Supplier<String> token) {
+    return new Builder(seeds, token);
+  }
+
+  public Session openSession() {
+    return openSession(loops.next());
+  }
+
+  /** A session on one of the given {@link Builder#eventLoops}. Calls from there cross no queue. */
+  public Session openSession(EventLoop loop) {
+    var environment = new LoopEnvironment(loop, transport);
+    // Seventy-two random bits, which need only differ among the sessions of one token's subject.
+    var id = new byte[9];
+    new SecureRandom().nextBytes(id);
+    var session =
+        new Session(
+            Base64.getUrlEncoder().encodeToString(id),
+            environment,
+            new Links(environment, fleet, counters, patience),
+            sessions::remove);
+    sessions.add(session);
+    return session;
+  }
+
+  public Counters counters() {
+    return counters;
+  }
+
+  /** Closes every session. */
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored") // It first runs the tasks that it has been given.
+  public void close() {
+    sessions.forEach(Session::close);
+    if (ownsLoops) {
+      loops.shutdownGracefully(0, 1, SECONDS);
+    }
+  }
+}

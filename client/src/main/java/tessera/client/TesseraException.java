@@ -1,0 +1,18 @@
+package tessera.client;
+
+/** Why a request other than an edit has no result. */
+public final class TesseraException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  private final String reason;
+
+  TesseraException(String reason, String message) {
+    super(reason + ": " + message);
+    this.reason = reason;
+  }
+
+  /** As in {@link Outcome.Failed}; also {@code gone} for history, {@code conflict} for a board. */
+  public String reason() {
+    return reason;
+  }
+}
