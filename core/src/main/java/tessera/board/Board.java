@@ -245,6 +245,7 @@ public final class Board implements Application {
       tickets.abandon("this replica fell behind its group");
     }
     if (machine != null) {
+      shared.counters().holdsRestored().add(machine.claims().pending().count());
       onClaimsChanged();
     }
     listener.accept(this);

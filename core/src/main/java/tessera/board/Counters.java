@@ -12,7 +12,12 @@ record Counters(
     Counter historyMisses,
     Counter backlogOverflows,
     Counter reminders,
+    Counter commitsLearned,
     Counter commitsResumed,
+    Counter holdsDropped,
+    Counter holdsRestored,
+    Counter fencesAbandoned,
+    Counter readsBehindHolds,
     Counter doubts) {
   static Counters in(Metrics metrics) {
     return new Counters(
@@ -27,7 +32,13 @@ record Counters(
         metrics.counter(
             "votes_repeated_total", "Reminders sent to the deciders of multi-board edits."),
         metrics.counter(
+            "commits_learned_total", "Commits that a voter heard of only by reminding."),
+        metrics.counter(
             "commits_resumed_total", "Resends that found their edit committed but unfinished."),
+        metrics.counter("holds_dropped_total", "Holds that a reminder found to be unwanted."),
+        metrics.counter("holds_restored_total", "Holds that were made again from a snapshot."),
+        metrics.counter("fences_abandoned_total", "Reads of several boards whose reader vanished."),
+        metrics.counter("reads_behind_holds_total", "Default reads that had to wait for a hold."),
         metrics.counter(
             "doubts_total", "Times that a replica came to be in doubt about a multi-board edit."));
   }

@@ -56,6 +56,9 @@ final class Reads {
               () -> {
                 behindHolds.add(new BehindHolds(id, board.machine().claims().clock(), then));
                 reconsider();
+                if (!behindHolds.isEmpty()) {
+                  counters.readsBehindHolds().increment();
+                }
               },
               () -> finish(id, Refusals.noMajority(board.group())));
     }

@@ -100,7 +100,8 @@ final class Vigil {
       return;
     }
     if (decider == null) {
-      follow(claim, Answer.Verdict.RELEASE);
+      shared.counters().fencesAbandoned().increment();
+      take(claim, new Step.Release(board.name(), claim.vote()));
       return;
     }
     shared.counters().reminders().increment();
@@ -117,14 +118,18 @@ final class Vigil {
   }
 
   private void follow(Claim claim, Answer given) {
-    if (given instanceof Answer.Verdict verdict && !verdict.equals(Answer.Verdict.WAIT)) {
-      Step step =
-          verdict.equals(Answer.Verdict.RELEASE)
-              ? new Step.Release(board.name(), claim.vote())
-              : new Step.Commit(board.name(), claim.vote(), verdict.timestamp());
-      steps.multicast(new Message.Asked(step), unused -> underWay.remove(claim.vote()));
-    } else {
+    if (!(given instanceof Answer.Verdict verdict) || verdict.equals(Answer.Verdict.WAIT)) {
       underWay.remove(claim.vote());
+    } else if (verdict.equals(Answer.Verdict.RELEASE)) {
+      shared.counters().holdsDropped().add(claim.isCommitted() ? 0 : 1);
+      take(claim, new Step.Release(board.name(), claim.vote()));
+    } else {
+      shared.counters().commitsLearned().increment();
+      take(claim, new Step.Commit(board.name(), claim.vote(), verdict.timestamp()));
     }
+  }
+
+  private void take(Claim claim, Step step) {
+    steps.multicast(new Message.Asked(step), unused -> underWay.remove(claim.vote()));
   }
 }

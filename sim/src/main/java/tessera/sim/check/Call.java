@@ -9,7 +9,7 @@ public record Call(int id, ServerId server, Request request, long sentNanos, lon
   public String toString() {
     String what = request.toString();
     if (request instanceof Request.Edit edit) {
-      what = Tag.of(edit) + " on " + edit.parts().get(0).board();
+      what = Tag.of(edit) + " on " + String.join(", ", Witness.boardsOf(edit));
     } else if (request instanceof Request.CreateBoard create) {
       what = "create " + create.board();
     }

@@ -4,6 +4,7 @@ import static tessera.sim.check.Violation.require;
 
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ final class ExactlyOnce implements Observer {
     final Set<Integer> possibleCauses = new HashSet<>();
 
     final Map<String, Long> appliedAt = new HashMap<>();
+    boolean wasHeld;
     @Nullable Answer outcome;
   }
 
@@ -68,6 +70,19 @@ final class ExactlyOnce implements Observer {
   }
 
   @Override
+  public void onHolding(Copy copy, long seq, List<Tag> holds) {
+    for (Tag edit : holds) {
+      fate(edit).wasHeld = true;
+      require(
+          !fate(edit).possibleCauses.isEmpty(),
+          NO_EFFECT,
+          "%s holds %s, whose every attempt was turned away",
+          copy,
+          edit);
+    }
+  }
+
+  @Override
   public void onAnswered(Call call, Answer answer) {
     if (!(call.request() instanceof Request.Edit edit)) {
       return;
@@ -76,9 +91,9 @@ final class ExactlyOnce implements Observer {
     if (answer instanceof Answer.Refused || answer instanceof Answer.Invalid) {
       fate.possibleCauses.remove(call.id());
       require(
-          fate.appliedAt.isEmpty() || !fate.possibleCauses.isEmpty(),
+          (fate.appliedAt.isEmpty() && !fate.wasHeld) || !fate.possibleCauses.isEmpty(),
           NO_EFFECT,
-          "%s got %s, but was applied at %s",
+          "%s got %s, but was held, or applied at %s",
           call,
           answer,
           fate.appliedAt);

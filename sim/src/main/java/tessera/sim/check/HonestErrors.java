@@ -115,6 +115,9 @@ public final class HonestErrors implements Observer {
     if (call.request() instanceof Request.Read read) {
       return notFound && !boards.contains(read.board());
     }
+    if (call.request() instanceof Request.ReadCut cut) {
+      return notFound && !boards.containsAll(cut.boards());
+    }
     if (call.request() instanceof Request.History history) {
       return reason == Answer.Invalid.Reason.GONE
           || (notFound && !boards.contains(history.board()));

@@ -13,7 +13,8 @@ import tessera.group.Roster;
 
 /**
  * Promise 5, seen from outside: a side without a board's majority settles no new edit, and from two
- * seconds into the partition refuses each one outright.
+ * seconds into the partition refuses each one outright. With the majorities of only some of an
+ * edit's boards, it may also reject the edit: as aborted, or for what one of those boards says.
  */
 final class MinorityRefuses implements Observer {
   private static final String PROMISE = "promise 5, the minority side refuses edits";
@@ -26,6 +27,7 @@ final class MinorityRefuses implements Observer {
   private final LongSupplier nanos;
   private final Set<Tag> everSent = new HashSet<>();
   private final Set<Integer> callsToMinority = new HashSet<>();
+  private final Set<Integer> callsAstride = new HashSet<>();
   private List<ServerId> side = List.of();
   private long sinceNanos;
 
@@ -44,6 +46,7 @@ final class MinorityRefuses implements Observer {
   public void onFault(String what) {
     side = List.of();
     callsToMinority.clear();
+    callsAstride.clear();
   }
 
   @Override
@@ -51,17 +54,28 @@ final class MinorityRefuses implements Observer {
     if (call.request() instanceof Request.Edit edit) {
       // A copy that went through the majority may rightly have an outcome, so only firsts count.
       boolean first = everSent.add(Tag.of(edit));
-      if (first
-          && !side.isEmpty()
-          && edit.parts().stream().anyMatch(part -> lacksMajority(call.server(), part.board()))) {
-        callsToMinority.add(call.id());
+      if (first && !side.isEmpty()) {
+        long lacking =
+            edit.parts().stream()
+                .filter(part -> lacksMajority(call.server(), part.board()))
+                .count();
+        if (lacking > 0) {
+          (lacking == edit.parts().size() ? callsToMinority : callsAstride).add(call.id());
+        }
       }
     }
   }
 
   @Override
   public void onAnswered(Call call, Answer answer) {
-    if (callsToMinority.remove(call.id())) {
+    if (callsAstride.remove(call.id())) {
+      boolean judgedAcross =
+          answer instanceof Answer.Confirmed
+              || (answer instanceof Answer.Rejected rejected
+                  && !rejected.reason().equals("aborted")
+                  && lacksMajority(call.server(), rejected.board()));
+      require(!judgedAcross, PROMISE, "%s got %s while %s was cut off", call, answer, side);
+    } else if (callsToMinority.remove(call.id())) {
       long intoNanos = call.sentNanos() - sinceNanos;
       require(
           answer instanceof Answer.Refused

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.type.TypeReference;
 import tools.jackson.databind.DeserializationFeature;
@@ -45,6 +46,39 @@ record NaivePlan(List<Object> berths, List<Object> cranes, Map<String, Map<Strin
     }
     Set<String> objections = next.objections();
     return new Outcome(objections.isEmpty() ? next : this, objections);
+  }
+
+  /** What the operations name, and where the calls among that are before and after each. */
+  Reach reach(byte[] opsJson) {
+    var reach = new Reach();
+    var latest = new HashMap<>(calls);
+    for (Map<String, Object> op : JSON.readValue(opsJson, OBJECTS)) {
+      if (text(op, "op").equals("equip")) {
+        Stream.of("addBerths", "removeBerths", "addCranes", "removeCranes")
+            .flatMap(field -> list(op, field).stream())
+            .forEach(name -> reach.addUse(name, Long.MIN_VALUE, Long.MAX_VALUE));
+        continue;
+      }
+      String id = text(op.containsKey("call") ? object(op, "call") : op, "id");
+      reach.addCall(id);
+      addUses(latest.get(id), reach);
+      if (op.containsKey("call")) {
+        latest.put(id, object(op, "call"));
+      } else if (latest.containsKey(id)) {
+        var amended = new HashMap<>(latest.get(id));
+        amended.putAll(object(op, "set"));
+        latest.put(id, amended);
+      }
+      addUses(latest.get(id), reach);
+    }
+    return reach;
+  }
+
+  private static void addUses(@Nullable Map<String, Object> call, Reach reach) {
+    if (call != null) {
+      Stream.concat(Stream.of(text(call, "berth")), list(call, "cranes").stream())
+          .forEach(name -> reach.addUse(name, number(call, "start"), number(call, "end")));
+    }
   }
 
   private @Nullable String perform(Map<String, Object> op, long seq, NaivePlan before) {

@@ -41,6 +41,9 @@ public interface Observer {
   /** The message just delivered applied an edit. */
   default void onApplied(Copy copy, String board, long seq, Tag edit) {}
 
+  /** The multi-board edits that hold something on a replica, whenever that may have changed. */
+  default void onHolding(Copy copy, long seq, List<Tag> holds) {}
+
   default void onRestored(Copy copy) {}
 
   /** The state that a delivery or a snapshot has just made, unless it was tampered with. */

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import tessera.api.Answer;
+import tessera.api.Event;
 import tessera.api.Request;
 
 /**
@@ -35,10 +36,10 @@ final class RealTimeOrder implements Observer {
   public void onAnswered(Call call, Answer answer) {
     if (call.request() instanceof Request.Edit edit) {
       onEditAnswered(call, attemptsAt(edit), answer);
-    } else if (call.request() instanceof Request.Read read
-        && answer instanceof Answer.Found found) {
-      long seq = found.snapshot().seq();
-      if (read.atLeast().isPresent()) {
+    }
+    for (Event.Snapshot snapshot : Witness.snapshotsIn(answer)) {
+      long seq = snapshot.seq();
+      if (call.request() instanceof Request.Read read && read.atLeast().isPresent()) {
         require(
             seq >= read.atLeast().getAsLong(),
             "a read is as new as it asked for",
@@ -46,8 +47,8 @@ final class RealTimeOrder implements Observer {
             call,
             seq);
       } else {
-        requireAfter(call, read.board(), seq);
-        known.merge(read.board(), seq, Math::max);
+        requireAfter(call, snapshot.board(), seq);
+        known.merge(snapshot.board(), seq, Math::max);
       }
     }
   }
@@ -62,7 +63,10 @@ final class RealTimeOrder implements Observer {
                 known.merge(board, seq, Math::max);
               });
     } else if (answer instanceof Answer.Rejected rejected) {
-      requireAfter(attempts.get(0), rejected.board(), rejected.seq());
+      // An edit that was aborted was judged at no seq.
+      if (!rejected.reason().equals("aborted")) {
+        requireAfter(attempts.get(0), rejected.board(), rejected.seq());
+      }
     } else if (!(answer instanceof Answer.Unknown)) {
       attempts.remove(call);
     }

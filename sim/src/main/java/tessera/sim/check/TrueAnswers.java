@@ -4,6 +4,7 @@ import static tessera.sim.check.Violation.require;
 
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import tessera.api.Answer;
@@ -17,6 +18,9 @@ import tessera.app.StateHash;
  */
 final class TrueAnswers implements Observer {
   private static final String PROMISE = "what a client is told is true at its seq";
+
+  /** These reasons are for {@link TrueHolds} to judge. */
+  private static final Set<String> FLEETING = Set.of("held", "aborted");
 
   private final Witness witness;
   private final Map<NaivePlan, StateHash> hashOfPlan = new HashMap<>();
@@ -42,7 +46,9 @@ final class TrueAnswers implements Observer {
 
   @Override
   public void onAnswered(Call call, Answer answer) {
-    if (answer instanceof Answer.Rejected rejected && call.request() instanceof Request.Edit edit) {
+    if (answer instanceof Answer.Rejected rejected
+        && !FLEETING.contains(rejected.reason())
+        && call.request() instanceof Request.Edit edit) {
       Set<String> objections =
           witness
               .plan(rejected.board(), rejected.seq())
@@ -58,6 +64,10 @@ final class TrueAnswers implements Observer {
     } else if (answer instanceof Answer.Found found
         && call.request() instanceof Request.Read read) {
       checkSnapshot(call, read.board(), found.snapshot());
+    } else if (answer instanceof Answer.Cut cut && call.request() instanceof Request.ReadCut read) {
+      List<String> boards = cut.boards().stream().map(Event.Snapshot::board).toList();
+      require(boards.equals(read.boards()), PROMISE, "%s was shown %s", call, boards);
+      cut.boards().forEach(snapshot -> checkSnapshot(call, snapshot.board(), snapshot));
     } else if (answer instanceof Answer.Edits edits
         && call.request() instanceof Request.History history) {
       edits.events().forEach(edit -> checkEdit(call, history.board(), edit));
@@ -134,6 +144,16 @@ final class TrueAnswers implements Observer {
         step.tag(),
         edit.client(),
         step.view());
+    List<String> others =
+        Witness.boardsOf(edit).stream().filter(other -> !other.equals(board)).sorted().toList();
+    require(
+        shown.with().stream().sorted().toList().equals(others),
+        PROMISE,
+        "%s was shown %s with %s, but its other boards are %s",
+        client,
+        step.tag(),
+        shown.with(),
+        others);
     if (!witness.isTampered(shown.hash())) {
       checkHash(client, board, shown.seq(), shown.hash());
     }

@@ -12,6 +12,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
+import tessera.api.Event;
 import tessera.api.Request;
 import tessera.app.StateHash;
 import tessera.base.Member;
@@ -37,6 +39,7 @@ public final class Witness implements Observer {
   /** What one group has done. */
   private static final class Past {
     final List<Step> steps = new ArrayList<>();
+    final Map<Tag, Long> seqByTag = new HashMap<>();
     final TreeMap<Long, Installed> views = new TreeMap<>();
     final Map<Long, StateHash> hashBySeq = new HashMap<>();
   }
@@ -78,12 +81,13 @@ public final class Witness implements Observer {
       return;
     }
     Request.Edit edit = sent.get(tag);
-    if (edit == null || edit.parts().stream().noneMatch(part -> part.board().equals(board))) {
+    if (edit == null || !boardsOf(edit).contains(board)) {
       throw new Violation(PROMISE, copy + " applied " + tag + ", which nobody sent to " + board);
     }
     require(seq == past.steps.size() + 1, PROMISE, "%s jumped to seq %d", copy, seq);
     NaivePlan.Outcome outcome = plan(board, seq - 1).apply(opsOn(board, edit), seq);
     past.steps.add(new Step(tag, edit, past.views.lastKey(), outcome));
+    past.seqByTag.put(tag, seq);
   }
 
   @Override
@@ -119,6 +123,26 @@ public final class Witness implements Observer {
     return past(board).steps.get((int) seq - 1);
   }
 
+  /** The board's edits up to that {@code seq}. */
+  List<Step> steps(String board, long seq) {
+    require(seq <= seq(board), PROMISE, "no replica of %s has seq %d", board, seq);
+    return past(board).steps.subList(0, (int) seq);
+  }
+
+  /** Whether the board had applied the edit by that {@code seq}. */
+  boolean shows(String board, long seq, Tag edit) {
+    return past(board).seqByTag.getOrDefault(edit, Long.MAX_VALUE) <= seq;
+  }
+
+  /** The first attempt at an edit. Others differ from it in their {@code at} at most. */
+  Request.Edit edit(Tag tag) {
+    Request.Edit edit = sent.get(tag);
+    if (edit == null) {
+      throw new Violation(PROMISE, "nobody sent " + tag);
+    }
+    return edit;
+  }
+
   NaivePlan plan(String board, long seq) {
     return seq == 0 ? requireNonNull(initialPlans.get(board)) : step(board, seq).outcome().plan();
   }
@@ -137,6 +161,18 @@ public final class Witness implements Observer {
 
   boolean isTampered(StateHash hash) {
     return tampered.contains(hash);
+  }
+
+  static List<String> boardsOf(Request.Edit edit) {
+    return edit.parts().stream().map(Request.Part::board).toList();
+  }
+
+  /** The boards that an answer shows whole: one for a read, several for a cut, and else none. */
+  static List<Event.Snapshot> snapshotsIn(Answer answer) {
+    if (answer instanceof Answer.Found found) {
+      return List.of(found.snapshot());
+    }
+    return answer instanceof Answer.Cut cut ? cut.boards() : List.of();
   }
 
   static byte[] opsOn(String board, Request.Edit edit) {

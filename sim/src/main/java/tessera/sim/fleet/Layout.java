@@ -10,6 +10,7 @@ import tessera.berthplan.BerthPlanApp;
 import tessera.group.GroupSettings;
 import tessera.log.LogSettings;
 import tessera.node.NodeConfig;
+import tessera.sim.world.ObservedApp;
 
 /**
  * What a fleet is made of.
@@ -46,7 +47,7 @@ public record Layout(int servers, int seeds, boolean small) {
         "zone-" + index % ZONES,
         IntStream.range(0, seeds).mapToObj(Layout::address).toList(),
         SECRET,
-        List.of(new BerthPlanApp()),
+        List.of(new ObservedApp(new BerthPlanApp())),
         small ? LogSettings.small() : ordinaryLog(),
         small ? GroupSettings.small() : GroupSettings.DEFAULT);
   }

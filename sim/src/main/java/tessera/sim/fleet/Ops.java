@@ -61,14 +61,22 @@ public final class Ops {
     return json("{'op':'equip','removeBerths':['" + berth + "']}");
   }
 
+  public static String addCrane(String crane) {
+    return json("{'op':'equip','addCranes':['" + crane + "']}");
+  }
+
+  public static String removeCrane(String crane) {
+    return json("{'op':'equip','removeCranes':['" + crane + "']}");
+  }
+
   /** Guards an amendment or a cancellation. */
   public static String ifVersion(long version, String op) {
     return json("{'ifVersion':" + version + ",") + op.substring(1);
   }
 
   /** An edit's operations. If none has a note to carry the tag, a berth comes and goes to do so. */
-  static byte[] tagged(Tag tag, String... ops) {
-    var all = new ArrayList<>(List.of(ops));
+  static byte[] tagged(Tag tag, List<String> ops) {
+    var all = new ArrayList<>(ops);
     if (all.stream().noneMatch(op -> op.contains(TAG))) {
       all.addAll(List.of(addBerth(TAG), removeBerth(TAG)));
     }

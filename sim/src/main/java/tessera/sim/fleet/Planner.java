@@ -4,6 +4,7 @@ import static tessera.sim.world.Timeline.MILLIS;
 import static tessera.sim.world.Timeline.SECONDS;
 
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.TreeSet;
@@ -19,6 +20,9 @@ import tessera.sim.check.Tag;
  * answer. Its settings hold for all that it sends afterwards.
  */
 public final class Planner {
+  /** Resending without {@code at} is safe only while all stamps lie within five minutes. */
+  private static final long RESTAMP_WITHIN_MILLIS = 150_000;
+
   private final SimulatedFleet fleet;
   private final String name;
   private final RandomGenerator random;
@@ -28,6 +32,7 @@ public final class Planner {
   private int maxAttempts = Integer.MAX_VALUE;
   private long ageMillis;
   private boolean settles;
+  private boolean unstamped;
   private long lastN;
 
   Planner(SimulatedFleet fleet, String name) {
@@ -59,6 +64,12 @@ public final class Planner {
     return this;
   }
 
+  /** Leaves {@code at} out, so that each attempt is stamped by the server that takes it. */
+  public Planner unstamped() {
+    unstamped = true;
+    return this;
+  }
+
   /** Tells servers which edits it will not send again. */
   public Planner settling() {
     settles = true;
@@ -67,19 +78,32 @@ public final class Planner {
 
   /** Sends an edit made of {@link Ops}. One without any is always applied, and changes nothing. */
   public Submission submit(SimulatedBoard board, String... ops) {
+    return submit(board.part(ops));
+  }
+
+  /** Sends an edit of one board or several. It goes first to the first part's board. */
+  public Submission submit(SimulatedBoard.Part... parts) {
     long n = ++lastN;
     unsettled.add(n);
-    ServerId server = firstChoice(board);
-    var part = new Request.Part(board.name(), Ops.tagged(new Tag(fleet.world().newId()), ops));
+    ServerId server = firstChoice(parts[0].board());
+    var tag = new Tag(fleet.world().newId());
+    List<Request.Part> tagged =
+        Arrays.stream(parts)
+            .map(part -> new Request.Part(part.board().name(), Ops.tagged(tag, part.ops())))
+            .toList();
     long atMillis = fleet.server(server).wallMillis() - ageMillis;
     var edit =
-        new Request.Edit(
-            "planner", name, n, atMillis, settles ? unsettled.first() - 1 : 0, List.of(part));
+        new Request.Edit("planner", name, n, atMillis, settles ? unsettled.first() - 1 : 0, tagged);
     return send(edit, server).whenOver(unused -> unsettled.remove(n));
   }
 
   public Submission read(SimulatedBoard board) {
     return send(new Request.Read(board.name(), OptionalLong.empty()), firstChoice(board));
+  }
+
+  public Submission readCut(SimulatedBoard... boards) {
+    List<String> names = Arrays.stream(boards).map(SimulatedBoard::name).toList();
+    return send(new Request.ReadCut(names), firstChoice(boards[0]));
   }
 
   public Submission readAtLeast(SimulatedBoard board, long seq) {
@@ -105,6 +129,17 @@ public final class Planner {
     var submission = new Submission(fleet, this, request, timeoutNanos, maxAttempts);
     submission.attempt(server);
     return submission;
+  }
+
+  /** The request as the server's gateway would pass it on. */
+  Request asTakenBy(ServerId server, Request request) {
+    long nowMillis = fleet.server(server).wallMillis();
+    return unstamped
+            && request instanceof Request.Edit edit
+            && Math.abs(nowMillis - edit.atMillis()) < RESTAMP_WITHIN_MILLIS
+        ? new Request.Edit(
+            edit.subject(), edit.client(), edit.n(), nowMillis, edit.settled(), edit.parts())
+        : request;
   }
 
   /** Tries again a little later, and the later the more often it has failed, through any server. */

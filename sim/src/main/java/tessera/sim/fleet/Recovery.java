@@ -12,7 +12,7 @@ import tessera.sim.world.ObservedReplica;
 
 /**
  * Progress once faults stop: every board takes edits again, every replica is a member with the same
- * state, and then the fleet goes quiet.
+ * state, every multi-board edit is finished and forgotten, and then the fleet goes quiet.
  */
 final class Recovery {
   private static final String PROMISE = "once faults stop, the fleet recovers";
@@ -83,7 +83,21 @@ final class Recovery {
     return fleet.servers().stream()
         .filter(server -> !server.service().isReady())
         .findFirst()
-        .map(server -> server.id() + " is not ready");
+        .map(server -> server.id() + " is not ready")
+        .or(this::unfinishedMoves);
+  }
+
+  private Optional<String> unfinishedMoves() {
+    return replicas()
+        .filter(replica -> replica.isInDoubt() || !replica.holds().isEmpty())
+        .findFirst()
+        .map(replica -> replica.copy() + " is in doubt, or holds " + replica.holds())
+        .or(
+            () ->
+                fleet.servers().stream()
+                    .filter(server -> server.metric("multi_board_open") != 0)
+                    .findFirst()
+                    .map(server -> server.id() + " still has multi-board edits in its tables"));
   }
 
   private String diagnosis() {

@@ -55,6 +55,9 @@ public final class SimulatedBoard {
     }
   }
 
+  /** One board's share of an edit. */
+  public record Part(SimulatedBoard board, List<String> ops) {}
+
   private static final GroupId DIRECTORY = new GroupId(0);
 
   private final SimulatedFleet fleet;
@@ -93,6 +96,16 @@ public final class SimulatedBoard {
 
   public String name() {
     return name;
+  }
+
+  /** Its share of an edit, made of {@link Ops}. One without any collides with no other edit. */
+  public Part part(String... ops) {
+    return new Part(this, List.of(ops));
+  }
+
+  /** The edits that it has applied, as far as any replica has ever come. */
+  public List<Tag> appliedEdits() {
+    return fleet.witness().edits(name);
   }
 
   /** The request that makes it. */

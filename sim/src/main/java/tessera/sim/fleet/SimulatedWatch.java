@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Event;
 import tessera.base.ServerId;
+import tessera.sim.check.Tag;
 import tessera.sim.world.Connection;
 
 /** A client's copy of a board, kept up through whichever server will have it. */
@@ -21,6 +22,7 @@ public final class SimulatedWatch {
   private int generation;
   private int failures;
   private boolean live;
+  private List<Event.Held> pending = List.of();
 
   SimulatedWatch(
       SimulatedFleet fleet,
@@ -40,9 +42,14 @@ public final class SimulatedWatch {
     return List.copyOf(events);
   }
 
-  /** Whether it is watching, was not last told "stalled", and has seen every edit there is. */
+  /** The holds that its present server last told it of. */
+  public List<Tag> pending() {
+    return pending.stream().map(held -> Tag.firstIn(held.opsJson())).toList();
+  }
+
+  /** Whether it is watching, is neither "stalled" nor shown a hold, and has seen every edit. */
   public boolean isUpToDate() {
-    return live && seq.equals(OptionalLong.of(board.seq()));
+    return live && pending.isEmpty() && seq.equals(OptionalLong.of(board.seq()));
   }
 
   /** Leaves its present server, if it has one, and goes on through this one from where it is. */
@@ -59,6 +66,7 @@ public final class SimulatedWatch {
   public void close() {
     generation++;
     live = false;
+    pending = List.of();
     if (connection != null) {
       connection.close();
       connection = null;
@@ -78,6 +86,9 @@ public final class SimulatedWatch {
     events.add(event);
     if (event instanceof Event.Snapshot snapshot) {
       seq = OptionalLong.of(snapshot.seq());
+      pending = snapshot.pending();
+    } else if (event instanceof Event.Pending holds) {
+      pending = holds.pending();
     } else if (event instanceof Event.Edit edit) {
       seq = OptionalLong.of(edit.seq());
     } else if (!(event instanceof Event.View)) {
@@ -108,6 +119,7 @@ public final class SimulatedWatch {
         + seq
         + " of "
         + board.seq()
+        + (pending.isEmpty() ? "" : " that is shown " + pending() + " as pending")
         + (connection == null ? "" : " via " + connection.server());
   }
 }

@@ -66,6 +66,10 @@ public final class Submission {
     return outcome instanceof Answer.Confirmed;
   }
 
+  public boolean isRejectedAs(String reason) {
+    return outcome instanceof Answer.Rejected rejected && rejected.reason().equals(reason);
+  }
+
   public boolean isCreated() {
     return outcome instanceof Answer.Created;
   }
@@ -75,6 +79,11 @@ public final class Submission {
     return outcome() instanceof Answer.Found found
         ? found.snapshot().seq()
         : Collections.max(((Answer.Confirmed) outcome()).seqs().values());
+  }
+
+  /** The {@code seq} that a confirmed edit got on one of its boards. */
+  public long seqOn(SimulatedBoard board) {
+    return requireNonNull(((Answer.Confirmed) outcome()).seqs().get(board.name()));
   }
 
   /** Sends one more copy, whatever has become of the others. */
@@ -110,7 +119,8 @@ public final class Submission {
         .server(server)
         .connect(onLost)
         .ifPresentOrElse(
-            connection -> connection.submit(request, timeoutNanos, onAnswer),
+            connection ->
+                connection.submit(planner.asTakenBy(server, request), timeoutNanos, onAnswer),
             () -> fleet.world().after(0, onLost));
   }
 

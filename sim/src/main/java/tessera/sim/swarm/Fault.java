@@ -31,12 +31,13 @@ enum Fault {
   BUSY_HANDOVER(Plots::busyHandover),
   ATTRITION(Plots::attrition),
   CLEAN_PARTITION(Plots::cleanPartition),
-  TAMPER(Plots::tamper);
+  TAMPER(Plots::tamper),
+  INTERCEPTION(Interception::strike);
 
   /** All that mix well, with more weight on those that test the rules for restarts. */
   static final List<Fault> USUAL =
       Stream.concat(
-              EnumSet.complementOf(EnumSet.of(TAMPER, HALF_HEARD_PROPOSAL, BUSY_HANDOVER)).stream(),
+              EnumSet.complementOf(EnumSet.of(TAMPER, HALF_HEARD_PROPOSAL, BUSY_HANDOVER, INTERCEPTION)).stream(),
               Stream.of(PIVOT, PIVOT, OLD_DISK, WIPED_DISK, ISOLATE))
           .toList();
 

@@ -1,13 +1,17 @@
 package tessera.sim.swarm;
 
+import static tessera.sim.check.Violation.require;
+
 import java.time.Duration;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.base.ServerId;
+import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.fleet.SimulationFailure;
+import tessera.sim.fleet.Submission;
 import tessera.sim.world.World;
 
 /**
@@ -26,7 +30,8 @@ public record Run(
   public static Run of(long seed, @Nullable Consumer<String> traceLines) {
     var world = new World(seed, traceLines);
     var dice = new Dice(world.newRandom());
-    Swarm swarm = Swarm.draw(dice);
+    // Odd seeds spend all their time on the group layer.
+    Swarm swarm = seed % 2 == 0 ? Swarm.draw(dice).withMoves(dice) : Swarm.draw(dice);
     if (traceLines != null) {
       traceLines.accept(swarm.toString());
     }
@@ -71,6 +76,14 @@ public record Run(
     nemesis.stop();
     workload.stop();
     fleet.settle(workload::complaint);
+
+    if (swarm.hasMoves()) {
+      SimulatedBoard.Part[] parts =
+          fleet.boards().stream().map(SimulatedBoard::part).toArray(SimulatedBoard.Part[]::new);
+      Submission last = fleet.planner("inspector").submit(parts);
+      fleet.runUntil(last::isFinal);
+      require(last.isConfirmed(), "a fleet at rest takes an edit of all its boards", "%s", last);
+    }
 
     if (swarm.blackout()) {
       fleet.restart(fleet.serverIds().toArray(ServerId[]::new));

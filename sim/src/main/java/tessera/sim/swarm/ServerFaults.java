@@ -48,14 +48,18 @@ final class ServerFaults {
   /** One clock jumps either way, or all leap ahead together, which makes edits expire. */
   static void jumpClock(Stage stage, SimulatedServer victim) {
     if (stage.dice.oneIn(3)) {
-      stage.skippedMillis += stage.dice.below(LONGEST_SKIP_MILLIS);
-      stage.fleet.servers().forEach(server -> server.setClock(stage.skippedMillis));
+      skipTime(stage);
     } else {
       boolean wild = victim.id().equals(stage.wildClock);
       long errorMillis =
           stage.dice.scaled(100, wild ? WILD_CLOCK_ERROR_MILLIS : USUAL_CLOCK_ERROR_MILLIS);
       victim.setClock(stage.skippedMillis + (stage.dice.oneIn(2) ? errorMillis : -errorMillis));
     }
+  }
+
+  static void skipTime(Stage stage) {
+    stage.skippedMillis += stage.dice.below(LONGEST_SKIP_MILLIS);
+    stage.fleet.servers().forEach(server -> server.setClock(stage.skippedMillis));
   }
 
   /** Sometimes the power goes before the disk wakes, and all that it had been given is lost. */

@@ -4,6 +4,7 @@ import static tessera.sim.world.Timeline.MILLIS;
 import static tessera.sim.world.Timeline.SECONDS;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import tessera.sim.fleet.Layout;
 import tessera.sim.world.Weather;
@@ -16,6 +17,7 @@ import tessera.sim.world.Weather;
  * @param replicas of each board
  * @param roughStart whether faults begin before {@code init}
  * @param lateBoards how many of the boards are made while faults last
+ * @param movePercent how many of the requests name several boards
  * @param faults those in use; one that is listed twice is twice as likely
  * @param cues the moments at which faults lie in wait
  * @param blackout whether, once all is well again, everything crashes one last time
@@ -27,6 +29,7 @@ record Swarm(
     int lateBoards,
     long durationNanos,
     long requestGapNanos,
+    int movePercent,
     Weather weather,
     List<Fault> faults,
     List<Cue> cues,
@@ -70,12 +73,48 @@ record Swarm(
         roughStart ? replicas.size() : dice.oneIn(3) ? dice.between(0, replicas.size() - 1) : 0,
         durationNanos,
         durationNanos / dice.scaled(30, MOST_REQUESTS),
+        0,
         dice.oneIn(2) ? Weather.CALM : weather(dice, 0.1),
         tampering ? Fault.WHILE_TAMPERING : faults(dice, intricate),
         dice.some(dice.between(0, 3), List.of(Cue.values())),
         faultGapNanos,
         longestOutageNanos,
         dice.oneIn(5));
+  }
+
+  /**
+   * The same faults, on a fleet for multi-board edits: more boards, and mostly on different
+   * servers, since a board can be in doubt only while it works and its decider is out of reach.
+   */
+  Swarm withMoves(Dice dice) {
+    int servers = Math.max(layout.servers(), dice.pick(List.of(3, 4, 5, 5, 6)));
+    var boards = new ArrayList<Integer>();
+    for (int left = dice.pick(List.of(2, 2, 3, 3, 3, 3, 4, 5, 8)); left > 0; left--) {
+      boards.add(dice.oneIn(4) ? dice.between(3, servers) : 3);
+    }
+    var withInterceptions = new ArrayList<>(faults);
+    if (!faults.contains(Fault.TAMPER) && !dice.oneIn(4)) {
+      withInterceptions.addAll(
+          Collections.nCopies(dice.between(1, 2 * faults.size()), Fault.INTERCEPTION));
+    }
+    return new Swarm(
+        new Layout(servers, layout.seeds(), layout.small()),
+        boards,
+        roughStart,
+        roughStart ? boards.size() : Math.min(lateBoards, boards.size() - 1),
+        durationNanos,
+        2 * requestGapNanos,
+        dice.between(10, 60),
+        weather,
+        withInterceptions,
+        cues,
+        faultGapNanos,
+        longestOutageNanos,
+        blackout);
+  }
+
+  boolean hasMoves() {
+    return movePercent > 0;
   }
 
   static Weather weather(Dice dice, double worst) {

@@ -4,17 +4,14 @@ import static tessera.sim.world.Timeline.MILLIS;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import tessera.base.ServerId;
-import tessera.sim.fleet.Ops;
 import tessera.sim.fleet.Planner;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedFleet;
@@ -26,7 +23,6 @@ import tessera.sim.fleet.Submission;
  * both kinds, history and watches. It is open loop, so a broken fleet gets as much as a sound one.
  */
 final class Workload {
-  private static final int CALLS = 8;
   private static final int PLANNERS = 5;
 
   /** Beyond this many requests that are still being retried, new ones are tried only once. */
@@ -38,16 +34,23 @@ final class Workload {
   private final Set<Submission> unfinished = new LinkedHashSet<>();
   private final List<Submission> edits = new ArrayList<>();
   private final List<SimulatedWatch> watches = new ArrayList<>();
-  private final Map<String, Long> versions = new HashMap<>();
+  private final Hearsay hearsay;
+  private final Moves moves;
   private boolean stopped;
 
+  @SuppressWarnings("NullAway") // The moves only keep the reference until they are asked for one.
   Workload(SimulatedFleet fleet, Swarm swarm) {
     this.fleet = fleet;
     this.swarm = swarm;
     this.dice = new Dice(fleet.world().newRandom());
+    this.hearsay = new Hearsay(dice);
+    this.moves = new Moves(fleet, dice, hearsay, this);
     fleet.planner(planner(0)).settling();
     fleet.planner(planner(1)).settling();
     fleet.planner(planner(2)).backdating(Duration.ofSeconds(dice.oneIn(2) ? 299 : 0));
+    if (swarm.hasMoves()) {
+      fleet.planner(planner(3)).unstamped();
+    }
   }
 
   void start() {
@@ -77,6 +80,10 @@ final class Workload {
     }
   }
 
+  Moves moves() {
+    return moves;
+  }
+
   /** What some client is still waiting for. */
   Optional<String> complaint() {
     return Stream.<Object>concat(
@@ -87,6 +94,10 @@ final class Workload {
 
   private void request(ServerId server) {
     if (stopped || fleet.boards().isEmpty()) {
+      return;
+    }
+    if (swarm.hasMoves() && moves.arePossible() && dice.below(100) < swarm.movePercent()) {
+      moves.request(server);
       return;
     }
     // The first board is the busy one.
@@ -111,43 +122,18 @@ final class Workload {
   }
 
   private void edit(ServerId server, SimulatedBoard board) {
-    String call = "c" + dice.between(1, CALLS);
-    var ops = new ArrayList<>(List.of(op(board, call)));
+    String call = hearsay.anyCall();
+    var ops = new ArrayList<>(List.of(hearsay.op(board, call)));
     if (dice.oneIn(8)) {
-      ops.add(op(board, "c" + dice.between(1, CALLS)));
+      ops.add(hearsay.op(board, hearsay.anyCall()));
     }
-    Submission edit = submit(server, planner -> planner.submit(board, ops.toArray(String[]::new)));
-    edits.add(edit);
-    edit.whenOver(
-        unused -> {
-          if (edit.isConfirmed() && ops.get(0).contains("cancel")) {
-            versions.remove(board.name() + call);
-          } else if (edit.isConfirmed() && ops.get(0).contains(call)) {
-            versions.put(board.name() + call, edit.seq());
-          }
-        });
+    hearsay.follow(edit(server, board.part(ops.toArray(String[]::new))), board, call, ops.get(0));
   }
 
-  /** Mostly one that fits what the planners last heard of the call, which may be out of date. */
-  private String op(SimulatedBoard board, String call) {
-    if (dice.oneIn(15)) {
-      return dice.oneIn(2) ? Ops.addBerth("B5") : Ops.removeBerth("B5");
-    }
-    String berth = "B" + (dice.oneIn(15) ? 5 : dice.between(1, 4));
-    long start = dice.between(0, 40);
-    long end = start + (dice.oneIn(30) ? 0 : dice.between(1, 10));
-    Long version = versions.get(board.name() + call);
-    if ((version == null) != dice.oneIn(5)) {
-      return Ops.book(call, berth, start, end);
-    }
-    String op =
-        switch (dice.between(0, 7)) {
-          case 0 -> Ops.cancel(call);
-          case 1 -> Ops.assignCranes(call, "C" + dice.between(1, 4));
-          case 2, 3 -> Ops.annotate(call, (int) dice.scaled(1, 4_000));
-          default -> Ops.move(call, berth, start, end);
-        };
-    return version != null && dice.oneIn(3) ? Ops.ifVersion(version, op) : op;
+  Submission edit(ServerId server, SimulatedBoard.Part... parts) {
+    Submission edit = submit(server, planner -> planner.submit(parts));
+    edits.add(edit);
+    return edit;
   }
 
   /** Often one that is still in flight; else one long finished, settled or expired. */
@@ -166,7 +152,7 @@ final class Workload {
     }
   }
 
-  private Submission submit(ServerId server, Function<Planner, Submission> request) {
+  Submission submit(ServerId server, Function<Planner, Submission> request) {
     boolean persistent = unfinished.size() < MAX_PERSISTENT && !dice.oneIn(6);
     Planner planner =
         fleet

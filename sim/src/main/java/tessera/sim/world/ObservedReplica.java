@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import tessera.app.StateHash;
 import tessera.base.Address;
 import tessera.base.Member;
@@ -57,6 +58,15 @@ public final class ObservedReplica implements Application {
     return board.hash();
   }
 
+  /** The multi-board edits that hold something here, oldest first. */
+  public List<Tag> holds() {
+    return observedState().map(ObservedApp.ObservedState::holds).orElse(List.of());
+  }
+
+  public boolean isInDoubt() {
+    return board.isInDoubt();
+  }
+
   /** The views that it has delivered in this life, recovery included. */
   public List<View> deliveredViews() {
     return List.copyOf(views);
@@ -98,7 +108,7 @@ public final class ObservedReplica implements Application {
     if (board.isCreated() && !wasCreated) {
       world.tell(observer -> observer.onCreated(copy, board.name()));
     }
-    if (board.seq() != seqBefore) {
+    if (tellHoldChanges(seqBefore) != board.seq()) {
       Tag edit = Tag.firstIn(message);
       world.tell(observer -> observer.onApplied(copy, board.name(), board.seq(), edit));
     }
@@ -122,6 +132,7 @@ public final class ObservedReplica implements Application {
     snapshotsRestored++;
     world.tell(observer -> observer.onRestored(copy));
     board.restore(snapshot);
+    takeHoldChanges(); // The snapshot's holds are no news.
     tampered = new String(snapshot, ISO_8859_1).contains(GHOST);
     tellState();
   }
@@ -157,12 +168,40 @@ public final class ObservedReplica implements Application {
     }
   }
 
+  /** Returns the {@code seq} that the parts applied account for. */
+  private long tellHoldChanges(long seqBefore) {
+    long seq = seqBefore;
+    for (ObservedApp.Change change : takeHoldChanges()) {
+      if (change.applied().isPresent()) {
+        Tag edit = change.applied().get();
+        seq = change.seq();
+        world.tell(observer -> observer.onApplied(copy, board.name(), change.seq(), edit));
+      }
+      tellState(seq, change.hash(), change.holds());
+    }
+    return seq;
+  }
+
+  private List<ObservedApp.Change> takeHoldChanges() {
+    return observedState().map(ObservedApp.ObservedState::takeChanges).orElse(List.of());
+  }
+
+  private Optional<ObservedApp.ObservedState> observedState() {
+    return board.isCreated() && board.state() instanceof ObservedApp.ObservedState state
+        ? Optional.of(state)
+        : Optional.empty();
+  }
+
   private void tellState() {
-    StateHash hash = board.hash();
+    tellState(board.seq(), board.hash(), holds());
+  }
+
+  private void tellState(long seq, StateHash hash, List<Tag> holds) {
+    world.tell(observer -> observer.onHolding(copy, seq, holds));
     if (tampered) {
       world.tell(observer -> observer.onTamperedState(hash));
     } else if (board.isCreated()) {
-      world.tell(observer -> observer.onState(copy, board.seq(), hash));
+      world.tell(observer -> observer.onState(copy, seq, hash));
     }
   }
 }

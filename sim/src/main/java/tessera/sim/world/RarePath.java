@@ -2,7 +2,7 @@ package tessera.sim.world;
 
 import java.util.Locale;
 
-/** The parts of the group protocol that only faults reach, by the counters that they leave. */
+/** The parts of the protocols that only faults reach, by the counters that they leave. */
 public enum RarePath {
   VIEWS_PROPOSED,
   VIEWS_INSTALLED,
@@ -16,7 +16,15 @@ public enum RarePath {
   RECHECKS_RESTARTED,
   TOKENS_PASSED,
   REPLICAS_DIVERGED,
-  REPLICAS_REBUILT;
+  REPLICAS_REBUILT,
+  VOTES_REPEATED,
+  COMMITS_LEARNED,
+  COMMITS_RESUMED,
+  HOLDS_DROPPED,
+  HOLDS_RESTORED,
+  FENCES_ABANDONED,
+  READS_BEHIND_HOLDS,
+  DOUBTS;
 
   private final String counter = name().toLowerCase(Locale.ROOT) + "_total";
 

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
@@ -140,6 +141,13 @@ public final class Trace implements Observer {
   }
 
   @Override
+  public void onHolding(Copy copy, long seq, List<Tag> holds) {
+    if (!holds.isEmpty()) {
+      note(() -> copy + " holds " + holds + " at seq " + seq);
+    }
+  }
+
+  @Override
   public void onRestored(Copy copy) {
     note(() -> copy + " restores a snapshot");
   }
@@ -154,6 +162,9 @@ public final class Trace implements Observer {
     if (answer instanceof Answer.Edits edits) {
       return edits.events().stream().map(Trace::describe).toList().toString();
     }
+    if (answer instanceof Answer.Cut cut) {
+      return cut.boards().stream().map(Trace::describe).toList().toString();
+    }
     return answer instanceof Answer.Found found ? describe(found.snapshot()) : answer.toString();
   }
 
@@ -162,8 +173,20 @@ public final class Trace implements Observer {
       return "seq " + edit.seq() + " " + edit.hash();
     }
     if (event instanceof Event.Snapshot snapshot) {
-      return "a snapshot at seq " + snapshot.seq() + " " + snapshot.hash();
+      return "a snapshot at seq "
+          + snapshot.seq()
+          + " "
+          + snapshot.hash()
+          + describe(snapshot.pending());
     }
-    return event.toString();
+    return event instanceof Event.Pending holds
+        ? "pending" + describe(holds.pending())
+        : event.toString();
+  }
+
+  private static String describe(List<Event.Held> pending) {
+    return pending.stream()
+        .map(held -> " " + Tag.firstIn(held.opsJson()))
+        .collect(Collectors.joining());
   }
 }

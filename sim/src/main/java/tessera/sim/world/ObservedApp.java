@@ -1,0 +1,124 @@
+package tessera.sim.world;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import tessera.app.App;
+import tessera.app.Hold;
+import tessera.app.HoldAttempt;
+import tessera.app.Rejection;
+import tessera.app.State;
+import tessera.app.StateHash;
+import tessera.sim.check.Tag;
+import tessera.sim.check.Violation;
+
+/**
+ * An application whose states note what becomes of their holds. One delivery may apply several held
+ * parts, and only the application sees each of them.
+ */
+public final class ObservedApp implements App {
+  /**
+   * A hold has begun or ended, and left the state so.
+   *
+   * @param applied the edit, if its hold ended by being applied at {@code seq}
+   */
+  record Change(Optional<Tag> applied, long seq, StateHash hash, List<Tag> holds) {}
+
+  private final App app;
+
+  public ObservedApp(App app) {
+    this.app = app;
+  }
+
+  @Override
+  public String name() {
+    return app.name();
+  }
+
+  @Override
+  public State create(byte[] initJson) {
+    return new ObservedState(app.create(initJson));
+  }
+
+  @Override
+  public State restore(byte[] stateJson) {
+    return new ObservedState(app.restore(stateJson));
+  }
+
+  @Override
+  public void validate(byte[] opsJson) {
+    app.validate(opsJson);
+  }
+
+  /** One replica's state. */
+  static final class ObservedState implements State {
+    private final State state;
+    private final List<Change> changes = new ArrayList<>();
+    private final List<Tag> holds = new ArrayList<>();
+
+    private ObservedState(State state) {
+      this.state = state;
+    }
+
+    /** Oldest first. */
+    List<Tag> holds() {
+      return List.copyOf(holds);
+    }
+
+    List<Change> takeChanges() {
+      List<Change> taken = List.copyOf(changes);
+      changes.clear();
+      return taken;
+    }
+
+    @Override
+    public Optional<Rejection> apply(byte[] opsJson, long seq) {
+      return state.apply(opsJson, seq);
+    }
+
+    @Override
+    public HoldAttempt hold(byte[] opsJson) {
+      HoldAttempt attempt = state.hold(opsJson);
+      if (!(attempt instanceof Hold hold)) {
+        return attempt;
+      }
+      Tag edit = Tag.firstIn(opsJson);
+      holds.add(edit);
+      note(Optional.empty(), 0);
+      return new Hold() {
+        @Override
+        public void apply(long seq) {
+          try {
+            hold.apply(seq);
+          } catch (RuntimeException e) {
+            // The board would count this and carry on.
+            throw new Violation("a held part always applies", edit + " met " + e);
+          }
+          holds.remove(edit);
+          note(Optional.of(edit), seq);
+        }
+
+        @Override
+        public void release() {
+          hold.release();
+          holds.remove(edit);
+          note(Optional.empty(), 0);
+        }
+      };
+    }
+
+    @Override
+    public StateHash hash() {
+      return state.hash();
+    }
+
+    @Override
+    public byte[] toJson() {
+      return state.toJson();
+    }
+
+    private void note(Optional<Tag> applied, long seq) {
+      changes.add(new Change(applied, seq, hash(), holds()));
+    }
+  }
+}
