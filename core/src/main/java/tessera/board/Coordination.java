@@ -37,6 +37,7 @@ final class Coordination {
   private final TreeMap<String, Long> seqs = new TreeMap<>();
   private Answer.@Nullable Rejected objection;
   private int unanswered;
+  private boolean hasAsked;
   private boolean isAnswered;
 
   Coordination(
@@ -69,6 +70,7 @@ final class Coordination {
   private void ask(List<Request.Part> others) {
     List<String> boards =
         Stream.concat(Stream.of(board.name()), others.stream().map(Request.Part::board)).toList();
+    hasAsked = true;
     unanswered = others.size();
     for (Request.Part part : others) {
       var ask =
@@ -113,8 +115,8 @@ final class Coordination {
     }
     if (commitment != null) {
       tell(commitment);
-    } else if (decision instanceof Answer.Invalid && !votes.isEmpty()) {
-      // "Invalid" promises no effect, and its holds may have turned other edits away.
+    } else if (decision instanceof Answer.Invalid && hasAsked) {
+      // "Invalid" promises no effect, but even a board whose vote never came may hold its part.
       finish(new Answer.Unknown("it expired or was settled while under way"));
     } else {
       finish(decision);

@@ -151,6 +151,11 @@ final class Watcher {
       phase = Simple.LIVE;
       catchUp.views.forEach(this::send);
       catchUp.backlog.forEach(this::send);
+      // The vigil ends with the last hold, which may have gone while this watcher could not be
+      // told.
+      if (board.pending().isEmpty()) {
+        onVigil(false, List.of());
+      }
     }
   }
 

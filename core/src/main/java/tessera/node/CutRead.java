@@ -24,6 +24,12 @@ import tessera.routing.Refusals;
  * read is then refused.
  */
 final class CutRead {
+  /**
+   * Moves queue up behind a fence, and only its vote names it. So a step is given at least this
+   * long, however soon the reader gives up: a vote that nobody awaited would leave its fence up.
+   */
+  private static final long STEP_NANOS = SECONDS.toNanos(1);
+
   private final Courier courier;
   private final Deadlines deadlines;
   private final long deadlineNanos;
@@ -31,6 +37,7 @@ final class CutRead {
   private final List<String> boards;
   private final Map<String, Long> votes = new TreeMap<>();
   private final Map<String, Event.Snapshot> copies = new TreeMap<>();
+  private final Deadlines.Deadline deadline;
   private boolean hasFailed;
 
   CutRead(
@@ -44,6 +51,10 @@ final class CutRead {
     this.deadlines = deadlines;
     this.deadlineNanos = deadlineNanos;
     this.answer = answer;
+    this.deadline =
+        deadlines.at(
+            deadlineNanos,
+            () -> fail(Refusals.noMajority("not all of " + boards + " answered in time")));
   }
 
   /** Begins under a name that no other read or edit has. */
@@ -53,7 +64,7 @@ final class CutRead {
 
   private void onVote(String board, Answer given) {
     if (!(given instanceof Answer.Voted voted)) {
-      fail(board, given);
+      fail(whyNot(board, given));
     } else if (hasFailed) {
       release(board, voted.timestamp());
     } else {
@@ -70,31 +81,35 @@ final class CutRead {
   private void onCopy(String board, Answer given) {
     if (given instanceof Answer.Found found) {
       copies.put(board, found.snapshot());
-      if (copies.size() == boards.size()) {
+      if (copies.size() == boards.size() && !hasFailed) {
+        deadline.cancel();
         answer.accept(
             new Answer.Cut(boards.stream().map(each -> requireNonNull(copies.get(each))).toList()));
       }
     } else {
-      fail(board, given);
+      fail(whyNot(board, given));
     }
   }
 
-  private void fail(String board, Answer why) {
+  private void fail(Answer why) {
     if (!hasFailed) {
       hasFailed = true;
+      deadline.cancel();
       votes.forEach(this::release);
-      boolean isTelling = why instanceof Answer.Refused || why instanceof Answer.Invalid;
-      answer.accept(
-          isTelling ? why : Refusals.noMajority("board " + board + " did not answer in time"));
+      answer.accept(why);
     }
   }
 
-  /** Moves queue up behind a fence, so it is taken down even if the reader's time is up. */
+  private static Answer whyNot(String board, Answer given) {
+    boolean isTelling = given instanceof Answer.Refused || given instanceof Answer.Invalid;
+    return isTelling ? given : Refusals.noMajority("board " + board + " did not answer in time");
+  }
+
   private void release(String board, long vote) {
-    courier.send(new Step.Release(board, vote), SECONDS.toNanos(1), unused -> {});
+    courier.send(new Step.Release(board, vote), STEP_NANOS, unused -> {});
   }
 
   private void send(Step step, Consumer<Answer> given) {
-    courier.send(step, deadlineNanos - deadlines.nanos(), given);
+    courier.send(step, Math.max(STEP_NANOS, deadlineNanos - deadlines.nanos()), given);
   }
 }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Event;
 import tessera.api.Request;
+import tessera.api.Step;
 import tessera.base.Member;
 import tessera.base.Metrics;
 import tessera.base.ServerId;
@@ -153,6 +154,8 @@ final class ScriptedReplica implements Group {
     var answers = new ArrayList<Answer>();
     if (request instanceof Request.Edit edit) {
       board.edit(edit, answers::add);
+    } else if (request instanceof Step step) {
+      board.step(step, answers::add);
     } else if (request instanceof Request.Read read) {
       board.read(read, answers::add);
     } else {
@@ -191,6 +194,8 @@ final class ScriptedReplica implements Group {
       return "snapshot " + snapshot.seq();
     } else if (event instanceof Event.View installed) {
       return "view " + installed.view();
+    } else if (event instanceof Event.Pending holds) {
+      return "pending " + holds.pending().size();
     }
     return event instanceof Event.Stalled ? "stalled" : "live";
   }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Optional;
 import tessera.app.App;
 import tessera.app.BadInputException;
+import tessera.app.Hold;
 import tessera.app.HoldAttempt;
 import tessera.app.Rejection;
 import tessera.app.State;
@@ -58,7 +59,19 @@ final class TallyApp implements App {
 
     @Override
     public HoldAttempt hold(byte[] opsJson) {
-      return new Rejection("unsupported", "a tally is edited alone");
+      long amount = Long.parseLong(new String(opsJson, UTF_8));
+      if (amount < 0) {
+        return new Rejection("unsupported", "only an addition is sure to apply");
+      }
+      return new Hold() {
+        @Override
+        public void apply(long seq) {
+          total += amount;
+        }
+
+        @Override
+        public void release() {}
+      };
     }
 
     @Override

@@ -2,12 +2,17 @@ package tessera.board;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import tessera.api.Answer;
+import tessera.api.EditId;
 import tessera.api.Event;
 import tessera.api.Service;
+import tessera.api.Step;
 import tessera.group.Group.Status;
 
 class WatchTest {
@@ -143,6 +148,30 @@ class WatchTest {
     replica.settle();
 
     assertThat(seen).containsExactly("edit 1", "view 2");
+  }
+
+  @Test
+  void theEndOfAHoldIsToldThoughTheWatchWasSilentWhenItCame() {
+    var seen = replica.watch(OptionalLong.of(0));
+    String board = replica.board.name();
+    var ask =
+        new Step.Ask(
+            board, new EditId("s", "c", 1), 1, List.of("decider", board), 1, new byte[] {'1'});
+    long vote = ((Answer.Voted) replica.ask(ask)).timestamp();
+    for (int tick = 0; tick < 5; tick++) {
+      replica.pass(Duration.ofMillis(200));
+      replica.settle();
+    }
+    replica.submit(new Step.Release(board, vote));
+
+    replica.become(Status.DIVERGED);
+    replica.deliverAll();
+    replica.pass(Duration.ofSeconds(1));
+    replica.settle();
+    replica.become(Status.MEMBER);
+    replica.settle();
+
+    assertThat(seen).containsExactly("pending 1", "pending 0");
   }
 
   @Test
