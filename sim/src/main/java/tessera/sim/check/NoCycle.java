@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import tessera.api.Answer;
@@ -24,7 +25,7 @@ final class NoCycle implements Observer {
   private final Witness witness;
 
   /** Each board's multi-board edits, by their {@code seq}. */
-  private final Map<String, TreeMap<Long, Tag>> orders = new HashMap<>();
+  private final Map<String, NavigableMap<Long, Tag>> orders = new HashMap<>();
 
   /** What comes straight after an edit, on one board or another. */
   private final Map<Tag, List<Tag>> successors = new HashMap<>();
@@ -89,7 +90,7 @@ final class NoCycle implements Observer {
     return reached;
   }
 
-  private TreeMap<Long, Tag> order(String board) {
+  private NavigableMap<Long, Tag> order(String board) {
     return orders.computeIfAbsent(board, unused -> new TreeMap<>());
   }
 }

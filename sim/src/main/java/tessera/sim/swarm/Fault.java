@@ -37,7 +37,9 @@ enum Fault {
   /** All that mix well, with more weight on those that test the rules for restarts. */
   static final List<Fault> USUAL =
       Stream.concat(
-              EnumSet.complementOf(EnumSet.of(TAMPER, HALF_HEARD_PROPOSAL, BUSY_HANDOVER, INTERCEPTION)).stream(),
+              EnumSet.complementOf(
+                  EnumSet.of(TAMPER, HALF_HEARD_PROPOSAL, BUSY_HANDOVER, INTERCEPTION))
+                  .stream(),
               Stream.of(PIVOT, PIVOT, OLD_DISK, WIPED_DISK, ISOLATE))
           .toList();
 

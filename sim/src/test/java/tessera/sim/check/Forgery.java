@@ -1,6 +1,8 @@
 package tessera.sim.check;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
 import java.util.List;
@@ -94,6 +96,20 @@ final class Forgery {
         edit.n(),
         Witness.opsOn(BOARD, edit),
         List.of());
+  }
+
+  /** The checker must be the first to reject the lie. */
+  static void caughtBy(Class<? extends Observer> checker, Runnable lie) {
+    assertThatThrownBy(lie::run)
+        .isInstanceOfSatisfying(
+            Violation.class,
+            violation ->
+                assertThat(
+                        Arrays.stream(violation.getStackTrace())
+                            .map(StackTraceElement::getClassName)
+                            .filter(name -> !name.equals(Violation.class.getName()))
+                            .findFirst())
+                    .contains(checker.getName()));
   }
 
   void tell(Consumer<Observer> event) {

@@ -1,7 +1,5 @@
 package tessera.sim.check;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tessera.sim.check.Forgery.A;
 import static tessera.sim.check.Forgery.B;
 import static tessera.sim.check.Forgery.BOARD;
@@ -14,7 +12,6 @@ import static tessera.sim.check.Forgery.event;
 import static tessera.sim.check.Forgery.hash;
 import static tessera.sim.check.Forgery.view;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -319,15 +316,6 @@ final class PromisesTest {
   }
 
   private static void caughtBy(Class<? extends Observer> checker, Runnable lie) {
-    assertThatThrownBy(lie::run)
-        .isInstanceOfSatisfying(
-            Violation.class,
-            violation ->
-                assertThat(
-                        Arrays.stream(violation.getStackTrace())
-                            .map(StackTraceElement::getClassName)
-                            .filter(name -> !name.equals(Violation.class.getName()))
-                            .findFirst())
-                    .contains(checker.getName()));
+    Forgery.caughtBy(checker, lie);
   }
 }
