@@ -55,6 +55,28 @@ final class HalfMoveTest extends MoveStory {
   }
 
   @Test
+  void aReadOfSeveralBoardsHasTheHalfThatABoardOutsideItHasShown() {
+    begin();
+    // East's clock runs ahead, so the move's timestamp will be later than any that the read gets.
+    for (int read = 0; read < 5; read++) {
+      answerTo(onceVia(D).readCut(east));
+    }
+    var move = moveShip(east, west);
+    runUntilApplied(east, move);
+    holdWires(east, west);
+    assertThat(hasShip(east)).isFalse();
+
+    var read = onceVia(A).readCut(north, west);
+    fleet.runFor(MOMENT);
+    network.heal();
+
+    assertThat(((Answer.Cut) answerTo(read)).boards())
+        .extracting(MoveStory::showsShip)
+        .containsExactly(false, true);
+    recover();
+  }
+
+  @Test
   void aReaderThatGivesUpHoldsNoMoveUp() {
     begin();
     var read = onceVia(D).withTimeout(ofMillis(10));

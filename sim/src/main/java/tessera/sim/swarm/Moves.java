@@ -83,13 +83,20 @@ final class Moves {
       soon(
           20 * MILLIS,
           server -> {
-            switch (dice.between(0, 3)) {
+            switch (dice.between(0, 5)) {
               case 0 -> readCut(server, boards);
-              case 1 -> clients.submit(server, planner -> planner.readAtLeast(board, 0));
+              case 1, 2 -> readCut(server, withAStranger(board, boards));
+              case 3 -> clients.submit(server, planner -> planner.readAtLeast(board, 0));
               default -> clients.submit(server, planner -> planner.read(board));
             }
           });
     }
+  }
+
+  /** A cut that takes in all of an edit's boards is put behind it by their clocks alone. */
+  private List<SimulatedBoard> withAStranger(SimulatedBoard board, List<SimulatedBoard> boards) {
+    SimulatedBoard other = dice.pick(fleet.boards());
+    return boards.contains(other) ? List.of(board) : List.of(board, other);
   }
 
   private void moveShip(ServerId server, SimulatedBoard from, SimulatedBoard to) {
