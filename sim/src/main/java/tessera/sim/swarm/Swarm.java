@@ -39,6 +39,7 @@ record Swarm(
   private static final List<Integer> FLEET_SIZES =
       List.of(3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 4, 4, 4, 5, 5, 5, 5, 5, 5, 0);
   private static final int MOST_REQUESTS = 300;
+  private static final long LONG_RUN_NANOS = 35 * SECONDS;
 
   static Swarm draw(Dice dice) {
     int servers = dice.pick(FLEET_SIZES);
@@ -55,7 +56,7 @@ record Swarm(
     if (!intricate && dice.oneIn(40)) {
       // Long enough for the silent to be dropped from views, and now and then for edits to expire.
       boolean veryLong = servers == 3 && dice.oneIn(10);
-      durationNanos = veryLong ? 330 * SECONDS : 35 * SECONDS;
+      durationNanos = veryLong ? 330 * SECONDS : LONG_RUN_NANOS;
       faultGapNanos = durationNanos / 12;
       longestOutageNanos = durationNanos;
     }
@@ -97,19 +98,21 @@ record Swarm(
       withInterceptions.addAll(
           Collections.nCopies(dice.between(1, 2 * faults.size()), Fault.INTERCEPTION));
     }
+    // Some long runs grow longer still, so that a doubt can outlast the memory of outcomes.
+    long stretch = durationNanos == LONG_RUN_NANOS && dice.oneIn(3) ? 20 : 1;
     return new Swarm(
         new Layout(servers, layout.seeds(), layout.small()),
         boards,
         roughStart,
         roughStart ? boards.size() : Math.min(lateBoards, boards.size() - 1),
-        durationNanos,
-        2 * requestGapNanos,
+        stretch * durationNanos,
+        stretch * 2 * requestGapNanos,
         dice.between(10, 60),
         weather,
         withInterceptions,
         cues,
-        faultGapNanos,
-        longestOutageNanos,
+        stretch * faultGapNanos,
+        stretch * longestOutageNanos,
         blackout);
   }
 
