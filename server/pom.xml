@@ -57,5 +57,11 @@
       <artifactId>logback-classic</artifactId>
       <version>1.6.8</version>
     </dependency>
+    <!-- The client's tests against real servers live here, beside the fixture that starts them. -->
+    <dependency>
+      <groupId>tessera</groupId>
+      <artifactId>tessera-client</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

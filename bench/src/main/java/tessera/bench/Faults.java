@@ -13,11 +13,13 @@ final class Faults {
 
   private final List<Fault> plan = new ArrayList<>();
 
-  Faults(Options options, String victim) {
+  /** A second fault takes the second victim, since the first has lost its tokens by then. */
+  Faults(Options options, List<String> victims) {
     if (options.killAt != null) {
-      plan.add(new Fault(victim, KILLED, options.killAt, options.faultSeconds));
+      plan.add(new Fault(victims.get(0), KILLED, options.killAt, options.faultSeconds));
     }
     if (options.pauseAt != null) {
+      String victim = victims.get(Math.min(plan.size(), victims.size() - 1));
       plan.add(new Fault(victim, PAUSED, options.pauseAt, options.faultSeconds));
     }
   }

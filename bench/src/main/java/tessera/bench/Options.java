@@ -37,7 +37,7 @@ final class Options {
   @Option(
       names = "--threads",
       paramLabel = "N",
-      description = "The generator's; one per 25,000 edits/s by default.")
+      description = "The generator's; one per 12,500 edits/s by default.")
   @Nullable Integer threads;
 
   @Option(
@@ -89,7 +89,7 @@ final class Options {
   @Option(
       names = "--victim",
       paramLabel = "NAME",
-      description = "Which; by default the busiest board's sequencer.")
+      description = "Which; by default the sequencer of the busiest board, or of the next.")
   @Nullable String victim;
 
   @Option(
@@ -125,7 +125,7 @@ final class Options {
   @Option(
       names = "--start-at",
       paramLabel = "UNIX_SECONDS",
-      description = "When they all start the load, having set up.")
+      description = "When they all start the load. Without it, their seconds do not line up.")
   @Nullable Long startAt;
 
   void validate(Workload workload) {
@@ -136,8 +136,8 @@ final class Options {
     require(
         run == null || run.matches("[A-Za-z0-9]{1,24}"), "--run takes up to 24 letters and digits");
     require(
-        parts == 1 || (run != null && startAt != null && !urls.isEmpty()),
-        "several load machines need --url, --run and --start-at");
+        parts == 1 || (run != null && !urls.isEmpty()),
+        "several load machines need --url and --run");
     require(
         urls.isEmpty() || token != null || secretFile != null,
         "--url needs --token or --secret-file");

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +32,8 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** One load machine's run, from making boards to checking what became of them. */
 final class Run {
-  private static final double EDITS_PER_THREAD = 25_000;
+  /** About half of what a thread can carry, since a full one is late. */
+  private static final double EDITS_PER_THREAD = 12_500;
 
   /** A large fleet's metrics are read less often than every second, to keep to this. */
   private static final int MAX_SCRAPES_PER_SECOND = 50;
@@ -88,7 +88,9 @@ final class Run {
       long bookedNanos = System.nanoTime();
       Usage idle = measureIdle();
       load.connect();
-      var faults = new Faults(options, victim(load, layout));
+      var faults =
+          new Faults(
+              options, options.victim != null ? List.of(options.victim) : sequencers(load, layout));
       Instant started = awaitStart();
       Usage loaded = offer(load, faults);
       check(load);
@@ -112,19 +114,20 @@ final class Run {
   private int threadsFor(Layout layout) {
     int usual =
         Math.min(
-            (int) Math.ceil(layout.rate() / EDITS_PER_THREAD),
+            (int) Math.ceil(Math.rint(layout.rate()) / EDITS_PER_THREAD),
             Runtime.getRuntime().availableProcessors());
     return Math.max(
         1, Math.min(options.threads != null ? options.threads : usual, layout.ports() / 2));
   }
 
-  private String victim(Load load, Layout layout) {
-    if (options.victim != null || cluster == null) {
-      return String.valueOf(options.victim);
-    }
-    BoardPlan busiest =
-        Collections.max(layout.boards(), Comparator.comparingDouble(BoardPlan::rate));
-    return load.placement().rosters().getOrDefault(busiest.id(), List.of("s1")).get(0);
+  /** The servers that order the busiest boards, the busiest first. */
+  private static List<String> sequencers(Load load, Layout layout) {
+    Map<String, List<String>> rosters = load.placement().rosters();
+    return layout.boards().stream()
+        .sorted(Comparator.comparingDouble(BoardPlan::rate).reversed())
+        .flatMap(board -> rosters.getOrDefault(board.id(), List.of()).stream().limit(1))
+        .distinct()
+        .toList();
   }
 
   private @Nullable Usage measureIdle() throws InterruptedException {

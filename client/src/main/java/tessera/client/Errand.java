@@ -6,6 +6,7 @@ abstract class Errand implements Link.Call {
   static final long ATTEMPT_MILLIS = 2_000;
 
   private static final int PROMPT_ATTEMPTS = 2;
+  private static final int SETBACKS_BEFORE_CLOSING = 6;
   private static final long MIN_BACKOFF_MILLIS = 10;
   private static final long MAX_BACKOFF_MILLIS = 200;
 
@@ -62,6 +63,11 @@ abstract class Errand implements Link.Call {
         setbacks++;
         send();
       } else {
+        if (moves
+            && setbacks > SETBACKS_BEFORE_CLOSING
+            && !answer.reason.equals(Link.UNREACHABLE)) {
+          links.giveWay(link);
+        }
         sendAfterBackoff(moves ? 0 : answer.retryAfterMillis);
       }
     }

@@ -1,7 +1,5 @@
 package tessera.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -11,15 +9,25 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.io.JsonStringEncoder;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.util.JsonRecyclerPools;
 
 /** Guards what is pasted into requests: a server can't say which request it was unable to parse. */
 final class Json {
-  private static final JsonFactory FACTORY = new JsonFactory();
+  /**
+   * Board ids are field names. Jackson would keep them in a table that it copies for each parser
+   * that meets a new one, which with thousands of boards is nearly every parser.
+   */
+  private static final JsonFactory FACTORY =
+      JsonFactory.builder()
+          .disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
+          .recyclerPool(JsonRecyclerPools.threadLocalPool())
+          .build();
+
   private static final Pattern BOARD_ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
 
   private Json() {}
 
-  static JsonParser parser(byte[] json) {
+  static JsonParser parser(String json) {
     return FACTORY.createParser(ObjectReadContext.empty(), json);
   }
 
@@ -32,7 +40,7 @@ final class Json {
 
   /** Returns {@code json} if it is exactly one array or object, as {@code opening} says. */
   static String checked(String json, JsonToken opening) {
-    try (JsonParser in = parser(json.getBytes(UTF_8))) {
+    try (JsonParser in = parser(json)) {
       if (in.nextToken() != opening || in.skipChildren().nextToken() != null) {
         throw new IllegalArgumentException("expected one JSON value from " + opening.asString());
       }

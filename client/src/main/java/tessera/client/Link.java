@@ -1,6 +1,7 @@
 package tessera.client;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,6 +20,7 @@ import org.slf4j.LoggerFactory;
 final class Link implements Environment.Listener {
   static final long HELLO_REF = 1;
   static final long TICK_MILLIS = 50;
+  static final String UNREACHABLE = "unreachable";
 
   /** A link that carries only watches is pinged after this long; one with calls, after one tick. */
   private static final int IDLE_TICKS = 10;
@@ -29,6 +31,7 @@ final class Link implements Environment.Listener {
   /** Servers answer within 5 s. One that does not, and yet answers pings, is stuck. */
   private static final int OVERDUE_TICKS = 140;
 
+  private static final long DISUSED_NANOS = SECONDS.toNanos(10);
   private static final long UNHEEDED_REF = 0;
   private static final Logger LOG = LoggerFactory.getLogger(Link.class);
 
@@ -62,6 +65,7 @@ final class Link implements Environment.Listener {
   private boolean closed;
 
   private boolean ticking;
+  private long idleSinceNanos;
   private long ticks;
   private int quietTicks;
 
@@ -79,7 +83,15 @@ final class Link implements Environment.Listener {
     return server;
   }
 
-  boolean isIdle() {
+  boolean isSilent() {
+    return pingedTicks >= SILENT_TICKS;
+  }
+
+  boolean isDisused() {
+    return !ticking && environment.nanos() - idleSinceNanos > DISUSED_NANOS;
+  }
+
+  private boolean isIdle() {
     return calls.isEmpty() && feeds.isEmpty();
   }
 
@@ -158,7 +170,7 @@ final class Link implements Environment.Listener {
 
   /** What is held back until the hello has been answered has certainly had no effect. */
   Message noAnswer(String why) {
-    return Message.local(greeted ? "unknown" : "refused", "unreachable", server.url() + ": " + why);
+    return Message.local(greeted ? "unknown" : "refused", UNREACHABLE, server.url() + ": " + why);
   }
 
   private long serverMillis() {
@@ -181,6 +193,7 @@ final class Link implements Environment.Listener {
     if (pingedTicks >= 0) {
       awaitPong();
     } else if (isIdle()) {
+      idleSinceNanos = environment.nanos();
       return;
     } else if (isOverdue()) {
       onClosed("it answers pings, but not requests");
@@ -194,7 +207,7 @@ final class Link implements Environment.Listener {
   private void awaitPong() {
     if (++pingedTicks >= DEAD_TICKS) {
       onClosed("silent for too long");
-    } else if (pingedTicks >= SILENT_TICKS) {
+    } else if (isSilent()) {
       server.suspect(environment.nanos());
       abandon(noAnswer("silent"));
     }

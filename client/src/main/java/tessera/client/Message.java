@@ -1,7 +1,5 @@
 package tessera.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -52,7 +50,7 @@ final class Message {
   }
 
   /** Reads one message, or an array of them. */
-  static void parse(byte[] json, Consumer<Message> each) {
+  static void parse(String json, Consumer<Message> each) {
     try (JsonParser in = Json.parser(json)) {
       if (in.nextToken() == JsonToken.START_ARRAY) {
         objects(in, json).forEach(each);
@@ -70,7 +68,7 @@ final class Message {
     return new Event.Applied(board, seq, hash, view, subject, client, n, ops, with);
   }
 
-  private static Message object(JsonParser in, byte[] json) {
+  private static Message object(JsonParser in, String json) {
     var message = new Message();
     for (String field = in.nextName(); field != null; field = in.nextName()) {
       if (in.nextToken() != JsonToken.VALUE_NULL) {
@@ -80,7 +78,7 @@ final class Message {
     return message;
   }
 
-  private void read(String field, JsonParser in, byte[] json) {
+  private void read(String field, JsonParser in, String json) {
     switch (field) {
       case "type" -> type = in.getString();
       case "ref" -> ref = in.getLongValue();
@@ -111,7 +109,7 @@ final class Message {
     }
   }
 
-  private static List<Message> objects(JsonParser in, byte[] json) {
+  private static List<Message> objects(JsonParser in, String json) {
     var objects = new ArrayList<Message>();
     while (in.nextToken() == JsonToken.START_OBJECT) {
       objects.add(object(in, json));
@@ -120,7 +118,7 @@ final class Message {
   }
 
   /** A cut gives each board's snapshot, and a placement its roster. */
-  private static List<Message> boards(JsonParser in, byte[] json) {
+  private static List<Message> boards(JsonParser in, String json) {
     var boards = new ArrayList<Message>();
     for (String id = in.nextName(); id != null; id = in.nextName()) {
       Message board;
@@ -152,14 +150,14 @@ final class Message {
     return List.copyOf(strings);
   }
 
-  private static String verbatim(JsonParser in, byte[] json) {
+  private static String verbatim(JsonParser in, String json) {
     if (!in.currentToken().isStructStart()) {
       return in.currentToken() == JsonToken.VALUE_STRING
           ? Json.quoted(in.getString())
           : in.getString();
     }
-    int start = (int) in.currentTokenLocation().getByteOffset();
-    int end = (int) in.skipChildren().currentLocation().getByteOffset();
-    return new String(json, start, end - start, UTF_8);
+    int start = (int) in.currentTokenLocation().getCharOffset();
+    int end = (int) in.skipChildren().currentLocation().getCharOffset();
+    return json.substring(start, end);
   }
 }

@@ -70,7 +70,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<TextWebSocketFr
         WebSocketClientProtocolConfig.newBuilder()
             .webSocketUri("ws://" + server.getAuthority() + "/v1/ws")
             .maxFramePayloadLength(MAX_FRAME_BYTES)
-            .withUTF8Validator(false) // The JSON parser reads every byte anyway.
+            .withUTF8Validator(false) // Decoding reads every byte anyway.
             .forceCloseTimeoutMillis(0)
             .build();
     socket
@@ -100,9 +100,10 @@ final class SocketConnection extends SimpleChannelInboundHandler<TextWebSocketFr
             .build();
     transport
         .http()
-        .sendAsync(request, HttpResponse.BodyHandlers.ofByteArray())
+        .sendAsync(request, HttpResponse.BodyHandlers.ofString())
         .thenApply(SocketConnection::answerIn)
-        .exceptionally(failure -> Message.local("unknown", "unreachable", server + ": " + failure))
+        .exceptionally(
+            failure -> Message.local("unknown", Link.UNREACHABLE, server + ": " + failure))
         .thenAccept(
             answer -> {
               answer.type = "answer";
@@ -111,19 +112,22 @@ final class SocketConnection extends SimpleChannelInboundHandler<TextWebSocketFr
             });
   }
 
-  private static Message answerIn(HttpResponse<byte[]> response) {
+  private static Message answerIn(HttpResponse<String> response) {
     var answers = new ArrayList<Message>();
     Message.parse(response.body(), answers::add);
     Message answer = answers.get(0);
     boolean fromProxy = response.statusCode() >= 300 && answer.reason.isEmpty();
     return fromProxy
-        ? Message.local("unknown", "unreachable", "HTTP status " + response.statusCode())
+        ? Message.local("unknown", Link.UNREACHABLE, "HTTP status " + response.statusCode())
         : answer;
   }
 
   @Override
   public void close() {
-    channel.close();
+    // It is not, if the process had no file descriptor for it.
+    if (channel.isRegistered()) {
+      channel.close();
+    }
   }
 
   @Override
@@ -136,7 +140,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<TextWebSocketFr
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, TextWebSocketFrame frame) {
-    Message.parse(ByteBufUtil.getBytes(frame.content()), listener::onMessage);
+    Message.parse(frame.text(), listener::onMessage);
   }
 
   @Override

@@ -31,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * }</pre>
  */
 public final class TesseraClient implements AutoCloseable {
+  private static final int USUAL_MAX_CONNECTIONS = 64;
+
   /** A client's settings. */
   public static final class Builder {
     private final List<URI> seeds;
@@ -99,11 +101,19 @@ public final class TesseraClient implements AutoCloseable {
   }
 
   public Session openSession() {
-    return openSession(loops.next());
+    return openSession(loops.next(), USUAL_MAX_CONNECTIONS);
   }
 
-  /** A session on one of the given {@link Builder#eventLoops}. Calls from there cross no queue. */
-  public Session openSession(EventLoop loop) {
+  /**
+   * A session on one of the given {@link Builder#eventLoops}. Calls from there cross no queue.
+   *
+   * @param maxConnections two or more, so that it can fail over; servers forward what must go
+   *     further
+   */
+  public Session openSession(EventLoop loop, int maxConnections) {
+    if (maxConnections < 2) {
+      throw new IllegalArgumentException("a session needs two connections to fail over");
+    }
     var environment = new LoopEnvironment(loop, transport);
     // Seventy-two random bits, which need only differ among the sessions of one token's subject.
     var id = new byte[9];
@@ -112,7 +122,7 @@ public final class TesseraClient implements AutoCloseable {
         new Session(
             Base64.getUrlEncoder().encodeToString(id),
             environment,
-            new Links(environment, fleet, counters, patience),
+            new Links(environment, fleet, counters, patience, maxConnections),
             sessions::remove);
     sessions.add(session);
     return session;

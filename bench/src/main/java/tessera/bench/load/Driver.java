@@ -2,6 +2,7 @@ package tessera.bench.load;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.channel.EventLoop;
 import java.util.List;
@@ -45,6 +46,8 @@ final class Driver {
   final Meter meter;
 
   private final RandomGenerator random = new SplittableRandom();
+  private final long rampNanos;
+  private long startNanos;
   private long endNanos;
   private long dueNanos;
   private int underWay;
@@ -52,6 +55,7 @@ final class Driver {
 
   Driver(EventLoop loop, Layout share, Workload workload, Meter meter) {
     var operations = new Operations(workload.count("noteBytes"), random);
+    this.rampNanos = SECONDS.toNanos(workload.count("warmup")) / 2;
     this.loop = loop;
     this.meter = meter;
     this.boards = share.boards().stream().map(plan -> new Board(plan, operations, meter)).toList();
@@ -59,13 +63,22 @@ final class Driver {
   }
 
   void start(long startNanos) {
+    this.startNanos = startNanos;
     endNanos = meter.start(startNanos);
-    dueNanos = startNanos + Math.round(mix.nextGapNanos());
+    dueNanos = startNanos;
+    drawNextDue();
     offering = true;
     offerWhatIsDue();
   }
 
+  /** What fell due, and a late driver never got to, waits for ever like the rest. */
   void stop() {
+    long nowNanos = System.nanoTime();
+    while (offering && dueNanos - endNanos < 0 && dueNanos - nowNanos < 0) {
+      meter.onDue(mix.nextBoard().plan.busy() ? Kind.BUSY : Kind.QUIET, dueNanos, nowNanos);
+      meter.onGivenUp("late");
+      drawNextDue();
+    }
     offering = false;
   }
 
@@ -83,7 +96,7 @@ final class Driver {
         offering = false;
       } else if (dueNanos - nowNanos <= 0) {
         offer(dueNanos, nowNanos);
-        dueNanos += Math.round(mix.nextGapNanos());
+        drawNextDue();
         nowNanos = System.nanoTime();
       } else {
         break;
@@ -92,6 +105,13 @@ final class Driver {
     if (offering) {
       loop.schedule(this::offerWhatIsDue, dueNanos - nowNanos, NANOSECONDS);
     }
+  }
+
+  /** The rate rises over half the warm-up, or cold code would build a backlog that outlasts it. */
+  private void drawNextDue() {
+    do {
+      dueNanos += Math.round(mix.nextGapNanos());
+    } while (dueNanos - startNanos < random.nextDouble() * rampNanos);
   }
 
   private void offer(long due, long nowNanos) {

@@ -41,6 +41,10 @@ import tessera.client.TesseraException;
 public final class Load implements AutoCloseable {
   private static final int BOARDS_AT_ONCE = 128;
   private static final int CONNECTIONS_AT_ONCE = 32;
+  private static final int CLERK_CONNECTIONS = 16;
+
+  /** One, and a spare for when its server fails. */
+  private static final int PLANNER_CONNECTIONS = 2;
 
   /** A board, its driver, and a session on that driver's loop for setting up and checking. */
   private record Site(Board board, Driver driver, Session clerk) {}
@@ -89,7 +93,7 @@ public final class Load implements AutoCloseable {
     for (Layout share : shares) {
       var driver =
           new Driver(loops.next(), share, workload, new Meter(workload, progress.newSource()));
-      Session clerk = client.openSession(driver.loop);
+      Session clerk = client.openSession(driver.loop, CLERK_CONNECTIONS);
       drivers.put(driver, share);
       driver.boards.forEach(board -> sites.add(new Site(board, driver, clerk)));
     }
@@ -138,7 +142,8 @@ public final class Load implements AutoCloseable {
         board -> rosters.getOrDefault(board.id(), List.of("")).get(0);
     drivers.forEach(
         (driver, share) -> {
-          var crews = new Crews(workload, () -> client.openSession(driver.loop));
+          var crews =
+              new Crews(workload, () -> client.openSession(driver.loop, PLANNER_CONNECTIONS));
           on(driver, () -> crews.assign(driver.boards, share.connections(), sequencerOf))
               .join()
               .forEach(planner -> seats.add(new Seat(planner, driver)));

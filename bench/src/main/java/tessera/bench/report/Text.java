@@ -104,7 +104,7 @@ final class Text {
     facts.put(
         "generator",
         format(
-            "%.2f cores on %d threads",
+            "%.2f cores; threads: %d",
             tally.count(Tally.Count.GENERATOR_CPU_MILLIS) / 1e3 / setup.seconds("seconds"),
             tally.count(Tally.Count.GENERATOR_THREADS)));
     facts.put(

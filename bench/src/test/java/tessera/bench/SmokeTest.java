@@ -1,0 +1,95 @@
+package tessera.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.bench.report.Kind;
+import tessera.bench.report.Report;
+import tessera.bench.report.Tally;
+import tessera.bench.rig.LocalCluster;
+
+/** The whole command against real servers. It judges answers and counts, and never speed. */
+@Timeout(value = 10, unit = TimeUnit.MINUTES)
+final class SmokeTest {
+  private static final String SMALL_JVM = "-XX:TieredStopAtLevel=1 -Xmx512m";
+
+  private final Path dir;
+
+  SmokeTest(@TempDir Path dir) {
+    this.dir = dir;
+  }
+
+  @Test
+  void everyEditIsConfirmedAndCheckedThoughAServerIsKilled() throws IOException {
+    int exit =
+        Bench.execute(
+            "--workload=smoke",
+            "--servers=3",
+            "--kill=1",
+            "--fault-for=1",
+            "--data=" + dir,
+            "--out=" + dir,
+            "--server-java-opts=" + SMALL_JVM);
+
+    Report report = Report.read(dir.resolve("report.json"));
+    assertThat(exit).isZero();
+    assertSound(report);
+    assertThat(report.faults()).hasSize(1);
+    assertThat(report.serverCpuMicrosPerEdit()).isPositive();
+    assertThat(dir.resolve("report.html"))
+        .content()
+        .contains("<svg", "killed")
+        .doesNotContain("NaN");
+  }
+
+  @Test
+  void twoLoadMachinesShareARunningClusterAndTheirReportsMerge() throws Exception {
+    try (var cluster = new LocalCluster(3, "127.0.0.1", dir, dir, SMALL_JVM)) {
+      String token = cluster.found();
+      Function<Integer, Integer> part =
+          i ->
+              Bench.execute(
+                  "--workload=smoke",
+                  "--set=seconds=2",
+                  "--set=idle=0",
+                  "--url=" + cluster.urls().get(i),
+                  "--token=" + token,
+                  "--run=two",
+                  "--parts=2",
+                  "--part=" + i,
+                  "--data=" + dir,
+                  "--out=" + dir.resolve("p" + i));
+      var second =
+          CompletableFuture.supplyAsync(() -> part.apply(2), task -> new Thread(task).start());
+
+      assertThat(part.apply(1)).isZero();
+      assertThat(second.get()).isZero();
+    }
+    String first = dir.resolve("p1/report.json").toString();
+
+    assertThat(Bench.execute("merge", "--out=" + dir, first, first)).isEqualTo(2);
+    assertThat(
+            Bench.execute("merge", "--out=" + dir, dir.resolve("p2/report.json").toString(), first))
+        .isZero();
+    assertSound(Report.read(dir.resolve("report.json")));
+  }
+
+  private static void assertSound(Report report) {
+    Tally tally = report.tally();
+    assertThat(tally.wrongAnswers()).isZero();
+    assertThat(tally.unanswered()).isZero();
+    assertThat(tally.count(Tally.Count.BOARDS_CHECKED)).isEqualTo(24);
+    assertThat(tally.count(Tally.Count.REPLICAS_CHECKED)).isPositive();
+    for (Kind kind : Kind.values()) {
+      assertThat(tally.waits(kind).count()).as(kind.name()).isPositive();
+      assertThat(tally.waits(kind).unanswered()).as(kind.name()).isZero();
+    }
+  }
+}

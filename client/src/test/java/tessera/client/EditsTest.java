@@ -1,0 +1,280 @@
+package tessera.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+final class EditsTest {
+  private static final Edit EAST = Edit.on("east", "[1]");
+  private static final Edit NORTH = Edit.on("north", "[2]");
+
+  private final World world = new World();
+  private final Session session = world.session;
+
+  @Test
+  void anEditGoesToTheSequencerOfItsFirstBoardStampedByThatServersClock() {
+    var outcome = session.edit(Edit.on("south", "[1]").and("north", "[2]"));
+
+    World.Request sent = world.next();
+    sent.answer("'status':'confirmed','seqs':{'north':4,'south':9}");
+
+    assertThat(sent.server()).isEqualTo("s2");
+    assertThat(sent.number("at")).isEqualTo(World.SERVER_EPOCH_MILLIS + world.millis);
+    assertThat(sent.text()).contains("\"boards\":{\"south\":[1],\"north\":[2]}");
+    assertThat(outcome)
+        .isCompletedWithValue(new Outcome.Confirmed(1, Map.of("north", 4L, "south", 9L)));
+  }
+
+  @Test
+  void theNextEditGoesWhereTheLastAnswerPointed() {
+    var unused = session.edit(EAST);
+    world.next().answer("'status':'confirmed','seqs':{'east':1},'try':'s3'");
+
+    unused = session.edit(EAST);
+
+    assertThat(world.next().server()).isEqualTo("s3");
+  }
+
+  @Test
+  void aSilentServersEditIsSoonResentElsewhereUnderTheSameName() {
+    var outcome = session.edit(EAST);
+    World.Request first = world.next();
+    world.server("s1").paused = true;
+
+    World.Request second = world.next();
+    second.confirm("east", 1);
+    first.confirm("east", 1);
+
+    assertThat(world.millis).isBetween(200L, 350L);
+    assertThat(second.server()).isEqualTo("s2");
+    assertThat(second.field("n")).isEqualTo(first.field("n"));
+    assertThat(second.field("at")).isEqualTo(first.field("at"));
+    assertThat(outcome).isCompletedWithValue(new Outcome.Confirmed(1, Map.of("east", 1L)));
+  }
+
+  @Test
+  void aSlowServerThatAnswersPingsKeepsItsEditUnlessItIsStuck() {
+    var unused = session.edit(EAST);
+    world.next();
+
+    world.pass(5_000);
+    assertThat(world.requests).isEmpty();
+
+    assertThat(world.next().server()).isEqualTo("s2");
+  }
+
+  @Test
+  void aClientThatWasItselfPausedBlamesNobody() {
+    var unused = session.edit(EAST);
+    world.next();
+
+    world.millis += 60_000;
+    world.pass(1_000);
+
+    assertThat(world.requests).isEmpty();
+  }
+
+  @Test
+  void aHeldEditIsRetriedUnderANewNameAndIsNotOvertaken() {
+    var unused = session.edit(EAST);
+    unused = session.edit(Edit.on("east", "[7]"));
+    world.next().fail("rejected", "held");
+    long rejectedAt = world.millis;
+
+    World.Request again = world.next();
+
+    assertThat(world.millis - rejectedAt).isGreaterThan(100);
+    assertThat(again.text()).contains("[1]", "\"n\":2", "\"settled\":1");
+    assertThat(world.requests).isEmpty();
+    again.confirm("east", 1);
+    assertThat(world.next().text()).contains("[7]", "\"n\":3", "\"settled\":2");
+  }
+
+  @Test
+  void aMoveWaitsForBothItsBoardsAndHoldsUpNoOther() {
+    var unused = session.edit(EAST);
+    unused = session.edit(NORTH);
+    unused = session.edit(Edit.on("east", "[3]").and("north", "[3]"));
+    unused = session.edit(Edit.on("north", "[4]"));
+    unused = session.edit(Edit.on("south", "[5]"));
+    World.Request east = world.next();
+    World.Request north = world.next();
+    assertThat(world.next().text()).contains("[5]");
+
+    north.confirm("north", 1);
+    world.pass(100);
+    assertThat(world.requests).isEmpty();
+    east.confirm("east", 1);
+
+    World.Request move = world.next();
+    assertThat(move.text()).contains("[3]");
+    assertThat(move.number("settled")).as("the edit of south is open").isEqualTo(2);
+    assertThat(world.requests).isEmpty();
+    move.fail("rejected", "overlap");
+    assertThat(world.next().text()).contains("[4]");
+  }
+
+  @Test
+  void anEditThatWasOnlyEverRefusedFailsWhenPatienceRunsOut() {
+    var outcome = session.edit(EAST);
+
+    while (!outcome.isDone()) {
+      world.next().fail("refused", "no_majority");
+    }
+
+    assertThat(world.millis).isBetween(World.PATIENCE.toMillis(), World.PATIENCE.toMillis() + 500);
+    assertThat(outcome).isCompletedWithValue(new Outcome.Failed("no_majority", ""));
+  }
+
+  @Test
+  void anEditInDoubtIsNeverGivenUpHoweverOftenItIsRefused() {
+    var outcome = session.edit(EAST);
+    world.next().fail("unknown", "no_outcome");
+
+    while (world.millis < 3 * World.PATIENCE.toMillis()) {
+      world.next().fail("refused", "no_majority");
+    }
+    world.next().confirm("east", 8);
+
+    assertThat(outcome).isCompletedWithValue(new Outcome.Confirmed(1, Map.of("east", 8L)));
+  }
+
+  @Test
+  void anEditThatNeverLeftIsKnownToHaveFailed() {
+    world.servers.forEach(World.FakeServer::kill);
+
+    var outcome = session.edit(EAST);
+    world.pass(World.PATIENCE.toMillis() + 500);
+
+    assertThat(outcome.getNow(null))
+        .isInstanceOfSatisfying(
+            Outcome.Failed.class, failed -> assertThat(failed.reason()).isEqualTo("unreachable"));
+  }
+
+  @Test
+  void aFullSessionOpensNoMoreConnectionsWhileEveryServerIsSlow() {
+    var slow = new World(2);
+    slow.servers.forEach(server -> server.paused = true);
+
+    var unused = slow.session.edit(EAST);
+    slow.pass(5_000);
+
+    assertThat(slow.servers.stream().mapToInt(server -> server.sockets.size()).sum()).isEqualTo(2);
+  }
+
+  @Test
+  void aFullSessionStillFindsTheOnlyServerThatDoesNotRefuse() {
+    var cut = new World(2);
+    var outcome = cut.session.edit(EAST);
+
+    World.Request request = cut.next();
+    while (!request.server().equals("s3")) {
+      request.fail("refused", "no_majority");
+      request = cut.next();
+    }
+    request.confirm("east", 1);
+
+    assertThat(outcome.getNow(null)).isInstanceOf(Outcome.Confirmed.class);
+  }
+
+  @Test
+  void aBadTokenFailsAnEditAtOnce() {
+    world.server("s1").helloAnswer = "'status':'invalid','reason':'unauthorized'";
+
+    var outcome = session.edit(EAST);
+    world.pass(1);
+
+    assertThat(outcome).isCompletedWithValue(new Outcome.Failed("unauthorized", ""));
+  }
+
+  @Test
+  void anExpiredEditIsFoundInHistoryPastAShortPage() {
+    var outcome = expireAnEditSentAfterSeqFive();
+
+    World.Request page = world.next();
+    assertThat(page.text()).contains("after=5");
+    page.answer("'events':[{'seq':6,'client':'other','n':2}]");
+    world.next().answer("'events':[{'seq':7,'client':'me','n':2}]");
+
+    assertThat(outcome).isCompletedWithValue(new Outcome.Confirmed(2, Map.of("east", 7L)));
+  }
+
+  @Test
+  void anExpiredEditThatHistoryLacksWasNotApplied() {
+    var outcome = expireAnEditSentAfterSeqFive();
+
+    world.next().answer("'events':[{'seq':6,'client':'other','n':2},{'seq':7,'client':'x','n':1}]");
+
+    assertThat(outcome.getNow(null)).isInstanceOf(Outcome.Failed.class);
+  }
+
+  @Test
+  void anExpiredEditStaysUnknownIfHistoryIsGone() {
+    var outcome = expireAnEditSentAfterSeqFive();
+
+    world.next().fail("invalid", "gone");
+
+    assertThat(outcome.getNow(null)).isInstanceOf(Outcome.Unknown.class);
+  }
+
+  @Test
+  void anExpiredEditStaysUnknownIfALaggingReplicaEndsHistoryEarly() {
+    var outcome = expireAnEditSentAfterSeqFive();
+
+    world.next().answer("'events':[]");
+
+    assertThat(outcome.getNow(null)).isInstanceOf(Outcome.Unknown.class);
+  }
+
+  @Test
+  void aStaleReadStillShowsTheSessionsOwnEdits() {
+    var unused = session.edit(EAST);
+    world.next().confirm("east", 41);
+
+    var read = session.readAtLeast("east", 3);
+    World.Request sent = world.next();
+    sent.answer(
+        "'board':'east','seq':41,'hash':'h','view':2,'state':{'a': ['é}']},'later':{'seq':1}");
+
+    assertThat(sent.number("atLeast")).isEqualTo(41);
+    assertThat(read)
+        .isCompletedWithValue(new Event.Snapshot("east", 41, "h", 2, "{\"a\": [\"é}\"]}", "[]"));
+  }
+
+  @Test
+  void aFullSessionTurnsEditsAwayAndClosingItEndsThemAllTruthfully() {
+    var outcomes = Stream.generate(() -> session.edit(EAST)).limit(Session.MAX_OPEN + 1L).toList();
+    world.next();
+    assertThat(outcomes.get(Session.MAX_OPEN).getNow(null)).isInstanceOf(Outcome.Failed.class);
+    assertThat(outcomes.get(Session.MAX_OPEN - 1)).isNotDone();
+
+    session.close();
+
+    assertThat(outcomes.get(0).getNow(null)).isInstanceOf(Outcome.Unknown.class);
+    assertThat(outcomes.subList(1, Session.MAX_OPEN))
+        .allMatch(outcome -> outcome.getNow(null) instanceof Outcome.Failed);
+  }
+
+  @Test
+  void operationsThatWouldBreakTheFrameAreNotAccepted() {
+    for (String ops : List.of("", "{}", "[1", "[1],\"south\":[2]", "[] []")) {
+      assertThatThrownBy(() -> Edit.on("east", ops)).isInstanceOf(IllegalArgumentException.class);
+    }
+  }
+
+  /** The board is then read at seq 7, and the next request is for its history. */
+  private CompletableFuture<Outcome> expireAnEditSentAfterSeqFive() {
+    var unused = session.edit(EAST);
+    world.next().confirm("east", 5);
+    var outcome = session.edit(EAST);
+    world.next().fail("unknown", "no_outcome");
+    world.next().fail("invalid", "expired");
+    world.next().answer("'board':'east','seq':7");
+    return outcome;
+  }
+}

@@ -1,0 +1,106 @@
+package tessera.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class WatchesTest {
+  private final World world = new World();
+  private final List<String> told = new ArrayList<>();
+  private final Watch watch = world.session.watch("east", this::onEvent);
+
+  @Test
+  void aWatchResumesElsewhereAndIgnoresTheServerThatWakes() {
+    World.Socket old = accept();
+    old.say("'type':'snapshot','board':'east','seq':4");
+    old.say("'type':'edit','board':'east','seq':5");
+    old.say("'type':'view','board':'east','seq':5,'view':2");
+    old.server.paused = true;
+
+    World.Request resumed = world.next();
+    resumed.answer("'status':'ok'");
+    old.say("'type':'edit','board':'east','seq':6");
+    resumed.socket().say("'type':'view','board':'east','seq':5,'view':2");
+    resumed.socket().say("'type':'edit','board':'east','seq':6");
+
+    assertThat(world.millis).isLessThan(1_000);
+    assertThat(resumed.server()).isEqualTo("s2");
+    assertThat(resumed.number("after")).isEqualTo(5);
+    assertThat(told).containsExactly("Snapshot", "5", "View", "6");
+  }
+
+  @Test
+  void aStalledWatchMovesToTheMajoritysSide() {
+    accept().say("'type':'stalled','board':'east','reason':'cut off'");
+
+    world.next().fail("refused", "no_majority");
+    world.next().answer("'board':'east','seq':9");
+
+    World.Request moved = world.next();
+    assertThat(moved.is("watch")).isTrue();
+    assertThat(moved.server()).isEqualTo("s2");
+    assertThat(told).containsExactly("Stalled", "Live");
+  }
+
+  @Test
+  void aWatchOutlastsAnOutageOfEveryServerAndTellsOfIt() {
+    accept().say("'type':'snapshot','board':'east','seq':4");
+
+    world.servers.forEach(World.FakeServer::kill);
+    world.pass(10 * World.PATIENCE.toMillis());
+    assertThat(told).containsExactly("Snapshot", "Stalled");
+    world.server("s3").down = false;
+
+    World.Request request = world.next();
+    while (!request.is("watch")) {
+      request = world.next();
+    }
+    assertThat(request.number("after")).isEqualTo(4);
+  }
+
+  @Test
+  void eventsOfAnEarlierWatchDoNotReachALaterOne() {
+    World.Socket socket = accept();
+
+    world.session.watch("east", 1, this::onEvent);
+    socket.say("'type':'edit','board':'east','seq':8");
+    accept().say("'type':'edit','board':'east','seq':2");
+
+    assertThat(told).containsExactly("Ended", "2");
+  }
+
+  @Test
+  void noEventFollowsClosing() {
+    World.Socket socket = accept();
+
+    watch.close();
+    socket.say("'type':'edit','board':'east','seq':1");
+    socket.server.kill();
+    world.pass(1_000);
+
+    assertThat(told).isEmpty();
+    assertThat(world.requests).isEmpty();
+  }
+
+  @Test
+  void aWatchOfNoBoardEnds() {
+    world.next().fail("invalid", "no_such_board");
+
+    assertThat(told).containsExactly("Ended");
+  }
+
+  private World.Socket accept() {
+    World.Request request = world.next();
+    request.answer("'status':'ok'");
+    return request.socket();
+  }
+
+  private void onEvent(Event event) {
+    told.add(
+        event instanceof Event.Applied edit
+            ? Long.toString(edit.seq())
+            : event.getClass().getSimpleName());
+  }
+}
