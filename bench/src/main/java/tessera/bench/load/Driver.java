@@ -21,7 +21,7 @@ import tessera.client.Session;
 @SuppressWarnings("FutureReturnValueIgnored") // Outcomes come by callback, and timers always fire.
 final class Driver {
   /** Beyond this many, edits that fall due are not sent, and count as waiting for ever. */
-  private static final int MAX_UNDER_WAY = 200_000;
+  private static final int MAX_UNDER_WAY = 100_000;
 
   /** A driver that has fallen behind still reads its answers, or it would add to their waits. */
   private static final int MAX_EDITS_PER_TURN = 64;
