@@ -43,7 +43,18 @@ final class Delivery {
     }
   }
 
-  void checkpoint() {
+  /**
+   * The log wants its old segments back. During a dispute nobody may give a snapshot, so the absent
+   * member that can settle it needs every entry that it has missed. They are kept while there is
+   * room.
+   */
+  void onCheckpointWanted() {
+    if (!isDisputed() || !site.log().hasRoom()) {
+      checkpoint();
+    }
+  }
+
+  private void checkpoint() {
     byte[] state = application.snapshot();
     transcript.checkpoint(state);
     onCheckpoint(state);
@@ -59,6 +70,11 @@ final class Delivery {
     return !canGiveSnapshot()
         ? Optional.empty()
         : Optional.of(new Snapshot(transcript.delivered(), application.snapshot()));
+  }
+
+  /** Whether this state differs from a peer's, and no majority has yet said which is right. */
+  boolean isDisputed() {
+    return audit.isInDoubt() && !audit.hasDiverged();
   }
 
   boolean needsSnapshot() {

@@ -3,6 +3,7 @@ package tessera.group;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import tessera.group.TransferMessage.Fetch.Need;
 
 /** Answers fetches: with the log's tail where it can, and else with a snapshot in chunks. */
 final class Donor {
@@ -24,9 +25,9 @@ final class Donor {
     // The asker will drop what disagrees with our answer, so we must be on the very order it names.
     if (!deliveredOnly && transcript.logged().view().number() != fetch.view()) {
       peer.donate(fetch, List.of(new TransferMessage.Unavailable(fetch.id())));
-    } else if (fetch.needsSnapshot()
+    } else if (fetch.need() == Need.SNAPSHOT
         || !transcript.keeps(fetch.after() + 1)
-        || prefersSnapshot(delivered - fetch.after())) {
+        || (fetch.need() == Need.ANYTHING && prefersSnapshot(delivered - fetch.after()))) {
       donateSnapshot(peer, fetch);
     } else {
       transcript.read(

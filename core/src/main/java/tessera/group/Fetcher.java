@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Member;
+import tessera.group.TransferMessage.Fetch.Need;
 
 /**
  * Brings a replica's log level with a donor's: for a joiner, for a flush, and for repair within a
@@ -115,7 +116,9 @@ final class Fetcher {
 
   private void request(Transfer current, long after, boolean needsSnapshot) {
     current.deadlineNanos = waker.nowNanos() + SILENCE_NANOS;
-    current.donor.request(new TransferMessage.Fetch(++lastId, after, current.view, needsSnapshot));
+    Need need =
+        needsSnapshot ? Need.SNAPSHOT : delivery.isDisputed() ? Need.ENTRIES : Need.ANYTHING;
+    current.donor.request(new TransferMessage.Fetch(++lastId, after, current.view, need));
     waker.wake();
   }
 

@@ -33,7 +33,11 @@ sealed interface GroupMessage permits Standing, ChangeMessage, ViewMessage, Tran
       case ViewMessage.ThisFar.TAG ->
           new ViewMessage.ThisFar(in.number(), in.number(), in.number());
       case TransferMessage.Fetch.TAG ->
-          new TransferMessage.Fetch(in.number(), in.number(), in.number(), in.flag());
+          new TransferMessage.Fetch(
+              in.number(),
+              in.number(),
+              in.number(),
+              in.choice(TransferMessage.Fetch.Need.values()));
       case TransferMessage.Tail.TAG ->
           new TransferMessage.Tail(in.number(), in.list(Entry::read), in.number(), in.flag());
       case TransferMessage.Chunk.TAG ->

@@ -66,7 +66,7 @@ final class Replica implements Group {
 
     delivery.recover();
     credentials.witness(transcript.logged().view().number());
-    ledger.onCheckpointWanted(delivery::checkpoint);
+    ledger.onCheckpointWanted(delivery::onCheckpointWanted);
     waker.wake();
   }
 

@@ -16,7 +16,19 @@ sealed interface TransferMessage extends GroupMessage {
    *
    * @param view the view whose order is wanted, safe or not; or {@link #DELIVERED}
    */
-  record Fetch(long id, long after, long view, boolean needsSnapshot) implements TransferMessage {
+  record Fetch(long id, long after, long view, Need need) implements TransferMessage {
+    /** What will serve the asker. */
+    enum Need {
+      /** Whichever is cheaper. */
+      ANYTHING,
+      /** Its own state is wrong. */
+      SNAPSHOT,
+      /**
+       * Its state or the donor's may be wrong, and with a copy of the donor's it could not tell.
+       */
+      ENTRIES
+    }
+
     static final int TAG = 10;
 
     /** Asks only for what is delivered, and so belongs to every view to come. */
@@ -24,7 +36,7 @@ sealed interface TransferMessage extends GroupMessage {
 
     @Override
     public void write(Encoder out) {
-      out.number(TAG).number(id).number(after).number(view).flag(needsSnapshot);
+      out.number(TAG).number(id).number(after).number(view).choice(need);
     }
   }
 

@@ -34,7 +34,7 @@ final class GroupMessageTest {
           new ViewMessage.Progress(9, 305, 304, 303, -1),
           new ViewMessage.HowFar(9, 6),
           new ViewMessage.ThisFar(9, 6, 305),
-          new TransferMessage.Fetch(3, 200, 9, true),
+          new TransferMessage.Fetch(3, 200, 9, TransferMessage.Fetch.Need.ENTRIES),
           new TransferMessage.Tail(
               3, List.of(START, new Entry.Message(301, 9, 1, MULTICAST)), 299, true),
           new TransferMessage.Chunk(3, new byte[] {4}, false),

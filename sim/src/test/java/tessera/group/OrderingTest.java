@@ -15,6 +15,7 @@ import static tessera.sim.world.RarePath.TOKENS_PASSED;
 import static tessera.sim.world.RarePath.VIEWS_PROPOSED;
 import static tessera.sim.world.Timeline.MILLIS;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -182,6 +183,38 @@ final class OrderingTest extends Story {
     assertThat(count(REPLICAS_DIVERGED)).isOne();
     assertThat(count(D, REPLICAS_REBUILT)).isOne();
     recover();
+  }
+
+  @Test
+  void aLongDisputeKeepsTheEntriesThatTheAbsentThirdMemberNeedsToSettleIt() {
+    begin(THREE.withSmallSettings());
+    fleet.pause(F);
+    board.on(E).replica().tamper();
+    attemptVia(D);
+    // Their calls for testimony fill many segments, which the log would like to have back.
+    fleet.runFor(Duration.ofMinutes(10));
+    assertThat(board.on(D).status()).isEqualTo(Group.Status.DIVERGED);
+
+    recover();
+
+    assertThat(count(REPLICAS_DIVERGED)).isOne();
+    assertThat(count(E, REPLICAS_REBUILT)).isOne();
+  }
+
+  @Test
+  void aMemberThatDisagreesAndLagsKeepsItsOwnStateUntilAMajorityHasJudgedIt() {
+    begin(THREE.withSmallSettings());
+    board.on(F).replica().tamper();
+    attemptVia(D);
+    fleet.runUntil(() -> board.on(F).status() == Group.Status.DIVERGED);
+    network.partition(List.of(F));
+    fleet.runFor(AGES.multipliedBy(4));
+    confirmManyVia(D, 30);
+
+    // Had F been the sound one, a donor's snapshot would have given the wrong state a second vote.
+    recover();
+
+    assertThat(count(F, REPLICAS_DIVERGED)).isOne();
   }
 
   /** D is back in the view, and will be given the token as soon as it is steady. */
