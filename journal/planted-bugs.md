@@ -2,8 +2,8 @@
 
 ## The problem
 
-A simulator that passes says little until it is known to fail. So `sim/bugs` holds fourteen bugs as
-patches, and `sim/bugs/run` plants each in a copy of the tree and runs random seeds from 1 on, until
+A simulator that passes says little until it is known to fail. So `sim/bugs` holds bugs as patches,
+fourteen in the group layer and ten in multi-board edits, and `sim/bugs/run` plants each in a copy of the tree and runs random seeds from 1 on, until
 five have failed. Patches, and not flags, keep them out of production code; a test sees that they
 still apply.
 
@@ -62,3 +62,29 @@ not minded. The verdict now wakes the replica.
 
 One scenario could not fail: twelve flipped bits left a replica untrusted even with `ignore-damage`
 planted. It now flips one, among the edits. Running the scenarios against the bugs is how we knew.
+
+## Edits on several boards
+
+Only even seeds have such edits. The last column is out of the 140 scenarios in `tessera.board`.
+
+| Bug | First seed | Seeds failing | First caught by | Scenarios |
+| --- | ---: | ---: | --- | ---: |
+| `read-past-holds` | 2 | 5 of 13 | half a move | 6 |
+| `snapshot-forgets-holds` | 2 | 5 of 17 | replicas differ in their holds | 2 |
+| `apply-out-of-turn` | 2 | 5 of 20 | a cycle | 2 |
+| `fence-at-own-vote` | 2 | 5 of 21 | half a move | 1 |
+| `snapshot-forgets-commits` | 4 | 5 of 36 | a server stops | 1 |
+| `commit-leaves-clock` | 4 | 5 of 48 | a read is not a cut | 1 |
+| `voter-aborts-alone` | 10 | 5 of 238 | half a move | 22 |
+| `forget-abort` | 48 | 5 of 319 | half a move | 1 |
+| `commit-any-vote` | 198 | 5 of 1,120 | an edit applied twice | 1 |
+| `fence-past-holds` | 150 | 5 of 1,610 | half a move | 2 |
+
+**`fence-past-holds`: 0 of 4,000 at first.** The reads that were aimed at a move took in all of its
+boards, and the timestamps alone put such a read behind it. The wait matters only when the board
+that showed the first half is outside the read, and its clock is ahead. Those reads now mostly take
+one of the move's boards and a stranger.
+
+**`commit-any-vote`: 0 of 4,000 at first, because it was no bug.** The first patch accepted any vote
+up to the commit's timestamp. A duplicate's hold is made after the commit has moved the clock, so
+its vote is always above that.
