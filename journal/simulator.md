@@ -46,6 +46,9 @@ None was a wrong answer. Of the first 1,000 seeds 30 failed, and after the first
 Three were the simulator's own mistakes. A client with a 1 ms timeout retried a read from disk for
 ever. A minority was blamed for `unknown` when that timeout ended first. And divergence was expected
 to be found on an idle board, which sends nothing; boards now take an edit before they are compared.
+All three remedies were wider than they had to be, and were narrowed later. A 1 ms attempt is now resent,
+with an ordinary timeout. `unknown` is excused only if that time really ran out, on a server that had
+another replica to ask. And only a board that was tampered with may need an edit to recover.
 
 After these, seeds 1 to 20,000 passed (with every flip still counted as an old disk), and reached:
 

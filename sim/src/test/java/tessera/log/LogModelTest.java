@@ -260,9 +260,11 @@ final class LogModelTest {
       if (flips == 0 && !reclaimed) {
         return found.equals(expected);
       }
-      // With both its frames and the manifest that names them gone, a ledger leaves no trace.
-      return (flips > 1 && found.equals(LedgerModel.blank()))
-          || (flips > 0 && found.damaged())
+      // With both its frames and the manifest that names them gone, a ledger leaves no trace. But
+      // the log still knows that it lost something, and no ledger is worse off unless it says so.
+      boolean noticed = rig.metric("log_flaws_total") > 0;
+      return (flips > 1 && noticed && found.equals(LedgerModel.blank()))
+          || (flips > 0 && noticed && found.damaged())
           || (found.damaged() == expected.damaged() && found.isWhatRemainsOf(expected, history));
     }
 

@@ -206,7 +206,7 @@ final class HttpApiTest {
         200,
         "{'status':'ok'," + board + "}");
     assertThat(server.requests).containsExactly(new Request.Read("north", OptionalLong.of(5)));
-    assertThat(server.lastTimeoutMillis).isBetween(100_000L, 199_999L);
+    assertThat(server.lastTimeoutMillis).isBetween(190_000L, 199_750L);
     server.answerWith(new Answer.Cut(List.of(FakeServer.snapshot("{\"a\":1}"))));
     assertResponse(
         planner.send("POST", "/v1/reads", "{'boards':['north']}"),
@@ -243,6 +243,24 @@ final class HttpApiTest {
     assertThat(admin.edit(EDIT).field("reason")).isEqualTo("catching_up");
     assertThat(admin.get("/healthz").code()).isEqualTo(200);
     assertThat(server.requests).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "200, 190", "5000, 4750", "200000, 199750", "9000000, 299750"})
+  void someOfTheClientsTimeIsKeptForTheWayBack(long asked, long granted) {
+    var message = new Message();
+    message.timeoutMillis = asked;
+
+    assertThat(Admission.timeoutMillis(message)).isEqualTo(granted);
+  }
+
+  @Test
+  void timeInTheQueueIsTakenFromTheRequestsOwn() throws Exception {
+    server.queueMillis = 50;
+
+    admin.send("POST", "/v1/edits?timeoutMs=200000", EDIT);
+
+    assertThat(server.lastTimeoutMillis).isBetween(190_000L, 199_700L);
   }
 
   @Test

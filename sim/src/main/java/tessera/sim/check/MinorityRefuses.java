@@ -81,8 +81,7 @@ final class MinorityRefuses implements Observer {
           answer instanceof Answer.Refused
               || answer instanceof Answer.Invalid
               || (answer instanceof Answer.Unknown
-                  && (intoNanos < NOTICED_WITHIN_NANOS
-                      || call.timeoutNanos() < ASKED_WITHIN_NANOS)),
+                  && (intoNanos < NOTICED_WITHIN_NANOS || ranOutOnItsWay(call))),
           PROMISE,
           "%s, sent %d ms after %s was cut off, got %s",
           call,
@@ -92,10 +91,29 @@ final class MinorityRefuses implements Observer {
     }
   }
 
+  /** Only an edit that was passed to another server, and then ran out of time, is excused. */
+  private boolean ranOutOnItsWay(Call call) {
+    long waitedNanos = nanos.getAsLong() - call.sentNanos();
+    return call.timeoutNanos() < ASKED_WITHIN_NANOS
+        && waitedNanos >= call.timeoutNanos() * 9 / 10
+        && ((Request.Edit) call.request())
+            .parts().stream()
+                .flatMap(part -> rosterOf(part.board()).stream())
+                .anyMatch(
+                    other -> !other.equals(call.server()) && areOnOneSide(other, call.server()));
+  }
+
   private boolean lacksMajority(ServerId server, String board) {
-    List<ServerId> roster = witness.roster(board).map(Roster::servers).orElse(List.of());
-    long withIt =
-        roster.stream().filter(other -> side.contains(other) == side.contains(server)).count();
+    List<ServerId> roster = rosterOf(board);
+    long withIt = roster.stream().filter(other -> areOnOneSide(other, server)).count();
     return !roster.isEmpty() && 2 * withIt <= roster.size();
+  }
+
+  private List<ServerId> rosterOf(String board) {
+    return witness.roster(board).map(Roster::servers).orElse(List.of());
+  }
+
+  private boolean areOnOneSide(ServerId one, ServerId other) {
+    return side.contains(one) == side.contains(other);
   }
 }

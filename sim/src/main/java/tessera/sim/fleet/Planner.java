@@ -29,6 +29,7 @@ public final class Planner {
   private final TreeSet<Long> unsettled = new TreeSet<>();
   private @Nullable ServerId via;
   private long timeoutNanos = 1 * SECONDS;
+  private long firstTimeoutNanos = timeoutNanos;
   private int maxAttempts = Integer.MAX_VALUE;
   private long ageMillis;
   private boolean settles;
@@ -49,6 +50,13 @@ public final class Planner {
 
   public Planner withTimeout(Duration timeout) {
     timeoutNanos = timeout.toNanos();
+    firstTimeoutNanos = timeoutNanos;
+    return this;
+  }
+
+  /** Gives first attempts only this long, so that a resend may meet one that is still under way. */
+  public Planner withFirstTimeout(Duration timeout) {
+    firstTimeoutNanos = timeout.toNanos();
     return this;
   }
 
@@ -126,7 +134,8 @@ public final class Planner {
   }
 
   public Submission send(Request request, ServerId server) {
-    var submission = new Submission(fleet, this, request, timeoutNanos, maxAttempts);
+    var submission =
+        new Submission(fleet, this, request, firstTimeoutNanos, timeoutNanos, maxAttempts);
     submission.attempt(server);
     return submission;
   }

@@ -32,7 +32,9 @@ final class Recovery {
   }
 
   void await() {
-    // Edits come first: replicas compare hashes as they work, and an idle board sends nothing.
+    // No board may need an edit to recover, except to find out that a replica was tampered with:
+    // replicas compare hashes as they work, and an idle board sends nothing.
+    await(() -> unlevel(groups().stream().filter(board -> !board.isTampered()).toList()));
     for (SimulatedBoard board : fleet.boards()) {
       await(
           () ->
@@ -70,8 +72,8 @@ final class Recovery {
     }
   }
 
-  private Optional<String> fleetsComplaint() {
-    for (SimulatedBoard board : groups()) {
+  private static Optional<String> unlevel(List<SimulatedBoard> boards) {
+    for (SimulatedBoard board : boards) {
       if (!board.isCreated()) {
         return Optional.of(
             board + " is not made: " + board.creation() + "; " + board.describeReplicas());
@@ -80,6 +82,14 @@ final class Recovery {
         return Optional.of(board + " is not level: " + board.describeReplicas());
       }
     }
+    return Optional.empty();
+  }
+
+  private Optional<String> fleetsComplaint() {
+    return unlevel(groups()).or(this::unready);
+  }
+
+  private Optional<String> unready() {
     return fleet.servers().stream()
         .filter(server -> !server.service().isReady())
         .findFirst()

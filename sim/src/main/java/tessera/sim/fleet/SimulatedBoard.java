@@ -183,12 +183,16 @@ public final class SimulatedBoard {
   public boolean isLevel() {
     return !roster().isEmpty()
         && hasView(roster().toArray(ServerId[]::new))
-        && replicas().stream().noneMatch(ObservedReplica::isTampered)
+        && !isTampered()
         && replicas().stream()
                 .map(replica -> List.of(replica.seq(), replica.stateHash()))
                 .distinct()
                 .count()
             == 1;
+  }
+
+  boolean isTampered() {
+    return replicas().stream().anyMatch(ObservedReplica::isTampered);
   }
 
   String describeReplicas() {

@@ -19,6 +19,7 @@ public final class Submission {
   private final SimulatedFleet fleet;
   private final Planner planner;
   private final Request request;
+  private final long firstTimeoutNanos;
   private final long timeoutNanos;
   private final int maxAttempts;
   private final List<Answer> answers = new ArrayList<>();
@@ -27,10 +28,16 @@ public final class Submission {
   private boolean over;
 
   Submission(
-      SimulatedFleet fleet, Planner planner, Request request, long timeoutNanos, int maxAttempts) {
+      SimulatedFleet fleet,
+      Planner planner,
+      Request request,
+      long firstTimeoutNanos,
+      long timeoutNanos,
+      int maxAttempts) {
     this.fleet = fleet;
     this.planner = planner;
     this.request = request;
+    this.firstTimeoutNanos = firstTimeoutNanos;
     this.timeoutNanos = timeoutNanos;
     this.maxAttempts = maxAttempts;
   }
@@ -114,13 +121,14 @@ public final class Submission {
   }
 
   private void send(ServerId server, Consumer<Answer> onAnswer) {
+    long allowedNanos = answers.isEmpty() ? firstTimeoutNanos : timeoutNanos;
     Runnable onLost = () -> onAnswer.accept(LOST);
     fleet
         .server(server)
         .connect(onLost)
         .ifPresentOrElse(
             connection ->
-                connection.submit(planner.asTakenBy(server, request), timeoutNanos, onAnswer),
+                connection.submit(planner.asTakenBy(server, request), allowedNanos, onAnswer),
             () -> fleet.world().after(0, onLost));
   }
 

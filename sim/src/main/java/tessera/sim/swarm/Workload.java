@@ -162,6 +162,9 @@ final class Workload {
                 Duration.ofNanos(
                     !persistent && dice.oneIn(2) ? 1 * MILLIS : 100 * MILLIS * dice.between(1, 20)))
             .withAttempts(persistent ? Integer.MAX_VALUE : 1);
+    if (persistent && dice.oneIn(10)) {
+      planner.withFirstTimeout(Duration.ofMillis(1));
+    }
     Submission submission = request.apply(planner);
     unfinished.add(submission);
     return submission.whenOver(unfinished::remove);

@@ -121,7 +121,11 @@ final class Forgery {
   }
 
   Call send(ServerId server, Request request) {
-    var call = new Call(++lastId, server, request, nanos, TIMEOUT_MILLIS * 1_000_000);
+    return send(server, request, TIMEOUT_MILLIS);
+  }
+
+  Call send(ServerId server, Request request, long timeoutMillis) {
+    var call = new Call(++lastId, server, request, nanos, timeoutMillis * 1_000_000);
     tell(checker -> checker.onSent(call));
     return call;
   }

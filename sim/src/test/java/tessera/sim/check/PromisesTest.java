@@ -131,6 +131,15 @@ final class PromisesTest {
   }
 
   @Test
+  void aLoneServerThatBlamesAShortTimeout() {
+    record.tell(checker -> checker.onIsolated(List.of(A, B)));
+    record.pass(2_000);
+    Call call = record.send(C, booking(1, 0), 1);
+    record.pass(1);
+    caughtBy(MinorityRefuses.class, () -> record.answer(call, UNKNOWN));
+  }
+
+  @Test
   void anEditAppliedTwice() {
     var edit = record.confirm(1);
     caughtBy(ExactlyOnce.class, () -> record.apply(A, edit, 2));
