@@ -29,7 +29,10 @@ public sealed interface Request
   /** A read: linearizable, or with {@code atLeast} from any replica that has come so far. */
   record Read(String board, OptionalLong atLeast) implements Request {}
 
-  /** A linearizable read of several boards, in which every multi-board edit is whole or absent. */
+  /**
+   * A read of several boards, in which every multi-board edit is whole or absent. Each board's copy
+   * is linearizable, but they are taken at different moments.
+   */
   record ReadCut(List<String> boards) implements Request {}
 
   /** A linearizable read of nothing but the board's {@code seq}. */

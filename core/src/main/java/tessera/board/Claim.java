@@ -8,7 +8,6 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.EditId;
 import tessera.api.Event;
 import tessera.app.Hold;
-import tessera.app.HoldAttempt;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 
@@ -115,9 +114,7 @@ final class Claim {
     claim.timestamp = in.number();
     claim.seq = in.number();
     if (!claim.isFence() && claim.seq == 0) {
-      HoldAttempt attempt = content.hold(claim.part);
-      invariant(attempt instanceof Hold, "a part that was held can be held again");
-      claim.hold = (Hold) attempt;
+      claim.hold = content.holdAgain(claim.part);
     }
     return claim;
   }

@@ -31,12 +31,16 @@ final class Claims {
   /** Beyond this many, the board votes no. Only a long doubt gets near it. */
   static final int MAX_OPEN = 8_192;
 
+  /** The same for their operations, which every snapshot and every read's answer must carry. */
+  static final int MAX_OPEN_BYTES = 16 << 20;
+
   private final Content content;
   private final Consumer<Claim> onTurn;
   private final TreeMap<Long, Claim> byVote = new TreeMap<>();
   private final Map<EditId, Claim> byId = new HashMap<>();
   private final TreeSet<Claim> waiting = new TreeSet<>(Claim.IN_TURN);
   private long clock;
+  private int openBytes;
 
   /** The listener is told of each claim whose turn came, before the next is applied. */
   Claims(Content content, Consumer<Claim> onTurn) {
@@ -87,7 +91,7 @@ final class Claims {
       return content.toAnswer(
           new Rejection(Rejection.HELD, "another attempt at this edit is under way"));
     }
-    if (byVote.size() >= MAX_OPEN) {
+    if (byVote.size() >= MAX_OPEN || openBytes + part.opsJson().length > MAX_OPEN_BYTES) {
       return Refusals.aborted(content.name(), "too many multi-board edits are under way");
     }
     HoldAttempt attempt = content.hold(part);
@@ -146,6 +150,7 @@ final class Claims {
   private void add(Claim claim) {
     byVote.put(claim.vote(), claim);
     byId.put(claim.part().id(), claim);
+    openBytes += claim.part().opsJson().length;
     if (claim.seq() == 0) {
       waiting.add(claim);
     }
@@ -166,5 +171,6 @@ final class Claims {
   private void forget(Claim claim) {
     byVote.remove(claim.vote());
     byId.remove(claim.part().id());
+    openBytes -= claim.part().opsJson().length;
   }
 }

@@ -9,6 +9,7 @@ import tessera.base.Encoder;
 /**
  * A decider's record of an edit that it has committed, kept until every board's {@code seq} is in.
  *
+ * @param atMillis the latest that any attempt at it has borne
  * @param votes every board's, the decider's own first
  * @param seqs those that are in so far
  */
@@ -20,6 +21,10 @@ record Commitment(
 
   boolean isComplete() {
     return seqs.size() == votes.size();
+  }
+
+  Commitment withAtLeast(long attemptMillis) {
+    return new Commitment(id, Math.max(atMillis, attemptMillis), settled, votes, seqs);
   }
 
   static Commitment read(Decoder in) {

@@ -79,6 +79,27 @@ final class Content {
     return guarded(() -> state.hold(part.opsJson()), failure -> failure);
   }
 
+  /**
+   * Holds what was held when the snapshot was taken. If the application has broken that promise,
+   * the part takes its chance when its turn comes: stopping here would stop every restart as well.
+   */
+  Hold holdAgain(Part part) {
+    if (hold(part) instanceof Hold hold) {
+      return hold;
+    }
+    LOG.error("app {} no longer grants a hold that it gave on board {}", app.name(), name);
+    observer.onAppFailed(false);
+    return new Hold() {
+      @Override
+      public void apply(long seq) {
+        state.apply(part.opsJson(), seq);
+      }
+
+      @Override
+      public void release() {}
+    };
+  }
+
   /** The other boards have applied their parts, so this one counts even if the app throws. */
   void apply(Part part, Hold hold) {
     guarded(() -> hold.apply(seq + 1));

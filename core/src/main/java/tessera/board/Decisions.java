@@ -34,6 +34,16 @@ final class Decisions {
     return open.isEmpty() ? null : open.get(id);
   }
 
+  /**
+   * As {@link #find}, for an attempt whose votes are released on the strength of the answer. Like
+   * {@link Outcomes#recall}, it makes the outcome outlast every copy with this {@code at}.
+   */
+  @Nullable Commitment recall(EditId id, long atMillis) {
+    return open.isEmpty()
+        ? null
+        : open.computeIfPresent(id, (unused, known) -> known.withAtLeast(atMillis));
+  }
+
   int size() {
     return open.size();
   }
@@ -63,7 +73,7 @@ final class Decisions {
    * duplicate of the ask, and applying it would apply the edit twice.
    */
   Answer.Verdict onRemind(Step.Remind remind) {
-    Commitment commitment = find(remind.id());
+    Commitment commitment = recall(remind.id(), remind.atMillis());
     if (commitment == null) {
       abortUnlessDecided(remind);
     } else if (commitment.votes().contains(new Vote(remind.voter(), remind.vote()))) {

@@ -80,7 +80,7 @@ final class Machine {
 
   private @Nullable Answer judgedBefore(Message.Edit edit) {
     outcomes.raiseFloor(edit.floorMillis());
-    Commitment commitment = decisions.find(edit.id());
+    Commitment commitment = decisions.recall(edit.id(), edit.atMillis());
     return commitment != null
         ? Answer.Verdict.commitAt(commitment.timestamp())
         : outcomes.recall(edit.id(), edit.atMillis(), content.name());

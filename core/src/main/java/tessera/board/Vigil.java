@@ -16,8 +16,9 @@ import tessera.runtime.Clock;
  * <ul>
  *   <li>watchers are shown them, and the sequencer reminds their deciders;
  *   <li>the reminders ask for an abort, and a fence whose reader has vanished is released;
- *   <li>the board is <em>in doubt</em>. It may never abort by itself, as the decider may have
- *       committed, so it turns away whatever would only queue up behind the claim.
+ *   <li>every member reminds, and the board is <em>in doubt</em>. It may never abort by itself, as
+ *       the decider may have committed, so it turns away whatever would only queue up behind the
+ *       claim.
  * </ul>
  */
 final class Vigil {
@@ -69,9 +70,11 @@ final class Vigil {
       isInDoubt = true;
       shared.counters().doubts().increment();
     }
-    if (board.canTakeEdits() && board.group().isSequencer()) {
+    if (board.canTakeEdits()) {
+      // In the end every member reminds: the sequencer may be the one that cannot reach a decider.
+      int ticks = board.group().isSequencer() ? NOTICED_TICKS : DOUBT_TICKS;
       claims.all().stream()
-          .takeWhile(claim -> isOlder(claim, NOTICED_TICKS))
+          .takeWhile(claim -> isOlder(claim, ticks))
           .toList()
           .forEach(this::attend);
     }

@@ -28,6 +28,9 @@ final class Lanes {
   /** Beyond this over all peers, only {@link #CALLS} has room. */
   private static final int MAX_QUEUED_BYTES = 48 << 20;
 
+  /** Enough for one read of eight of the largest boards. */
+  private static final int MAX_QUEUED_BYTES_FOR_CUTS = 128 << 20;
+
   private final Links links;
   private final Counter queuedBytes;
   private final Map<ServerId, @Nullable Lane[]> byPeer = new HashMap<>();
@@ -47,6 +50,14 @@ final class Lanes {
   boolean hasRoom(ServerId peer, int stream) {
     return lane(peer, stream).hasRoom()
         && (stream == CALLS || queuedBytes.value() < MAX_QUEUED_BYTES);
+  }
+
+  /**
+   * The copies for a read of several boards are made at one moment, and none can be asked for
+   * again. If the first took the room of the second, that read would be refused every time.
+   */
+  boolean hasRoomForCut() {
+    return queuedBytes.value() < MAX_QUEUED_BYTES_FOR_CUTS;
   }
 
   Lane.Parcel send(ServerId peer, int stream, Message message) {

@@ -11,6 +11,7 @@ import tessera.api.Answer;
 import tessera.api.Event;
 import tessera.api.Reply;
 import tessera.api.Service;
+import tessera.api.Step;
 import tessera.base.Counter;
 import tessera.base.Member;
 import tessera.base.Metrics;
@@ -55,20 +56,26 @@ final class Responder {
   }
 
   void onAsk(Member from, Message.Ask ask) {
-    replicas.serve(ask.group(), ask.request(), reply -> tell(from, ask.call(), reply));
+    long call = ask.call();
+    boolean isStep = ask.request() instanceof Step;
+    replicas.serve(ask.group(), ask.request(), reply -> tell(from, call, isStep, reply));
   }
 
-  private void tell(Member asker, long call, Reply reply) {
+  private void tell(Member asker, long call, boolean isStep, Reply reply) {
     ServerId peer = asker.server();
     // The asker's successor numbers its calls afresh, and would take this for one of its own.
     if (!asker.equals(links.sessionWith(peer))) {
       return;
     }
     if (reply.answer() instanceof Answer.Found || reply.answer() instanceof Answer.Edits) {
-      if (lanes.hasRoom(peer, Lanes.BULK)) {
+      if (isStep ? lanes.hasRoomForCut() : lanes.hasRoom(peer, Lanes.BULK)) {
         lanes.send(peer, Lanes.BULK, new Message.Tell(call, reply));
       } else {
-        tell(asker, call, new Reply(Refusals.overloaded("too many reads are under way"), null));
+        tell(
+            asker,
+            call,
+            isStep,
+            new Reply(Refusals.overloaded("too many reads are under way"), null));
       }
     } else if (lanes.hasRoom(peer, Lanes.CALLS)) {
       lanes.send(peer, Lanes.CALLS, new Message.Tell(call, reply));

@@ -13,7 +13,8 @@ import tessera.app.StateHash;
 
 /**
  * A number, to which an edit adds one of its own; it may not fall below zero. Blanks pad an edit.
- * The edit {@code throw} makes the app throw, and {@code spoil} makes it throw half way.
+ * The edit {@code throw} makes the app throw, and {@code spoil} and {@code wreck} make it throw
+ * half way. Its holds reserve nothing.
  */
 final class TallyApp implements App {
   @Override
@@ -48,7 +49,7 @@ final class TallyApp implements App {
     @Override
     public Optional<Rejection> apply(byte[] opsJson, long seq) {
       String op = new String(opsJson, UTF_8).strip();
-      total += op.equals("spoil") ? 1_000 : 0;
+      total += op.equals("spoil") ? 1_000 : op.equals("wreck") ? -total : 0;
       long next = total + Long.parseLong(op);
       if (next < 0) {
         return Optional.of(new Rejection("negative", "there is only " + total));
@@ -59,14 +60,14 @@ final class TallyApp implements App {
 
     @Override
     public HoldAttempt hold(byte[] opsJson) {
-      long amount = Long.parseLong(new String(opsJson, UTF_8));
-      if (amount < 0) {
-        return new Rejection("unsupported", "only an addition is sure to apply");
+      Optional<Rejection> rejection = new Tally(total).apply(opsJson, 0);
+      if (rejection.isPresent()) {
+        return rejection.get();
       }
       return new Hold() {
         @Override
         public void apply(long seq) {
-          total += amount;
+          Tally.this.apply(opsJson, seq);
         }
 
         @Override

@@ -106,6 +106,23 @@ final class DoubtTest extends MoveStory {
   }
 
   @Test
+  void aHoldEndsThoughTheVotersSequencerCannotReachItsDecider() {
+    begin();
+    Submission move =
+        onceVia(D).submit(east.part(cancel(SHIP)), north.part(book(SHIP, "B1", 0, 10)));
+    runUntilHeld(north, move);
+
+    // A keeps north's token, since B and C hear it well.
+    fleet.crash(D);
+    east.roster().forEach(server -> network.cut(A, server));
+    fleet.runFor(AGES);
+
+    assertThat(north.hasSequencer(A)).isTrue();
+    assertThat(holds(north, move)).isFalse();
+    recover();
+  }
+
+  @Test
   void aHoldReachesAMemberThatLagsInASnapshot() {
     begin(Layout.of(9).withSmallSettings());
     fleet.wipe(I);

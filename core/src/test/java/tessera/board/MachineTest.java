@@ -1,0 +1,115 @@
+package tessera.board;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.board.Answers.brief;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tessera.api.Answer;
+import tessera.api.EditId;
+import tessera.api.Step;
+import tessera.group.Application;
+
+/**
+ * Board north's order, written by hand: for turns of events that take a fleet too long to reach.
+ */
+final class MachineTest {
+  private final ScriptedReplica north = ScriptedReplica.created();
+  private final long nowMillis = north.clock.wallMillis();
+
+  @Test
+  void aVoteThatWasReleasedNeverCommitsThoughAFastClockStampedItsAttempt() {
+    long fastMillis = nowMillis + Duration.ofHours(1).toMillis();
+    // An undecided hold keeps the decider from applying, and so the commitment open.
+    var inTheWay = (Answer.Voted) deliver(ask(1, "1"));
+    deliver(decide(2, nowMillis, new Vote("south", 5)));
+    deliver(remind(2, nowMillis, 5, 1));
+
+    // A resend without "at" was stamped anew, and made south hold its part again.
+    assertThat(deliver(remind(2, fastMillis, 6, 0))).isEqualTo(Answer.Verdict.RELEASE);
+    deliver(new Message.Asked(new Step.Release("north", inTheWay.timestamp())));
+    north.pass(Duration.ofMinutes(20));
+    north.applyEdits(1, "0");
+
+    assertThat(deliver(decide(2, fastMillis, new Vote("south", 6))))
+        .isInstanceOf(Answer.Confirmed.class);
+    assertThat(north.tally()).isEqualTo(1);
+    assertThat(north.board.openMultiBoardEntries()).isZero();
+  }
+
+  @Test
+  void aVoteThatItsOwnAttemptReleasedNeverCommitsEither() {
+    long fastMillis = nowMillis + Duration.ofHours(1).toMillis();
+    deliver(decide(1, nowMillis, new Vote("south", 5)));
+
+    // The attempt is told of the earlier commit, and so releases its vote. A twin shares that vote.
+    assertThat(deliver(decide(1, fastMillis, new Vote("south", 6))))
+        .isEqualTo(Answer.Verdict.commitAt(5));
+    deliver(remind(1, nowMillis, 5, 1));
+    north.pass(Duration.ofMinutes(20));
+    north.applyEdits(1, "0");
+
+    assertThat(deliver(decide(1, fastMillis, new Vote("south", 6))))
+        .isInstanceOf(Answer.Confirmed.class);
+    assertThat(north.tally()).isEqualTo(1);
+  }
+
+  @Test
+  void theLargestPartsCannotSwellASnapshotBeyondWhatALinkCarries() {
+    String largest = "1" + " ".repeat(256 << 10);
+    int held = 0;
+    while (held < 200 && deliver(ask(held + 1, largest)) instanceof Answer.Voted) {
+      held++;
+    }
+    var restored = new ScriptedReplica();
+    restored.installSnapshotOf(north);
+
+    assertThat(north.board.snapshot().length).isLessThan(17 << 20);
+    assertThat(brief(restored.board.machine().deliver(ask(999, largest), 0)))
+        .isEqualTo("aborted at 0");
+    deliver(new Message.Asked(new Step.Release("north", 1)));
+    assertThat(deliver(ask(999, largest))).isInstanceOf(Answer.Voted.class);
+  }
+
+  @Test
+  void anAppThatBreaksAHoldDoesNotStopEveryServerThatRestoresIt() {
+    north.applyEdits(1, "5");
+    var hold = (Answer.Voted) deliver(ask(1, "-5"));
+    north.applyEdits(1, "wreck");
+
+    var restored = new ScriptedReplica();
+    restored.installSnapshotOf(north);
+    var commit = new Message.Asked(new Step.Commit("north", hold.timestamp(), hold.timestamp()));
+    deliver(commit);
+    restored.deliver(commit.toBytes(), Application.NO_TICKET);
+
+    assertThat(restored.board.seq()).isEqualTo(2);
+    assertThat(restored.board.digest()).isEqualTo(north.board.digest());
+  }
+
+  private Answer deliver(Message message) {
+    return north.board.machine().deliver(message, north.position());
+  }
+
+  /** North is asked by east, which decides. */
+  private Message ask(long n, String ops) {
+    return new Message.Asked(
+        new Step.Ask("north", id(n), nowMillis, List.of("east", "north"), 1, ops.getBytes(UTF_8)));
+  }
+
+  /** North decides an edit that adds one to its tally. */
+  private static Message decide(long n, long atMillis, Vote vote) {
+    var own = new Message.Edit(id(n), atMillis, 0, 0, "1".getBytes(UTF_8));
+    return new Message.Decide(own, List.of(vote), null);
+  }
+
+  private static Message remind(long n, long atMillis, long vote, long seq) {
+    return new Message.Asked(new Step.Remind("north", id(n), atMillis, "south", vote, seq, 0));
+  }
+
+  private static EditId id(long n) {
+    return new EditId("planners", "ines", n);
+  }
+}
