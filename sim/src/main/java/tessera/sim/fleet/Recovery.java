@@ -34,7 +34,13 @@ final class Recovery {
   void await() {
     // No board may need an edit to recover, except to find out that a replica was tampered with:
     // replicas compare hashes as they work, and an idle board sends nothing.
-    await(() -> unlevel(groups().stream().filter(board -> !board.isTampered()).toList()));
+    await(
+        () ->
+            complainUnless(
+                groups().stream()
+                    .allMatch(
+                        board -> board.isTampered() || (board.isCreated() && board.isLevel())),
+                () -> "some board is not made, or not level" + diagnosis()));
     for (SimulatedBoard board : fleet.boards()) {
       await(
           () ->
@@ -72,8 +78,8 @@ final class Recovery {
     }
   }
 
-  private static Optional<String> unlevel(List<SimulatedBoard> boards) {
-    for (SimulatedBoard board : boards) {
+  private Optional<String> fleetsComplaint() {
+    for (SimulatedBoard board : groups()) {
       if (!board.isCreated()) {
         return Optional.of(
             board + " is not made: " + board.creation() + "; " + board.describeReplicas());
@@ -82,14 +88,7 @@ final class Recovery {
         return Optional.of(board + " is not level: " + board.describeReplicas());
       }
     }
-    return Optional.empty();
-  }
 
-  private Optional<String> fleetsComplaint() {
-    return unlevel(groups()).or(this::unready);
-  }
-
-  private Optional<String> unready() {
     return fleet.servers().stream()
         .filter(server -> !server.service().isReady())
         .findFirst()

@@ -82,6 +82,6 @@ final class SimulatedFleetTest {
     assertThatThrownBy(fleet::settle)
         .isInstanceOf(SimulationFailure.class)
         .hasMessageContainingAll(
-            "the fleet recovers", "north-quay takes no edit", "wipe B", "CATCHING_UP");
+            "the fleet recovers", "north-quay is not level", "wipe B", "CATCHING_UP");
   }
 }
