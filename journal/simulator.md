@@ -89,3 +89,14 @@ worse than one old disk, so it takes five replicas and an old disk as well. With
 coordinator still drops a reporter that it suspects,
 so the whole story (a report, a wipe, a flush into an earlier view, a confirmed edit,
 the other reports) must fit into the few hundred milliseconds before that. Those need scenarios.
+
+## A wrong state that won the vote
+
+A later seed tampered with one replica of three. A second saw the mismatch and stopped giving snapshots,
+so the third, which lagged, got one from the first, a millisecond before the audit's call reached it. The
+two then outvoted the only right copy. A replica's standing now says that it awaits an audit, and until
+that is settled its peers give the log's tail instead of a snapshot
+(`OrderingTest.aStateThatAnotherMemberDoubtsIsNotCopiedToTheMemberThatMustJudgeIt`).
+
+This narrows the hole and does not close it. A replica whose state is wrong, and has not yet been compared
+with any other, can still give it away. Closing that needs a second member to vouch for each snapshot's digest.

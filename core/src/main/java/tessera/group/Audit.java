@@ -65,6 +65,10 @@ final class Audit {
     return finding != Finding.SOUND;
   }
 
+  boolean isDisputed() {
+    return finding == Finding.IN_DOUBT;
+  }
+
   boolean hasDiverged() {
     return finding == Finding.DIVERGED;
   }
@@ -95,7 +99,7 @@ final class Audit {
         LOG.warn(
             "Group {} differs from a peer's copy, and is not served until a majority vouches for it",
             id.number());
-        finding = Finding.IN_DOUBT;
+        conclude(Finding.IN_DOUBT);
         nextCallNanos = 0;
       }
     }
@@ -126,7 +130,7 @@ final class Audit {
       counters.rebuilt.increment();
       LOG.warn("Group {} was rebuilt from a peer's snapshot", id.number());
     }
-    finding = Finding.SOUND;
+    conclude(Finding.SOUND);
     callPosition = 0;
   }
 
@@ -143,18 +147,25 @@ final class Audit {
 
   private void judge() {
     if (hasMajority(digestAtCall)) {
-      finding = Finding.SOUND;
+      conclude(Finding.SOUND);
     } else if (testimony.values().stream().anyMatch(this::hasMajority)) {
-      finding = Finding.DIVERGED;
-      waker.wake(); // The rebuild begins in the next step, and an idle group would take none.
+      conclude(Finding.DIVERGED);
       counters.diverged.increment();
       LOG.error(
           "GROUP {} HAS DIVERGED from its majority at position {}, and will be rebuilt",
           id.number(),
           callPosition);
     } else if (testimony.values().stream().anyMatch(digest -> digest != digestAtCall)) {
-      finding = Finding.IN_DOUBT;
+      conclude(Finding.IN_DOUBT);
       nextCallNanos = waker.nowNanos() + CALL_AGAIN_NANOS;
+    }
+  }
+
+  /** Peers are told, and a rebuild begins, in the next step. An idle group would take none. */
+  private void conclude(Finding next) {
+    if (finding != next) {
+      finding = next;
+      waker.wake();
     }
   }
 

@@ -74,7 +74,7 @@ final class Delivery {
 
   /** Whether this state differs from a peer's, and no majority has yet said which is right. */
   boolean isDisputed() {
-    return audit.isInDoubt() && !audit.hasDiverged();
+    return audit.isDisputed();
   }
 
   boolean needsSnapshot() {

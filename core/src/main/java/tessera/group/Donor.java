@@ -3,15 +3,18 @@ package tessera.group;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import tessera.group.TransferMessage.Fetch.Need;
 
 /** Answers fetches: with the log's tail where it can, and else with a snapshot in chunks. */
 final class Donor {
+  private final Peers peers;
   private final Transcript transcript;
   private final Delivery delivery;
   private final GroupSettings settings;
 
-  Donor(Transcript transcript, Delivery delivery, GroupSettings settings) {
+  Donor(Peers peers, Transcript transcript, Delivery delivery, GroupSettings settings) {
+    this.peers = peers;
     this.transcript = transcript;
     this.delivery = delivery;
     this.settings = settings;
@@ -27,7 +30,7 @@ final class Donor {
       peer.donate(fetch, List.of(new TransferMessage.Unavailable(fetch.id())));
     } else if (fetch.need() == Need.SNAPSHOT
         || !transcript.keeps(fetch.after() + 1)
-        || (fetch.need() == Need.ANYTHING && prefersSnapshot(delivered - fetch.after()))) {
+        || (fetch.need() == Need.ANYTHING && prefersSnapshot(peer, delivered - fetch.after()))) {
       donateSnapshot(peer, fetch);
     } else {
       transcript.read(
@@ -47,15 +50,26 @@ final class Donor {
   }
 
   /** Two members in doubt need the third to catch up and testify, however long its tail. */
-  private boolean prefersSnapshot(long tailEntries) {
-    return tailEntries > settings.longestTail() && delivery.canGiveSnapshot();
+  private boolean prefersSnapshot(Peer asker, long tailEntries) {
+    return tailEntries > settings.longestTail()
+        && delivery.canGiveSnapshot()
+        && !wouldSwayAudit(asker);
+  }
+
+  /**
+   * The digest that another member has found wrong may be this one's, and a copy of it would give
+   * that digest a majority. An asker that is itself in doubt is served, or two such would block
+   * each other.
+   */
+  private boolean wouldSwayAudit(Peer asker) {
+    return !asker.standing().isDisputed()
+        && !peers.othersAlive(other -> other.standing().isDisputed()).isEmpty();
   }
 
   private void donateSnapshot(Peer peer, TransferMessage.Fetch fetch) {
     peer.donate(
         fetch,
-        delivery
-            .snapshot()
+        (wouldSwayAudit(peer) ? Optional.<Snapshot>empty() : delivery.snapshot())
             .map(snapshot -> chunks(fetch.id(), snapshot.toBytes()))
             .orElse(List.of(new TransferMessage.Unavailable(fetch.id()))));
   }

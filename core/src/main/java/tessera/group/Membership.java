@@ -108,6 +108,7 @@ final class Membership implements Phase.Next {
             phase.mood(),
             phase instanceof Working working ? working.start() : null,
             logged.view().number(),
-            new QuorumRule.Witness(credentials.trust(), logged.hasMessages())));
+            new QuorumRule.Witness(credentials.trust(), logged.hasMessages()),
+            holdings.audit().isDisputed()));
   }
 }

@@ -56,7 +56,7 @@ final class Replica implements Group {
     this.application = host.open(this);
     this.audit = new Audit(id, peers, application, transcript, outbox, site.counters(), waker);
     this.delivery = new Delivery(application, transcript, outbox, audit, site);
-    this.donor = new Donor(transcript, delivery, site.settings());
+    this.donor = new Donor(peers, transcript, delivery, site.settings());
     this.fetcher = new Fetcher(transcript, credentials, delivery, site, waker);
     this.membership =
         new Membership(

@@ -11,6 +11,7 @@ import tessera.base.Encoder;
  *
  * @param workingIn the view that the replica has logged and is not wedged in, if any
  * @param lastView the view of its last entry
+ * @param isDisputed it has seen two digests differ, and does not yet know which is right
  */
 record Standing(
     Roster roster,
@@ -18,7 +19,8 @@ record Standing(
     Mood mood,
     Entry.@Nullable ViewStart workingIn,
     long lastView,
-    QuorumRule.Witness witness)
+    QuorumRule.Witness witness,
+    boolean isDisputed)
     implements GroupMessage {
   static final int TAG = 0;
 
@@ -55,13 +57,14 @@ record Standing(
         in.choice(MOODS),
         in.flag() && Entry.read(in) instanceof Entry.ViewStart start ? start : null,
         in.number(),
-        QuorumRule.Witness.read(in));
+        QuorumRule.Witness.read(in),
+        in.flag());
   }
 
   /** What is assumed of a replica that has not spoken yet. */
   static Standing unheard(Roster roster) {
     return new Standing(
-        roster, 0, Mood.CHANGING, null, 0, new QuorumRule.Witness(Trust.NONE, true));
+        roster, 0, Mood.CHANGING, null, 0, new QuorumRule.Witness(Trust.NONE, true), false);
   }
 
   /** The number of the view that it works in, or 0. */
@@ -77,5 +80,6 @@ record Standing(
       workingIn.write(out);
     }
     witness.write(out.number(lastView));
+    out.flag(isDisputed);
   }
 }

@@ -19,7 +19,8 @@ final class GroupMessageTest {
   private static final QuorumRule.Witness WITNESS = new QuorumRule.Witness(Trust.INTACT, true);
   private static final List<GroupMessage> ONE_OF_EACH =
       List.of(
-          new Standing(new Roster(List.of(SERVER)), 11, Standing.Mood.CONTENT, START, 9, WITNESS),
+          new Standing(
+              new Roster(List.of(SERVER)), 11, Standing.Mood.CONTENT, START, 9, WITNESS, true),
           new ChangeMessage.Propose(12),
           new ChangeMessage.Report(12, new Point(9, 400), true, WITNESS),
           new ChangeMessage.Recheck(12, 2),

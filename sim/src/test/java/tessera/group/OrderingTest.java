@@ -173,6 +173,31 @@ final class OrderingTest extends Story {
   }
 
   @Test
+  void aStateThatAnotherMemberDoubtsIsNotCopiedToTheMemberThatMustJudgeIt() {
+    begin(THREE.withSmallSettings());
+    fleet.wipe(F);
+    confirmManyVia(D, 40);
+    // With two edits in flight, E has sent its last digest before D's goes wrong, and so notices
+    // alone.
+    submitVia(D);
+    fleet.runFor(Duration.ofNanos(100_000));
+    submitVia(D);
+    fleet.runUntil(() -> board.on(D).seq() > 40);
+    board.on(D).replica().tamper();
+    fleet.runUntil(() -> board.on(E).status() == Group.Status.DIVERGED);
+    assertThat(board.on(D).status()).isEqualTo(Group.Status.MEMBER);
+
+    // E's call cannot be delivered until F has caught up, and F hears only D.
+    fleet.server(E).stallDisk(true);
+    network.cut(E, F);
+    fleet.restart(F);
+    fleet.runUntil(() -> board.isOn(F) && board.on(F).seq() >= 40);
+
+    assertThat(board.on(F).replica().isTampered()).isFalse();
+    recover();
+  }
+
+  @Test
   void aSequencerThatDivergesIsOutvotedLikeAnyOther() {
     begin(THREE);
     board.on(D).replica().tamper();

@@ -88,7 +88,6 @@ final class Recovery {
         return Optional.of(board + " is not level: " + board.describeReplicas());
       }
     }
-
     return fleet.servers().stream()
         .filter(server -> !server.service().isReady())
         .findFirst()
