@@ -37,7 +37,7 @@ final class Options {
   @Option(
       names = "--threads",
       paramLabel = "N",
-      description = "The generator's; one per 12,500 edits/s by default.")
+      description = "The generator's; one per 5,000 edits/s by default, up to half the cores.")
   @Nullable Integer threads;
 
   @Option(

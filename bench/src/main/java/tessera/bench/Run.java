@@ -32,8 +32,8 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** One load machine's run, from making boards to checking what became of them. */
 final class Run {
-  /** About half of what a thread can carry, since a full one is late. */
-  private static final double EDITS_PER_THREAD = 12_500;
+  /** About half of what a thread carries against real servers, since a full one is late. */
+  private static final double EDITS_PER_THREAD = 5_000;
 
   /** A large fleet's metrics are read less often than every second, to keep to this. */
   private static final int MAX_SCRAPES_PER_SECOND = 50;
@@ -115,7 +115,7 @@ final class Run {
     int usual =
         Math.min(
             (int) Math.ceil(Math.rint(layout.rate()) / EDITS_PER_THREAD),
-            Runtime.getRuntime().availableProcessors());
+            Runtime.getRuntime().availableProcessors() / 2);
     return Math.max(
         1, Math.min(options.threads != null ? options.threads : usual, layout.ports() / 2));
   }
