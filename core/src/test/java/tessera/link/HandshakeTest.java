@@ -132,10 +132,13 @@ final class HandshakeTest {
 
     // No incumbent can contest the name now, so only the memory of its session keeps it out.
     network.kill(twin);
+    long turnedAway = a.metric("datagrams_dropped_superseded_total");
     b.send(a, 0, MESSAGE);
     network.runMillis(10_000);
 
     assertThat(a.sessions).containsExactly(b.member, twin.member);
+    assertThat(a.received).hasSize(2);
+    assertThat(a.metric("datagrams_dropped_superseded_total")).isGreaterThan(turnedAway);
   }
 
   @Test

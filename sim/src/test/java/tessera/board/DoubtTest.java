@@ -1,6 +1,7 @@
 package tessera.board;
 
 import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.Ops.book;
 import static tessera.sim.fleet.Ops.cancel;
@@ -65,6 +66,21 @@ final class DoubtTest extends MoveStory {
     fleet.runFor(AGES);
     assertThat(answerTo(onceVia(A).readCut(north, yard))).isInstanceOf(Answer.Cut.class);
     assertThat(north.roster()).allMatch(server -> fleet.server(server).count(DOUBTS) == 0);
+    recover();
+  }
+
+  @Test
+  void aMoveAcrossAPartitionIsAbortedOnItsDecidersSideAndRefusedOnTheOther() {
+    begin();
+    fleet.isolate(D, E, F);
+    fleet.runFor(ofSeconds(2));
+
+    var there = onceVia(D).withTimeout(ofSeconds(5)).submit(east.part(), west.part());
+    var here = onceVia(G).withTimeout(ofSeconds(5)).submit(east.part(), west.part());
+    fleet.runFor(ofSeconds(2));
+
+    assertThat(there.isRejectedAs("aborted")).isTrue();
+    assertThat(here.answers()).singleElement().isInstanceOf(Answer.Refused.class);
     recover();
   }
 

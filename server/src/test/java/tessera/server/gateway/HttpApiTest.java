@@ -50,7 +50,7 @@ final class HttpApiTest {
     assertThat(edit.parts()).extracting(Request.Part::board).containsExactly("north", "north2");
     assertThat(new String(edit.parts().get(0).opsJson(), UTF_8))
         .isEqualTo("[{\"note\":\"é \\\" \\\\\",\"x\":1.50}]");
-    assertThat(server.lastTimeoutMillis).isLessThan(5_000);
+    assertThat(server.lastTimeoutMillis).isLessThanOrEqualTo(4_750);
   }
 
   @ParameterizedTest

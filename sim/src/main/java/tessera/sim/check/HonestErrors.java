@@ -98,14 +98,26 @@ public final class HonestErrors implements Observer {
     }
   }
 
+  /** Whether a board may by now turn the edit away as {@code settled} or {@code expired}. */
+  boolean mayBeStale(Request.Edit edit) {
+    return isSettled(edit) || mayHaveExpired(edit);
+  }
+
+  private boolean isSettled(Request.Edit edit) {
+    return edit.n() <= settledByClient.getOrDefault(edit.client(), 0L);
+  }
+
+  private boolean mayHaveExpired(Request.Edit edit) {
+    return edit.atMillis() + REMEMBERED_MILLIS <= millisAt(nanos.getAsLong()) + fastestClockMillis;
+  }
+
   private boolean isDeserved(Call call, Answer.Invalid.Reason reason, Set<String> boards) {
     if (call.request() instanceof Request.Edit edit) {
       return switch (reason) {
         case NO_SUCH_BOARD ->
             edit.parts().stream().anyMatch(part -> !boards.contains(part.board()));
-        case SETTLED -> edit.n() <= settledByClient.getOrDefault(edit.client(), 0L);
-        case EXPIRED ->
-            edit.atMillis() + REMEMBERED_MILLIS <= millisAt(nanos.getAsLong()) + fastestClockMillis;
+        case SETTLED -> isSettled(edit);
+        case EXPIRED -> mayHaveExpired(edit);
         case MALFORMED ->
             edit.atMillis() - AHEAD_MILLIS >= millisAt(call.sentNanos()) + slowestClockMillis;
         default -> false;

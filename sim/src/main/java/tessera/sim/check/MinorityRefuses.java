@@ -6,15 +6,17 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import tessera.api.Answer;
 import tessera.api.Request;
 import tessera.base.ServerId;
 import tessera.group.Roster;
 
 /**
- * Promise 5, seen from outside: a side without a board's majority settles no new edit, and from two
- * seconds into the partition refuses each one outright. With the majorities of only some of an
- * edit's boards, it may also reject the edit: as aborted, or for what one of those boards says.
+ * Promise 5, seen from outside: a side without a board's majority settles no new edit, however
+ * often it is sent, and from two seconds into the partition refuses each one outright. With the
+ * majorities of only some of an edit's boards, it may also reject the edit: as aborted, or for what
+ * one of those boards says.
  */
 final class MinorityRefuses implements Observer {
   private static final String PROMISE = "promise 5, the minority side refuses edits";
@@ -25,15 +27,22 @@ final class MinorityRefuses implements Observer {
 
   private final Witness witness;
   private final LongSupplier nanos;
+  private final Predicate<Request.Edit> mayBeStale;
   private final Set<Tag> everSent = new HashSet<>();
-  private final Set<Integer> callsToMinority = new HashSet<>();
-  private final Set<Integer> callsAstride = new HashSet<>();
+
+  /** An older edit may rightly have an outcome on either side, and is not judged. */
+  private final Set<Tag> newEdits = new HashSet<>();
+
+  /** A resend may wait for an earlier attempt, so only a first one has to be refused. */
+  private final Set<Integer> firstAttempts = new HashSet<>();
+
   private List<ServerId> side = List.of();
   private long sinceNanos;
 
-  MinorityRefuses(Witness witness, LongSupplier nanos) {
+  MinorityRefuses(Witness witness, LongSupplier nanos, Predicate<Request.Edit> mayBeStale) {
     this.witness = witness;
     this.nanos = nanos;
+    this.mayBeStale = mayBeStale;
   }
 
   @Override
@@ -45,62 +54,69 @@ final class MinorityRefuses implements Observer {
   @Override
   public void onFault(String what) {
     side = List.of();
-    callsToMinority.clear();
-    callsAstride.clear();
+    newEdits.clear();
+    firstAttempts.clear();
   }
 
   @Override
   public void onSent(Call call) {
-    if (call.request() instanceof Request.Edit edit) {
-      // A copy that went through the majority may rightly have an outcome, so only firsts count.
-      boolean first = everSent.add(Tag.of(edit));
-      if (first && !side.isEmpty()) {
-        long lacking =
-            edit.parts().stream()
-                .filter(part -> lacksMajority(call.server(), part.board()))
-                .count();
-        if (lacking > 0) {
-          (lacking == edit.parts().size() ? callsToMinority : callsAstride).add(call.id());
-        }
-      }
+    if (call.request() instanceof Request.Edit edit
+        && everSent.add(Tag.of(edit))
+        && !side.isEmpty()) {
+      newEdits.add(Tag.of(edit));
+      firstAttempts.add(call.id());
     }
   }
 
   @Override
   public void onAnswered(Call call, Answer answer) {
-    if (callsAstride.remove(call.id())) {
-      boolean judgedAcross =
-          answer instanceof Answer.Confirmed
-              || (answer instanceof Answer.Rejected rejected
-                  && !rejected.reason().equals("aborted")
-                  && lacksMajority(call.server(), rejected.board()));
-      require(!judgedAcross, PROMISE, "%s got %s while %s was cut off", call, answer, side);
-    } else if (callsToMinority.remove(call.id())) {
-      long intoNanos = call.sentNanos() - sinceNanos;
+    if (call.request() instanceof Request.Edit edit && newEdits.contains(Tag.of(edit))) {
       require(
-          answer instanceof Answer.Refused
-              || answer instanceof Answer.Invalid
-              || (answer instanceof Answer.Unknown
-                  && (intoNanos < NOTICED_WITHIN_NANOS || ranOutOnItsWay(call))),
+          isAllowed(call, edit, answer),
           PROMISE,
           "%s, sent %d ms after %s was cut off, got %s",
           call,
-          intoNanos / 1_000_000,
+          (call.sentNanos() - sinceNanos) / 1_000_000,
           side,
           answer);
     }
   }
 
+  private boolean isAllowed(Call call, Request.Edit edit, Answer answer) {
+    List<String> lacking =
+        Witness.boardsOf(edit).stream()
+            .filter(board -> lacksMajority(call.server(), board))
+            .toList();
+    if (lacking.isEmpty() || answer instanceof Answer.Refused || answer instanceof Answer.Invalid) {
+      return true;
+    }
+    boolean isAstride = lacking.size() < edit.parts().size();
+    if (answer instanceof Answer.Rejected rejected) {
+      return isAstride
+          && (rejected.reason().equals("aborted") || !lacking.contains(rejected.board()));
+    }
+    return answer instanceof Answer.Unknown
+        && (!firstAttempts.contains(call.id())
+            || call.sentNanos() - sinceNanos < NOTICED_WITHIN_NANOS
+            || (isAstride ? wasCutShort(call, edit) : ranOutOnItsWay(call, edit)));
+  }
+
+  /** A decider on this side waits for the other's vote, and the edit may not last until it ends. */
+  private boolean wasCutShort(Call call, Request.Edit edit) {
+    return ranOutWithin(NOTICED_WITHIN_NANOS, call) || mayBeStale.test(edit);
+  }
+
   /** Only an edit that was passed to another server, and then ran out of time, is excused. */
-  private boolean ranOutOnItsWay(Call call) {
+  private boolean ranOutOnItsWay(Call call, Request.Edit edit) {
+    return ranOutWithin(ASKED_WITHIN_NANOS, call)
+        && edit.parts().stream()
+            .flatMap(part -> rosterOf(part.board()).stream())
+            .anyMatch(other -> !other.equals(call.server()) && areOnOneSide(other, call.server()));
+  }
+
+  private boolean ranOutWithin(long limitNanos, Call call) {
     long waitedNanos = nanos.getAsLong() - call.sentNanos();
-    return call.timeoutNanos() < ASKED_WITHIN_NANOS
-        && waitedNanos >= call.timeoutNanos() * 9 / 10
-        && ((Request.Edit) call.request())
-            .parts().stream()
-                .flatMap(part -> rosterOf(part.board()).stream())
-                .anyMatch(
-                    other -> !other.equals(call.server()) && areOnOneSide(other, call.server()));
+    return call.timeoutNanos() < limitNanos && waitedNanos >= call.timeoutNanos() * 9 / 10;
   }
 
   private boolean lacksMajority(ServerId server, String board) {

@@ -9,6 +9,7 @@ public final class Promises {
 
   /** The witness and those who judge by it, in the order in which they must be told of events. */
   public static List<Observer> checkers(Witness witness, LongSupplier nanos) {
+    var errors = new HonestErrors(witness, nanos);
     return List.of(
         new OneOrder(),
         new NoDuplicates(),
@@ -18,7 +19,7 @@ public final class Promises {
         witness,
         new ConfirmedEditsAreDurable(),
         new CatchUpFirst(),
-        new MinorityRefuses(witness, nanos),
+        new MinorityRefuses(witness, nanos, errors::mayBeStale),
         new ExactlyOnce(witness),
         new AllOrNone(witness),
         new NoCycle(witness),
@@ -27,7 +28,7 @@ public final class Promises {
         new TrueHolds(witness),
         new TrueAnswers(witness),
         new GaplessWatches(),
-        new HonestErrors(witness, nanos),
+        errors,
         new TimelyAnswers(nanos));
   }
 }

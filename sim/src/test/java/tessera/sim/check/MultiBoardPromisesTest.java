@@ -256,6 +256,27 @@ final class MultiBoardPromisesTest {
         () -> answer(edit, new Answer.Confirmed(Map.of(NORTH, 1L, WEST, 1L))));
   }
 
+  @Test
+  void aReasonFromABoardOnTheOtherSideOfAPartition() {
+    record.tell(checker -> checker.onIsolated(List.of(A, B)));
+    caughtBy(MinorityRefuses.class, () -> answer(send(NORTH, WEST), rejected(WEST, "missing")));
+  }
+
+  @Test
+  void abortedOnASideWithNoneOfTheEditsMajorities() {
+    record.tell(checker -> checker.onIsolated(List.of(A)));
+    caughtBy(MinorityRefuses.class, () -> answer(send(NORTH, WEST), rejected(NORTH, "aborted")));
+  }
+
+  @Test
+  void anEditAstrideAPartitionThatIsNeitherRefusedNorAborted() {
+    record.tell(checker -> checker.onIsolated(List.of(A, B)));
+    record.pass(2_000);
+    var edit = send(NORTH, WEST);
+    record.pass(Forgery.TIMEOUT_MILLIS);
+    caughtBy(MinorityRefuses.class, () -> answer(edit, new Answer.Unknown("")));
+  }
+
   private void makeBoard(String board, ServerId... roster) {
     var copy = new Copy(C, 1, new GroupId(copies.size() + 1), new Roster(List.of(roster)));
     copies.put(board, copy);

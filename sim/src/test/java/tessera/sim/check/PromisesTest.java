@@ -131,6 +131,13 @@ final class PromisesTest {
   }
 
   @Test
+  void aMinorityThatConfirmsAResendOfAnEditFromAfterTheCut() {
+    record.tell(checker -> checker.onIsolated(List.of(A, B)));
+    var edit = record.confirm(1);
+    caughtBy(MinorityRefuses.class, () -> record.answer(record.send(C, edit), confirmed(1)));
+  }
+
+  @Test
   void aLoneServerThatBlamesAShortTimeout() {
     record.tell(checker -> checker.onIsolated(List.of(A, B)));
     record.pass(2_000);

@@ -84,4 +84,12 @@ final class SimulatedFleetTest {
         .hasMessageContainingAll(
             "the fleet recovers", "north-quay is not level", "wipe B", "CATCHING_UP");
   }
+
+  @Test
+  void aBoardThatIsLevelButTakesNoEditHasNotRecovered() {
+    fleet.settle();
+    fleet.servers().forEach(server -> server.stallDisk(true));
+
+    assertThatThrownBy(fleet::settle).hasMessageContaining("north-quay takes no edit");
+  }
 }
