@@ -32,4 +32,5 @@ Three more runs, with the machine starved (load average 80 to 90), took 32 to 35
 requests had to be sent again because the directory had stalled, and a few foundings were given up.
 In two of the four wipes made then, the server was not ready after 40 s. In the one that we looked
 into, the boards that we sampled were stalled on all their other members too, at views 19 and 20:
-changing thousands of views at once can feed on itself when servers lack CPU. That is not solved here.
+changing thousands of views at once can feed on itself when servers lack CPU. That was
+taken up next, in [flush-storms.md](flush-storms.md).

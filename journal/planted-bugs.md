@@ -3,32 +3,35 @@
 ## The problem
 
 A simulator that passes says little until it is known to fail. So `sim/bugs` holds bugs as patches,
-fourteen in the group layer and ten in multi-board edits, and `sim/bugs/run` plants each in a copy of the tree and runs random seeds from 1 on, until
-five have failed. Patches, and not flags, keep them out of production code; a test sees that they
-still apply.
+fourteen in the group layer and ten in multi-board edits, and `sim/bugs/run` plants each in a copy of
+the tree and runs random seeds from 1 on, until five have failed. Patches, and not flags, keep them
+out of production code; a test sees that they still apply.
 
 ## Results
 
-The random simulator catches all fourteen. Any change to the core or the faults moves the seeds,
-and five failures give only a rough share. The last column counts how many of the group layer's 64
-named scenarios fail too.
+The random simulator catches all twenty-four; the group layer's come first. Any change to the core or
+the faults moves the seeds, and five failures give only a rough share. The last column counts how many
+of the group layer's 72 named scenarios fail too.
 
 | Bug | First seed | Seeds failing | First caught by | Scenarios |
 | --- | ---: | ---: | --- | ---: |
-| `ack-before-sync` | 1 | 5 of 8 | promise 1 | 55 |
-| `read-without-round` | 1 | 5 of 9 | linearizability | 2 |
-| `serve-before-catching-up` | 1 | 5 of 9 | promise 6 | 18 |
-| `snapshot-forgets-outcomes` | 1 | 5 of 22 | promise 2 | 1 |
-| `keep-stale-suffix` | 5 | 5 of 27 | promise 2 | 6 |
-| `majority-of-view` | 5 | 5 of 37 | promise 1 | 3 |
-| `trust-restarted-disk` | 21 | 5 of 69 | promise 2 | 7 |
-| `resend-after-pass` | 55 | 5 of 124 | at most one delivery | 1 |
-| `ack-while-wedged` | 87 | 5 of 420 | promise 2 | 1 |
-| `count-empty-disk` | 169 | 5 of 705 | promise 2 | 3 |
-| `cut-by-position` | 63 | 5 of 706 | recovery | 1 |
-| `report-before-sync` | 91 | 5 of 877 | recovery | 2 |
-| `skip-recheck` | 225 | 5 of 918 | recovery | 2 |
-| `ignore-damage` | 597 | 5 of 5,344 | promise 2 | 1 |
+| `ack-before-sync` | 1 | 5 of 12 | promise 1 | 63 |
+| `serve-before-catching-up` | 1 | 5 of 12 | promise 6 | 20 |
+| `read-without-round` | 2 | 5 of 16 | half a move | 2 |
+| `keep-stale-suffix` | 2 | 5 of 17 | a server stops | 6 |
+| `majority-of-view` | 5 | 5 of 52 | promise 1 | 2 |
+| `snapshot-forgets-outcomes` | 1 | 5 of 52 | two effects or outcomes of one edit | 1 |
+| `trust-restarted-disk` | 3 | 5 of 53 | promise 2 | 8 |
+| `resend-after-pass` | 3 | 5 of 68 | at most one delivery | 1 |
+| `ack-while-wedged` | 25 | 5 of 241 | promise 2 | 1 |
+| `cut-by-position` | 174 | 5 of 421 | promise 2 | 1 |
+| `count-empty-disk` | 399 | 5 of 706 | promise 2 | 3 |
+| `skip-recheck` | 205 | 5 of 2,247 | recovery | 2 |
+| `report-before-sync` | 1,375 | 5 of 4,969 | recovery | 2 |
+| `ignore-damage` | 597 | 5 of 5,674 | promise 2 | 1 |
+
+The rarest fail about one seed in a thousand, so the 3,000 seeds of a build can miss one of
+that kind. Every bug also fails at least one scenario.
 
 A wrong cut often shows as a board that never recovers, not as a lost edit: a member refuses to
 drop an entry that it knows is safe, and so can never join the view that left it out.
@@ -38,7 +41,7 @@ drop an entry that it knows is safe, and so can never join the view that left it
 **`ignore-damage`: 0 of 1,500 seeds.** A flipped bit was counted as the group's one old disk, and a
 damaged disk that passes for intact is no worse than that. It takes a second bad disk, so five
 members. `Amnesia` has a bare majority confirm edits, spoils as many of its disks as the assumption
-allows, and cuts off the one that remembers. This is still the hardest bug to catch.
+allows, and cuts off the one that remembers. This is still the rarest catch.
 
 **`report-before-sync` and `skip-recheck`: 0 of 3,000**, even with a first plot aimed at them. Both
 need five members, a proposal that only some hear, reporters that forget, and a rival view of a
@@ -65,20 +68,20 @@ planted. It now flips one, among the edits. Running the scenarios against the bu
 
 ## Edits on several boards
 
-Only even seeds have such edits. The last column is out of the 140 scenarios in `tessera.board`.
+Only even seeds have such edits. The last column is out of the 143 scenarios in `tessera.board`.
 
 | Bug | First seed | Seeds failing | First caught by | Scenarios |
 | --- | ---: | ---: | --- | ---: |
-| `read-past-holds` | 2 | 5 of 13 | half a move | 6 |
-| `snapshot-forgets-holds` | 2 | 5 of 17 | replicas differ in their holds | 2 |
-| `apply-out-of-turn` | 2 | 5 of 20 | a cycle | 2 |
-| `fence-at-own-vote` | 2 | 5 of 21 | half a move | 1 |
-| `snapshot-forgets-commits` | 4 | 5 of 36 | a server stops | 1 |
-| `commit-leaves-clock` | 4 | 5 of 48 | a read is not a cut | 1 |
-| `voter-aborts-alone` | 10 | 5 of 238 | half a move | 22 |
-| `forget-abort` | 48 | 5 of 319 | half a move | 1 |
-| `commit-any-vote` | 198 | 5 of 1,120 | an edit applied twice | 1 |
-| `fence-past-holds` | 150 | 5 of 1,610 | half a move | 2 |
+| `snapshot-forgets-commits` | 2 | 5 of 20 | a server stops | 1 |
+| `read-past-holds` | 2 | 5 of 21 | half a move | 2 |
+| `snapshot-forgets-holds` | 2 | 5 of 22 | replicas differ in their holds | 2 |
+| `apply-out-of-turn` | 2 | 5 of 24 | a cycle | 1 |
+| `fence-at-own-vote` | 10 | 5 of 28 | a read is not a cut | 1 |
+| `commit-leaves-clock` | 10 | 5 of 32 | a read is not a cut | 1 |
+| `forget-abort` | 72 | 5 of 200 | half a move | 1 |
+| `voter-aborts-alone` | 12 | 5 of 202 | recovery | 22 |
+| `commit-any-vote` | 12 | 5 of 915 | two effects or outcomes of one edit | 1 |
+| `fence-past-holds` | 58 | 5 of 2,983 | half a move | 2 |
 
 **`fence-past-holds`: 0 of 4,000 at first.** The reads that were aimed at a move took in all of its
 boards, and the timestamps alone put such a read behind it. The wait matters only when the board

@@ -39,5 +39,6 @@ on a 32-core machine that was busy with other work. They show that it works, not
 **What failed.** In the last case turns took up to 765 ms, servers suspected each other, and a
 profile showed no hot spot. We guessed that admitting fewer requests after a slow turn would help: 32
 in place of 512. It did not (30% and 35% confirmed, against 37% and 41%, on a machine whose load rose
-from run to run), as the time went to datagrams and `endTurn`, not to admission. It was taken out. Cold
-servers without enough CPU remain an open problem.
+from run to run), as the time went to datagrams and `endTurn`, not to admission. It was taken out. Long turns
+and the suspicions that they bred were later dealt with in [flush-storms.md](flush-storms.md), but these runs
+were not repeated for it.

@@ -15,11 +15,13 @@ idea of whose turn it is.
 that it names. `held` must collide with one of those holds in a model of its own, `Reach`.
 `aborted` is checked only loosely: never for one board, and never in a fleet at rest.
 
-**Odd seeds have no moves,** and draw just what they drew before. Even ones have 2 to 8 boards,
+**Odd seeds have no moves,** so that they stay as dense with other faults. Even ones have 2 to 8 boards,
 mostly on different servers, and `Interception` strikes just after a step of a move.
 
 **A partition's rule had to be split.** A side that has none of an edit's majorities must refuse it,
-as before. A side that has only some may already have asked a board, and so may also reject it.
+as before. A side that has only some may already have asked a board, and so may also reject it. At
+first that rule let any `unknown` pass. From 2 s on it now needs a timeout of under 2 s that ran out, or
+an edit that expired meanwhile; and the resends of an edit that is newer than the cut are judged too.
 
 ## What it found
 
@@ -38,8 +40,8 @@ And in the audit of replicas' states, each in 1 of 30,000 seeds:
 
 - **A member that disagreed with a tampered one, and lagged, took that one's snapshot.** Two of four
   were then wrong, and no majority was left. A member in a dispute now asks for entries. One that
-  has not yet seen a mismatch can still copy a wrong state; only a second member's digest of the
-  snapshot would prevent that.
+  has seen no mismatch could still copy a wrong state; [simulator.md](simulator.md) ends with how far
+  that has been closed.
 - **A dispute outlasted the log.** The member that could settle it was paused for minutes, the
   others let their old entries go, and none may give a snapshot while in doubt. They now decline
   to checkpoint while the disk has room, at the price of pinning the server's segments.

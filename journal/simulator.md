@@ -45,10 +45,10 @@ None was a wrong answer. Of the first 1,000 seeds 30 failed, and after the first
 
 Three were the simulator's own mistakes. A client with a 1 ms timeout retried a read from disk for
 ever. A minority was blamed for `unknown` when that timeout ended first. And divergence was expected
-to be found on an idle board, which sends nothing; boards now take an edit before they are compared.
-All three remedies were wider than they had to be, and were narrowed later. A 1 ms attempt is now resent,
-with an ordinary timeout. `unknown` is excused only if that time really ran out, on a server that had
-another replica to ask. And only a board that was tampered with may need an edit to recover.
+to be found on an idle board, which sends nothing. Our first remedies were wider than they had to be,
+and were narrowed later. A 1 ms attempt is now resent, with an ordinary timeout. `unknown` is excused
+only if that time really ran out, on a server that had another replica to ask. And only a board that
+was tampered with may need an edit to recover.
 
 After these, seeds 1 to 20,000 passed (with every flip still counted as an old disk), and reached:
 
@@ -88,7 +88,9 @@ The misses need several exact steps, as far as we can tell. A damaged replica th
 worse than one old disk, so it takes five replicas and an old disk as well. Without Recheck a
 coordinator still drops a reporter that it suspects,
 so the whole story (a report, a wipe, a flush into an earlier view, a confirmed edit,
-the other reports) must fit into the few hundred milliseconds before that. Those need scenarios.
+the other reports) must fit into the few hundred milliseconds before that. We thought that those would
+need scenarios, but plots aimed at them catch the last three too
+([planted-bugs.md](planted-bugs.md)).
 
 ## A wrong state that won the vote
 

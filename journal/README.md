@@ -1,0 +1,44 @@
+# Journal
+
+One entry for each key decision: the problem, the options with their numbers, and what failed.
+Figures are of the code as it was when they were taken.
+
+**Links and liveness**
+
+- [link-sessions](link-sessions.md): telling a server's later incarnation from its earlier one.
+- [link-streams](link-streams.md): ten thousand ordered streams with no table of streams.
+- [link-loss](link-loss.md): a congestion window that tells light loss from heavy.
+- [liveness](liveness.md): suspecting within 400 ms, and not because of loss.
+
+**Groups and their log**
+
+- [views-in-the-order](views-in-the-order.md): views as entries, and where the code left the first design.
+- [view-change-model](view-change-model.md): what a search of the view change with Spin taught.
+- [standstills](standstills.md): ways to stop for good without breaking a promise, and those that are left.
+- [flush-storms](flush-storms.md): view changes that fed on themselves when processors were short.
+- [log](log.md): torn tails, damage and reclaiming in one log for all groups.
+
+**Boards**
+
+- [exactly-once](exactly-once.md): when a board may forget an outcome.
+- [history](history.md): a note per applied edit, for history and watches.
+- [berth-plan](berth-plan.md): a draft laid over compact indexes.
+- [multi-board](multi-board.md): who drives an edit on several boards, and who remembers what.
+- [multi-board-model](multi-board-model.md): three things that its model says the code must get right.
+- [multi-board-review](multi-board-review.md): five faults that only reading the code found.
+
+**The fleet and its servers**
+
+- [directory-and-founding](directory-and-founding.md): finding any board, and founding it exactly once.
+- [routing](routing.md): when a forwarded edit may be called refused.
+- [wrong-name-wrong-folder](wrong-name-wrong-folder.md): two mistakes of operators that must do no harm.
+- [server-threads](server-threads.md): a server's threads, and what a client may cost.
+- [launcher](launcher.md): builds named by their content.
+- [client-and-bench](client-and-bench.md): one user's edits in order, and offering the peak load.
+
+**Testing**
+
+- [simulator](simulator.md): whole servers, a witness, and faults that aim.
+- [simulating-moves](simulating-moves.md): judging edits on several boards, and what that found.
+- [planted-bugs](planted-bugs.md): the bugs that the simulator must catch, and how soon it does.
+- [promise-checker](promise-checker.md): judging real processes by what their clients saw.
