@@ -47,3 +47,44 @@ machine with more runnable threads than cores. No edit was lost, doubled, split 
 
 **A wrong guess.** At `seq` 0 no edit event gives the hash, so the first sighting served as the truth,
 and once the report blamed three right answers for disagreeing with the wrong one. It now names both.
+
+## Half an hour on the finished code
+
+`./tessera torture --seconds 1800 --rate 2000` at `f101b61`, run once, with seed 1799081944499, 15%
+multi-board edits and times judged. **All 28 checks were kept**; none was slow or untested.
+
+Five servers and 24 boards met 613 faults: 158 kills, 126 pauses, 199 partitions, 15 one-way and 14
+partial ones, 29 spells of loss, 34 wipes and 38 old disks. Clients were told of 1.85 million confirmed
+edits; 247,354 multi-board edits were applied. The longest wait for an outcome was 25.6 s, and the
+longest partitions last up to 25 s. None of the four findings above came back.
+
+Throwaway scripts asked the same record what the rules don't:
+
+- **Failover.** MAJORITY_WORKS bounds no failover, whatever its line in the report says. In 517 cases of
+  a board losing a minority, to one fault of over 2 s, the first new edit was decided after 0.08 s at
+  the median, 0.79 s at p99 and 1.5 s at worst. Two cases, of one kill, took over 1 s.
+- **Restarts.** Edits were still refused up to 9 s after a killed server listened again, typically 3 s.
+  Where we looked, it was still reading its log or waiting for the directory.
+- **Moves on a minority side.** Of 156,000 attempts at new ones, 3 s into a partition, none was
+  confirmed or left `unknown`.
+- **`held` is the commonest outcome** of this crowded load: 1.8 million single-board edits, against 1.6
+  million confirmed. We suspected false collisions, and took the 743,000 held edits that only set a note.
+  For 90%, a multi-board edit naming that very call was open, or answered in the last 100 ms. The rest
+  all came during a fault or within 8 s of one, when a hold can outlast its client's answer. On a
+  quiet cluster none of 720 holds was left 20 ms after the answer.
+
+### By hand
+
+On `./tessera dev`, at the same commit.
+
+| what | result |
+| --- | --- |
+| Two moves of one ship race, 1,800 times | Exactly one won, always at the first try, and the ship was on that board alone. |
+| Two edits with different deciders race for two shared voters, 600 times | Both were `held` at first in 100. Exactly one won in the end, within 4 tries. |
+| 2,400 moves and 3,200 other edits, on one berth and crane in windows that only touch | None was `held`. |
+| 11 kinds of edit against each of 28 stuck holds | The 6 that collide were always `held`, the other 5 never. |
+| The decider's majority is paused under load, 6 times | The voter took every single-board edit, and served `atLeast`, history and watchers. Default reads and cuts were `in_doubt` after 2.0 to 2.1 s. `pending` came within 0.35 s, and again at the end. Reads worked within 0.12 s of resuming, and every ship was on the right board. |
+| The same with moves among four more boards, 4 times | Only the voter was in doubt. |
+| The Java client, four sessions queueing ten edits at a time, through 6 pauses and 6 kills | 21,870 confirmed, once each and in order; watches had no gap. |
+| The same, with four of five servers down for over 9 minutes | All 6,250 were confirmed, once each and in order. |
+| Limits, rights, start-up errors and the README's example | As documented. |
