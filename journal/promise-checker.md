@@ -65,7 +65,8 @@ Throwaway scripts asked the same record what the rules don't:
   the median, 0.79 s at p99 and 1.5 s at worst. Two cases, of one kill, took over 1 s.
 - **Restarts.** Edits were still refused up to 9 s after a killed server listened again, typically 3 s.
   Where we looked, it was still reading its log or waiting for the directory.
-- **Moves on a minority side.** Of 156,000 attempts at new ones, 3 s into a partition, none was
+- **Moves on a minority side.** Of 156,000 attempts at new ones 3 s into a partition (counted once
+  for each board cut off), none was
   confirmed or left `unknown`.
 - **`held` is the commonest outcome** of this crowded load: 1.8 million single-board edits, against 1.6
   million confirmed. We suspected false collisions, and took the 743,000 held edits that only set a note.
