@@ -1,0 +1,2 @@
+export type * from "./core/api.ts";
+export type * from "./core/model.ts";

@@ -1,0 +1,117 @@
+/** React hooks. A component renders at most once a frame, however fast edits arrive. */
+
+import {
+  createContext,
+  createElement,
+  type ReactNode,
+  useContext,
+  useEffect,
+  useMemo,
+  useRef,
+  useState,
+  useSyncExternalStore,
+} from "react";
+import type {
+  Applied,
+  Board,
+  BoardView,
+  Client,
+  Connection,
+  Edit,
+  Observable,
+  Outcome,
+  Peer,
+} from "./core/api.ts";
+import type { Model } from "./core/model.ts";
+
+const ClientContext = createContext<Client | undefined>(undefined);
+
+export function TesseraProvider(props: { client: Client; children?: ReactNode }): ReactNode {
+  return createElement(ClientContext.Provider, { value: props.client }, props.children);
+}
+
+export function useClient(): Client {
+  const client = useContext(ClientContext);
+  if (client === undefined) throw new Error("wrap this component in a <TesseraProvider>");
+  return client;
+}
+
+/** Keeps a board open while the component is mounted. Undefined in the first render for an id. */
+export function useBoard<State, Op>(
+  id: string,
+  model: Model<State, Op>,
+): Board<State, Op> | undefined {
+  const client = useClient();
+  const [board, setBoard] = useState<Board<State, Op>>();
+  useEffect(() => {
+    const opened = client.open(id, model);
+    setBoard(opened);
+    return () => opened.close();
+  }, [client, id, model]);
+  return board?.id === id ? board : undefined;
+}
+
+export function useView<State, Op>(board: Board<State, Op>): BoardView<State, Op> {
+  return useObservable(board);
+}
+
+/** `Data` is what your application announces. Another client may have sent anything. */
+export function usePeers<Data>(board: Pick<Board<unknown, never>, "peers">): readonly Peer<Data>[] {
+  return useObservable(board.peers) as readonly Peer<Data>[];
+}
+
+export function useConnection(): Connection {
+  return useObservable(useClient().connection);
+}
+
+export function useUnanswered(): readonly Edit[] {
+  return useObservable(useClient().unanswered);
+}
+
+export function useOutcomes(listener: (edit: Edit, outcome: Outcome) => void): void {
+  const client = useClient();
+  const latest = useRef(listener);
+  useEffect(() => {
+    latest.current = listener;
+  });
+  useEffect(() => client.onOutcome((edit, outcome) => latest.current(edit, outcome)), [client]);
+}
+
+/** The board's last edits, up to 200, newest first; fewer if the servers no longer keep them. */
+export function useHistory<State, Op>(board: Board<State, Op>, count = 50): readonly Applied<Op>[] {
+  const { seq, recent } = useView(board);
+  // What `recent` lacks is fetched, once after each snapshot.
+  const throughSeq = recent.length < count ? seq - recent.length : 0;
+  const [older, setOlder] = useState<readonly Applied<Op>[]>([]);
+  useEffect(() => {
+    if (throughSeq <= 0) return;
+    let wanted = true;
+    board.history(Math.max(0, throughSeq - count), count).then(
+      (page) => wanted && setOlder(page),
+      () => wanted && setOlder([]),
+    );
+    return () => {
+      wanted = false;
+    };
+  }, [board, throughSeq, count]);
+  return useMemo(() => {
+    const before = older.filter((edit) => edit.board === board.id && edit.seq <= throughSeq);
+    return [...before, ...recent].slice(-count).reverse();
+  }, [board, older, recent, throughSeq, count]);
+}
+
+export function useObservable<T>(source: Observable<T>): T {
+  // `current` may change between two frames, and React would render again for each such change.
+  const store = useMemo(() => {
+    let shown = source.current();
+    const subscribe = (listener: () => void) => {
+      shown = source.current();
+      return source.subscribe(() => {
+        shown = source.current();
+        listener();
+      });
+    };
+    return { subscribe, shown: () => shown };
+  }, [source]);
+  return useSyncExternalStore(store.subscribe, store.shown, store.shown);
+}
