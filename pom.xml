@@ -11,6 +11,7 @@
   <modules>
     <module>app</module>
     <module>berth-plan</module>
+    <module>json-doc</module>
     <module>core</module>
     <module>sim</module>
     <module>client</module>
@@ -55,6 +56,11 @@
       <dependency>
         <groupId>tessera</groupId>
         <artifactId>tessera-berth-plan</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>tessera</groupId>
+        <artifactId>tessera-json-doc</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -19,6 +19,10 @@
       <artifactId>tessera-berth-plan</artifactId>
     </dependency>
     <dependency>
+      <groupId>tessera</groupId>
+      <artifactId>tessera-json-doc</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

@@ -19,6 +19,7 @@ import tessera.base.Address;
 import tessera.base.ServerId;
 import tessera.berthplan.BerthPlanApp;
 import tessera.group.GroupSettings;
+import tessera.jsondoc.JsonApp;
 import tessera.log.LogSettings;
 import tessera.node.Node;
 import tessera.node.NodeConfig;
@@ -128,7 +129,7 @@ final class ServerCommand implements Runnable {
             zone,
             seeds,
             secret.bytes(),
-            List.of(new BerthPlanApp()),
+            List.of(new BerthPlanApp(), new JsonApp()),
             LogSettings.DEFAULT,
             GroupSettings.DEFAULT);
     var node =

@@ -1,0 +1,20 @@
+package tessera.jsondoc;
+
+import org.jspecify.annotations.Nullable;
+import tessera.app.StateHash;
+
+/**
+ * An object's member, or with no name an array's element.
+ *
+ * @param term what it adds to its container's hash
+ */
+record Entry(@Nullable String name, Value value, long size, StateHash term) {
+  static Entry member(String name, Value value) {
+    long size = Scalar.quote(name).length + value.size();
+    return new Entry(name, value, size, Hashes.ofMember(name, value.hash()));
+  }
+
+  static Entry element(Value value) {
+    return new Entry(null, value, value.size(), Hashes.toCoefficients(value.hash()));
+  }
+}

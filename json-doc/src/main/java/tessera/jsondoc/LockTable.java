@@ -1,0 +1,46 @@
+package tessera.jsondoc;
+
+import java.util.TreeMap;
+
+/**
+ * The locks of a document's holds. Two locks collide if one writes, and one's place is or contains
+ * the other's. Patches whose locks do not collide commute.
+ */
+final class LockTable {
+  /** How many locks each place has. Sorted, so that the places inside one are adjacent. */
+  private final TreeMap<String, Integer> read = new TreeMap<>();
+
+  private final TreeMap<String, Integer> written = new TreeMap<>();
+
+  void add(Lock lock) {
+    count(lock, 1);
+  }
+
+  void remove(Lock lock) {
+    count(lock, -1);
+  }
+
+  boolean collidesWith(Lock lock) {
+    String place = lock.place().text();
+    return overlaps(written, place) || (lock.writes() && overlaps(read, place));
+  }
+
+  private void count(Lock lock, int change) {
+    (lock.writes() ? written : read)
+        .merge(lock.place().text(), change, (old, more) -> old + more == 0 ? null : old + more);
+  }
+
+  private static boolean overlaps(TreeMap<String, Integer> places, String place) {
+    if (places.isEmpty()) {
+      return false;
+    }
+    for (int end = place.length(); end >= 0; end = place.lastIndexOf('/', end - 1)) {
+      if (places.containsKey(place.substring(0, end))) {
+        return true;
+      }
+    }
+    String inside = place + "/";
+    String first = places.ceilingKey(inside);
+    return first != null && first.startsWith(inside);
+  }
+}

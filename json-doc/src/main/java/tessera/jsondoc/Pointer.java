@@ -1,0 +1,93 @@
+package tessera.jsondoc;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+import tessera.app.BadInputException;
+
+/**
+ * A place in a document (RFC 6901).
+ *
+ * @param text as it was written, which is the only way to write it
+ */
+record Pointer(String text, List<String> tokens) {
+  private static final int MAX_QUOTED_CHARS = 200;
+
+  static Pointer parse(String text) {
+    if (!text.isEmpty() && text.charAt(0) != '/') {
+      throw new BadInputException("a path is empty or starts with '/', unlike " + quote(text));
+    }
+    List<String> tokens = new ArrayList<>();
+    for (int start = 1; start <= text.length(); ) {
+      int slash = text.indexOf('/', start);
+      int end = slash < 0 ? text.length() : slash;
+      tokens.add(unescape(text.substring(start, end)));
+      start = end + 1;
+    }
+    if (tokens.size() > Document.MAX_DEPTH) {
+      throw new BadInputException("a path has at most " + Document.MAX_DEPTH + " steps");
+    }
+    return new Pointer(text, tokens);
+  }
+
+  boolean isRoot() {
+    return tokens.isEmpty();
+  }
+
+  Pointer parent() {
+    return new Pointer(
+        text.substring(0, text.lastIndexOf('/')), tokens.subList(0, tokens.size() - 1));
+  }
+
+  boolean isInside(Pointer other) {
+    return text.startsWith(other.text + "/");
+  }
+
+  @Nullable Value find(Value root) {
+    Value value = root;
+    for (String token : tokens) {
+      value = value instanceof Container container ? container.get(token) : null;
+    }
+    return value;
+  }
+
+  /** The document with this place's container changed, or null if that cannot be done. */
+  @Nullable Value edit(Value root, BiFunction<Container, String, @Nullable Container> change) {
+    return edit(root, 0, change);
+  }
+
+  @Override
+  public String toString() {
+    return quote(text);
+  }
+
+  private @Nullable Value edit(
+      @Nullable Value value, int step, BiFunction<Container, String, @Nullable Container> change) {
+    if (!(value instanceof Container container)) {
+      return null;
+    }
+    String token = tokens.get(step);
+    if (step == tokens.size() - 1) {
+      return change.apply(container, token);
+    }
+    Value child = edit(container.get(token), step + 1, change);
+    return child == null ? null : container.replace(token, child);
+  }
+
+  private static String unescape(String token) {
+    for (int at = token.indexOf('~'); at >= 0; at = token.indexOf('~', at + 1)) {
+      if (!token.startsWith("~0", at) && !token.startsWith("~1", at)) {
+        throw new BadInputException("in a path, write '~' as ~0 and '/' as ~1: " + quote(token));
+      }
+    }
+    return token.replace("~1", "/").replace("~0", "~");
+  }
+
+  /** A rejection is remembered for minutes, so it does not repeat all of a long path. */
+  private static String quote(String text) {
+    return text.codePointCount(0, text.length()) <= MAX_QUOTED_CHARS
+        ? '"' + text + '"'
+        : '"' + text.substring(0, text.offsetByCodePoints(0, MAX_QUOTED_CHARS)) + "...\"";
+  }
+}
