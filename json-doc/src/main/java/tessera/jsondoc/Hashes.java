@@ -67,9 +67,9 @@ final class Hashes {
         .put(tag.getBytes(UTF_8));
   }
 
+  @SuppressWarnings("ByteBufferBackingArray") // start() allocates exactly the fields' bytes.
   private static StateHash finish(ByteBuffer fields) {
-    HashValue128 value =
-        XXH3.hashBytesTo128Bits(fields.array(), fields.arrayOffset(), fields.position());
+    HashValue128 value = XXH3.hashBytesTo128Bits(fields.array());
     return new StateHash(value.getMostSignificantBits(), value.getLeastSignificantBits());
   }
 }

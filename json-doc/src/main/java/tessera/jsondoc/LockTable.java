@@ -1,5 +1,6 @@
 package tessera.jsondoc;
 
+import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
@@ -30,7 +31,7 @@ final class LockTable {
         .merge(lock.place().text(), change, (old, more) -> old + more == 0 ? null : old + more);
   }
 
-  private static boolean overlaps(TreeMap<String, Integer> places, String place) {
+  private static boolean overlaps(NavigableMap<String, Integer> places, String place) {
     if (places.isEmpty()) {
       return false;
     }
