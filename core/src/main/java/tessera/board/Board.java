@@ -222,8 +222,7 @@ public final class Board implements Application {
 
   @Override
   public void restore(byte[] snapshot) {
-    var in = new Decoder(snapshot);
-    invariant(in.number() == SNAPSHOT_FORMAT, "a board's snapshot is in a known format");
+    Decoder in = open(snapshot);
     boolean hadPast = machine != null;
     view = in.number();
     machine =
@@ -253,9 +252,29 @@ public final class Board implements Application {
 
   @Override
   public long digest() {
-    StateHash hash = hash();
+    return digest(seq(), hash());
+  }
+
+  @Override
+  public long digestOf(byte[] snapshot) {
+    Decoder in = open(snapshot);
+    in.number(); // The view.
+    if (!in.flag()) {
+      return digest(0, StateHash.ZERO);
+    }
+    Content content = Content.read(in, shared.apps(), new Recorder());
+    return digest(content.seq(), content.state().hash());
+  }
+
+  private static long digest(long seq, StateHash hash) {
     // Odd multipliers, so that a difference in any one of the three always shows.
-    return seq() * 0x9e3779b97f4a7c15L + hash.high() * 0xc2b2ae3d27d4eb4fL + hash.low();
+    return seq * 0x9e3779b97f4a7c15L + hash.high() * 0xc2b2ae3d27d4eb4fL + hash.low();
+  }
+
+  private static Decoder open(byte[] snapshot) {
+    var in = new Decoder(snapshot);
+    invariant(in.number() == SNAPSHOT_FORMAT, "a board's snapshot is in a known format");
+    return in;
   }
 
   @Override

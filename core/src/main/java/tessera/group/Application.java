@@ -32,6 +32,9 @@ public interface Application {
   /** A cheap summary of the state, which members compare at equal positions all the time. */
   long digest();
 
+  /** What {@link #digest} would be after restoring the snapshot, worked out from its content. */
+  long digestOf(byte[] snapshot);
+
   /** Something that {@link Group#status} reports has changed. */
   void onStatusChanged();
 }

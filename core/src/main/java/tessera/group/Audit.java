@@ -2,8 +2,8 @@ package tessera.group;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.Collections;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,6 +18,10 @@ import tessera.base.ServerId;
  * mismatch says only that one of the two is wrong. So the member that sees it stops serving and
  * multicasts a <em>call</em>, every member <em>testifies</em> to its digest at the call's position,
  * and the majority's digest is the right one.
+ *
+ * <p>That holds only if no witness is a copy of a wrong one. So this also keeps track of when a
+ * second member has <em>vouched</em> for the state, for {@link Checkpoints} to let it out only
+ * then.
  */
 final class Audit {
   private static final Logger LOG = LoggerFactory.getLogger(Audit.class);
@@ -42,7 +46,12 @@ final class Audit {
   private long peerDigest;
   private long callPosition;
   private long digestAtCall;
+  private long ownCallSeq;
   private long nextCallNanos;
+  private long mismatchPosition;
+  private long changedPosition;
+  private long vouchedPosition = -1;
+  private long vouchedDigest;
 
   Audit(
       GroupId id,
@@ -73,6 +82,26 @@ final class Audit {
     return finding == Finding.DIVERGED;
   }
 
+  /** Whether a second member has had the very state that is here now. */
+  boolean isVouchedFor() {
+    return !isInDoubt() && vouchedPosition >= changedPosition && vouchedDigest == digest();
+  }
+
+  /** Whether the last entry delivered is a call that this member testifies to. */
+  boolean isAtCall() {
+    return callPosition != 0 && callPosition == transcript.delivered().position();
+  }
+
+  /** Whether it was taken at the latest call, and a majority has testified to its digest. */
+  boolean hasUpheld(Snapshot snapshot) {
+    return snapshot.position() == callPosition && hasMajority(snapshot.digest());
+  }
+
+  /** The application is given a message. Even if its digest stays, the others' may not. */
+  void onChanged(long position) {
+    changedPosition = position;
+  }
+
   /** The position that {@link #digest} is for, or 0 if it is not worth comparing with. */
   long comparablePosition() {
     return isInDoubt() ? 0 : transcript.delivered().position();
@@ -94,8 +123,12 @@ final class Audit {
 
   void compare() {
     if (peerPosition != 0 && peerPosition == transcript.delivered().position()) {
+      long position = peerPosition;
       peerPosition = 0;
-      if (peerDigest != digest() && finding == Finding.SOUND) {
+      if (peerDigest == digest()) {
+        onVouched(position, peerDigest);
+      } else if (finding == Finding.SOUND) {
+        mismatchPosition = position;
         LOG.warn(
             "Group {} differs from a peer's copy, and is not served until a majority vouches for it",
             id.number());
@@ -107,9 +140,16 @@ final class Audit {
 
   /** Calls again and again while in doubt, since the members that can settle it may be away. */
   void step() {
-    if (finding == Finding.IN_DOUBT && outbox.isEmpty() && waker.isPast(nextCallNanos)) {
+    if (finding == Finding.IN_DOUBT) {
+      call();
+    }
+  }
+
+  /** Calls for testimony, unless its last call is still on its way or was made just now. */
+  void call() {
+    if (outbox.find(ownCallSeq) == null && waker.isPast(nextCallNanos)) {
       nextCallNanos = waker.nowNanos() + CALL_AGAIN_NANOS;
-      outbox.add(Multicast.Audience.AUDIT, new Encoder().number(0).toBytes());
+      ownCallSeq = outbox.add(Multicast.Audience.AUDIT, new Encoder().number(0).toBytes());
     }
   }
 
@@ -125,13 +165,21 @@ final class Audit {
     }
   }
 
-  void onRestored() {
+  void onRestored(Snapshot snapshot) {
     if (hasDiverged()) {
       counters.rebuilt.increment();
       LOG.warn("Group {} was rebuilt from a peer's snapshot", id.number());
     }
     conclude(Finding.SOUND);
     callPosition = 0;
+    onVouched(snapshot.position(), snapshot.digest());
+  }
+
+  private void onVouched(long position, long digest) {
+    if (position >= vouchedPosition) {
+      vouchedPosition = position;
+      vouchedDigest = digest;
+    }
   }
 
   private void onCall(long position) {
@@ -147,7 +195,11 @@ final class Audit {
 
   private void judge() {
     if (hasMajority(digestAtCall)) {
-      conclude(Finding.SOUND);
+      onVouched(callPosition, digestAtCall);
+      // An earlier call cannot clear a state that may have gone wrong since.
+      if (callPosition > mismatchPosition) {
+        conclude(Finding.SOUND);
+      }
     } else if (testimony.values().stream().anyMatch(this::hasMajority)) {
       conclude(Finding.DIVERGED);
       counters.diverged.increment();
@@ -170,6 +222,6 @@ final class Audit {
   }
 
   private boolean hasMajority(long digest) {
-    return Collections.frequency(testimony.values(), digest) >= peers.roster().majority();
+    return peers.isMajority(peer -> Objects.equals(testimony.get(peer.server()), digest));
   }
 }

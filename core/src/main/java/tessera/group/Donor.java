@@ -3,20 +3,17 @@ package tessera.group;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import tessera.group.TransferMessage.Fetch.Need;
 
 /** Answers fetches: with the log's tail where it can, and else with a snapshot in chunks. */
 final class Donor {
-  private final Peers peers;
   private final Transcript transcript;
-  private final Delivery delivery;
+  private final Checkpoints checkpoints;
   private final GroupSettings settings;
 
-  Donor(Peers peers, Transcript transcript, Delivery delivery, GroupSettings settings) {
-    this.peers = peers;
+  Donor(Transcript transcript, Checkpoints checkpoints, GroupSettings settings) {
     this.transcript = transcript;
-    this.delivery = delivery;
+    this.checkpoints = checkpoints;
     this.settings = settings;
   }
 
@@ -30,7 +27,7 @@ final class Donor {
       peer.donate(fetch, List.of(new TransferMessage.Unavailable(fetch.id())));
     } else if (fetch.need() == Need.SNAPSHOT
         || !transcript.keeps(fetch.after() + 1)
-        || (fetch.need() == Need.ANYTHING && prefersSnapshot(peer, delivered - fetch.after()))) {
+        || (fetch.need() == Need.ANYTHING && prefersSnapshot(fetch.after()))) {
       donateSnapshot(peer, fetch);
     } else {
       transcript.read(
@@ -49,29 +46,20 @@ final class Donor {
     }
   }
 
-  /** Two members in doubt need the third to catch up and testify, however long its tail. */
-  private boolean prefersSnapshot(Peer asker, long tailEntries) {
-    return tailEntries > settings.longestTail()
-        && delivery.canGiveSnapshot()
-        && !wouldSwayAudit(asker);
-  }
-
-  /**
-   * The digest that another member has found wrong may be this one's, and a copy of it would give
-   * that digest a majority. An asker that is itself in doubt is served, or two such would block
-   * each other.
-   */
-  private boolean wouldSwayAudit(Peer asker) {
-    return !asker.standing().isDisputed()
-        && !peers.othersAlive(other -> other.standing().isDisputed()).isEmpty();
+  private boolean prefersSnapshot(long after) {
+    return transcript.delivered().position() - after > settings.longestTail()
+        && checkpoints.reaches(after + 1);
   }
 
   private void donateSnapshot(Peer peer, TransferMessage.Fetch fetch) {
-    peer.donate(
-        fetch,
-        (wouldSwayAudit(peer) ? Optional.<Snapshot>empty() : delivery.snapshot())
-            .map(snapshot -> chunks(fetch.id(), snapshot.toBytes()))
-            .orElse(List.of(new TransferMessage.Unavailable(fetch.id()))));
+    checkpoints.give(
+        fetch.need() == Need.SNAPSHOT ? fetch.after() : fetch.after() + 1,
+        snapshot ->
+            peer.donate(
+                fetch,
+                snapshot
+                    .map(bytes -> chunks(fetch.id(), bytes))
+                    .orElse(List.of(new TransferMessage.Unavailable(fetch.id())))));
   }
 
   private List<TransferMessage> chunks(long id, byte[] bytes) {

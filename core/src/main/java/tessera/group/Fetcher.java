@@ -111,7 +111,8 @@ final class Fetcher {
     transfer = begun;
     // Only what is delivered, or was logged in that very view, is sure to be in the donor's log.
     boolean isOnView = transcript.logged().view().number() == view;
-    request(begun, isOnView ? transcript.last() : transcript.delivered().position(), needsSnapshot);
+    long after = isOnView && !needsSnapshot ? transcript.last() : transcript.delivered().position();
+    request(begun, after, needsSnapshot);
   }
 
   private void request(Transfer current, long after, boolean needsSnapshot) {
@@ -173,9 +174,11 @@ final class Fetcher {
     }
     if (transcript.holds(end) && !delivery.needsSnapshot()) {
       transcript.markSafe(end.position());
-    } else {
+    } else if (delivery.install(snapshot)) {
       credentials.witness(end.view());
-      delivery.install(snapshot);
+    } else {
+      fail();
+      return;
     }
     requestAfterSync(current, end.position());
   }

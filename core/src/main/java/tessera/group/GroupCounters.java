@@ -12,6 +12,7 @@ final class GroupCounters {
   final Counter rechecksRestarted;
   final Counter suffixesDropped;
   final Counter snapshotsInstalled;
+  final Counter snapshotsRefused;
   final Counter entriesFetched;
   final Counter tokensPassed;
   final Counter diverged;
@@ -28,6 +29,8 @@ final class GroupCounters {
     suffixesDropped = metrics.counter("suffixes_dropped_total", "Logged runs that a cut left out.");
     snapshotsInstalled =
         metrics.counter("snapshots_installed_total", "Snapshots taken from a peer.");
+    snapshotsRefused =
+        metrics.counter("snapshots_refused_total", "Snapshots that did not match their digest.");
     entriesFetched =
         metrics.counter("tail_entries_fetched_total", "Entries fetched from a peer's log.");
     tokensPassed =

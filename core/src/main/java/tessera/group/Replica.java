@@ -55,8 +55,9 @@ final class Replica implements Group {
     this.outbox = new Outbox(site.memory(), waker);
     this.application = host.open(this);
     this.audit = new Audit(id, peers, application, transcript, outbox, site.counters(), waker);
-    this.delivery = new Delivery(application, transcript, outbox, audit, site);
-    this.donor = new Donor(peers, transcript, delivery, site.settings());
+    var checkpoints = new Checkpoints(application, transcript, audit, site, waker);
+    this.delivery = new Delivery(application, transcript, outbox, audit, checkpoints, site);
+    this.donor = new Donor(transcript, checkpoints, site.settings());
     this.fetcher = new Fetcher(transcript, credentials, delivery, site, waker);
     this.membership =
         new Membership(
@@ -66,7 +67,7 @@ final class Replica implements Group {
 
     delivery.recover();
     credentials.witness(transcript.logged().view().number());
-    ledger.onCheckpointWanted(delivery::onCheckpointWanted);
+    ledger.onCheckpointWanted(checkpoints::onWantedByLog);
     waker.wake();
   }
 

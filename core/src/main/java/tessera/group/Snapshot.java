@@ -3,16 +3,24 @@ package tessera.group;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 
-/** Stands for a delivered prefix: in the log as a checkpoint, and in a state transfer. */
-record Snapshot(Prefix prefix, byte[] state) {
+/**
+ * Stands for a delivered prefix: in the log as a checkpoint, and in a state transfer.
+ *
+ * @param digest what a second member vouched for, and so what the state must come to when restored
+ */
+record Snapshot(Prefix prefix, long digest, byte[] state) {
   static Snapshot fromBytes(byte[] bytes) {
     var in = new Decoder(bytes);
-    return new Snapshot(Prefix.read(in), in.bytes());
+    return new Snapshot(Prefix.read(in), in.fixed64(), in.bytes());
+  }
+
+  long position() {
+    return prefix.position();
   }
 
   byte[] toBytes() {
     var out = new Encoder(state.length + 256);
     prefix.write(out);
-    return out.bytes(state).toBytes();
+    return out.fixed64(digest).bytes(state).toBytes();
   }
 }

@@ -29,6 +29,7 @@ final class Transcript {
   private Prefix delivered = Prefix.EMPTY;
   private Prefix logged = Prefix.EMPTY;
   private long safePosition;
+  private long retainedAfter = Long.MAX_VALUE;
 
   Transcript(Ledger ledger, MemoryBudget memory, Counter suffixesDropped) {
     this.ledger = ledger;
@@ -106,9 +107,15 @@ final class Transcript {
 
   /** Lets delivered entries up to the position go from memory. */
   void release(long position) {
-    while (entries.first() <= Math.min(position, delivered.position())) {
+    long through = Math.min(Math.min(position, retainedAfter), delivered.position());
+    while (entries.first() <= through) {
       memory.add(-entries.removeFirst().weight());
     }
+  }
+
+  /** Keeps the entries after the position in memory, so that it can be checkpointed later. */
+  void retainAfter(long position) {
+    retainedAfter = position;
   }
 
   /** The highest {@code seq} among the member's messages that are logged but not delivered. */
@@ -158,16 +165,25 @@ final class Transcript {
         position, 1, records -> done.accept(records.stream().findFirst().map(Transcript::entryOf)));
   }
 
-  /** Lets the log forget the delivered entries, for which the application's state now stands. */
-  void checkpoint(byte[] state) {
-    ledger.checkpoint(
-        delivered.position(), new Snapshot(delivered, state).toBytes(), undeliveredRecords());
+  /** Lets the log forget the entries that the snapshot stands for. The rest must be in memory. */
+  void checkpoint(Snapshot snapshot) {
+    ledger.checkpoint(snapshot.position(), snapshot.toBytes(), recordsAfter(snapshot.position()));
+  }
+
+  /** Lets the log have its old segments back without a new checkpoint. */
+  void carryForward() {
+    ledger.carryForward();
+  }
+
+  /** Gives the checkpoint as a {@link Snapshot}'s bytes, later, if it can be read. */
+  void readCheckpoint(Consumer<Optional<byte[]>> done) {
+    ledger.readCheckpoint(done);
   }
 
   /** Jumps to a peer's snapshot, in one atomic step of the log. */
   void install(Snapshot snapshot) {
     jumpTo(snapshot.prefix());
-    ledger.replace(delivered.position(), snapshot.toBytes(), undeliveredRecords());
+    ledger.replace(snapshot.position(), snapshot.toBytes(), recordsAfter(snapshot.position()));
   }
 
   /**
@@ -175,12 +191,12 @@ final class Transcript {
    *
    * @param deliver called after each entry, so that memory need not hold them all
    */
-  void recover(Consumer<byte[]> restore, Runnable deliver) {
+  void recover(Consumer<Snapshot> restore, Runnable deliver) {
     ledger.replay(
         checkpoint -> {
           Snapshot snapshot = Snapshot.fromBytes(checkpoint);
           jumpTo(snapshot.prefix());
-          restore.accept(snapshot.state());
+          restore.accept(snapshot);
         },
         record -> {
           var in = new Decoder(record);
@@ -238,9 +254,9 @@ final class Transcript {
     }
   }
 
-  private List<byte[]> undeliveredRecords() {
+  private List<byte[]> recordsAfter(long checkpoint) {
     var records = new ArrayList<byte[]>();
-    for (long position = delivered.position() + 1; position <= last(); position++) {
+    for (long position = checkpoint + 1; position <= last(); position++) {
       records.add(toRecord(entry(position)));
     }
     return records;

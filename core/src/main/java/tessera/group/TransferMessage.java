@@ -21,11 +21,9 @@ sealed interface TransferMessage extends GroupMessage {
     enum Need {
       /** Whichever is cheaper. */
       ANYTHING,
-      /** Its own state is wrong. */
+      /** Its own state, which is at that position, is wrong. */
       SNAPSHOT,
-      /**
-       * Its state or the donor's may be wrong, and with a copy of the donor's it could not tell.
-       */
+      /** Its state may be wrong, and a snapshot would cover that up before it is judged. */
       ENTRIES
     }
 

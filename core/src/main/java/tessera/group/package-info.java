@@ -16,7 +16,8 @@
  *   <li><b>Between views:</b> {@code Membership} moves through the {@code Phase}s, and {@code
  *       QuorumRule} says whose word is enough.
  *   <li><b>State transfer:</b> {@code Fetcher} asks and {@code Donor} gives.
- *   <li><b>To the application:</b> {@code Delivery}, watched by {@code Audit}.
+ *   <li><b>To the application:</b> {@code Delivery}, watched by {@code Audit}. {@code Checkpoints}
+ *       lets its state out only when a second member has vouched for it.
  * </ul>
  *
  * <p>Handlers only record what they are told. A replica then takes one <em>step</em>, in which each

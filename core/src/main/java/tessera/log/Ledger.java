@@ -1,6 +1,7 @@
 package tessera.log;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,16 @@ public interface Ledger {
 
   /** Says whom to ask for a checkpoint when this ledger pins a segment that is to be freed. */
   void onCheckpointWanted(Runnable checkpointer);
+
+  /**
+   * Tries to write the checkpoint and the records after it afresh, for an owner that is asked for a
+   * checkpoint and cannot make one. Nothing comes of it if the ledger changes while they are read,
+   * if one of them is damaged, or if a full disk cannot afford them.
+   */
+  void carryForward();
+
+  /** The callback comes later, with nothing if there is no checkpoint or it fails its checksum. */
+  void readCheckpoint(Consumer<Optional<byte[]>> done);
 
   /**
    * Reads records from {@code index} on, synced or not: at least one, and no more once they make

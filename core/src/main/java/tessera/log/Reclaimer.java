@@ -100,7 +100,7 @@ final class Reclaimer {
     long enough = writer.backlogBytes() + settings.batchBytes() / 8;
     for (int i = 0; i < MAX_MOVES_PER_STEP && !round.isEmpty(); i++) {
       StoredLedger ledger = round.remove();
-      if (pins.isPinning(ledger, oldest) && canAfford(ledger)) {
+      if (pins.isPinning(ledger, oldest) && writer.canAfford(ledger.baseBytes())) {
         moves.increment();
         ledger.moveForward();
       }
@@ -109,11 +109,5 @@ final class Reclaimer {
       }
     }
     wake();
-  }
-
-  /** On a full disk, half a segment of the reserve is left to view changes. */
-  private boolean canAfford(StoredLedger ledger) {
-    return !segments.isFull()
-        || ledger.baseBytes() + segments.segmentBytes() / 2 <= segments.roomAfter(writer.end());
   }
 }

@@ -6,7 +6,9 @@ import static tessera.log.Frame.OPENS;
 import static tessera.log.Part.NO_PAYLOAD;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.log.Log.Shelf;
@@ -27,6 +29,7 @@ final class StoredLedger implements Ledger {
   private final Reader reader;
   private final Pins pins;
   private @Nullable Runnable checkpointer;
+  private long partsWritten;
 
   StoredLedger(long key, Contents contents, Writer writer, Reader reader, Pins pins) {
     this.key = key;
@@ -99,6 +102,40 @@ final class StoredLedger implements Ledger {
   @Override
   public void onCheckpointWanted(Runnable checkpointer) {
     this.checkpointer = checkpointer;
+  }
+
+  @Override
+  public void carryForward() {
+    long[] checkpoint = contents.checkpoint();
+    List<long[]> wanted = placesFrom(contents.checkpointIndex() + 1, Integer.MAX_VALUE);
+    if (checkpoint != null) {
+      wanted.add(0, checkpoint);
+    }
+    long bytes = wanted.stream().flatMapToLong(Arrays::stream).map(Place::length).sum();
+    long partsBefore = partsWritten;
+    reader.read(
+        wanted,
+        read -> {
+          if (partsWritten != partsBefore
+              || read.size() < wanted.size()
+              || !writer.canAfford(bytes)) {
+            return;
+          }
+          if (checkpoint == null) {
+            openBase(Kind.ERASE, state(), wasDamaged());
+            closeBase(0, read);
+          } else {
+            checkpoint(contents.checkpointIndex(), read.get(0), read.subList(1, read.size()));
+          }
+        });
+  }
+
+  @Override
+  public void readCheckpoint(Consumer<Optional<byte[]>> done) {
+    long[] places = contents.checkpoint();
+    reader.read(
+        places == null ? List.of() : List.of(places),
+        read -> done.accept(read.stream().findFirst()));
   }
 
   @Override
@@ -192,10 +229,7 @@ final class StoredLedger implements Ledger {
     invariant(!isHistory(), "the history shelf has no checkpoints");
     openBase(kind, state(), wasDamaged());
     write(Kind.CHECKPOINT, 0, index, checkpoint);
-    for (byte[] record : records) {
-      write(Kind.RECORD, 0, ++index, record);
-    }
-    closeBase();
+    closeBase(index, records);
   }
 
   private void writeBareBase(byte @Nullable [] state, boolean damaged) {
@@ -213,12 +247,20 @@ final class StoredLedger implements Ledger {
     }
   }
 
+  private void closeBase(long index, List<byte[]> recordsAfter) {
+    for (byte[] record : recordsAfter) {
+      write(Kind.RECORD, 0, ++index, record);
+    }
+    closeBase();
+  }
+
   private void closeBase() {
     write(Kind.END, CLOSES, 0, NO_PAYLOAD);
     updatePin();
   }
 
   private void write(Kind kind, int bounds, long index, byte[] payload) {
+    partsWritten++;
     Part part = writer.add(key, kind, bounds, index, payload);
     contents.apply(part, writer.changeStart());
   }

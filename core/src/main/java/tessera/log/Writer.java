@@ -177,6 +177,11 @@ final class Writer {
     return closedBytes + builder.openBytes();
   }
 
+  /** Whether reclaiming may write so much. A full disk leaves half a segment to view changes. */
+  boolean canAfford(long bytes) {
+    return !segments.isFull() || bytes + segments.segmentBytes() / 2 <= segments.roomAfter(end());
+  }
+
   long end() {
     return builder.end();
   }

@@ -2,6 +2,7 @@ package tessera.board;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -45,6 +46,16 @@ final class MemoryHistory implements Log, Ledger {
     }
     records.put(index, record);
     appends++;
+  }
+
+  @Override
+  public void carryForward() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void readCheckpoint(Consumer<Optional<byte[]>> done) {
+    throw new UnsupportedOperationException();
   }
 
   @Override

@@ -143,6 +143,11 @@ public final class ObservedReplica implements Application {
   }
 
   @Override
+  public long digestOf(byte[] snapshot) {
+    return board.digestOf(snapshot);
+  }
+
+  @Override
   public void onStatusChanged() {
     world.tell(observer -> observer.onStatus(copy, group.status()));
     board.onStatusChanged();

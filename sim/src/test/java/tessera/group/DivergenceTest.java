@@ -1,0 +1,73 @@
+package tessera.group;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.fleet.SimulatedFleet.D;
+import static tessera.sim.fleet.SimulatedFleet.E;
+import static tessera.sim.fleet.SimulatedFleet.F;
+import static tessera.sim.world.RarePath.REPLICAS_DIVERGED;
+import static tessera.sim.world.RarePath.REPLICAS_REBUILT;
+import static tessera.sim.world.RarePath.SNAPSHOTS_INSTALLED;
+
+import org.junit.jupiter.api.Test;
+import tessera.base.ServerId;
+
+/** One wrong copy of a state, and a member so far behind that it needs a snapshot. */
+class DivergenceTest extends Story {
+  /** Enough to push every entry that the absent member lacks out of the others' small logs. */
+  private static final int EDITS_THAT_LAP_THE_LOG = 600;
+
+  @Test
+  void aWrongStateThatNobodyHasNoticedIsNotGivenToALaggingMember() {
+    leaveFFarBehind();
+    fleet.pause(E);
+    board.on(D).replica().tamper();
+
+    fleet.restart(F);
+    fleet.runUntil(() -> count(F, SNAPSHOTS_INSTALLED) > 0);
+
+    assertThat(board.on(F).replica().isTampered()).isFalse();
+    recover();
+    assertOnlyOutvoted(D);
+  }
+
+  @Test
+  void twoMembersInDisputeCanFillTheThirdThatMustJudgeThem() {
+    leaveFFarBehind();
+    board.on(E).replica().tamper();
+    attemptVia(D);
+    fleet.runFor(AGES);
+    assertThat(board.on(D).status()).isEqualTo(Group.Status.DIVERGED);
+    assertThat(board.on(E).status()).isEqualTo(Group.Status.DIVERGED);
+
+    recover();
+
+    assertThat(count(F, SNAPSHOTS_INSTALLED)).isPositive();
+    assertOnlyOutvoted(E);
+  }
+
+  @Test
+  void twoOfThreeRecoverAloneThoughNobodyCanVouchForTheDonor() {
+    begin(THREE.withSmallSettings());
+    fleet.pause(F);
+    confirmManyVia(D, EDITS_THAT_LAP_THE_LOG);
+    fleet.crash(E);
+
+    fleet.resume(F);
+    confirmVia(F);
+
+    assertThat(count(F, SNAPSHOTS_INSTALLED)).isPositive();
+    assertThat(board.on(F).appliedEdits()).hasSize(EDITS_THAT_LAP_THE_LOG + 1);
+  }
+
+  private void leaveFFarBehind() {
+    begin(THREE.withSmallSettings());
+    fleet.crash(F);
+    confirmManyVia(D, EDITS_THAT_LAP_THE_LOG);
+    fleet.runFor(MOMENT);
+  }
+
+  private void assertOnlyOutvoted(ServerId wrong) {
+    assertThat(count(REPLICAS_DIVERGED)).isOne();
+    assertThat(count(wrong, REPLICAS_REBUILT)).isOne();
+  }
+}
