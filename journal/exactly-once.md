@@ -21,8 +21,34 @@ however late it comes. The price is that an unsettled outcome lives ten minutes,
 only server-stamped edits for longer would not do, as a first attempt with `at` may be followed by
 one without. Clients that send `settled` leave one or two outcomes behind either way.
 
-What remains outside the guarantee: a resend without `at`, stamped by a clock that runs ahead of the
-majority's by more than what is left of the five minutes, *and* then delayed for minutes more.
+**Nor is that, for it trusts the clocks.** We wrote here that only a fast stamp *and* a long delay could
+still apply an edit twice. That was wrong. The simulator missed the rest because its client stopped
+leaving `at` out as soon as two stamps were 150 s apart. Held to the contract alone, five real minutes,
+it failed at seed 63. There are four ways, each now in `WrongClockTest`:
+
+| An edit without `at` is applied twice when | Closed by |
+| --- | --- |
+| One slow clock stamps it on an idle board, whose floor is old. The next edit forgets it. | The aged floor |
+| A majority's clocks leap ten minutes ahead between two attempts. | The aged floor |
+| A fast clock stamps a copy, which waits in a cut-off member until the outcome is forgotten. | The seen floor |
+| The same, but the copy waits in a link, on its way to a member. | The echo |
+
+None of the three reads a wall clock. Each edit carries the floor that its sender saw nine *monotonic*
+minutes ago (`FloorTrail`). An expiry is over ten minutes above the floor of its day, so one below that
+**aged floor** plus ten minutes is at least nine minutes old, and only those go. That needs nothing per
+outcome, and with right clocks a busy board keeps them no longer than before. The edit also carries the
+**floor seen** when its sender found no outcome for it. If the aged floor has passed that, one may have
+come and gone, and the answer is `unknown`. And a forwarded edit **echoes** the recipient's last
+heartbeat, and is refused if that is over a minute old.
+
+The price: an idle board now needs two edits, nine minutes apart, to shed its last outcomes, and a board
+whose senders all restart more often than that forgets nothing until they stop.
+
+**What is inherent.** A copy without `at` that is held up *before* a server sends it on (in a proxy,
+a socket, or a paused or cut-off server that it was given to) cannot be told from a later resend. So the
+promise is about arrival: a copy is recognised if a server passes it on within eight minutes of the first
+outcome, which leaves a lawful resend three to spare. Monotonic clocks must not run much too fast. An edit
+with `at` depends on neither.
 
 **Whose clock raises the floor.** The floor never falls, so one server a year ahead would expire a
 board for a year. Each message carries the lower of its sender's clock and the time that a majority

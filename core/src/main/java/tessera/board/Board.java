@@ -170,6 +170,7 @@ public final class Board implements Application {
       onCreate(create);
     } else if (machine != null) {
       Answer answer = machine.deliver(message, position);
+      edits.onAdvanced(machine);
       if (answer instanceof Answer.Rejected) {
         shared.counters().rejected().increment();
       }
@@ -244,6 +245,7 @@ public final class Board implements Application {
       tickets.abandon("this replica fell behind its group");
     }
     if (machine != null) {
+      edits.onAdvanced(machine);
       shared.counters().holdsRestored().add(machine.claims().pending().count());
       onClaimsChanged();
     }

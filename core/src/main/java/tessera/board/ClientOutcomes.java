@@ -87,9 +87,9 @@ final class ClientOutcomes {
   }
 
   /** Raises the settled mark, and forgets the first outcomes while they are settled or expired. */
-  void trim(long settledNow, long floorMillis) {
+  void trim(long settledNow, long horizonMillis) {
     settled = Math.max(settled, settledNow);
-    while (start < end && (ns[start] <= settled || expiries[start] < floorMillis)) {
+    while (start < end && (ns[start] <= settled || expiries[start] < horizonMillis)) {
       others[start++] = null;
     }
     if (ns.length > 8 * Math.max(MIN_CAPACITY, size())) {

@@ -18,12 +18,19 @@ final class Edits {
   private final Tickets tickets;
   private final Steps steps;
   private final Shared shared;
+  private final FloorTrail trail;
 
   Edits(Board board, Tickets tickets, Steps steps, Shared shared) {
     this.board = board;
     this.tickets = tickets;
     this.steps = steps;
     this.shared = shared;
+    this.trail = new FloorTrail(shared.clock());
+  }
+
+  /** The board has delivered a message, or was restored. */
+  void onAdvanced(Machine machine) {
+    trail.onFloor(machine.outcomes().floorMillis());
   }
 
   /** The first of the edit's parts is this board's. */
@@ -33,7 +40,7 @@ final class Edits {
             new EditId(request.subject(), request.client(), request.n()),
             request.atMillis(),
             request.settled(),
-            shared.floorClock().floorMillis(board.group().roster()),
+            floors(),
             request.parts().get(0).opsJson());
     List<Request.Part> others = request.parts().subList(1, request.parts().size());
     Answer early = answerWithoutGroup(board.machine(), edit);
@@ -44,6 +51,12 @@ final class Edits {
     } else {
       new Coordination(board, steps, shared, edit, answer).begin(others);
     }
+  }
+
+  private Floors floors() {
+    long seenMillis = board.machine().outcomes().floorMillis();
+    long nextMillis = Math.max(seenMillis, shared.floorClock().floorMillis(board.group().roster()));
+    return new Floors(nextMillis, seenMillis, trail.agedMillis());
   }
 
   private @Nullable Answer answerWithoutGroup(Machine machine, Message.Edit edit) {
@@ -58,11 +71,15 @@ final class Edits {
     if (board.isStalled()) {
       return Refusals.noMajority(board.group());
     }
+    // The mark might be gone by the time that a copy is delivered, and Floors would not tell.
+    if (machine.outcomes().isSettled(edit.id()) && machine.decisions().find(edit.id()) == null) {
+      return Outcomes.settled(edit.id());
+    }
     if (!tickets.hasRoom()) {
       shared.counters().overloads().increment();
       return Refusals.overloaded("too many edits await this board, or its disks are full");
     }
-    if (!machine.outcomes().hasRoom(edit.floorMillis())) {
+    if (!machine.outcomes().hasRoom(edit.floors())) {
       shared.counters().overloads().increment();
       return Refusals.overloaded("this board remembers too many outcomes; send 'settled'");
     }

@@ -79,11 +79,15 @@ final class Machine {
   }
 
   private @Nullable Answer judgedBefore(Message.Edit edit) {
-    outcomes.raiseFloor(edit.floorMillis());
+    outcomes.raiseFloors(edit.floors());
     Commitment commitment = decisions.recall(edit.id(), edit.atMillis());
-    return commitment != null
-        ? Answer.Verdict.commitAt(commitment.timestamp())
-        : outcomes.recall(edit.id(), edit.atMillis(), content.name());
+    if (commitment != null) {
+      return Answer.Verdict.commitAt(commitment.timestamp());
+    }
+    Answer earlier = outcomes.recall(edit.id(), edit.atMillis(), content.name());
+    return earlier == null && outcomes.mayHaveForgottenSince(edit.floors().seenMillis())
+        ? new Answer.Unknown("it was under way for longer than the board remembers")
+        : earlier;
   }
 
   private Answer apply(Message.Edit edit, long position) {

@@ -43,15 +43,11 @@ sealed interface Message {
     }
   }
 
-  /**
-   * One attempt at an edit of this board alone.
-   *
-   * @param floorMillis how far its sender thinks that the floor on {@code at} may rise
-   */
-  record Edit(EditId id, long atMillis, long settled, long floorMillis, byte[] opsJson)
+  /** One attempt at an edit of this board alone. */
+  record Edit(EditId id, long atMillis, long settled, Floors floors, byte[] opsJson)
       implements Message {
     static Edit read(Decoder in) {
-      return new Edit(EditId.read(in), in.number(), in.number(), in.number(), in.bytes());
+      return new Edit(EditId.read(in), in.number(), in.number(), Floors.read(in), in.bytes());
     }
 
     @Override
@@ -62,7 +58,8 @@ sealed interface Message {
     private Encoder writeAs(Kind kind) {
       var out = new Encoder(opsJson.length + 128).choice(kind);
       id.write(out);
-      return out.number(atMillis).number(settled).number(floorMillis).bytes(opsJson);
+      floors.write(out.number(atMillis).number(settled));
+      return out.bytes(opsJson);
     }
   }
 

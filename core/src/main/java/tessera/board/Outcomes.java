@@ -17,6 +17,11 @@ import tessera.base.Encoder;
  * client's settled mark, and its {@code at} is not below the <em>floor</em>. An outcome is
  * forgotten only when one of the other two will stop every copy. The floor rises in the board's
  * order, so all replicas forget the same things at the same position, whatever their clocks say.
+ *
+ * <p>That is enough for copies that bear one {@code at}. An edit that has none is stamped anew at
+ * each attempt, by clocks that may say anything, so two more rules use no wall clock at all. An
+ * outcome is kept until the <em>aged floor</em> shows that nine minutes have really passed. And a
+ * copy is not judged if something may have been remembered and forgotten while it was under way.
  */
 final class Outcomes {
   /** For how long a client may resend an edit, and so how far the floor trails the time. */
@@ -28,6 +33,9 @@ final class Outcomes {
    */
   static final int MAX_ENTRIES = 1 << 23;
 
+  /** An outcome's expiry lies further than this above the floor at which it was remembered. */
+  private static final long LIFETIME_MILLIS = 2 * RESEND_WINDOW_MILLIS;
+
   /** Expiries are rounded up to this, so that a busy client seldom moves in {@link #byExpiry}. */
   private static final long EXPIRY_STEP_MILLIS = 10_000;
 
@@ -37,6 +45,7 @@ final class Outcomes {
   private final Map<ClientId, ClientOutcomes> byId = new HashMap<>();
   private final TreeSet<ClientOutcomes> byExpiry = new TreeSet<>(SOONEST_FIRST);
   private long floorMillis;
+  private long agedFloorMillis;
   private int outcomes;
 
   @Nullable Outcome find(EditId id) {
@@ -57,11 +66,7 @@ final class Outcomes {
         byExpiry.remove(client);
         client.keep(id.n(), atMillis);
         byExpiry.add(client);
-        return outcome != null
-            ? outcome.toAnswer(board)
-            : new Answer.Invalid(
-                Answer.Invalid.Reason.SETTLED,
-                "this client has settled edit " + id.n() + "; give a new edit a new n");
+        return outcome != null ? outcome.toAnswer(board) : settled(id);
       }
     }
     return atMillis < floorMillis
@@ -71,25 +76,51 @@ final class Outcomes {
         : null;
   }
 
-  /** Whether an edit is settled, or will have expired once the floor has risen so far. */
-  boolean isStale(EditId id, long atMillis, long nextFloorMillis) {
+  static Answer settled(EditId id) {
+    return new Answer.Invalid(
+        Answer.Invalid.Reason.SETTLED,
+        "this client has settled edit " + id.n() + "; give a new edit a new n");
+  }
+
+  boolean isSettled(EditId id) {
     ClientOutcomes client = byId.get(ClientId.of(id));
-    return atMillis < Math.max(floorMillis, nextFloorMillis)
-        || (client != null && id.n() <= client.settled());
+    return client != null && id.n() <= client.settled();
+  }
+
+  boolean willHaveExpired(long atMillis, Floors floors) {
+    return atMillis < Math.max(floorMillis, floors.nextMillis());
+  }
+
+  /** Whether an outcome that came after the floor stood there may be gone again. */
+  boolean mayHaveForgottenSince(long seenFloorMillis) {
+    return seenFloorMillis < agedFloorMillis;
+  }
+
+  long floorMillis() {
+    return floorMillis;
   }
 
   int entries() {
     return outcomes + byId.size();
   }
 
-  /** Only edits raise the floor, so a full table must still admit one that would free some. */
-  boolean hasRoom(long nextFloorMillis) {
-    return entries() < MAX_ENTRIES || byExpiry.first().expiryMillis() < nextFloorMillis;
+  /**
+   * Only edits raise the floors, so a full table must still admit one that frees some entries, or
+   * that takes the floor past them and so begins their nine minutes.
+   */
+  boolean hasRoom(Floors floors) {
+    if (entries() < MAX_ENTRIES) {
+      return true;
+    }
+    long soonestMillis = byExpiry.first().expiryMillis();
+    return soonestMillis < floors.nextMillis()
+        && (soonestMillis >= floorMillis || soonestMillis < floors.agedMillis() + LIFETIME_MILLIS);
   }
 
-  void raiseFloor(long millis) {
-    floorMillis = Math.max(floorMillis, millis);
-    while (!byExpiry.isEmpty() && byExpiry.first().expiryMillis() < floorMillis) {
+  void raiseFloors(Floors floors) {
+    floorMillis = Math.max(floorMillis, floors.nextMillis());
+    agedFloorMillis = Math.max(agedFloorMillis, floors.agedMillis());
+    while (!byExpiry.isEmpty() && byExpiry.first().expiryMillis() < horizonMillis()) {
       ClientOutcomes client = byExpiry.first();
       byExpiry.remove(client);
       byId.remove(client.id());
@@ -106,11 +137,16 @@ final class Outcomes {
     }
     outcomes -= client.size();
     client.add(id.n(), outcome, expiryMillis);
-    client.trim(settled, floorMillis);
+    client.trim(settled, horizonMillis());
     outcomes += client.size();
     if (moves) {
       byExpiry.add(client);
     }
+  }
+
+  /** What expires below this is forgotten. It was remembered before the aged floor was reached. */
+  private long horizonMillis() {
+    return Math.min(floorMillis, agedFloorMillis + LIFETIME_MILLIS);
   }
 
   /**
@@ -122,18 +158,18 @@ final class Outcomes {
    * a slow clock stamped the first attempt.
    */
   private long expiryOf(long atMillis) {
-    long boardMillis = floorMillis + RESEND_WINDOW_MILLIS;
-    long lastStampMillis = Math.max(atMillis, boardMillis) + RESEND_WINDOW_MILLIS;
+    long lastStampMillis = Math.max(atMillis + RESEND_WINDOW_MILLIS, floorMillis + LIFETIME_MILLIS);
     return (lastStampMillis / EXPIRY_STEP_MILLIS + 1) * EXPIRY_STEP_MILLIS;
   }
 
   void write(Encoder out) {
-    out.number(floorMillis).list(byExpiry, ClientOutcomes::write);
+    out.number(floorMillis).number(agedFloorMillis).list(byExpiry, ClientOutcomes::write);
   }
 
   static Outcomes read(Decoder in) {
     var table = new Outcomes();
     table.floorMillis = in.number();
+    table.agedFloorMillis = in.number();
     for (ClientOutcomes client : in.list(ClientOutcomes::read)) {
       table.byId.put(client.id(), client);
       table.byExpiry.add(client);

@@ -138,6 +138,12 @@ public final class FailureDetector implements Liveness {
   }
 
   @Override
+  public long latestStampNanos(ServerId server) {
+    Neighbour neighbour = known.get(server);
+    return neighbour == null ? 0 : neighbour.latestStampNanos();
+  }
+
+  @Override
   public void addListener(Consumer<ServerId> listener) {
     listeners.add(listener);
   }

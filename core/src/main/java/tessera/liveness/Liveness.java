@@ -34,6 +34,12 @@ public interface Liveness {
   /** What its wall clock reads now, judged by its last heartbeat, if it is alive. */
   OptionalLong wallMillis(ServerId server);
 
+  /**
+   * What its monotonic clock read when it sent the last heartbeat that came here; 0 if none has. By
+   * an echo of this, that server can date a message with its own clock.
+   */
+  long latestStampNanos(ServerId server);
+
   /** The listener is told of each change in a server's verdict, steadiness or room. */
   void addListener(Consumer<ServerId> listener);
 }

@@ -86,6 +86,10 @@ final class Neighbour {
         : OptionalLong.of(latest.wallMillis() + NANOSECONDS.toMillis(nowNanos - heardNanos));
   }
 
+  long latestStampNanos() {
+    return latest == null ? 0 : latest.stampNanos();
+  }
+
   /** True if that changed its steadiness or room. */
   boolean onSession(long nowNanos) {
     boolean changed = !hasRoom();

@@ -13,6 +13,7 @@ import tessera.base.Counter;
 import tessera.base.Metrics;
 import tessera.base.ServerId;
 import tessera.group.GroupId;
+import tessera.liveness.Liveness;
 
 /** The requests that this server has forwarded, and whose answers it awaits. */
 final class Calls {
@@ -42,12 +43,14 @@ final class Calls {
   }
 
   private final Lanes lanes;
+  private final Liveness liveness;
   private final Counter forwarded;
   private final Map<ServerId, Map<Long, Call>> open = new HashMap<>();
   private long lastNumber;
 
-  Calls(Lanes lanes, Metrics metrics) {
+  Calls(Lanes lanes, Liveness liveness, Metrics metrics) {
     this.lanes = lanes;
+    this.liveness = liveness;
     this.forwarded =
         metrics.counter("requests_forwarded_total", "Requests sent on to another server");
   }
@@ -58,12 +61,8 @@ final class Calls {
       return null;
     }
     long number = ++lastNumber;
-    var call =
-        new Call(
-            peer,
-            number,
-            lanes.send(peer, Lanes.CALLS, new Message.Ask(number, group, request)),
-            reply);
+    var ask = new Message.Ask(number, liveness.latestStampNanos(peer), group, request);
+    var call = new Call(peer, number, lanes.send(peer, Lanes.CALLS, ask), reply);
     openTo(peer).put(number, call);
     forwarded.increment();
     return call;

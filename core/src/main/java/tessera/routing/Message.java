@@ -14,8 +14,12 @@ import tessera.group.GroupId;
 
 /** What routers say to each other. The asking side numbers its calls and its subscriptions. */
 sealed interface Message {
-  /** Serve this from your own replica. */
-  record Ask(long call, GroupId group, Request request) implements Message {}
+  /**
+   * Serve this from your own replica.
+   *
+   * @param echoNanos a reading of the recipient's monotonic clock, from before this was sent
+   */
+  record Ask(long call, long echoNanos, GroupId group, Request request) implements Message {}
 
   /** The answer to an {@link Ask}, with the group's sequencer if that is another server. */
   record Tell(long call, Reply reply) implements Message {}
@@ -46,7 +50,7 @@ sealed interface Message {
 
   static void write(Message message, Encoder out) {
     if (message instanceof Ask ask) {
-      out.choice(Kind.ASK).number(ask.call()).number(ask.group().number());
+      out.choice(Kind.ASK).number(ask.call()).number(ask.echoNanos()).number(ask.group().number());
       RequestCodec.write(ask.request(), out);
     } else if (message instanceof Tell tell) {
       AnswerCodec.write(tell.reply().answer(), out.choice(Kind.TELL).number(tell.call()));
@@ -71,7 +75,7 @@ sealed interface Message {
 
   static Message read(Decoder in) {
     return switch (in.choice(Kind.values())) {
-      case ASK -> new Ask(in.number(), new GroupId(in.int31()), RequestCodec.read(in));
+      case ASK -> new Ask(in.number(), in.number(), new GroupId(in.int31()), RequestCodec.read(in));
       case TELL ->
           new Tell(
               in.number(), new Reply(AnswerCodec.read(in), in.flag() ? ServerId.read(in) : null));

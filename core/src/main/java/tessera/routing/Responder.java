@@ -1,6 +1,7 @@
 package tessera.routing;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MINUTES;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Event;
 import tessera.api.Reply;
+import tessera.api.Request;
 import tessera.api.Service;
 import tessera.api.Step;
 import tessera.base.Counter;
@@ -28,11 +30,18 @@ import tessera.liveness.Liveness;
 final class Responder {
   static final int MAX_FEEDS_PER_PEER = 100_000;
 
+  /**
+   * A link delivers after a partition of any length. An edit's outcome may be forgotten by then,
+   * and a stamp from a fast clock would not show the edit's age.
+   */
+  private static final long LONGEST_TRANSIT_NANOS = MINUTES.toNanos(1);
+
   private final Links links;
   private final Lanes lanes;
   private final Liveness liveness;
   private final Replicas replicas;
   private final LocalFeeds localFeeds;
+  private final Deadlines deadlines;
   private final Counter feedsOpen;
   private final Counter feedsOverflowed;
   private final Map<ServerId, Map<Long, Relay>> relays = new HashMap<>();
@@ -43,12 +52,14 @@ final class Responder {
       Liveness liveness,
       Replicas replicas,
       LocalFeeds localFeeds,
+      Deadlines deadlines,
       Metrics metrics) {
     this.links = links;
     this.lanes = lanes;
     this.liveness = liveness;
     this.replicas = replicas;
     this.localFeeds = localFeeds;
+    this.deadlines = deadlines;
     this.feedsOpen =
         metrics.counter("feeds_open", "Peers' subscriptions to this server's replicas");
     this.feedsOverflowed =
@@ -57,6 +68,11 @@ final class Responder {
 
   void onAsk(Member from, Message.Ask ask) {
     long call = ask.call();
+    if (ask.request() instanceof Request.Edit
+        && deadlines.nanos() - ask.echoNanos() > LONGEST_TRANSIT_NANOS) {
+      tell(from, call, false, new Reply(Refusals.noMajority("it was too long on its way"), null));
+      return;
+    }
     boolean isStep = ask.request() instanceof Step;
     replicas.serve(ask.group(), ask.request(), reply -> tell(from, call, isStep, reply));
   }

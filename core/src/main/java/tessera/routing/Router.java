@@ -46,9 +46,10 @@ public final class Router {
     this.liveness = liveness;
     this.neighbours = neighbours;
     this.lanes = new Lanes(links, metrics);
-    this.calls = new Calls(lanes, metrics);
+    this.calls = new Calls(lanes, liveness, metrics);
     this.remoteFeeds = new RemoteFeeds(lanes, liveness);
-    this.responder = new Responder(links, lanes, liveness, replicas, localFeeds, metrics);
+    this.responder =
+        new Responder(links, lanes, liveness, replicas, localFeeds, deadlines, metrics);
     this.errands = new Errands(self, replicas, calls, neighbours, deadlines, metrics);
     this.subscriptions =
         new Subscriptions(self, localFeeds, remoteFeeds, neighbours, deadlines, metrics);

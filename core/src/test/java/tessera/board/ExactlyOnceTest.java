@@ -61,7 +61,7 @@ class ExactlyOnceTest {
     replica.ask(replica.edit("ines", 2, 1, "1"));
 
     assertThat(brief(replica.ask(first))).isEqualTo("settled");
-    replica.pass(ofMinutes(11));
+    outliveAllOutcomes();
     assertThat(brief(replica.ask(first))).isEqualTo("expired");
     assertThat(replica.tally()).isEqualTo(2);
   }
@@ -126,8 +126,7 @@ class ExactlyOnceTest {
     }
     assertThat(replica.board.rememberedEntries()).isEqualTo(2 * 101);
 
-    replica.pass(ofMinutes(11));
-    replica.applyEdits(1, "1");
+    outliveAllOutcomes();
 
     assertThat(replica.board.rememberedEntries()).isEqualTo(2 * 2);
   }
@@ -174,6 +173,18 @@ class ExactlyOnceTest {
     assertThat(brief(answers)).containsExactly("unknown");
   }
 
+  @Test
+  void noLeapOfTheWallClocksShortensAnOutcomesNineMinutes() {
+    replica.pass(ofSeconds(59));
+    replica.ask(replica.edit(1, "100"));
+    for (int second = 0; second < 540; second++) {
+      replica.leap(ofDays(1));
+      assertThat(brief(replica.ask(replica.edit(1, "100")))).isEqualTo("confirmed 1");
+      replica.applyEdits(1, "0");
+      replica.pass(ofSeconds(1));
+    }
+  }
+
   /** Copies arrive in any order, some stamped anew within the window, at two replicas. */
   @Test
   void noEditGetsTwoOutcomesAndARestoredReplicaForgetsAsTheOriginalDoes() {
@@ -211,5 +222,13 @@ class ExactlyOnceTest {
           .isEqualTo(original.board.seq())
           .isGreaterThan(100);
     }
+  }
+
+  /** One edit takes the floor past them, and another finds that this was long enough ago. */
+  private void outliveAllOutcomes() {
+    replica.pass(ofMinutes(1));
+    replica.applyEdits(1, "0");
+    replica.pass(ofMinutes(11));
+    replica.applyEdits(1, "0");
   }
 }

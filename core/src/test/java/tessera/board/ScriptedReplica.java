@@ -131,6 +131,11 @@ final class ScriptedReplica implements Group {
     clock.advance(clock.nanos() + time.toNanos(), clock.wallMillis() + time.toMillis());
   }
 
+  /** Only the wall clocks move. */
+  void leap(Duration time) {
+    clock.advance(clock.nanos(), clock.wallMillis() + time.toMillis());
+  }
+
   long position() {
     return position;
   }

@@ -49,6 +49,11 @@ final class SkewedClocks implements Liveness {
   }
 
   @Override
+  public long latestStampNanos(ServerId server) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public void addListener(Consumer<ServerId> listener) {
     throw new UnsupportedOperationException();
   }

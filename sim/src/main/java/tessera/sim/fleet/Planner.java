@@ -20,8 +20,8 @@ import tessera.sim.check.Tag;
  * answer. Its settings hold for all that it sends afterwards.
  */
 public final class Planner {
-  /** Resending without {@code at} is safe only while all stamps lie within five minutes. */
-  private static final long RESTAMP_WITHIN_MILLIS = 150_000;
+  /** For so long the contract lets an edit without {@code at} be sent again. */
+  private static final long RESEND_WINDOW_NANOS = 300 * SECONDS;
 
   private final SimulatedFleet fleet;
   private final String name;
@@ -72,7 +72,10 @@ public final class Planner {
     return this;
   }
 
-  /** Leaves {@code at} out, so that each attempt is stamped by the server that takes it. */
+  /**
+   * Leaves {@code at} out, so that each attempt is stamped by the server that takes it, and gives
+   * an edit up after five minutes.
+   */
   public Planner unstamped() {
     unstamped = true;
     return this;
@@ -140,12 +143,14 @@ public final class Planner {
     return submission;
   }
 
+  boolean mayResend(Request request, long ageNanos) {
+    return !(unstamped && request instanceof Request.Edit) || ageNanos < RESEND_WINDOW_NANOS;
+  }
+
   /** The request as the server's gateway would pass it on. */
   Request asTakenBy(ServerId server, Request request) {
     long nowMillis = fleet.server(server).wallMillis();
-    return unstamped
-            && request instanceof Request.Edit edit
-            && Math.abs(nowMillis - edit.atMillis()) < RESTAMP_WITHIN_MILLIS
+    return unstamped && request instanceof Request.Edit edit
         ? new Request.Edit(
             edit.subject(), edit.client(), edit.n(), nowMillis, edit.settled(), edit.parts())
         : request;

@@ -22,6 +22,7 @@ public final class Submission {
   private final long firstTimeoutNanos;
   private final long timeoutNanos;
   private final int maxAttempts;
+  private final long firstSentNanos;
   private final List<Answer> answers = new ArrayList<>();
   private Consumer<Submission> listeners = unused -> {};
   private @Nullable Answer outcome;
@@ -40,6 +41,7 @@ public final class Submission {
     this.firstTimeoutNanos = firstTimeoutNanos;
     this.timeoutNanos = timeoutNanos;
     this.maxAttempts = maxAttempts;
+    this.firstSentNanos = fleet.world().nanos();
   }
 
   /** How an edit is known among a replica's applied edits. */
@@ -121,6 +123,10 @@ public final class Submission {
   }
 
   private void send(ServerId server, Consumer<Answer> onAnswer) {
+    if (!planner.mayResend(request, fleet.world().nanos() - firstSentNanos)) {
+      end();
+      return;
+    }
     long allowedNanos = answers.isEmpty() ? firstTimeoutNanos : timeoutNanos;
     Runnable onLost = () -> onAnswer.accept(LOST);
     fleet

@@ -48,9 +48,7 @@ final class Workload {
     fleet.planner(planner(0)).settling();
     fleet.planner(planner(1)).settling();
     fleet.planner(planner(2)).backdating(Duration.ofSeconds(dice.oneIn(2) ? 299 : 0));
-    if (swarm.hasMoves()) {
-      fleet.planner(planner(3)).unstamped();
-    }
+    fleet.planner(planner(3)).unstamped();
   }
 
   void start() {
