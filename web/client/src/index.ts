@@ -1,2 +1,15 @@
+import type { Client } from "./core/api.ts";
+import { type Options, Session } from "./core/session.ts";
+import { environment } from "./platform/environment.ts";
+
 export type * from "./core/api.ts";
 export type * from "./core/model.ts";
+export type { Options } from "./core/session.ts";
+export type { Store, StoredEdit } from "./core/store.ts";
+export { TesseraError } from "./core/wire.ts";
+export { indexedDbStore } from "./platform/indexed-db.ts";
+
+/** Resolves once it has a token and the stored edits. It does not wait for any server. */
+export function connect(options: Options): Promise<Client> {
+  return Session.start(environment, options);
+}

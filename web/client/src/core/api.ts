@@ -142,7 +142,7 @@ export interface Applied<Op> extends Held<Op> {
 }
 
 export interface Peer<Data = unknown> {
-  /** One for each connection, so a user with two windows is two peers. */
+  /** One for each client, so a user with two windows is two peers. */
   readonly id: string;
   /** From the sender's token. `data` is only the sender's word. */
   readonly subject: string;

@@ -1,7 +1,7 @@
 /** What the client must know of an application to keep a copy of its boards. */
 export interface Model<State, Op> {
-  /** The state that is shown until the first snapshot. */
-  readonly empty: State;
+  /** The JSON of the state that is shown until the first snapshot. */
+  readonly empty: unknown;
 
   /**
    * Whether an edit that is laid over a state that has it already does no harm. If not, an edit in

@@ -1,1 +1,2 @@
+export { berthPlan } from "./model.ts";
 export * from "./plan.ts";

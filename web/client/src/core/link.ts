@@ -1,0 +1,229 @@
+import type { Server } from "./api.ts";
+import type { Environment, Socket } from "./environment.ts";
+import type { Answer, Denial, Event, Message, Request } from "./wire.ts";
+
+const TICK_MILLIS = 100;
+/** A link that only feeds watches is pinged after this long; one that owes answers, sooner. */
+const QUIET_TICKS = { watching: 10, owing: 2 };
+/** Servers answer within 5 s. One that does not, and yet answers pings, is stuck. */
+const OVERDUE_TICKS = 100;
+/** For this long a silent link, or an unused one, stays open. */
+const LINGER_TICKS = 300;
+const UNHEEDED_REF = 0;
+
+export interface LinkOwner {
+  onHello(link: Link, token: string, answer: Answer): void;
+  onTime(serverMillis: number): void;
+  /** It has fallen silent, been heard again, or closed. */
+  onHealth(link: Link): void;
+}
+
+/** A watch that the link's server has accepted. */
+export interface Watcher {
+  onEvent(event: Event): void;
+  onLost(why: Denial): void;
+}
+
+interface Call {
+  readonly request: Request;
+  readonly sinceTick: number;
+  readonly settle: (answer: Answer) => void;
+}
+
+/**
+ * One connection, the requests and watches on it, and the question of whether its server is there.
+ *
+ * Silence is counted in ticks that this client has lived through, and not by the clock, so a tab
+ * that was itself frozen blames nobody. A silent link gives up its work but stays open. If it is
+ * heard again it was only slow, perhaps with a large snapshot, and gets twice as long from then on.
+ */
+export class Link {
+  readonly server: Server;
+  health: "greeting" | "ready" | "silent" | "closed" = "greeting";
+
+  readonly #environment: Environment;
+  readonly #owner: LinkOwner;
+  readonly #socket: Socket;
+  readonly #calls = new Map<number, Call>();
+  readonly #watchers = new Map<string, Watcher>();
+  #token: string;
+  #opened = false;
+  #greeted = false;
+  #lastRef = UNHEEDED_REF;
+  readonly #hellos = new Map<number, string>();
+
+  #cancelTick: () => void;
+  #ticks = 0;
+  #heardTick = 0;
+  #usedTick = 0;
+  /** When the ping, or the first hello, that is still unanswered was sent. */
+  #pingedTick: number | undefined = 0;
+  #toleranceTicks: number;
+
+  constructor(
+    environment: Environment,
+    owner: LinkOwner,
+    server: Server,
+    token: string,
+    silenceMillis: number,
+  ) {
+    this.#environment = environment;
+    this.#owner = owner;
+    this.server = server;
+    this.#token = token;
+    this.#toleranceTicks = Math.ceil(silenceMillis / TICK_MILLIS);
+    this.#cancelTick = environment.after(TICK_MILLIS, this.#onTick);
+    this.#socket = environment.dial(`${server.url.replace(/^http/, "ws")}/v1/ws`, {
+      onOpen: () => {
+        this.#opened = true;
+        this.#hello();
+      },
+      onText: (text) => this.#onText(text),
+      onClosed: () => this.close(),
+    });
+  }
+
+  /** Never rejects: a lost connection is `unknown`, or `refused` if nothing was sent. */
+  ask<Success>(request: Request): Promise<Answer<Success>> {
+    return new Promise((resolve) => this.#call(request, resolve as Call["settle"]));
+  }
+
+  /** Events reach the watcher from the answer on, which may be in the same frame as they are. */
+  watch(board: string, after: number | undefined, watcher: Watcher, onAnswer: Call["settle"]) {
+    this.#call({ type: "watch", board, after }, (answer) => {
+      if (answer.status === "ok") this.#watchers.set(board, watcher);
+      onAnswer(answer);
+    });
+  }
+
+  /** Ends a watch, answered or not. Its watcher hears nothing more. */
+  unwatch(board: string): void {
+    this.#watchers.delete(board);
+    for (const [ref, { request }] of this.#calls) {
+      if (request.type === "watch" && request.board === board) this.#calls.delete(ref);
+    }
+    this.tell({ type: "unwatch", board });
+  }
+
+  /** Sends a request whose answer does not matter, if it can be sent now. */
+  tell(request: object): void {
+    if (this.#greeted) this.#send(UNHEEDED_REF, request);
+  }
+
+  renew(token: string): void {
+    if (token === this.#token) return;
+    this.#token = token;
+    if (this.#opened) this.#hello();
+  }
+
+  close(reason = "unreachable", message = `no answer from ${this.server.name}`): void {
+    if (this.health === "closed") return;
+    this.#cancelTick();
+    this.#socket.close();
+    this.#giveUp("closed", reason, message);
+  }
+
+  #hello(): void {
+    this.#hellos.set(++this.#lastRef, this.#token);
+    this.#send(this.#lastRef, { type: "hello", token: this.#token });
+  }
+
+  #call(request: Request, settle: Call["settle"]): void {
+    if (this.health === "silent" || this.health === "closed") {
+      settle({ status: "refused", reason: "unreachable", message: "no server answers" });
+      return;
+    }
+    this.#usedTick = this.#ticks;
+    this.#calls.set(++this.#lastRef, { request, sinceTick: this.#ticks, settle });
+    if (this.#greeted) this.#send(this.#lastRef, request);
+  }
+
+  #send(ref: number, request: object): void {
+    if (this.health !== "closed") this.#socket.send(JSON.stringify({ ...request, ref }));
+  }
+
+  #onText(text: string): void {
+    let frame: Message | Message[];
+    try {
+      frame = JSON.parse(text);
+    } catch {
+      this.close("unreachable", `${this.server.name} sent something that is not JSON`);
+      return;
+    }
+    this.#heardTick = this.#ticks;
+    this.#pingedTick = undefined;
+    for (const message of Array.isArray(frame) ? frame : [frame]) {
+      if (this.health !== "closed") this.#onMessage(message);
+    }
+    if (this.health === "silent" && this.#greeted) {
+      this.#toleranceTicks = Math.min(2 * this.#toleranceTicks, OVERDUE_TICKS);
+      this.health = "ready";
+      this.#owner.onHealth(this);
+    }
+  }
+
+  #onMessage(message: Message): void {
+    if (message.type !== "answer") {
+      this.#watchers.get(message.board)?.onEvent(message);
+      return;
+    }
+    if (message.time !== undefined) this.#owner.onTime(message.time);
+    const token = this.#hellos.get(message.ref);
+    const call = this.#calls.get(message.ref);
+    this.#hellos.delete(message.ref);
+    this.#calls.delete(message.ref);
+    if (token !== undefined) {
+      this.#onHello(token, message);
+    } else if (message.status === "invalid" && message.reason === "unauthorized") {
+      // The token has only just expired, and a new one is on its way.
+      call?.settle({ ...message, status: "refused" });
+    } else {
+      call?.settle(message);
+    }
+  }
+
+  #onHello(token: string, answer: Answer): void {
+    if (answer.status !== "ok") {
+      this.close(answer.reason, answer.message);
+    } else if (!this.#greeted) {
+      this.#greeted = true;
+      this.health = "ready";
+      for (const [ref, call] of this.#calls) this.#send(ref, call.request);
+      this.#owner.onHealth(this);
+    }
+    this.#owner.onHello(this, token, answer);
+  }
+
+  readonly #onTick = (): void => {
+    this.#cancelTick = this.#environment.after(TICK_MILLIS, this.#onTick);
+    const now = ++this.#ticks;
+    const [oldest] = this.#calls.values();
+    if (this.#watchers.size > 0) this.#usedTick = now;
+
+    if (now - this.#usedTick > LINGER_TICKS || now - (oldest?.sinceTick ?? now) > OVERDUE_TICKS) {
+      this.close();
+    } else if (this.#pingedTick === undefined) {
+      if (now - this.#heardTick >= QUIET_TICKS[oldest ? "owing" : "watching"]) {
+        this.#pingedTick = now;
+        this.tell({ type: "ping" });
+      }
+    } else if (now - this.#pingedTick >= this.#toleranceTicks && this.health !== "silent") {
+      // One that never connected is dialled afresh: the network would retry ever more slowly.
+      if (this.#opened) this.#giveUp("silent", "unreachable", `${this.server.name} is silent`);
+      else this.close();
+    }
+  };
+
+  #giveUp(health: "silent" | "closed", reason: string, message: string): void {
+    // What was held back until the hello's answer has certainly had no effect.
+    const why: Denial = { status: this.#greeted ? "unknown" : "refused", reason, message };
+    const calls = [...this.#calls.values()];
+    const watchers = [...this.#watchers.values()];
+    this.#calls.clear();
+    this.#watchers.clear();
+    this.health = health;
+    this.#owner.onHealth(this);
+    for (const call of calls) call.settle(why);
+    for (const watcher of watchers) watcher.onLost(why);
+  }
+}

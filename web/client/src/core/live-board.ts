@@ -1,0 +1,155 @@
+import type { Applied, BoardStatus, BoardView, Held } from "./api.ts";
+import { Feed, type FeedOwner } from "./feed.ts";
+import type { Fleet } from "./fleet.ts";
+import type { LocalEdit } from "./local-edit.ts";
+import type { Model } from "./model.ts";
+import type { Outbox } from "./outbox.ts";
+import { Presence } from "./presence.ts";
+import { Replica } from "./replica.ts";
+import { Signal } from "./signal.ts";
+import { type Event, type Snapshot, TesseraError } from "./wire.ts";
+
+const MAX_RECENT = 200;
+const CONNECTING: BoardStatus = { kind: "connecting" };
+const LIVE: BoardStatus = { kind: "live" };
+
+/** Joins one board's feed, replica and presence, and shows them as a view. */
+export class LiveBoard<State, Op> implements FeedOwner {
+  readonly model: Model<State, Op>;
+  readonly replica: Replica<State, Op>;
+  readonly presence: Presence;
+  readonly signal: Signal<BoardView<State, Op>>;
+  /** Resolves at the first snapshot, or on failure. */
+  readonly #settled: Promise<void>;
+
+  readonly #id: string;
+  readonly #fleet: Fleet;
+  readonly #outbox: Outbox;
+  readonly #feed: Feed;
+  readonly #unsubscribe: () => void;
+  #settle = () => {};
+  #failure: (BoardStatus & { kind: "failed" }) | undefined;
+  #view = 0;
+  #members: readonly string[] = [];
+  #held: readonly Held<Op>[] = [];
+  #recent: Applied<Op>[] = [];
+
+  constructor(fleet: Fleet, outbox: Outbox, id: string, model: Model<State, Op>) {
+    this.#id = id;
+    this.#fleet = fleet;
+    this.#outbox = outbox;
+    this.model = model;
+    this.replica = new Replica(id, model);
+    this.presence = new Presence(fleet.environment, id, outbox.client);
+    this.signal = new Signal(fleet.environment, () => this.#show());
+    this.#settled = new Promise((resolve) => {
+      this.#settle = resolve;
+    });
+    // The view names its server, and a seed's name is learnt late.
+    this.#unsubscribe = fleet.connection.subscribe(() => this.signal.invalidate());
+    this.#feed = new Feed(fleet, id, this);
+    for (const edit of outbox.openOn(id)) this.replica.onLocalChange(edit);
+    void this.#feed.run();
+  }
+
+  status(): BoardStatus {
+    const { seq, expected } = this.replica;
+    if (this.#failure) return this.#failure;
+    if (this.#feed.stalled !== undefined) return { kind: "stalled", reason: this.#feed.stalled };
+    if (expected !== undefined) return { kind: "diverged", seq, expected };
+    return seq < 0 ? CONNECTING : LIVE;
+  }
+
+  async ready(): Promise<BoardView<State, Op>> {
+    await this.#settled;
+    if (this.#failure) throw new TesseraError(this.#failure);
+    return this.signal.current();
+  }
+
+  onLocalChange(edit: LocalEdit): void {
+    this.replica.onLocalChange(edit);
+    this.signal.invalidate();
+  }
+
+  position(): { after: number } | { atLeast: number } {
+    const { seq, expected } = this.replica;
+    const isSound = seq >= 0 && expected === undefined;
+    return isSound ? { after: seq } : { atLeast: this.#outbox.seen(this.#id) };
+  }
+
+  onEvent(event: Event): void {
+    if (event.type === "presence") {
+      this.presence.onEvent(event);
+      return;
+    }
+    if (event.type === "edit") {
+      this.#onEdit(event as Applied<unknown> as Applied<Op>);
+    } else if (event.type === "snapshot") {
+      this.#onSnapshot(event);
+    } else if (event.type === "pending") {
+      this.#held = event.pending as readonly Held<Op>[];
+    } else if (event.type === "view" && event.view >= this.#view) {
+      this.#view = event.view;
+      this.#members = event.members;
+    }
+    if (this.replica.expected !== undefined) this.#feed.restart();
+    this.signal.invalidate();
+  }
+
+  onChange(): void {
+    this.presence.follow(this.#feed.link);
+    this.signal.invalidate();
+  }
+
+  onFailed({ reason, message }: { reason: string; message: string }): void {
+    this.#failure ??= { kind: "failed", reason, message };
+    this.#feed.close();
+    this.presence.close();
+    this.#unsubscribe();
+    this.#settle();
+    this.signal.invalidate();
+  }
+
+  #onEdit(event: Applied<Op>): void {
+    const own = this.#outbox.find(event);
+    this.replica.onEdit(event, own);
+    this.#outbox.see(this.#id, event.seq);
+    if (this.#recent.push(event) >= 2 * MAX_RECENT) this.#recent.splice(0, MAX_RECENT);
+    if (own) this.#outbox.onApplied(own, this.#id, event.seq);
+  }
+
+  #onSnapshot(snapshot: Snapshot): void {
+    try {
+      this.replica.onSnapshot(snapshot);
+    } catch (error) {
+      this.onFailed({ reason: "wrong_model", message: `${this.#id}: ${error}` });
+      return;
+    }
+    this.#outbox.see(this.#id, snapshot.seq);
+    if (snapshot.view > this.#view) [this.#view, this.#members] = [snapshot.view, []];
+    this.#held = snapshot.pending as readonly Held<Op>[];
+    this.#recent = [];
+    this.#settle();
+  }
+
+  #show(): BoardView<State, Op> {
+    const { agreed, seq, mismatches } = this.replica;
+    const { shown, pending } = this.replica.rebased();
+    const status = this.status();
+    return {
+      status,
+      readOnly: status !== LIVE,
+      state: shown.state(),
+      agreed: agreed.state(),
+      seq,
+      hash: agreed.hash(),
+      mismatches,
+      view: this.#view,
+      members: this.#members,
+      server: this.#feed.link && this.#fleet.serverOf(this.#feed.link),
+      pending,
+      held: this.#held,
+      recent: this.#recent.slice(-MAX_RECENT),
+    };
+  }
+}

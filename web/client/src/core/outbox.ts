@@ -1,0 +1,209 @@
+import type { Applied, Edit, Outcome, Part } from "./api.ts";
+import { CLOSED, type Fleet } from "./fleet.ts";
+import { LocalEdit, withVersions } from "./local-edit.ts";
+import { Signal } from "./signal.ts";
+import type { Name, Store, StoredEdit } from "./store.ts";
+import { type Names, submit } from "./submission.ts";
+
+const MAX_UNANSWERED = 10_000;
+/** For so many edits after its own, an edit's provisional version is still understood. */
+const MAX_REMEMBERED = 1_000;
+
+export interface OutboxOwner {
+  /** May add to a rejection what the edit hit. */
+  explain(outcome: Outcome): Outcome;
+  /** The edit is new, or has learnt a `seq`. */
+  onChange(edit: LocalEdit): void;
+  onOutcome(edit: LocalEdit, outcome: Outcome): void;
+}
+
+/**
+ * Names one user's edits, stores them, and keeps those that share a board in order.
+ *
+ * An edit is sent only when every earlier one on any of its boards has its outcome. Sending in order
+ * down one connection would not do: the first may be refused or `held` while the second goes
+ * through, and after a failover a copy of the first may still be on its way through the old server.
+ */
+export class Outbox implements Names {
+  readonly client: string;
+  readonly subject: string;
+  readonly unanswered: Signal<readonly Edit[]>;
+
+  readonly #fleet: Fleet;
+  readonly #store: Store;
+  readonly #owner: OutboxOwner;
+  readonly #open = new Map<number, LocalEdit>();
+  readonly #lastOnBoard = new Map<string, LocalEdit>();
+  /** The edits that may yet be resent, by name; this client's own are in the order of `n`. */
+  readonly #named = new Map<string, LocalEdit>();
+  readonly #seqsById = new Map<number, ReadonlyMap<string, number>>();
+  readonly #seen = new Map<string, number>();
+  #lastId = 0;
+  #lastN = 0;
+
+  constructor(fleet: Fleet, store: Store, subject: string, owner: OutboxOwner) {
+    this.client = fleet.environment.uniqueId();
+    this.subject = subject;
+    this.#fleet = fleet;
+    this.#store = store;
+    this.#owner = owner;
+    this.unanswered = new Signal(fleet.environment, () => [...this.#open.values()]);
+  }
+
+  restore(stored: readonly StoredEdit[]): void {
+    for (const record of stored.toSorted((a, b) => a.id - b.id)) {
+      const edit = new LocalEdit(record);
+      this.#lastId = edit.id;
+      if (edit.name) this.#named.set(keyOf(edit.name), edit);
+      this.#enqueue(edit);
+    }
+  }
+
+  /** With `outcome`, the edit is never sent, and ends so. */
+  add(parts: readonly Part[], outcome?: Outcome): Edit {
+    // A copy, and exactly what the server will see: the caller may go on to change its objects.
+    const edit = new LocalEdit({ id: ++this.#lastId, parts: JSON.parse(JSON.stringify(parts)) });
+    const early = outcome ?? this.#objection();
+    if (early === undefined) {
+      this.#enqueue(edit);
+      // A failure here is met again when the edit is named.
+      this.#store.write([edit.toStored()], []).catch(() => {});
+    } else {
+      edit.end(early);
+      void edit.outcome.then(() => this.#owner.onOutcome(edit, early));
+    }
+    return edit;
+  }
+
+  /** For operations that were made from a view which is a moment old. */
+  withVersions<Op>(board: string, ops: readonly Op[]): Op[] {
+    return withVersions(ops, (id) =>
+      (this.#open.get(id)?.seqs ?? this.#seqsById.get(id))?.get(board),
+    );
+  }
+
+  openOn(board: string): LocalEdit[] {
+    return [...this.#open.values()].filter((edit) => edit.boards.includes(board));
+  }
+
+  /** The highest `seq` of the board that this client has confirmed or shown. */
+  seen(board: string): number {
+    return this.#seen.get(board) ?? 0;
+  }
+
+  see(board: string, seq: number): void {
+    if (seq > this.seen(board)) this.#seen.set(board, seq);
+  }
+
+  /** The unanswered edit of ours that this event shows, if it is one. */
+  find(event: Applied<unknown>): LocalEdit | undefined {
+    const mayBeOurs = this.#named.size > 0 && event.subject === this.subject;
+    return mayBeOurs ? this.#named.get(keyOf(event)) : undefined;
+  }
+
+  /** A watch shows only what can't be lost, so its event is as good as an answer. */
+  onApplied(edit: LocalEdit, board: string, seq: number): void {
+    edit.onApplied(board, seq);
+    if (edit.seqs.size < edit.parts.length) this.#owner.onChange(edit);
+    else void this.#finish(edit, { status: "confirmed", seqs: Object.fromEntries(edit.seqs) });
+  }
+
+  async rename(edit: LocalEdit, at: number): Promise<Name> {
+    if (edit.name) this.#named.delete(keyOf(edit.name));
+    const after = edit.boards.map((board) => this.seen(board));
+    const name = { client: this.client, n: ++this.#lastN, at, after };
+    edit.name = name;
+    this.#named.set(keyOf(name), edit);
+    // Before it is sent. Were it sent first, a reload would send it again under another name.
+    await this.#store.write([edit.toStored()], []);
+    return name;
+  }
+
+  settledFor(name: Name): number | undefined {
+    if (name.client !== this.client) return undefined;
+    for (const { name: lowest } of this.#named.values()) {
+      if (lowest?.client === this.client) return lowest.n - 1;
+    }
+    return undefined;
+  }
+
+  close(): void {
+    const { reason, message } = CLOSED;
+    for (const edit of [...this.#open.values()]) {
+      this.#end(edit, { status: "unknown", reason, message });
+    }
+  }
+
+  #objection(): Outcome | undefined {
+    if (this.#fleet.closed) {
+      return { status: "failed", reason: CLOSED.reason, message: CLOSED.message };
+    }
+    const message = `${MAX_UNANSWERED} edits are waiting; await some outcomes first`;
+    const isFull = this.#open.size >= MAX_UNANSWERED;
+    return isFull ? { status: "failed", reason: "backlog", message } : undefined;
+  }
+
+  #enqueue(edit: LocalEdit): void {
+    edit.parts = edit.parts.map(({ board, ops }) => ({
+      board,
+      ops: this.withVersions(board, ops),
+    }));
+    for (const id of edit.awaited()) this.#open.get(id)?.dependents.add(edit);
+    const turn = Promise.all(edit.boards.map((board) => this.#lastOnBoard.get(board)?.outcome));
+    for (const board of edit.boards) this.#lastOnBoard.set(board, edit);
+    this.#open.set(edit.id, edit);
+    this.unanswered.invalidate();
+    this.#owner.onChange(edit);
+    void turn.then(async () => {
+      const outcome = orphaned(edit) ?? (await submit(this.#fleet, this, edit));
+      if (outcome !== undefined) await this.#finish(edit, outcome);
+    });
+  }
+
+  async #finish(edit: LocalEdit, outcome: Outcome): Promise<void> {
+    if (!edit.isPending()) return;
+    if (outcome.status === "confirmed") this.#remember(edit, outcome.seqs);
+    const dependents = [...edit.dependents].map((dependent) => dependent.toStored());
+    const forgotten = this.#store.write(dependents, [edit.id]).then(
+      () => outcome,
+      (error): Outcome => ({ status: "unknown", reason: "store", message: String(error) }),
+    );
+    // A resend would get a server's verdict again. But an edit that was only given up might yet
+    // be applied, for as long as the store has it.
+    const isVerdict = outcome.status === "confirmed" || outcome.status === "rejected";
+    this.#end(edit, isVerdict ? this.#owner.explain(outcome) : await forgotten);
+  }
+
+  #remember(edit: LocalEdit, seqs: Readonly<Record<string, number>>): void {
+    for (const [board, seq] of Object.entries(seqs)) {
+      edit.onApplied(board, seq);
+      this.see(board, seq);
+    }
+    this.#seqsById.set(edit.id, edit.seqs);
+    const [oldest = 0] = this.#seqsById.keys();
+    if (this.#seqsById.size > MAX_REMEMBERED) this.#seqsById.delete(oldest);
+  }
+
+  #end(edit: LocalEdit, outcome: Outcome): void {
+    if (!this.#open.delete(edit.id)) return;
+    if (edit.name) this.#named.delete(keyOf(edit.name));
+    for (const board of edit.boards) {
+      if (this.#lastOnBoard.get(board) === edit) this.#lastOnBoard.delete(board);
+    }
+    edit.end(outcome);
+    this.unanswered.invalidate();
+    this.#owner.onChange(edit);
+    this.#owner.onOutcome(edit, outcome);
+  }
+}
+
+/** When its turn has come, a provisional version that is left belongs to an edit that failed. */
+function orphaned(edit: LocalEdit): Outcome | undefined {
+  if (edit.awaited().length === 0) return undefined;
+  const message = "it builds on an earlier edit that was not applied";
+  return { status: "rejected", board: edit.boards[0] ?? "", reason: "changed", message, hit: [] };
+}
+
+function keyOf(name: { client: string; n: number }): string {
+  return `${name.n} ${name.client}`;
+}

@@ -1,0 +1,159 @@
+import type { Applied, Board, Client, Edit, Outcome, Part } from "./api.ts";
+import { Credentials, type TokenSource } from "./credentials.ts";
+import type { Environment } from "./environment.ts";
+import { CLOSED, Fleet } from "./fleet.ts";
+import { LiveBoard } from "./live-board.ts";
+import type { LocalEdit } from "./local-edit.ts";
+import type { Model } from "./model.ts";
+import { Outbox } from "./outbox.ts";
+import { tellEach } from "./signal.ts";
+import { NO_STORE, type Store } from "./store.ts";
+import { TesseraError } from "./wire.ts";
+
+export interface Options {
+  /** Such as `http://localhost:7400`. One that is up is enough. */
+  readonly servers: readonly string[];
+  /** A function is called again before the token expires, and when a server turns it down. */
+  readonly token: TokenSource;
+  /** Where unanswered edits are kept. Without one they last as long as this client. */
+  readonly store?: Store;
+  /** Whether to use the cluster's other servers too. Turn it off behind a proxy. Default true. */
+  readonly discover?: boolean;
+  /** How long a ping may go unanswered before the server's work goes to another. Default 700. */
+  readonly silenceMs?: number;
+  /** How long to go on with a read, or with an edit that has surely had no effect. Default 30 s. */
+  readonly patienceMs?: number;
+}
+
+/** One user's boards and edits. */
+export class Session implements Client {
+  readonly subject: string;
+  readonly connection: Client["connection"];
+  readonly unanswered: Client["unanswered"];
+
+  readonly #fleet: Fleet;
+  readonly #outbox: Outbox;
+  readonly #boards = new Map<string, { live: LiveBoard<unknown, unknown>; users: number }>();
+  readonly #listeners = new Set<(edit: Edit, outcome: Outcome) => void>();
+
+  static async start(environment: Environment, options: Options): Promise<Session> {
+    const { servers, discover = true, silenceMs = 700, patienceMs = 30_000 } = options;
+    const { store = NO_STORE } = options;
+    const credentials = await Credentials.from(environment, options.token);
+    const fleet = new Fleet(environment, credentials, { servers, discover, silenceMs, patienceMs });
+    const session = new Session(fleet, store, credentials.subject);
+    session.#outbox.restore(await store.load(credentials.subject));
+    return session;
+  }
+
+  private constructor(fleet: Fleet, store: Store, subject: string) {
+    this.subject = subject;
+    this.#fleet = fleet;
+    this.#outbox = new Outbox(fleet, store, subject, {
+      explain: (outcome) => this.#explain(outcome),
+      onChange: (edit) => {
+        for (const board of edit.boards) this.#live(board)?.onLocalChange(edit);
+      },
+      onOutcome: (edit, outcome) => tellEach(fleet.environment, this.#listeners, edit, outcome),
+    });
+    this.connection = fleet.connection;
+    this.unanswered = this.#outbox.unanswered;
+  }
+
+  open<State, Op>(id: string, model: Model<State, Op>): Board<State, Op> {
+    if (this.#fleet.closed) throw new TesseraError(CLOSED);
+    const entry = this.#boards.get(id) ?? {
+      live: new LiveBoard(this.#fleet, this.#outbox, id, model as Model<unknown, unknown>),
+      users: 0,
+    };
+    if (entry.live.model !== model) throw new Error(`${id} is already open with another model`);
+    this.#boards.set(id, entry);
+    entry.users++;
+    const live = entry.live as LiveBoard<State, Op>;
+    let isOpen = true;
+    return {
+      id,
+      current: live.signal.current,
+      subscribe: live.signal.subscribe,
+      peers: live.presence.peers,
+      edit: (...ops) => this.edit({ board: id, ops }),
+      part: (...ops) => ({ board: id, ops }),
+      check: (...ops) => live.replica.rebased().shown.check(this.#outbox.withVersions(id, ops)),
+      announce: (data) => live.presence.announce(data),
+      history: (after, limit) => this.#history(id, after, limit),
+      ready: () => live.ready(),
+      close: () => {
+        if (isOpen && --entry.users === 0) {
+          live.onFailed({ reason: "closed", message: `${id} was closed` });
+          this.#boards.delete(id);
+        }
+        isOpen = false;
+      },
+    };
+  }
+
+  edit(...parts: readonly Part[]): Edit {
+    if (new Set(parts.map((part) => part.board)).size < parts.length) {
+      throw new Error("an edit names each board once; put its operations in one part");
+    }
+    const shut = parts.find(({ board }) => {
+      const kind = this.#live(board)?.status().kind;
+      return kind === "stalled" || kind === "failed";
+    });
+    const message = `${shut?.board} is read-only, since no server within reach can edit it`;
+    return this.#outbox.add(parts, shut && { status: "failed", reason: "read_only", message });
+  }
+
+  undo(edit: Edit): Edit {
+    const parts: Part[] = [];
+    for (const { board } of edit.parts) {
+      // Rebasing first also brings a pending edit's inverse up to date.
+      const now = this.#live(board)?.signal.current().state;
+      const inverse = (edit as LocalEdit).inverses.get(board);
+      const { status } = edit.state;
+      if (now === undefined || !inverse || (status !== "pending" && status !== "confirmed")) {
+        const message = `this copy of ${board} has not seen the edit applied`;
+        return this.#outbox.add([], { status: "failed", reason: "nothing_to_undo", message });
+      }
+      const ops = inverse(now as never);
+      if (!Array.isArray(ops)) return this.#outbox.add([], { status: "rejected", board, ...ops });
+      if (ops.length > 0) parts.push({ board, ops });
+    }
+    if (parts.length > 0) return this.edit(...parts);
+    const message = "the edit changed nothing";
+    return this.#outbox.add([], { status: "failed", reason: "nothing_to_undo", message });
+  }
+
+  onOutcome(listener: (edit: Edit, outcome: Outcome) => void): () => void {
+    this.#listeners.add(listener);
+    return () => this.#listeners.delete(listener);
+  }
+
+  fetch(path: string, init?: RequestInit): Promise<Response> {
+    return this.#fleet.fetch(path, init);
+  }
+
+  close(): void {
+    for (const { live } of this.#boards.values()) live.onFailed(CLOSED);
+    this.#boards.clear();
+    this.#fleet.close();
+    this.#outbox.close();
+  }
+
+  #live(board: string): LiveBoard<unknown, unknown> | undefined {
+    return this.#boards.get(board)?.live;
+  }
+
+  #explain(outcome: Outcome): Outcome {
+    if (outcome.status !== "rejected") return outcome;
+    const { board, reason, message } = outcome;
+    return { ...outcome, ...this.#live(board)?.model.explain?.(reason, message) };
+  }
+
+  async #history<Op>(board: string, after: number, limit?: number): Promise<Applied<Op>[]> {
+    const request = { type: "history", board, after, limit } as const;
+    const answer = await this.#fleet.insist<{ events: Applied<Op>[] }>(board, request);
+    if (answer.status !== "ok") throw new TesseraError(answer);
+    return answer.events;
+  }
+}

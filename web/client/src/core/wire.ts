@@ -1,0 +1,75 @@
+/** The WebSocket's messages, as docs/api.md gives them. */
+
+import type { Applied, Held } from "./api.ts";
+
+export interface Request {
+  readonly type: "hello" | "ping" | "cluster" | "edit" | "read" | "history" | "watch" | "presence";
+  readonly [field: string]: unknown;
+}
+
+export interface Denial {
+  readonly status: "refused" | "unknown" | "invalid";
+  readonly reason: string;
+  readonly message: string;
+  readonly retryAfterMs?: number;
+}
+
+export type Ok<Fields> = { readonly status: "ok" } & Fields;
+export type Answer<Success = Ok<object>> = (Success | Denial) & { readonly try?: string };
+
+export type Verdict =
+  | { readonly status: "confirmed"; readonly seqs: Record<string, number> }
+  | {
+      readonly status: "rejected";
+      readonly board: string;
+      readonly reason: string;
+      readonly message: string;
+      readonly retryAfterMs?: number;
+    };
+
+export interface Snapshot {
+  readonly seq: number;
+  readonly hash: string;
+  readonly view: number;
+  readonly state: unknown;
+  readonly pending: readonly Held<unknown>[];
+}
+
+export interface PresenceEvent {
+  readonly type: "presence";
+  readonly subject: string;
+  readonly client: string;
+  readonly data: unknown;
+}
+
+export type Event = { readonly board: string } & (
+  | ({ readonly type: "snapshot" } & Snapshot)
+  | ({ readonly type: "edit" } & Applied<unknown>)
+  | { readonly type: "view"; readonly view: number; readonly members: readonly string[] }
+  | { readonly type: "pending"; readonly pending: readonly Held<unknown>[] }
+  | { readonly type: "stalled"; readonly reason: string }
+  | { readonly type: "live" }
+  | PresenceEvent
+);
+
+export type Message =
+  | Event
+  | ({ readonly type: "answer"; readonly ref: number; readonly time?: number } & Answer);
+
+/** Whether another attempt, or another server, may do better. */
+export function isSetback(answer: { readonly status: string }): answer is Denial & {
+  readonly status: "refused" | "unknown";
+} {
+  return answer.status === "refused" || answer.status === "unknown";
+}
+
+/** A request that failed for good. */
+export class TesseraError extends Error {
+  override readonly name = "TesseraError";
+  readonly reason: string;
+
+  constructor(why: { readonly reason: string; readonly message: string }) {
+    super(why.message);
+    this.reason = why.reason;
+  }
+}

@@ -1,0 +1,146 @@
+import type { Conflict } from "../../core/model.ts";
+import * as conflicts from "./conflicts.ts";
+import type { Call, Equip, NewCall, Plan, PlanOp } from "./plan.ts";
+
+const KINDS = ["berth", "crane"] as const;
+
+/**
+ * What an edit would make of a plan, laid over the plan and leaving it untouched. It follows the
+ * server's `Draft` step by step, so as to give the same reason. It does not know the limits on
+ * size, nor what multi-board edits hold.
+ */
+export class Draft {
+  /** The calls that the edit names, as it leaves them; undefined if absent. */
+  readonly calls = new Map<string, Call | undefined>();
+  readonly equipment: Record<conflicts.Kind, readonly string[]>;
+  /** From the first operation that failed. */
+  readonly failure: Conflict | undefined;
+
+  readonly #plan: Plan;
+
+  constructor(plan: Plan, ops: readonly PlanOp[], seq: number) {
+    this.#plan = plan;
+    this.equipment = { berth: plan.berths, crane: plan.cranes };
+    this.failure = firstOf(ops, (op) => this.#run(op, seq));
+  }
+
+  /** Judges the result. It looks at every call of the plan, so it is for a user's own edits only. */
+  check(): Conflict | undefined {
+    const written = [...this.calls.values()].filter((call) => call !== undefined);
+    return (
+      this.failure ??
+      firstOf(written, (call) => (call.start < call.end ? undefined : conflicts.badWindow(call))) ??
+      firstOf(KINDS, (kind) => firstOf(written, (call) => this.#checkEquipped(call, kind))) ??
+      firstOf(KINDS, (kind) => this.#checkRemovals(kind)) ??
+      this.#checkOverlaps(written)
+    );
+  }
+
+  #run(op: PlanOp, seq: number): Conflict | undefined {
+    if (op.op === "equip") return this.#equip(op);
+    const id = op.op === "book" ? op.call.id : op.id;
+    const before = this.#plan.calls.get(id);
+    const current = this.calls.has(id) ? this.calls.get(id) : before;
+    if (op.op === "book") {
+      if (current) return conflicts.exists("call", id);
+      this.calls.set(id, completed(op.call, seq));
+      return undefined;
+    }
+    if (!current) return conflicts.missing("call", id);
+    if (op.ifVersion !== undefined && op.ifVersion !== before?.version) {
+      const how = `is at version ${before?.version}, not ${op.ifVersion}`;
+      return conflicts.changed(id, before ? how : "had no version before this edit");
+    }
+    this.calls.set(
+      id,
+      op.op === "amend" ? completed({ ...current, ...given(op.set) }, seq) : undefined,
+    );
+    return undefined;
+  }
+
+  #equip(op: Equip): Conflict | undefined {
+    return (
+      this.#change("berth", op.addBerths ?? [], op.removeBerths ?? []) ??
+      this.#change("crane", op.addCranes ?? [], op.removeCranes ?? [])
+    );
+  }
+
+  #change(kind: conflicts.Kind, add: readonly string[], remove: readonly string[]) {
+    if (add.length === 0 && remove.length === 0) return undefined;
+    const names = new Set(this.equipment[kind]);
+    for (const name of add) {
+      if (names.has(name)) return conflicts.exists(kind, name);
+      names.add(name);
+    }
+    for (const name of remove) {
+      if (!names.delete(name)) return conflicts.missing(kind, name);
+    }
+    this.equipment[kind] = [...names];
+    return undefined;
+  }
+
+  #checkEquipped(call: Call, kind: conflicts.Kind): Conflict | undefined {
+    const lacking = needs(call, kind).find((name) => !this.equipment[kind].includes(name));
+    return lacking === undefined ? undefined : conflicts.unequipped(call.id, kind, lacking);
+  }
+
+  #checkRemovals(kind: conflicts.Kind): Conflict | undefined {
+    const before = kind === "berth" ? this.#plan.berths : this.#plan.cranes;
+    if (before === this.equipment[kind]) return undefined;
+    return firstOf(
+      this.#untouched(() => true),
+      (call) => this.#checkEquipped(call, kind),
+    );
+  }
+
+  #checkOverlaps(written: readonly Call[]): Conflict | undefined {
+    const rivals = written.map((call, index) => {
+      const meets = (other: Call) => other.start < call.end && call.start < other.end;
+      const earlier = written.slice(0, index).filter(meets).sort(byStart).reverse();
+      return { call, others: [...earlier, ...this.#untouched(meets)] };
+    });
+    return firstOf(KINDS, (kind) =>
+      firstOf(rivals, ({ call, others }) =>
+        firstOf(needs(call, kind), (name) => {
+          const other = others.find((it) => needs(it, kind).includes(name));
+          return other && conflicts.overlap(call, kind, name, other);
+        }),
+      ),
+    );
+  }
+
+  /** Those of the plan's calls that the edit leaves alone, earliest first. */
+  #untouched(wanted: (call: Call) => boolean): Call[] {
+    const calls: Call[] = [];
+    for (const call of this.#plan.calls.values()) {
+      if (wanted(call) && !this.calls.has(call.id)) calls.push(call);
+    }
+    return calls.sort(byStart);
+  }
+}
+
+export function completed(call: NewCall, version: number): Call {
+  const { id, berth, start, end } = call;
+  const [vessel, cranes, note] = [call.vessel ?? "", call.cranes ?? [], call.note ?? ""];
+  return { id, vessel, berth, cranes, start, end, note, version };
+}
+
+function given<T extends object>(fields: T): Partial<T> {
+  return Object.fromEntries(Object.entries(fields).filter(([, value]) => value != null)) as T;
+}
+
+function needs(call: Call, kind: conflicts.Kind): readonly string[] {
+  return kind === "berth" ? [call.berth] : call.cranes;
+}
+
+function byStart(a: Call, b: Call): number {
+  return a.start - b.start;
+}
+
+function firstOf<T>(items: readonly T[], judge: (item: T) => Conflict | undefined) {
+  for (const item of items) {
+    const conflict = judge(item);
+    if (conflict) return conflict;
+  }
+  return undefined;
+}

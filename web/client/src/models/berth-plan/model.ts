@@ -1,0 +1,87 @@
+import type { Conflict, Copy, Inverse, Model } from "../../core/model.ts";
+import { hashOf, Sum } from "../hash.ts";
+import { explain, type Kind } from "./conflicts.ts";
+import { completed, Draft } from "./draft.ts";
+import { inverseOf } from "./inverse.ts";
+import type { Call, Plan, PlanOp } from "./plan.ts";
+
+export const berthPlan: Model<Plan, PlanOp> = {
+  empty: { berths: [], cranes: [], calls: {} },
+  idempotent: true,
+  explain,
+  load(json) {
+    const state = json as { berths: string[]; cranes: string[]; calls: Record<string, Call> };
+    const { berths, cranes } = state;
+    const calls = new Map<string, Call>();
+    let sum = hashOfList("berth", berths).plus(hashOfList("crane", cranes));
+    for (const call of Object.values(state.calls)) {
+      calls.set(call.id, completed(call, call.version));
+      sum = sum.plus(hashOfCall(call));
+    }
+    return new PlanCopy({ berths, cranes, calls }, sum);
+  },
+};
+
+/** Edits its map in place, and copies it only for the first edit after it has been handed out. */
+class PlanCopy implements Copy<Plan, PlanOp> {
+  #plan: Plan;
+  #sum: Sum;
+  #ownCalls: Map<string, Call> | undefined;
+
+  constructor(plan: Plan, sum: Sum) {
+    this.#plan = plan;
+    this.#sum = sum;
+  }
+
+  check(ops: readonly PlanOp[]): Conflict | undefined {
+    return new Draft(this.#plan, ops, 0).check();
+  }
+
+  apply(ops: readonly PlanOp[], seq: number): void {
+    const draft = new Draft(this.#plan, ops, seq);
+    if (draft.failure) throw new Error(draft.failure.message);
+    const calls = this.#ownCalls ?? new Map(this.#plan.calls);
+    for (const [id, after] of draft.calls) {
+      const before = calls.get(id);
+      if (before) this.#sum = this.#sum.minus(hashOfCall(before));
+      if (after) this.#sum = this.#sum.plus(hashOfCall(after));
+      if (after) calls.set(id, after);
+      else calls.delete(id);
+    }
+    const { berth: berths, crane: cranes } = draft.equipment;
+    this.#rehash("berth", this.#plan.berths, berths);
+    this.#rehash("crane", this.#plan.cranes, cranes);
+    this.#plan = { berths, cranes, calls };
+    this.#ownCalls = calls;
+  }
+
+  inverse(ops: readonly PlanOp[]): Inverse<Plan, PlanOp> {
+    return inverseOf(this.#plan, new Draft(this.#plan, ops, 0));
+  }
+
+  hash(): string {
+    return this.#sum.toString();
+  }
+
+  state(): Plan {
+    this.#ownCalls = undefined;
+    return this.#plan;
+  }
+
+  fork(): PlanCopy {
+    return new PlanCopy(this.state(), this.#sum);
+  }
+
+  #rehash(kind: Kind, before: readonly string[], after: readonly string[]): void {
+    if (before === after) return;
+    this.#sum = this.#sum.minus(hashOfList(kind, before)).plus(hashOfList(kind, after));
+  }
+}
+
+function hashOfList(kind: Kind, names: readonly string[]): Sum {
+  return names.reduce((sum, name, i) => sum.plus(hashOf(kind, names[i - 1] ?? "", name)), Sum.ZERO);
+}
+
+function hashOfCall({ id, vessel, berth, cranes, start, end, note, version }: Call): Sum {
+  return hashOf("call", id, vessel, berth, cranes.length, ...cranes, start, end, note, version);
+}

@@ -1,0 +1,1 @@
+export const WebSocket = globalThis.WebSocket;
