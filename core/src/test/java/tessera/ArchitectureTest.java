@@ -120,6 +120,7 @@ class ArchitectureTest {
     "api,       base app",
     "board,     base runtime liveness log group app api",
     "directory, base group app api",
+    "presence,  base runtime link api",
     "routing,   base runtime link liveness group api board",
   })
   void aLayerUsesOnlyWhatIsListedForIt(String layer, String allowed) {

@@ -50,6 +50,13 @@ public interface Service {
       Consumer<Reply> reply,
       Consumer<Event> events);
 
+  /**
+   * Takes part in a board's presence. The listener hears the other seats, and must not call back.
+   */
+  Presence.Seat join(String board, Consumer<Presence> listener);
+
+  ServerId name();
+
   /** Whether this server has joined the cluster and its replicas have caught up. */
   boolean isReady();
 

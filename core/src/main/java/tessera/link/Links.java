@@ -9,7 +9,8 @@ public interface Links {
   /** Who shares the links. Each numbers its own streams. */
   enum Protocol {
     GROUP,
-    ROUTING
+    ROUTING,
+    PRESENCE
   }
 
   /** Holds what is to be sent on one stream, and gives it up only when the link has room. */

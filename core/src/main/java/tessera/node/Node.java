@@ -25,6 +25,7 @@ import tessera.link.DatagramLinks;
 import tessera.liveness.DiskHealth;
 import tessera.liveness.FailureDetector;
 import tessera.log.SegmentedLog;
+import tessera.presence.Rooms;
 import tessera.routing.Deadlines;
 import tessera.routing.Neighbours;
 import tessera.routing.Router;
@@ -136,6 +137,7 @@ public final class Node {
                         answer)
                     .step(),
             new Inspector(name, identity, enrolment, mirror, boards, router, neighbours),
+            new Rooms(name, links, resolver::rosterOf, neighbours::mayBeUp, clock, metrics),
             deadlines);
 
     metrics.gauge("unstable_bytes", "All memory held for resending", this::unstableBytes);

@@ -8,11 +8,13 @@ import java.util.OptionalLong;
 import java.util.function.Consumer;
 import tessera.api.Answer;
 import tessera.api.Event;
+import tessera.api.Presence;
 import tessera.api.Reply;
 import tessera.api.Request;
 import tessera.api.Service;
 import tessera.base.ServerId;
 import tessera.board.Boards;
+import tessera.presence.Rooms;
 import tessera.routing.Deadlines;
 import tessera.routing.Router;
 
@@ -34,6 +36,7 @@ final class NodeService implements Service {
   private final BoardCreations boardCreations;
   private final ClusterCreator clusterCreator;
   private final Inspector inspector;
+  private final Rooms rooms;
   private final Deadlines deadlines;
 
   NodeService(
@@ -45,6 +48,7 @@ final class NodeService implements Service {
       BoardCreations boardCreations,
       ClusterCreator clusterCreator,
       Inspector inspector,
+      Rooms rooms,
       Deadlines deadlines) {
     this.self = self;
     this.resolver = resolver;
@@ -54,6 +58,7 @@ final class NodeService implements Service {
     this.boardCreations = boardCreations;
     this.clusterCreator = clusterCreator;
     this.inspector = inspector;
+    this.rooms = rooms;
     this.deadlines = deadlines;
   }
 
@@ -116,6 +121,16 @@ final class NodeService implements Service {
   private long deadlineAfter(long timeoutMillis) {
     long timeoutNanos = MILLISECONDS.toNanos(Math.min(timeoutMillis, MAX_TIMEOUT_MILLIS));
     return deadlines.nanos() + timeoutNanos - timeoutNanos / 32;
+  }
+
+  @Override
+  public Presence.Seat join(String board, Consumer<Presence> listener) {
+    return rooms.join(board, listener);
+  }
+
+  @Override
+  public ServerId name() {
+    return self;
   }
 
   @Override

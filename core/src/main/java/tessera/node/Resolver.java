@@ -3,10 +3,12 @@ package tessera.node;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
+import tessera.base.ServerId;
 import tessera.board.Board;
 import tessera.board.Boards;
 import tessera.directory.BoardEntry;
@@ -40,6 +42,12 @@ final class Resolver {
     return replica != null && replica.seq() > 0
         ? new Route(name, replica.group().id(), replica.group().roster())
         : null;
+  }
+
+  /** Empty unless this server knows the board without asking. */
+  List<ServerId> rosterOf(String name) {
+    Route route = known(name);
+    return route == null ? List.of() : route.roster().servers();
   }
 
   /** The kind of a board that this server has a route to. */

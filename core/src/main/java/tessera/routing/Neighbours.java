@@ -60,6 +60,12 @@ public final class Neighbours {
     return verdict == Verdict.SUSPECTED || verdict == Verdict.GONE;
   }
 
+  /** Whether it is not believed down. Asking counts as using it, so that a belief is formed. */
+  public boolean mayBeUp(ServerId server) {
+    use(server);
+    return !isDown(server);
+  }
+
   /** Runs the action once, at the next change in any verdict. */
   void awaitVerdict(Runnable action) {
     awaitingVerdict.add(action);

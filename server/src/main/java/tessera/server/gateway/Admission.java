@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
+import tessera.api.Presence;
 import tessera.api.Request;
 import tessera.base.ServerId;
 import tessera.server.auth.BadTokenException;
@@ -110,6 +111,19 @@ record Admission(Rights rights) {
     long limit = message.limit == ABSENT ? DEFAULT_HISTORY_EVENTS : message.limit;
     return new Request.History(
         board, Math.max(0, message.after), (int) Math.min(limit, MAX_HISTORY_EVENTS));
+  }
+
+  /** Whoever may watch a board may be seen on it. */
+  Presence presence(Message message) {
+    String board = readable(message.board);
+    String client = message.client;
+    if (client == null || client.isEmpty() || !isText(client, MAX_CLIENT_CHARS)) {
+      throw malformed("presence needs \"client\", a random string of 1 to 64 characters");
+    }
+    if (message.dataJson != null && message.dataJson.length > Presence.MAX_DATA_BYTES) {
+      throw new Denial(Answer.Invalid.Reason.TOO_LARGE, "presence takes up to 1 KiB of \"data\"");
+    }
+    return new Presence(board, rights.subject(), client, message.dataJson);
   }
 
   Request.CreateBoard create(Message message) {

@@ -138,6 +138,8 @@ final class JsonReader {
       case "board" -> message.board = string(name);
       case "atLeast" -> message.atLeast = count(name);
       case "after" -> message.after = count(name);
+      case "limit" -> message.limit = count(name);
+      case "data" -> message.dataJson = raw();
       case "local" -> message.local = flag(name);
       case "app" -> message.app = string(name);
       case "replicas" -> message.replicas = count(name);

@@ -36,6 +36,7 @@ final class Message {
   long after = ABSENT;
   long limit = ABSENT;
   boolean local;
+  byte @Nullable [] dataJson;
 
   @Nullable String app;
   long replicas = ABSENT;

@@ -77,7 +77,7 @@ final class Sender {
     post(Wire.bytes(event), wanted, json -> Wire.event(json, event));
   }
 
-  private void post(long bytes, BooleanSupplier wanted, Consumer<JsonWriter> fields) {
+  void post(long bytes, BooleanSupplier wanted, Consumer<JsonWriter> fields) {
     if (overflowed) {
       return;
     }

@@ -14,6 +14,7 @@ import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.io.IOException;
+import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -45,6 +46,7 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
   private final Budget.Account inFlight;
   private final Sender sender;
   private final Watches watches;
+  private final Seats seats;
   private @Nullable Admission bearer;
   private Future<?> deadline;
 
@@ -55,6 +57,7 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
     this.inFlight = shared.inFlight.newAccount();
     this.sender = new Sender(channel, desk, shared, this::closeAsTooSlow);
     this.watches = new Watches(desk, sender);
+    this.seats = new Seats(channel, desk, sender);
     this.deadline = closeIn(HELLO_WITHIN_MILLIS, "unauthorized: send a hello with a good token");
   }
 
@@ -94,6 +97,12 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
       case "ping" -> sender.ok(ref, json -> json.field("time", nowMillis));
       case "edit" -> submit(ref, bearer(nowMillis).edit(message, nowMillis), message);
       case "read" -> submit(ref, bearer(nowMillis).read(message), message);
+      case "history" -> submit(ref, bearer(nowMillis).history(message), message);
+      case "cluster" -> {
+        bearer(nowMillis);
+        listServers(ref);
+      }
+      case "presence" -> seats.announce(ref, bearer(nowMillis).presence(message), watches.boards());
       case "watch" ->
           watches.watch(
               ref,
@@ -103,10 +112,12 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
       case "unwatch" -> {
         bearer(nowMillis);
         watches.cancel(Admission.boardId(message.board));
+        seats.leave(Admission.boardId(message.board));
         sender.ok(ref, json -> {});
       }
       default ->
-          throw Denial.malformed("\"type\" must be hello, edit, read, watch, unwatch or ping");
+          throw Denial.malformed(
+              "\"type\" must be hello, edit, read, history, watch, unwatch, presence, cluster or ping");
     }
   }
 
@@ -117,6 +128,7 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
     }
     Admission renewed = Admission.of(tokens, token);
     watches.boards().forEach(renewed::readable);
+    seats.boards().forEach(renewed::readable);
     bearer = renewed;
     Rights rights = renewed.rights();
     deadline.cancel(false);
@@ -150,7 +162,7 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
         };
     desk.call(
         service -> {
-          if (request instanceof Request.Read && !sender.hasRoomForBoard()) {
+          if (!(request instanceof Request.Edit) && !sender.hasRoomForBoard()) {
             postAnswer.accept(sender.backlogged());
           } else {
             desk.submitInTime(service, request, timeoutMillis, sentNanos, postAnswer);
@@ -160,6 +172,18 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
           inFlight.release(bytes);
           sender.answer(ref, refusal);
         });
+  }
+
+  /** Names this server too, since a client may know it by another URL than it advertises. */
+  private void listServers(String ref) {
+    desk.ask(
+        service -> Map.entry(service.name(), service.servers()),
+        found ->
+            sender.ok(
+                ref,
+                json ->
+                    Wire.servers(json.field("server", found.getKey().name()), found.getValue())),
+        refusal -> sender.answer(ref, refusal));
   }
 
   private Future<?> closeIn(long millis, String reason) {
@@ -180,6 +204,7 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
 
   private void close(WebSocketCloseStatus status, String reason) {
     watches.cancelAll();
+    seats.leaveAll();
     sender.outbox().close(status, reason);
   }
 
@@ -201,6 +226,7 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
   public void channelInactive(ChannelHandlerContext context) {
     deadline.cancel(false);
     watches.cancelAll();
+    seats.leaveAll();
     sender.outbox().discard();
   }
 

@@ -18,6 +18,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import tessera.api.Answer;
 import tessera.api.Event;
+import tessera.api.Presence;
 import tessera.api.Reply;
 import tessera.api.Request;
 import tessera.api.Service;
@@ -39,6 +40,7 @@ final class FakeServer implements Service, ServiceThread, AutoCloseable {
   final List<Request> requests = new CopyOnWriteArrayList<>();
   final List<Consumer<Event>> watchers = new CopyOnWriteArrayList<>();
   volatile BiConsumer<Request, Consumer<Reply>> behaviour;
+  final List<String> seatsLeft = new CopyOnWriteArrayList<>();
   volatile long lastTimeoutMillis;
   volatile boolean started = true;
   volatile boolean full;
@@ -112,6 +114,27 @@ final class FakeServer implements Service, ServiceThread, AutoCloseable {
     watchers.add(events);
     reply.accept(new Reply(new Answer.Watching(), null));
     return () -> watchers.remove(events);
+  }
+
+  /** Echoes, so that one connection shows both ways through the gateway. */
+  @Override
+  public Presence.Seat join(String board, Consumer<Presence> listener) {
+    return new Presence.Seat() {
+      @Override
+      public void announce(Presence presence) {
+        listener.accept(presence);
+      }
+
+      @Override
+      public void leave() {
+        seatsLeft.add(board);
+      }
+    };
+  }
+
+  @Override
+  public ServerId name() {
+    return S1;
   }
 
   @Override
