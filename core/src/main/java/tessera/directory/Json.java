@@ -2,13 +2,11 @@ package tessera.directory;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.fasterxml.jackson.annotation.JsonValue;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.app.BadInputException;
 import tessera.app.StateHash;
 import tessera.base.ServerId;
 import tessera.group.GroupId;
-import tessera.group.Roster;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -24,16 +22,10 @@ final class Json {
     int number();
   }
 
-  private interface AsServers {
-    @JsonValue
-    List<ServerId> servers();
-  }
-
   private static final JsonMapper MAPPER =
       JsonMapper.builder()
           .addMixIn(ServerId.class, AsName.class)
           .addMixIn(GroupId.class, AsNumber.class)
-          .addMixIn(Roster.class, AsServers.class)
           .build();
 
   private Json() {}

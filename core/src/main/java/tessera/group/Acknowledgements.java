@@ -51,7 +51,7 @@ final class Acknowledgements {
       log.afterSync(() -> onSynced(last));
     }
     for (long position : synced) {
-      if (position > safe && countSyncedThrough(position) >= seats.majority()) {
+      if (position > safe && isSyncedByQuorum(position)) {
         safe = position;
       }
     }
@@ -80,11 +80,8 @@ final class Acknowledgements {
     waker.wake();
   }
 
-  private int countSyncedThrough(long position) {
-    int count = 0;
-    for (long each : synced) {
-      count += each >= position ? 1 : 0;
-    }
-    return count;
+  private boolean isSyncedByQuorum(long position) {
+    int holders = seats.where(seat -> synced[seat] >= position);
+    return safe == 0 ? seats.canInstall(holders) : seats.isMajority(holders);
   }
 }

@@ -35,6 +35,8 @@ public interface Application {
   /** What {@link #digest} would be after restoring the snapshot, worked out from its content. */
   long digestOf(byte[] snapshot);
 
-  /** Something that {@link Group#status} reports has changed. */
+  /**
+   * What {@link Group#status}, {@link Group#roster} or {@link Group#isLeaving} says has changed.
+   */
   void onStatusChanged();
 }

@@ -45,7 +45,10 @@ final class Availability {
 
   List<ServerId> waitingFor() {
     return peers.all().stream()
-        .filter(peer -> !peer.isAlive() || peer.standing().witness().trust() == Trust.NONE)
+        .filter(
+            peer ->
+                !peer.isAlive()
+                    || (peer.isOnRoster() && peer.standing().witness().trust() == Trust.NONE))
         .map(Peer::server)
         .toList();
   }

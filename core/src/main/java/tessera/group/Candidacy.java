@@ -37,6 +37,7 @@ final class Candidacy {
           .thenComparingInt(Peer::rank);
 
   private final Peers peers;
+  private final Succession succession;
   private final Waker waker;
   private final RandomGenerator random;
   private long wantedSinceNanos = Clock.NEVER;
@@ -45,7 +46,8 @@ final class Candidacy {
   private int attempts;
   private int graceDoublings;
 
-  Candidacy(Peers peers, Waker waker, RandomGenerator random) {
+  Candidacy(Peers peers, Succession succession, Waker waker, RandomGenerator random) {
+    this.succession = succession;
     this.peers = peers;
     this.waker = waker;
     this.random = random;
@@ -62,8 +64,9 @@ final class Candidacy {
 
   /** Whom to invite, if it is this replica's turn to propose. */
   Optional<List<Peer>> due() {
-    List<Peer> seekers = peers.alive(peer -> peer.standing().mood().isSeeking());
-    List<Peer> alive = peers.alive(peer -> true);
+    List<Peer> seekers =
+        peers.alive(peer -> peer.isOnRoster() && peer.standing().mood().isSeeking());
+    List<Peer> alive = peers.alive(peer -> peer.isOnRoster() || succession.isAwaited(peer));
     if (!seekers.contains(peers.self())
         || seekers.size() < peers.roster().majority()
         || !peers.couldFormQuorum(alive, isFounding())) {

@@ -20,8 +20,10 @@ sealed interface ChangeMessage extends GroupMessage {
    * The member's promise is on disk, and its log ends at {@code last}.
    *
    * @param installed whether it knows that the view of {@code last} was installed
+   * @param rosterEpoch of the latest roster that it knows to be installed
    */
-  record Report(long number, Point last, boolean installed, QuorumRule.Witness witness)
+  record Report(
+      long number, Point last, boolean installed, QuorumRule.Witness witness, long rosterEpoch)
       implements ChangeMessage {
     static final int TAG = 2;
 
@@ -31,13 +33,15 @@ sealed interface ChangeMessage extends GroupMessage {
           number,
           last,
           transcript.delivered().view().number() == last.view(),
-          new QuorumRule.Witness(credentials.trust(), transcript.logged().hasMessages()));
+          new QuorumRule.Witness(credentials.trust(), transcript.logged().hasMessages()),
+          credentials.roster().epoch());
     }
 
     @Override
     public void write(Encoder out) {
       last.write(out.number(TAG).number(number));
       witness.write(out.flag(installed));
+      out.number(rosterEpoch);
     }
   }
 

@@ -21,6 +21,8 @@ final class Coordinating implements Phase {
   private static final long GIVE_UP_NANOS = SECONDS.toNanos(15);
 
   private final long number;
+  private final Roster roster;
+  private final @Nullable Roster wanted;
   private final boolean founding;
   private final long graceNanos;
   private final Candidacy candidacy;
@@ -38,7 +40,14 @@ final class Coordinating implements Phase {
   private boolean hasFetched;
 
   Coordinating(
-      List<Peer> servers, boolean canWait, Candidacy candidacy, Holdings holdings, Site site) {
+      List<Peer> servers,
+      @Nullable Roster wanted,
+      boolean canWait,
+      Candidacy candidacy,
+      Holdings holdings,
+      Site site) {
+    this.roster = holdings.peers().roster();
+    this.wanted = wanted;
     this.founding = candidacy.isFounding();
     this.graceNanos = candidacy.graceNanos(canWait);
     this.candidacy = candidacy;
@@ -92,6 +101,9 @@ final class Coordinating implements Phase {
 
   @Override
   public Phase step(Next next) {
+    if (peers.roster().epoch() != roster.epoch()) {
+      return next.seek(); // The reports are being judged by a roster that is no more.
+    }
     if (cut == null) {
       invited.keySet().removeIf(peer -> !isStillInvited(peer));
       List<Peer> remaining = List.copyOf(invited.keySet());
@@ -148,7 +160,9 @@ final class Coordinating implements Phase {
 
   private Phase flushTo(Reports.Cut decided, Next next) {
     if (transcript.logged().end().compareTo(decided.point()) >= 0) {
-      return next.work(logView(decided));
+      return viewAfter(decided)
+          .map(view -> next.work(logView(view, decided)))
+          .orElseGet(next::seek);
     }
     if (!fetcher.isIdle()) {
       return this;
@@ -161,15 +175,35 @@ final class Coordinating implements Phase {
     return this;
   }
 
-  private Entry.ViewStart logView(Reports.Cut decided) {
-    List<Member> members =
+  /** None if the cut leaves a change of roster half made, and too few are here to finish it. */
+  private Optional<View> viewAfter(Reports.Cut decided) {
+    List<Member> present =
         decided.members().stream()
-            .sorted(Comparator.comparing(peer -> !peer.equals(peers.self())))
+            .sorted(
+                Comparator.<Peer, Boolean>comparing(peer -> !peer.equals(peers.self()))
+                    .thenComparingInt(Peer::rank))
             .map(peer -> requireNonNull(invited.get(peer)))
             .toList();
-    var start = Entry.ViewStart.after(transcript.logged().end(), new View(number, members));
+    // The view of the cut may have been installed unseen, and so may the roster that it brings.
+    Configuration atCut = transcript.logged().view().configuration().given(roster);
+    if (atCut.next() != null) {
+      return viewOf(atCut, present);
+    }
+    return Optional.ofNullable(roster.isDecreed() ? roster.ratified() : wanted)
+        .flatMap(next -> viewOf(new Configuration(roster, next), present))
+        .or(() -> viewOf(atCut, present));
+  }
+
+  private Optional<View> viewOf(Configuration configuration, List<Member> present) {
+    return configuration
+        .installersAmong(present)
+        .map(members -> new View(number, members, configuration));
+  }
+
+  private Entry.ViewStart logView(View view, Reports.Cut decided) {
+    var start = Entry.ViewStart.after(transcript.logged().end(), view);
     transcript.append(start);
-    candidacy.onCut(members.size() < invited.size());
+    candidacy.onCut(decided.members().size() < invited.size());
     counters.decidedBy(decided.rule()).increment();
     if (decided.adopts()) {
       counters.viewsAdopted.increment();

@@ -15,21 +15,23 @@ import tessera.log.Ledger;
  */
 final class Credentials {
   private final Ledger ledger;
-  private final Roster roster;
+  private Roster roster;
   private long promise;
   private boolean intact;
   private boolean proven;
 
-  Credentials(Ledger ledger, Roster roster) {
+  /** Takes up what the ledger holds, and goes back on nothing that an earlier replica here knew. */
+  Credentials(Ledger ledger, Tombstone earlier) {
     this.ledger = ledger;
-    this.roster = roster;
+    this.roster = earlier.roster();
     byte[] state = ledger.state();
     if (state != null) {
       var in = new Decoder(state);
-      invariant(Roster.read(in).equals(roster), "a replica is opened with the roster it logged");
+      roster = Roster.read(in).orLater(roster);
       promise = in.number();
       intact = in.flag() && !ledger.wasDamaged();
     }
+    witness(earlier.promise());
     if (state == null || ledger.wasDamaged()) {
       save();
     }
@@ -38,6 +40,26 @@ final class Credentials {
   /** The roster that a ledger names, unless damage took it. */
   static Optional<Roster> rosterIn(Ledger ledger) {
     return Optional.ofNullable(ledger.state()).map(state -> Roster.read(new Decoder(state)));
+  }
+
+  /** The latest roster that is known to be installed. */
+  Roster roster() {
+    return roster;
+  }
+
+  /** False if that is no news. */
+  boolean learn(Roster installed) {
+    if (installed.epoch() <= roster.epoch()) {
+      return false;
+    }
+    roster = installed;
+    save();
+    return true;
+  }
+
+  /** An operator's word that this disk is no old copy. It holds until the next restart. */
+  void vouch() {
+    proven |= intact;
   }
 
   /** This replica acknowledges nothing in a view below this number. */

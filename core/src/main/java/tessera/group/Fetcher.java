@@ -32,7 +32,13 @@ final class Fetcher {
   private boolean isLevel;
 
   Fetcher(
-      Transcript transcript, Credentials credentials, Delivery delivery, Site site, Waker waker) {
+      long lastId,
+      Transcript transcript,
+      Credentials credentials,
+      Delivery delivery,
+      Site site,
+      Waker waker) {
+    this.lastId = lastId;
     this.transcript = transcript;
     this.credentials = credentials;
     this.delivery = delivery;
@@ -43,6 +49,10 @@ final class Fetcher {
   /** Whether a transfer may begin. If not, the replica takes a step when one may. */
   boolean isIdle() {
     return transfer == null && waker.isPast(restUntilNanos);
+  }
+
+  long lastId() {
+    return lastId;
   }
 
   /** Whether a transfer has reached its donor's end since the last {@link #reset}. */

@@ -23,7 +23,28 @@ public interface Group {
 
   GroupId id();
 
+  /** The latest roster that this replica knows to be installed. */
   Roster roster();
+
+  /**
+   * Says what the roster should become. Every member is told, and the sequencer sees to it.
+   *
+   * @param installed a roster that some member has reported, which this one may not have heard of
+   * @param next a successor of it, or null for no change. It lapses once the roster has moved on
+   */
+  void intend(Roster installed, @Nullable Roster next);
+
+  /** Whether this server is about to be taken off the roster, and should be given no new work. */
+  boolean isLeaving();
+
+  /** Takes an operator's word that this server's disk, if whole, is no old copy. */
+  void vouch();
+
+  /**
+   * Takes an operator's word that all but these servers are gone for good. They go on from the
+   * furthest of their logs, and whatever only the others held is lost.
+   */
+  void acceptLoss(List<ServerId> survivors);
 
   Status status();
 

@@ -15,6 +15,7 @@ final class GroupCounters {
   final Counter snapshotsRefused;
   final Counter entriesFetched;
   final Counter tokensPassed;
+  final Counter retired;
   final Counter diverged;
   final Counter rebuilt;
   final Counter staleMessages;
@@ -35,6 +36,7 @@ final class GroupCounters {
         metrics.counter("tail_entries_fetched_total", "Entries fetched from a peer's log.");
     tokensPassed =
         metrics.counter("tokens_passed_total", "Ordering tokens handed on within a view.");
+    retired = metrics.counter("replicas_retired_total", "Replicas erased on leaving a roster.");
     diverged = metrics.counter("replicas_diverged_total", "Replicas that a majority contradicted.");
     rebuilt =
         metrics.counter("replicas_rebuilt_total", "Diverged replicas mended from a snapshot.");

@@ -8,7 +8,8 @@ import tessera.base.MalformedException;
  * What the replicas of one group say to each other. Between two incarnations these arrive once and
  * in order. A message begins with its tag, and a tag is never given a second meaning.
  */
-sealed interface GroupMessage permits Standing, ChangeMessage, ViewMessage, TransferMessage {
+sealed interface GroupMessage
+    permits Standing, Standing.Query, ChangeMessage, ViewMessage, TransferMessage {
   void write(Encoder out);
 
   static GroupMessage fromBytes(byte[] bytes) {
@@ -16,10 +17,11 @@ sealed interface GroupMessage permits Standing, ChangeMessage, ViewMessage, Tran
     int tag = in.int31();
     return switch (tag) {
       case Standing.TAG -> Standing.read(in);
+      case Standing.Query.TAG -> new Standing.Query();
       case ChangeMessage.Propose.TAG -> new ChangeMessage.Propose(in.number());
       case ChangeMessage.Report.TAG ->
           new ChangeMessage.Report(
-              in.number(), Point.read(in), in.flag(), QuorumRule.Witness.read(in));
+              in.number(), Point.read(in), in.flag(), QuorumRule.Witness.read(in), in.number());
       case ChangeMessage.Recheck.TAG -> new ChangeMessage.Recheck(in.number(), in.int31());
       case ChangeMessage.StillWedged.TAG -> new ChangeMessage.StillWedged(in.number(), in.int31());
       case ViewMessage.Data.TAG ->

@@ -10,6 +10,7 @@ import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Member;
 import tessera.base.Metrics;
+import tessera.base.ServerId;
 import tessera.link.Links;
 import tessera.liveness.Liveness;
 import tessera.log.Log;
@@ -24,6 +25,8 @@ public final class Groups {
   private final Clock clock;
   private final Site site;
   private final Neighbours neighbours;
+  private final Tombstones tombstones;
+  private final Lodging lodging = new Lodging();
   private final Int2ObjectHashMap<Replica> replicas = new Int2ObjectHashMap<>();
   private final ArrayDeque<Waker> awake = new ArrayDeque<>();
   private @Nullable Host host;
@@ -41,6 +44,7 @@ public final class Groups {
     this.links = links;
     this.clock = clock;
     this.neighbours = new Neighbours(self, links, liveness);
+    this.tombstones = new Tombstones(log);
     this.site =
         new Site(
             self,
@@ -75,7 +79,7 @@ public final class Groups {
    */
   public void found(GroupId id, Roster roster, List<Member> founders) {
     if (founders.contains(site.self())) {
-      findOrOpen(id, roster).ifPresent(replica -> replica.found(founders));
+      findOrOpen(id, Configuration.of(roster)).ifPresent(replica -> replica.found(founders));
     }
   }
 
@@ -84,15 +88,18 @@ public final class Groups {
    * the whole roster that it has never held a message, so it is harmless on a group that exists.
    */
   public void foundUnanimously(GroupId id, Roster roster) {
-    findOrOpen(id, roster).ifPresent(Replica::allowFounding);
+    findOrOpen(id, Configuration.of(roster)).ifPresent(Replica::allowFounding);
   }
 
-  /** Drops this server's replica, and erases it. */
+  /** Erases all that this server has of a group that is no more. */
   public void dissolve(GroupId id) {
-    Replica replica = replicas.remove(id.number());
-    if (replica != null) {
-      replica.dissolve();
-    }
+    erase(id);
+    tombstones.remove(id);
+  }
+
+  /** The groups that this server was once removed from. */
+  public List<GroupId> tombstones() {
+    return tombstones.groups();
   }
 
   public boolean wantsFlush() {
@@ -114,28 +121,83 @@ public final class Groups {
     return !wantsFlush();
   }
 
-  private Optional<Replica> findOrOpen(GroupId id, Roster roster) {
+  private Optional<Replica> findOrOpen(GroupId id, Configuration told) {
     Replica replica = replicas.get(id.number());
-    if (replica == null
-        && roster.rankOf(site.self().server()) >= 0
-        && requireNonNull(host).admits(id)) {
-      replica = open(id, roster);
+    if (replica == null) {
+      Configuration known = told.given(tombstones.of(id, told.installed()).roster());
+      if (known.includes(site.self().server()) && requireNonNull(host).admits(id)) {
+        replica = open(id, known.installed());
+      }
     }
     return Optional.ofNullable(replica);
   }
 
   private Replica open(GroupId id, Roster roster) {
-    var replica =
-        new Replica(
-            id,
-            roster,
-            site,
-            neighbours,
-            step -> new Waker(clock, awake, step),
-            requireNonNull(host));
-    replica.connect(links);
+    var replica = new Replica(id, tombstones.of(id, roster), site, neighbours, lodging);
     replicas.put(id.number(), replica);
     return replica;
+  }
+
+  private void erase(GroupId id) {
+    Replica replica = replicas.remove(id.number());
+    if (replica != null) {
+      replica.dissolve();
+    }
+  }
+
+  private final class Lodging implements Replica.Landlord {
+    @Override
+    public Waker waker(Runnable step) {
+      return new Waker(clock, awake, step);
+    }
+
+    @Override
+    public Application open(Group group) {
+      return requireNonNull(host).open(group);
+    }
+
+    @Override
+    public Links.Channel channel(ServerId server, GroupId id, Links.Source source) {
+      return links.channel(server, Links.Protocol.GROUP, id.number(), source);
+    }
+
+    @Override
+    public void sendNotice(ServerId server, GroupId id) {
+      channel(server, id, new Notice(id)).wakeUrgently();
+    }
+
+    @Override
+    public void onRetired(GroupId id, Tombstone tombstone) {
+      // In this order, since an erased replica that left no tombstone is as bad as a lost disk.
+      tombstones.put(id, tombstone);
+      erase(id);
+      site.counters().retired.increment();
+      requireNonNull(host).onRetired(id);
+    }
+  }
+
+  /** Is worded only when it leaves, so that it cannot contradict anything said meanwhile. */
+  private final class Notice implements Links.Source {
+    private final GroupId id;
+    private boolean isSent;
+
+    Notice(GroupId id) {
+      this.id = id;
+    }
+
+    @Override
+    public byte @Nullable [] poll(Member peer) {
+      if (isSent) {
+        return null;
+      }
+      isSent = true;
+      Replica replica = replicas.get(id.number());
+      Standing standing =
+          replica != null
+              ? replica.noticeFor(peer.server())
+              : tombstones.find(id).map(Tombstone::standing).orElse(null);
+      return standing == null ? null : standing.toBytes();
+    }
   }
 
   /** Each group is a stream of its own, so that a loss in one delays no other. */
@@ -148,15 +210,24 @@ public final class Groups {
     @Override
     public void onMessage(Member from, int stream, byte[] bytes) {
       GroupMessage message = GroupMessage.fromBytes(bytes);
-      Replica replica =
-          message instanceof Standing standing
-              ? findOrOpen(new GroupId(stream), standing.roster()).orElse(null)
-              : replicas.get(stream);
+      Replica replica = replicas.get(stream);
+      if (replica == null && message instanceof Standing standing) {
+        replica = onStandingOfUnheld(from.server(), new GroupId(stream), standing);
+      }
       if (replica == null) {
         site.counters().staleMessages.increment();
       } else {
         replica.onMessage(from.server(), message);
       }
+    }
+
+    private @Nullable Replica onStandingOfUnheld(ServerId sender, GroupId id, Standing standing) {
+      Optional<Replica> opened = findOrOpen(id, standing.configuration());
+      if (opened.isEmpty()
+          && tombstones.of(id, standing.roster()).roster().epoch() > standing.roster().epoch()) {
+        lodging.sendNotice(sender, id);
+      }
+      return opened.orElse(null);
     }
   }
 }

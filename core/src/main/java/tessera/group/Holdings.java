@@ -4,6 +4,7 @@ package tessera.group;
 record Holdings(
     Peers peers,
     Credentials credentials,
+    Succession succession,
     Transcript transcript,
     Outbox outbox,
     Barriers barriers,

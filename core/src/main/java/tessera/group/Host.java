@@ -10,4 +10,10 @@ public interface Host {
    * before this returns, except for its id and roster.
    */
   Application open(Group group);
+
+  /**
+   * The group has gone on without this server, and its replica is erased. Its open tickets are
+   * void. The server may be added again, and is then given a new replica.
+   */
+  void onRetired(GroupId id);
 }

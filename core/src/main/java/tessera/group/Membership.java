@@ -10,6 +10,7 @@ final class Membership implements Phase.Next {
   private final Site site;
   private final Peers peers;
   private final Credentials credentials;
+  private final Succession succession;
   private final Candidacy candidacy;
   private Phase phase;
 
@@ -18,7 +19,8 @@ final class Membership implements Phase.Next {
     this.site = site;
     this.peers = holdings.peers();
     this.credentials = holdings.credentials();
-    this.candidacy = new Candidacy(peers, holdings.waker(), site.random());
+    this.succession = holdings.succession();
+    this.candidacy = new Candidacy(peers, succession, holdings.waker(), site.random());
     this.phase = new Seeking(peers, credentials, holdings.fetcher(), candidacy);
   }
 
@@ -29,8 +31,11 @@ final class Membership implements Phase.Next {
 
   /** Logs the first view, unless the group has come further than that. */
   void found(List<Member> founders) {
-    if (credentials.promise() == 0 && founders.contains(peers.identity())) {
-      var first = new View(Entry.ViewStart.FOUNDING_VIEW, founders);
+    if (credentials.promise() == 0
+        && peers.roster().epoch() == 0
+        && founders.contains(peers.identity())) {
+      var first =
+          new View(Entry.ViewStart.FOUNDING_VIEW, founders, Configuration.of(peers.roster()));
       enter(flush(Entry.ViewStart.after(Prefix.EMPTY.end(), first)));
     }
   }
@@ -40,7 +45,9 @@ final class Membership implements Phase.Next {
   }
 
   void onChangeMessage(Peer from, ChangeMessage message) {
-    if (message instanceof ChangeMessage.Propose && message.number() > credentials.promise()) {
+    if (message instanceof ChangeMessage.Propose
+        && from.isOnRoster()
+        && message.number() > credentials.promise()) {
       enter(new Wedged(message.number(), from, holdings, site.log()));
     } else if (message.number() == credentials.promise()) {
       phase.onChangeMessage(from, message);
@@ -50,6 +57,7 @@ final class Membership implements Phase.Next {
   }
 
   void step() {
+    succession.step();
     long latest = peers.latestWorkingView();
     if (latest > credentials.promise() && latest > Entry.ViewStart.FOUNDING_VIEW) {
       // A quorum has promised that view, so whatever this replica was doing is over.
@@ -78,9 +86,12 @@ final class Membership implements Phase.Next {
 
   @Override
   public Phase coordinate(List<Peer> invited) {
-    candidacy.onProposed();
-    boolean canWait = phase.mood() == Standing.Mood.SEQUENCING;
-    return new Coordinating(invited, canWait, candidacy, holdings, site);
+    return propose(invited, null);
+  }
+
+  @Override
+  public Phase reconfigure(List<Peer> invited, Roster next) {
+    return propose(invited, next);
   }
 
   @Override
@@ -90,20 +101,31 @@ final class Membership implements Phase.Next {
 
   @Override
   public Phase work(Entry.ViewStart start) {
+    succession.seat(start.view());
     return new Working(start, holdings, candidacy, site);
   }
 
+  private Phase propose(List<Peer> invited, @Nullable Roster next) {
+    candidacy.onProposed();
+    boolean canWait = phase.mood() == Standing.Mood.SEQUENCING;
+    return new Coordinating(invited, next, canWait, candidacy, holdings, site);
+  }
+
   private void enter(Phase next) {
+    if (next instanceof Seeking) {
+      succession.seat(View.NONE);
+    }
     close();
     candidacy.withdraw();
     phase = next;
   }
 
   private void publish() {
+    succession.step();
     Prefix logged = holdings.transcript().logged();
     peers.publish(
         new Standing(
-            peers.roster(),
+            succession.announced(),
             credentials.promise(),
             phase.mood(),
             phase instanceof Working working ? working.start() : null,

@@ -11,12 +11,13 @@ final class Outbox {
 
   static final int MAX_BYTES = 4 << 20;
 
-  private final Ring<Multicast> messages = new Ring<>(1);
+  private final Ring<Multicast> messages;
   private final MemoryBudget memory;
   private final Waker waker;
   private long bytes;
 
-  Outbox(MemoryBudget memory, Waker waker) {
+  Outbox(long firstSeq, MemoryBudget memory, Waker waker) {
+    this.messages = new Ring<>(firstSeq);
     this.memory = memory;
     this.waker = waker;
   }

@@ -9,24 +9,25 @@ import tessera.link.Links;
 import tessera.liveness.Liveness;
 
 /**
- * One server of a roster as one replica sees it: what it last said, and what it is owed. Of each
+ * One server of a group as one replica sees it: what it last said, and what it is owed. Of each
  * kind of message only the latest is owed, so a silent peer costs no memory.
  */
 final class Peer {
-  private final int rank;
   private final Neighbours.Neighbour neighbour;
   private final MemoryBudget memory;
   private final Waker waker;
   private final ArrayDeque<TransferMessage> donation = new ArrayDeque<>(0);
   private Links.@Nullable Channel channel;
+  private int rank = -1;
+  private boolean isClosed;
   private Standing standing;
   private boolean isOwedStanding;
+  private boolean isOwedQuery;
   private @Nullable ChangeMessage change;
   private TransferMessage.@Nullable Fetch request;
   private TransferMessage.@Nullable Fetch unanswered;
 
-  Peer(Roster roster, int rank, Neighbours.Neighbour neighbour, MemoryBudget memory, Waker waker) {
-    this.rank = rank;
+  Peer(Roster roster, Neighbours.Neighbour neighbour, MemoryBudget memory, Waker waker) {
     this.neighbour = neighbour;
     this.memory = memory;
     this.waker = waker;
@@ -37,10 +38,22 @@ final class Peer {
   /** The replica's own server has no channel. */
   void connect(Links.Channel channel) {
     this.channel = channel;
+    // A session that is yet to begin will bring the peer's standing unasked.
+    isOwedQuery = incarnation() != null;
+    oweStanding();
   }
 
+  /** Its place on the installed roster, or -1 for a guest: one that is on its way in or out. */
   int rank() {
     return rank;
+  }
+
+  boolean isOnRoster() {
+    return rank >= 0;
+  }
+
+  void onRoster(Roster roster) {
+    rank = roster.rankOf(server());
   }
 
   ServerId server() {
@@ -56,7 +69,7 @@ final class Peer {
   }
 
   boolean isAlive() {
-    return neighbour.verdict() == Liveness.Verdict.ALIVE;
+    return !isClosed && neighbour.verdict() == Liveness.Verdict.ALIVE;
   }
 
   /** Not the opposite of alive: a server that has not been judged yet is neither. */
@@ -65,7 +78,11 @@ final class Peer {
   }
 
   boolean isGone() {
-    return neighbour.verdict() == Liveness.Verdict.GONE;
+    return isClosed || neighbour.verdict() == Liveness.Verdict.GONE;
+  }
+
+  boolean isClosed() {
+    return isClosed;
   }
 
   boolean isSteady() {
@@ -78,6 +95,7 @@ final class Peer {
 
   void onStanding(Standing standing) {
     this.standing = standing;
+    isOwedQuery = false;
   }
 
   /** A new incarnation knows nothing of what the last one said or asked. */
@@ -103,6 +121,11 @@ final class Peer {
   void oweStanding() {
     isOwedStanding = true;
     wakeUrgently();
+  }
+
+  void query() {
+    isOwedQuery = true;
+    wake();
   }
 
   void send(ChangeMessage message) {
@@ -136,6 +159,9 @@ final class Peer {
     if (isOwedStanding) {
       next = own;
       isOwedStanding = false;
+    } else if (isOwedQuery) {
+      next = new Standing.Query();
+      isOwedQuery = false;
     } else if (change != null) {
       next = change;
       change = null;
@@ -157,6 +183,7 @@ final class Peer {
   }
 
   void close() {
+    isClosed = true;
     dropDonation();
     neighbour.remove(this);
   }

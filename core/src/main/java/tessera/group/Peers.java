@@ -1,25 +1,52 @@
 package tessera.group;
 
+import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.function.IntFunction;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Member;
 import tessera.base.ServerId;
 
-/** A group's whole roster as one replica sees it, itself included. */
+/** The servers that one replica deals with: its roster and its guests, itself included. */
 final class Peers {
-  private final Roster roster;
-  private final Member identity;
-  private final List<Peer> all;
-  private final Peer self;
+  /** Begins and ends the dealings with one server. */
+  interface Contacts {
+    Peer open(ServerId server);
 
-  Peers(Roster roster, Member identity, IntFunction<Peer> peerOfRank) {
-    this.roster = roster;
+    void part(Peer peer);
+  }
+
+  private final Member identity;
+  private final Contacts contacts;
+  private final Peer self;
+  private Roster roster;
+  private List<Peer> all;
+
+  Peers(Roster roster, Member identity, Contacts contacts) {
     this.identity = identity;
-    this.all = IntStream.range(0, roster.size()).mapToObj(peerOfRank).toList();
-    this.self = all.get(roster.rankOf(identity.server()));
+    this.contacts = contacts;
+    this.self = contacts.open(identity.server());
+    this.roster = roster;
+    this.all = List.of(self);
+    keep(roster, List.of());
+  }
+
+  /** Deals from now on with just these servers. */
+  void keep(Roster installed, Collection<ServerId> guests) {
+    var servers = new LinkedHashSet<>(installed.servers());
+    servers.addAll(guests);
+    servers.add(identity.server());
+    List<Peer> before = all;
+    roster = installed;
+    all = servers.stream().map(this::findOrOpen).toList();
+    all.forEach(peer -> peer.onRoster(installed));
+    before.stream().filter(peer -> !servers.contains(peer.server())).forEach(contacts::part);
+  }
+
+  private Peer findOrOpen(ServerId server) {
+    Peer peer = find(server);
+    return peer != null ? peer : contacts.open(server);
   }
 
   Roster roster() {
@@ -35,14 +62,18 @@ final class Peers {
     return self;
   }
 
-  /** By rank. */
+  /** The roster by rank, and then the guests. */
   List<Peer> all() {
     return all;
   }
 
   @Nullable Peer find(ServerId server) {
-    int rank = roster.rankOf(server);
-    return rank < 0 ? null : all.get(rank);
+    for (Peer peer : all) {
+      if (peer.server().equals(server)) {
+        return peer;
+      }
+    }
+    return null;
   }
 
   /** The servers that are alive and match, this one among them if it does. */
@@ -58,14 +89,15 @@ final class Peers {
   boolean isMajority(Predicate<Peer> test) {
     int count = 0;
     for (Peer peer : all) {
-      count += test.test(peer) ? 1 : 0;
+      count += peer.isOnRoster() && test.test(peer) ? 1 : 0;
     }
     return count >= roster.majority();
   }
 
   /** Whether these servers' reports would be enough, going by what they last said. */
   boolean couldFormQuorum(List<Peer> servers, boolean founding) {
-    var witnesses = servers.stream().map(peer -> peer.standing().witness()).toList();
+    var witnesses =
+        servers.stream().filter(Peer::isOnRoster).map(peer -> peer.standing().witness()).toList();
     return QuorumRule.metBy(witnesses, roster, founding).isPresent();
   }
 

@@ -23,6 +23,9 @@ sealed interface Phase permits Seeking, Coordinating, Wedged, Flushing, Working 
     /** Proposes a view to these servers, this one among them. */
     Phase coordinate(List<Peer> invited);
 
+    /** As {@link #coordinate}, and brings in the next roster if its servers take part. */
+    Phase reconfigure(List<Peer> invited, Roster next);
+
     Phase flush(Entry.ViewStart start);
 
     /** Begins work in a view that this replica has logged. */

@@ -18,7 +18,11 @@ enum QuorumRule {
   /** Every majority has a good disk in it, and everyone has spoken. */
   WHOLE_ROSTER("quorum_whole_roster_total"),
   /** Everyone has spoken, and there is nothing to lose. Only an operator's founding may use it. */
-  FOUNDING("quorum_founding_total");
+  FOUNDING("quorum_founding_total"),
+  /**
+   * An operator has accepted the loss of what only the others held, and every survivor has spoken.
+   */
+  DECREE("quorum_decree_total");
 
   /** What the rules ask of one member. */
   record Witness(Trust trust, boolean hasMessages) {
@@ -44,6 +48,9 @@ enum QuorumRule {
     long proven = witnesses.stream().filter(each -> each.trust() == Trust.PROVEN).count();
     long intact = witnesses.stream().filter(each -> each.trust() != Trust.NONE).count();
     boolean everyone = witnesses.size() == roster.size();
+    if (roster.isDecreed()) {
+      return everyone ? Optional.of(DECREE) : Optional.empty();
+    }
     if (proven >= roster.majority()) {
       return Optional.of(PROVEN_MAJORITY);
     }

@@ -46,7 +46,7 @@ final class ReadRounds {
     answeredRound[seat] = answer.round();
     answeredLast[seat] = answer.last();
     if (answer.round() == round && answersNeeded > 0) {
-      count(answer.last());
+      count(seat, answer.last());
     }
   }
 
@@ -55,7 +55,7 @@ final class ReadRounds {
     if (answersNeeded == 0 && barriers.latest() > round) {
       round = barriers.latest();
       answersNeeded = seats.majority();
-      count(transcript.last());
+      count(seats.own(), transcript.last());
     }
     while (!vouched.isEmpty() && isDeliveredFor(vouched.getFirst())) {
       barriers.passThrough(vouched.removeFirst().round());
@@ -78,16 +78,14 @@ final class ReadRounds {
 
   private boolean isDeliveredFor(Vouched reads) {
     long delivered = transcript.delivered().position();
-    int mayHoldMore = 0;
-    for (int seat = 0; seat < answeredRound.length; seat++) {
-      mayHoldMore += answeredRound[seat] < reads.round() || answeredLast[seat] > delivered ? 1 : 0;
-    }
-    return reads.position() <= delivered || mayHoldMore < seats.majority();
+    int mayHoldMore =
+        seats.where(seat -> answeredRound[seat] < reads.round() || answeredLast[seat] > delivered);
+    return reads.position() <= delivered || !seats.isMajority(mayHoldMore);
   }
 
-  private void count(long last) {
+  private void count(int seat, long last) {
     furthest = Math.max(furthest, last);
-    if (--answersNeeded == 0) {
+    if (seats.votes(seat) && --answersNeeded == 0) {
       vouched.add(new Vouched(round, furthest));
     }
   }

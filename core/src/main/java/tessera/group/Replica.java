@@ -4,7 +4,6 @@ import static tessera.base.Invariants.invariant;
 
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Member;
 import tessera.base.ServerId;
@@ -16,10 +15,29 @@ import tessera.log.Log;
 final class Replica implements Group {
   private static final int MAX_MESSAGE_BYTES = 512 << 10;
 
+  /** What a replica needs of the server that holds it. */
+  interface Landlord {
+    Waker waker(Runnable step);
+
+    Application open(Group group);
+
+    Links.Channel channel(ServerId server, GroupId id, Links.Source source);
+
+    /** Tells a server that this one has no dealings with it in the group, and by which roster. */
+    void sendNotice(ServerId server, GroupId id);
+
+    /** Must {@link #dissolve} the replica. */
+    void onRetired(GroupId id, Tombstone tombstone);
+  }
+
   private final GroupId id;
   private final Site site;
+  private final Neighbours neighbours;
+  private final Landlord landlord;
   private final Waker waker;
+  private final Credentials credentials;
   private final Peers peers;
+  private final Succession succession;
   private final Transcript transcript;
   private final Outbox outbox;
   private final Barriers barriers = new Barriers();
@@ -33,35 +51,37 @@ final class Replica implements Group {
   private Status status = Status.CATCHING_UP;
   private boolean isDissolved;
 
-  Replica(
-      GroupId id,
-      Roster roster,
-      Site site,
-      Neighbours neighbours,
-      Function<Runnable, Waker> wakers,
-      Host host) {
+  Replica(GroupId id, Tombstone earlier, Site site, Neighbours neighbours, Landlord landlord) {
     Ledger ledger = site.log().ledger(Log.Shelf.GROUP, id.number());
-    var credentials = new Credentials(ledger, roster);
     this.id = id;
     this.site = site;
-    this.waker = wakers.apply(this::step);
-    this.peers =
-        new Peers(
-            roster,
-            site.self(),
-            rank ->
-                new Peer(roster, rank, neighbours.of(roster.server(rank)), site.memory(), waker));
+    this.neighbours = neighbours;
+    this.landlord = landlord;
+    this.waker = landlord.waker(this::step);
+    this.credentials = new Credentials(ledger, earlier);
+    this.peers = new Peers(credentials.roster(), site.self(), new Contacts());
     this.transcript = new Transcript(ledger, site.memory(), site.counters().suffixesDropped);
-    this.outbox = new Outbox(site.memory(), waker);
-    this.application = host.open(this);
+    this.succession = new Succession(peers, credentials, transcript, waker);
+    this.outbox = new Outbox(earlier.lastSerial() + 1, site.memory(), waker);
+    this.application = landlord.open(this);
     this.audit = new Audit(id, peers, application, transcript, outbox, site.counters(), waker);
     var checkpoints = new Checkpoints(application, transcript, audit, site, waker);
     this.delivery = new Delivery(application, transcript, outbox, audit, checkpoints, site);
     this.donor = new Donor(transcript, checkpoints, site.settings());
-    this.fetcher = new Fetcher(transcript, credentials, delivery, site, waker);
+    this.fetcher =
+        new Fetcher(earlier.lastSerial(), transcript, credentials, delivery, site, waker);
     this.membership =
         new Membership(
-            new Holdings(peers, credentials, transcript, outbox, barriers, audit, fetcher, waker),
+            new Holdings(
+                peers,
+                credentials,
+                succession,
+                transcript,
+                outbox,
+                barriers,
+                audit,
+                fetcher,
+                waker),
             site);
     this.availability = new Availability(peers, audit, waker);
 
@@ -69,15 +89,6 @@ final class Replica implements Group {
     credentials.witness(transcript.logged().view().number());
     ledger.onCheckpointWanted(checkpoints::onWantedByLog);
     waker.wake();
-  }
-
-  void connect(Links links) {
-    for (Peer peer : peers.all()) {
-      if (!peer.equals(peers.self())) {
-        peer.connect(
-            links.channel(peer.server(), Links.Protocol.GROUP, id.number(), unused -> poll(peer)));
-      }
-    }
   }
 
   void found(List<Member> founders) {
@@ -91,11 +102,27 @@ final class Replica implements Group {
   }
 
   void onMessage(ServerId sender, GroupMessage message) {
+    boolean isUnaware = message instanceof Standing.Query;
+    if (message instanceof Standing standing) {
+      succession.learn(standing.roster());
+      isUnaware = standing.roster().epoch() < roster().epoch();
+    }
     Peer from = peers.find(sender);
+    if (from == null && isUnaware) {
+      landlord.sendNotice(sender, id);
+    }
     if (from == null || !dispatch(from, message)) {
       site.counters().staleMessages.increment();
     }
     waker.wake();
+  }
+
+  /** What to tell a server that was a peer. Nothing, if it is one again. */
+  @Nullable Standing noticeFor(ServerId server) {
+    Standing own = peers.self().standing();
+    return peers.find(server) == null
+        ? Standing.parted(own.configuration().given(roster()), own.promise(), own.lastView())
+        : null;
   }
 
   void dissolve() {
@@ -113,10 +140,9 @@ final class Replica implements Group {
       Working working = membership.working();
       return working != null && working.onMessage(from, traffic);
     } else if (message instanceof Standing standing) {
-      if (!standing.roster().equals(roster())) {
-        return false;
-      }
-      from.onStanding(standing);
+      succession.onStanding(from, standing);
+    } else if (message instanceof Standing.Query) {
+      from.oweStanding();
     } else if (message instanceof ChangeMessage change) {
       membership.onChangeMessage(from, change);
     } else if (message instanceof TransferMessage.Fetch fetch) {
@@ -135,7 +161,11 @@ final class Replica implements Group {
     membership.step();
     delivery.step();
     audit.step();
-
+    succession.step();
+    if (succession.isUnwanted()) {
+      retire();
+      return;
+    }
     Working working = membership.working();
     long stable = Long.MAX_VALUE;
     if (working != null) {
@@ -146,8 +176,19 @@ final class Replica implements Group {
     report(availability.assess(working != null && working.isDelivering()));
   }
 
+  private void retire() {
+    peers.all().stream()
+        .filter(peer -> !peer.equals(peers.self()))
+        .forEach(peer -> landlord.sendNotice(peer.server(), id));
+    landlord.onRetired(
+        id,
+        new Tombstone(
+            roster(), credentials.promise() + 1, Math.max(outbox.lastSeq(), fetcher.lastId())));
+  }
+
   private void report(Status assessed) {
-    if (assessed != status) {
+    boolean hasRosterNews = succession.takeNews();
+    if (assessed != status || hasRosterNews) {
       status = assessed;
       application.onStatusChanged();
     }
@@ -161,7 +202,7 @@ final class Replica implements Group {
   }
 
   private byte @Nullable [] poll(Peer peer) {
-    if (isDissolved) {
+    if (peer.isClosed()) {
       return null;
     }
     GroupMessage message = peer.poll(peers.self().standing());
@@ -180,6 +221,29 @@ final class Replica implements Group {
   @Override
   public Roster roster() {
     return peers.roster();
+  }
+
+  @Override
+  public void intend(Roster installed, @Nullable Roster next) {
+    if (!isDissolved) {
+      succession.intend(installed, next);
+    }
+  }
+
+  @Override
+  public boolean isLeaving() {
+    return succession.isLeaving(peers.self());
+  }
+
+  @Override
+  public void vouch() {
+    credentials.vouch();
+    waker.wake();
+  }
+
+  @Override
+  public void acceptLoss(List<ServerId> survivors) {
+    intend(roster().decree(survivors), null);
   }
 
   @Override
@@ -240,5 +304,25 @@ final class Replica implements Group {
                 entry.orElse(null) instanceof Entry.Message message
                     ? message.multicast().payload()
                     : null));
+  }
+
+  private final class Contacts implements Peers.Contacts {
+    @Override
+    public Peer open(ServerId server) {
+      var peer = new Peer(credentials.roster(), neighbours.of(server), site.memory(), waker);
+      if (!server.equals(site.self().server())) {
+        peer.connect(landlord.channel(server, id, unused -> poll(peer)));
+      }
+      return peer;
+    }
+
+    @Override
+    public void part(Peer peer) {
+      // One that is gone will speak first, if it ever returns.
+      if (!peer.isGone()) {
+        landlord.sendNotice(peer.server(), id);
+      }
+      peer.close();
+    }
   }
 }

@@ -31,8 +31,8 @@ final class Reports {
   private final boolean founding;
   private final Counter restarts;
   private final Map<Peer, ChangeMessage.Report> reports =
-      new TreeMap<>(Comparator.comparingInt(Peer::rank));
-  private final Set<Peer> rechecked = new TreeSet<>(Comparator.comparingInt(Peer::rank));
+      new TreeMap<>(Comparator.comparing(Peer::server));
+  private final Set<Peer> rechecked = new TreeSet<>(Comparator.comparing(Peer::server));
   private int round;
   private boolean isRechecking;
 
@@ -44,6 +44,10 @@ final class Reports {
   }
 
   void onReport(Peer from, ChangeMessage.Report report) {
+    // It may have erased its log on leaving. Its standing is about to end this change.
+    if (report.rosterEpoch() > peers.roster().epoch()) {
+      return;
+    }
     reports.put(from, report);
     if (isRechecking) {
       restarts.increment();
@@ -119,7 +123,8 @@ final class Reports {
   }
 
   private Optional<QuorumRule> ruleMetBy(Collection<Peer> servers) {
-    var witnesses = servers.stream().map(peer -> reportOf(peer).witness()).toList();
+    var witnesses =
+        servers.stream().filter(Peer::isOnRoster).map(peer -> reportOf(peer).witness()).toList();
     return QuorumRule.metBy(witnesses, peers.roster(), founding);
   }
 

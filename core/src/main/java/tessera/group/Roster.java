@@ -1,25 +1,41 @@
 package tessera.group;
 
+import static tessera.base.Invariants.invariant;
+
+import java.util.ArrayList;
 import java.util.List;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.base.ServerId;
 
 /**
- * The servers that hold a group. A server's place in the list is its <em>rank</em>; the ordering
- * token's home is rank 0.
+ * The servers that hold a group. A server's place in the list is its <em>rank</em>.
+ *
+ * <p>The installed rosters of a group form one chain, in which each differs from the last by one
+ * server, so that their majorities meet. Only an operator's decree breaks that rule.
+ *
+ * @param epoch its place in the chain
+ * @param isDecreed it is what an operator says has survived, and no view has taken it up yet
  */
-public record Roster(List<ServerId> servers) {
+public record Roster(long epoch, List<ServerId> servers, boolean isDecreed) {
+  /** A decree must outrank whatever the lost servers agreed unheard. */
+  private static final long DECREE_EPOCHS = 100;
+
   public Roster {
     servers = List.copyOf(servers);
   }
 
+  /** A group's first roster. */
+  public Roster(List<ServerId> servers) {
+    this(0, servers, false);
+  }
+
   public static Roster read(Decoder in) {
-    return new Roster(in.list(ServerId::read));
+    return new Roster(in.number(), in.list(ServerId::read), in.flag());
   }
 
   public void write(Encoder out) {
-    out.list(servers, ServerId::write);
+    out.number(epoch).list(servers, ServerId::write).flag(isDecreed);
   }
 
   public int size() {
@@ -38,5 +54,42 @@ public record Roster(List<ServerId> servers) {
   /** The server's rank, or -1 if it is not on the roster. */
   public int rankOf(ServerId server) {
     return servers.indexOf(server);
+  }
+
+  public boolean contains(ServerId server) {
+    return servers.contains(server);
+  }
+
+  public Roster with(ServerId newcomer) {
+    invariant(!contains(newcomer), "a server is on a roster once");
+    var more = new ArrayList<>(servers);
+    more.add(newcomer);
+    return new Roster(epoch + 1, more, false);
+  }
+
+  public Roster without(ServerId leaver) {
+    invariant(contains(leaver) && size() > 1, "a leaver is on the roster, and not alone there");
+    return new Roster(
+        epoch + 1, servers.stream().filter(each -> !each.equals(leaver)).toList(), false);
+  }
+
+  /** Whether this roster may come straight after that one. */
+  boolean follows(Roster former) {
+    return epoch == former.epoch + 1
+        && Math.abs(size() - former.size()) <= 1
+        && (servers.containsAll(former.servers) || former.servers.containsAll(servers));
+  }
+
+  Roster orLater(Roster other) {
+    return other.epoch > epoch ? other : this;
+  }
+
+  Roster decree(List<ServerId> survivors) {
+    return new Roster(epoch + DECREE_EPOCHS, survivors, true);
+  }
+
+  /** The ordinary roster that takes a decree's place. */
+  Roster ratified() {
+    return new Roster(epoch + 1, servers, false);
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static tessera.base.Invariants.invariant;
 
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import tessera.base.Member;
 
 /** One view's members by seat, and the peers that they are reached through. */
@@ -11,7 +12,10 @@ final class Seats {
   private final View view;
   private final Peer[] peers;
   private final int own;
-  private final int majority;
+
+  // Sets of seats, a bit for each.
+  private final int voters;
+  private final int formerVoters;
 
   Seats(View view, Peers roster) {
     this.view = view;
@@ -20,9 +24,12 @@ final class Seats {
             .map(member -> requireNonNull(roster.find(member.server())))
             .toArray(Peer[]::new);
     this.own = view.members().indexOf(roster.identity());
-    this.majority = roster.roster().majority();
+    this.voters = where(seat -> view.roster().contains(member(seat).server()));
+    this.formerVoters =
+        where(seat -> view.configuration().installed().contains(member(seat).server()));
     invariant(
-        own >= 0 && peers.length >= majority, "a view is a majority that includes its members");
+        own >= 0 && canInstall(where(seat -> true)),
+        "a view is a majority that includes its members");
   }
 
   long viewNumber() {
@@ -34,7 +41,34 @@ final class Seats {
   }
 
   int majority() {
-    return majority;
+    return view.roster().majority();
+  }
+
+  /** False for a member that is here only to help install a roster without it. */
+  boolean votes(int seat) {
+    return (voters >> seat & 1) != 0;
+  }
+
+  /** The set of the seats that match. */
+  int where(IntPredicate test) {
+    int seats = 0;
+    for (int seat = 0; seat < peers.length; seat++) {
+      seats |= test.test(seat) ? 1 << seat : 0;
+    }
+    return seats;
+  }
+
+  boolean isMajority(int seats) {
+    return Integer.bitCount(seats & voters) >= majority();
+  }
+
+  /**
+   * A view that changes the roster must reach a majority of the former one too. Coordinators that
+   * have not heard of the change ask only those, and would bring in a rival roster.
+   */
+  boolean canInstall(int seats) {
+    return isMajority(seats)
+        && Integer.bitCount(seats & formerVoters) >= view.configuration().installed().majority();
   }
 
   int own() {

@@ -9,12 +9,13 @@ import tessera.base.Encoder;
  * This one message is the invitation to a wiped server, the poll before a view change, the news of
  * a cut, and the request to join. It holds no position, so a working group never sends it.
  *
+ * @param configuration the roster, and the next one that the replica has logged or intends
  * @param workingIn the view that the replica has logged and is not wedged in, if any
  * @param lastView the view of its last entry
  * @param isDisputed it has seen two digests differ, and does not yet know which is right
  */
 record Standing(
-    Roster roster,
+    Configuration configuration,
     long promise,
     Mood mood,
     Entry.@Nullable ViewStart workingIn,
@@ -48,11 +49,21 @@ record Standing(
     }
   }
 
+  /** Asks for a standing that may have been sent before there was anyone to take it. */
+  record Query() implements GroupMessage {
+    static final int TAG = 20;
+
+    @Override
+    public void write(Encoder out) {
+      out.number(TAG);
+    }
+  }
+
   private static final Mood[] MOODS = Mood.values();
 
   static Standing read(Decoder in) {
     return new Standing(
-        Roster.read(in),
+        Configuration.read(in),
         in.number(),
         in.choice(MOODS),
         in.flag() && Entry.read(in) instanceof Entry.ViewStart start ? start : null,
@@ -63,8 +74,28 @@ record Standing(
 
   /** What is assumed of a replica that has not spoken yet. */
   static Standing unheard(Roster roster) {
+    return blank(Configuration.of(roster), 0, Mood.CHANGING, 0);
+  }
+
+  /** What is said to a server that one has no more to do with. */
+  static Standing parted(Configuration configuration, long promise, long lastView) {
+    return blank(configuration, promise, Mood.SEEKING, lastView);
+  }
+
+  private static Standing blank(
+      Configuration configuration, long promise, Mood mood, long lastView) {
     return new Standing(
-        roster, 0, Mood.CHANGING, null, 0, new QuorumRule.Witness(Trust.NONE, true), false);
+        configuration,
+        promise,
+        mood,
+        null,
+        lastView,
+        new QuorumRule.Witness(Trust.NONE, true),
+        false);
+  }
+
+  Roster roster() {
+    return configuration.installed();
   }
 
   /** The number of the view that it works in, or 0. */
@@ -74,7 +105,7 @@ record Standing(
 
   @Override
   public void write(Encoder out) {
-    roster.write(out.number(TAG));
+    configuration.write(out.number(TAG));
     out.number(promise).choice(mood).flag(workingIn != null);
     if (workingIn != null) {
       workingIn.write(out);

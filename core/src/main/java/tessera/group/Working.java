@@ -9,7 +9,7 @@ import tessera.runtime.Clock;
 /**
  * In a view. The member goes on working even while it would welcome another, since only a promise
  * ends its part in this one. The sequencer also looks after the view: it admits joiners, drops the
- * members that are gone, and passes the token.
+ * members that are gone, changes the roster, and passes the token.
  */
 final class Working implements Phase {
   /** A member this near to the end of the order can take the token without a pause. */
@@ -73,6 +73,11 @@ final class Working implements Phase {
 
   @Override
   public Phase step(Next next) {
+    if (start.view().roster().epoch() < peers.roster().epoch()) {
+      // Only a later view can have brought that roster in.
+      holdings.credentials().witness(start.viewNumber() + 1);
+      return next.seek();
+    }
     multicast.beforeDelivery();
     if (holdings.audit().hasDiverged() && holdings.fetcher().isIdle()) {
       holdings
@@ -93,10 +98,12 @@ final class Working implements Phase {
     if (mood != Standing.Mood.SEQUENCING) {
       return this;
     }
-    if (isChangeDue()) {
-      List<Peer> invited = peers.alive(peer -> isPresent(peer) || isJoiner(peer));
+    if (start.view().roster().epoch() == peers.roster().epoch() && isChangeDue()) {
+      Roster successor = dueRoster();
+      List<Peer> invited =
+          peers.alive(peer -> isWelcome(peer, successor) && (isPresent(peer) || isJoiner(peer)));
       if (peers.couldFormQuorum(invited, false)) {
-        return next.coordinate(invited);
+        return successor == null ? next.coordinate(invited) : next.reconfigure(invited, successor);
       }
     }
     passTokenIfDue();
@@ -109,7 +116,11 @@ final class Working implements Phase {
     if (!seats.isPresent(seats.own()) || !seats.isPresent(sequencer)) {
       return Standing.Mood.SEEKING;
     }
-    boolean hasMajority = peers.isMajority(this::isPresent);
+    int present = seats.where(seats::isPresent);
+    boolean hasMajority =
+        holdings.transcript().isSafe(start.position())
+            ? seats.isMajority(present)
+            : seats.canInstall(present);
     if (sequencer == seats.own()) {
       return hasMajority ? Standing.Mood.SEQUENCING : Standing.Mood.SEEKING;
     }
@@ -148,6 +159,14 @@ final class Working implements Phase {
         && !isPresent(peer);
   }
 
+  private static boolean isWelcome(Peer peer, @Nullable Roster successor) {
+    return peer.isOnRoster() || (successor != null && successor.contains(peer.server()));
+  }
+
+  private @Nullable Roster dueRoster() {
+    return holdings.succession().dueRoster(this::isPresent, this::isJoiner);
+  }
+
   private boolean isChangeDue() {
     if (!needsOtherMembers()) {
       changeNanos = Clock.NEVER;
@@ -163,17 +182,21 @@ final class Working implements Phase {
   /** A member that is merely silent costs nothing, since the majority carries on without it. */
   private boolean needsOtherMembers() {
     for (Peer peer : peers.all()) {
-      if (isJoiner(peer) || (peer.isGone() && seats.includes(peer))) {
+      boolean isUnfit = peer.isGone() || !peer.isOnRoster();
+      if (isUnfit ? seats.includes(peer) : isJoiner(peer)) {
         return true;
       }
     }
-    return false;
+    return dueRoster() != null;
   }
 
-  /** The token goes home when home has been steady, and away from a disk that is full. */
+  /** The token goes home when home has been steady, and away from a full disk or a leaver. */
   private void passTokenIfDue() {
     for (Peer peer : peers.all()) {
-      boolean isDue = !peers.self().hasRoom() || (peer.rank() == 0 && peer.isSteady());
+      boolean isDue =
+          !peers.self().hasRoom()
+              || holdings.succession().isLeaving(peers.self())
+              || (peer.rank() == 0 && peer.isSteady());
       if (isDue && canTakeToken(peer)) {
         multicast.passToken(seats.of(peer));
         site.counters().tokensPassed.increment();
@@ -188,6 +211,8 @@ final class Working implements Phase {
     Prefix logged = holdings.transcript().logged();
     return seat >= 0
         && seats.isListening(seat)
+        && seats.votes(seat)
+        && !holdings.succession().isLeaving(peer)
         && peer.isAlive()
         && peer.hasRoom()
         && peer.standing().mood() == Standing.Mood.CONTENT

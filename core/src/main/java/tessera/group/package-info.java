@@ -15,6 +15,8 @@
  *       {@code Assembler}, {@code Acknowledgements}, {@code Repair} and {@code ReadRounds}.
  *   <li><b>Between views:</b> {@code Membership} moves through the {@code Phase}s, and {@code
  *       QuorumRule} says whose word is enough.
+ *   <li><b>Between rosters:</b> {@code Succession} follows the chain of {@link tessera.group.Roster
+ *       rosters}, and a replica that is left out becomes a {@code Tombstone}.
  *   <li><b>State transfer:</b> {@code Fetcher} asks and {@code Donor} gives.
  *   <li><b>To the application:</b> {@code Delivery}, watched by {@code Audit}. {@code Checkpoints}
  *       lets its state out only when a second member has vouched for it.

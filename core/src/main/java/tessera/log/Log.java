@@ -14,7 +14,9 @@ public interface Log {
     /** A group's entries. */
     GROUP,
     /** Records that can be done without: they need no checkpoint, and go with their segment. */
-    HISTORY
+    HISTORY,
+    /** What is left of a group that this server was removed from. */
+    TOMBSTONE
   }
 
   /** The ledgers on a shelf that hold anything or were damaged, ascending. */

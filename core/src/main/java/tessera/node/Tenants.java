@@ -52,6 +52,11 @@ final class Tenants implements Host, Mirror.Listener {
   }
 
   @Override
+  public void onRetired(GroupId id) {
+    boards.close(id);
+  }
+
+  @Override
   public void onAdvanced() {
     if (!unvetted.isEmpty()) {
       vetter.setWithin(VETTING_DELAY_NANOS);

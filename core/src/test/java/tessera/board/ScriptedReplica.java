@@ -19,6 +19,7 @@ import tessera.base.Member;
 import tessera.base.Metrics;
 import tessera.base.ServerId;
 import tessera.group.Application;
+import tessera.group.Configuration;
 import tessera.group.Group;
 import tessera.group.GroupId;
 import tessera.group.Roster;
@@ -95,7 +96,11 @@ final class ScriptedReplica implements Group {
   }
 
   void installView() {
-    view = new View(view.number() + 1, List.of(new Member(A, 1), new Member(B, 1)));
+    view =
+        new View(
+            view.number() + 1,
+            List.of(new Member(A, 1), new Member(B, 1)),
+            Configuration.of(roster()));
     board.onView(++position, view);
   }
 
@@ -213,6 +218,26 @@ final class ScriptedReplica implements Group {
   @Override
   public Roster roster() {
     return new Roster(List.of(A, B, C));
+  }
+
+  @Override
+  public void intend(Roster installed, @Nullable Roster next) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public boolean isLeaving() {
+    return false;
+  }
+
+  @Override
+  public void vouch() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void acceptLoss(List<ServerId> survivors) {
+    throw new UnsupportedOperationException();
   }
 
   @Override

@@ -14,15 +14,18 @@ final class GroupMessageTest {
   private static final ServerId SERVER = new ServerId("s1");
   private static final Multicast MULTICAST =
       new Multicast(7, Multicast.Audience.AUDIT, new byte[] {1, 2, 3});
+  private static final Roster ROSTER = new Roster(3, List.of(SERVER), true);
+  private static final Configuration CHANGE =
+      new Configuration(ROSTER, ROSTER.with(new ServerId("s9")));
   private static final Entry.ViewStart START =
-      new Entry.ViewStart(300, 4, new View(9, List.of(new Member(SERVER, -5))));
+      new Entry.ViewStart(300, 4, new View(9, List.of(new Member(SERVER, -5)), CHANGE));
   private static final QuorumRule.Witness WITNESS = new QuorumRule.Witness(Trust.INTACT, true);
   private static final List<GroupMessage> ONE_OF_EACH =
       List.of(
-          new Standing(
-              new Roster(List.of(SERVER)), 11, Standing.Mood.CONTENT, START, 9, WITNESS, true),
+          new Standing.Query(),
+          new Standing(CHANGE, 11, Standing.Mood.CONTENT, START, 9, WITNESS, true),
           new ChangeMessage.Propose(12),
-          new ChangeMessage.Report(12, new Point(9, 400), true, WITNESS),
+          new ChangeMessage.Report(12, new Point(9, 400), true, WITNESS, 3),
           new ChangeMessage.Recheck(12, 2),
           new ChangeMessage.StillWedged(12, 2),
           new ViewMessage.Data(9, 300, List.of(MULTICAST)),

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import tessera.base.ServerId;
 import tessera.group.GroupId;
+import tessera.group.Roster;
+import tessera.group.View;
 
 /**
  * Promise 1, from both ends. No replica applies an edit, and so none can confirm it, before a
@@ -19,7 +21,13 @@ final class ConfirmedEditsAreDurable implements Observer {
       "promise 1, a confirmed edit is on a majority of disks and never lost";
 
   private final Map<ServerId, BitSet> synced = new HashMap<>();
+  private final Map<GroupId, Roster> rosters = new HashMap<>();
   private final Map<GroupId, Long> furthestSeq = new HashMap<>();
+
+  @Override
+  public void onView(Copy copy, long position, View view) {
+    rosters.merge(copy.group(), view.roster(), (a, b) -> a.epoch() >= b.epoch() ? a : b);
+  }
 
   @Override
   public void onSynced(ServerId server, byte[] bytes) {
@@ -32,7 +40,7 @@ final class ConfirmedEditsAreDurable implements Observer {
       return;
     }
     furthestSeq.put(copy.group(), seq);
-    List<ServerId> roster = copy.roster().servers();
+    List<ServerId> roster = rosters.getOrDefault(copy.group(), copy.roster()).servers();
     List<ServerId> holders =
         roster.stream().filter(server -> syncedOn(server).get(edit.number())).toList();
     require(

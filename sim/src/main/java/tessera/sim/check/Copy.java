@@ -8,6 +8,7 @@ import tessera.group.Roster;
  * One replica of a group, in one life of its server.
  *
  * @param life how many times the server has been started
+ * @param roster the one that it was opened with
  */
 public record Copy(ServerId server, int life, GroupId group, Roster roster) {
   @Override

@@ -4,48 +4,47 @@ import static tessera.sim.check.Violation.require;
 
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import tessera.base.ServerId;
 import tessera.group.GroupId;
 import tessera.group.Roster;
 import tessera.group.View;
 
-/** Promise 5, seen from within: views hold a majority of the roster, and their numbers grow. */
+/**
+ * Promise 5, seen from within: views hold a majority of the roster, their numbers grow, and the
+ * rosters form one chain that changes by a server at a time.
+ */
 final class MajorityViews implements Observer {
   private static final String PROMISE = "promise 5, only a majority of the roster makes a view";
 
-  private final Map<GroupId, Roster> rosters = new HashMap<>();
+  private final Map<GroupId, TreeMap<Long, Roster>> chains = new HashMap<>();
   private final Map<GroupId, TreeMap<Long, Long>> numberByPosition = new HashMap<>();
 
   @Override
   public void onOpened(Copy copy) {
-    Roster roster = rosters.computeIfAbsent(copy.group(), unused -> copy.roster());
-    require(
-        roster.equals(copy.roster()),
-        PROMISE,
-        "%s has %s, and others %s",
-        copy,
-        copy.roster(),
-        roster);
+    link(copy, copy.roster());
   }
 
   @Override
   public void onView(Copy copy, long position, View view) {
-    List<ServerId> roster = copy.roster().servers();
+    Roster former = view.configuration().installed();
+    link(copy, former);
+    link(copy, view.roster());
     var servers = new HashSet<ServerId>();
     view.members().forEach(member -> servers.add(member.server()));
     require(
         servers.size() == view.members().size()
-            && roster.containsAll(servers)
-            && 2 * servers.size() > roster.size(),
+            && servers.stream()
+                .allMatch(each -> former.contains(each) || view.roster().contains(each))
+            && isMajority(servers, former)
+            && isMajority(servers, view.roster()),
         PROMISE,
-        "%s delivered %s, of %s",
+        "%s delivered %s",
         copy,
-        view,
-        roster);
-
+        view);
     var numbers = numberByPosition.computeIfAbsent(copy.group(), unused -> new TreeMap<>());
     Map.Entry<Long, Long> previous = numbers.lowerEntry(position);
     require(
@@ -56,5 +55,31 @@ final class MajorityViews implements Observer {
         view,
         previous);
     numbers.put(position, view.number());
+  }
+
+  private void link(Copy copy, Roster roster) {
+    var chain = chains.computeIfAbsent(copy.group(), unused -> new TreeMap<>());
+    Roster same = chain.computeIfAbsent(roster.epoch(), unused -> roster);
+    require(same.equals(roster), PROMISE, "%s has %s, and others %s", copy, roster, same);
+    Roster former = chain.get(roster.epoch() - 1);
+    require(
+        roster.epoch() == 0
+            || roster.isDecreed()
+            || (former != null && countDiffering(former, roster) <= 1),
+        PROMISE,
+        "%s has %s after %s",
+        copy,
+        roster,
+        former);
+  }
+
+  private static long countDiffering(Roster one, Roster other) {
+    return Stream.concat(one.servers().stream(), other.servers().stream())
+        .filter(each -> one.contains(each) != other.contains(each))
+        .count();
+  }
+
+  private static boolean isMajority(Set<ServerId> servers, Roster roster) {
+    return 2 * roster.servers().stream().filter(servers::contains).count() > roster.size();
   }
 }

@@ -42,6 +42,7 @@ public final class Witness implements Observer {
     final Map<Tag, Long> seqByTag = new HashMap<>();
     final TreeMap<Long, Installed> views = new TreeMap<>();
     final Map<Long, StateHash> hashBySeq = new HashMap<>();
+    final TreeMap<Long, Roster> rosters = new TreeMap<>();
   }
 
   private static final String PROMISE = "a board applies the edits sent to it, one seq at a time";
@@ -71,6 +72,7 @@ public final class Witness implements Observer {
   public void onView(Copy copy, long position, View view) {
     Past past = past(copy.group());
     List<ServerId> members = view.members().stream().map(Member::server).sorted().toList();
+    past.rosters.put(view.roster().epoch(), view.roster());
     past.views.putIfAbsent(view.number(), new Installed(members, past.steps.size()));
   }
 
@@ -105,8 +107,14 @@ public final class Witness implements Observer {
     return Optional.ofNullable(founders.get(board)).map(Copy::group);
   }
 
+  /** The roster of the latest view that any replica has delivered. */
   public Optional<Roster> roster(String board) {
-    return Optional.ofNullable(founders.get(board)).map(Copy::roster);
+    return Optional.ofNullable(founders.get(board))
+        .map(founder -> roster(founder.group()).orElse(founder.roster()));
+  }
+
+  public Optional<Roster> roster(GroupId group) {
+    return Optional.ofNullable(past(group).rosters.lastEntry()).map(Map.Entry::getValue);
   }
 
   /** The furthest that any replica has come. */

@@ -91,7 +91,11 @@ public final class SimulatedBoard {
 
   static SimulatedBoard directory(SimulatedFleet fleet, List<ServerId> seeds) {
     return new SimulatedBoard(
-        fleet, "the directory", () -> Optional.of(DIRECTORY), () -> seeds, fleet::requestInit);
+        fleet,
+        "the directory",
+        () -> Optional.of(DIRECTORY),
+        () -> fleet.witness().roster(DIRECTORY).map(Roster::servers).orElse(seeds),
+        fleet::requestInit);
   }
 
   public String name() {

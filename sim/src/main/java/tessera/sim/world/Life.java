@@ -200,6 +200,12 @@ final class Life {
       public Application open(Group group) {
         return observe(group, host);
       }
+
+      @Override
+      public void onRetired(GroupId id) {
+        replicas.remove(id);
+        host.onRetired(id);
+      }
     };
   }
 

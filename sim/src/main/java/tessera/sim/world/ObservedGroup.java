@@ -29,6 +29,26 @@ record ObservedGroup(World world, Copy copy, Group group) implements Group {
   }
 
   @Override
+  public void intend(Roster installed, @Nullable Roster next) {
+    group.intend(installed, next);
+  }
+
+  @Override
+  public boolean isLeaving() {
+    return group.isLeaving();
+  }
+
+  @Override
+  public void vouch() {
+    group.vouch();
+  }
+
+  @Override
+  public void acceptLoss(List<ServerId> survivors) {
+    group.acceptLoss(survivors);
+  }
+
+  @Override
   public Status status() {
     return group.status();
   }

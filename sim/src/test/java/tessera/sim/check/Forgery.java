@@ -16,6 +16,7 @@ import tessera.api.Request;
 import tessera.app.StateHash;
 import tessera.base.Member;
 import tessera.base.ServerId;
+import tessera.group.Configuration;
 import tessera.group.GroupId;
 import tessera.group.Roster;
 import tessera.group.View;
@@ -56,7 +57,10 @@ final class Forgery {
   }
 
   static View view(long number, ServerId... servers) {
-    return new View(number, Arrays.stream(servers).map(server -> new Member(server, 1)).toList());
+    return new View(
+        number,
+        Arrays.stream(servers).map(server -> new Member(server, 1)).toList(),
+        Configuration.of(copy(A).roster()));
   }
 
   static StateHash hash(long seq) {

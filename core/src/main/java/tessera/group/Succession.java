@@ -1,0 +1,207 @@
+package tessera.group;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tessera.base.Member;
+import tessera.base.ServerId;
+
+/**
+ * Follows the chain of a group's rosters for one replica: which is installed, which should come
+ * next, whom the replica must therefore deal with, and whether it is itself still wanted.
+ *
+ * <p>That a roster is installed is a fact that never ceases to hold, so anyone's word for it will
+ * do. A newcomer needs no orders of its own: it is a <em>guest</em> for as long as some member's
+ * standing speaks of a next roster with its name on it.
+ */
+final class Succession {
+  /** A leaver takes no new work from when it hears, and this is ample to finish what it has. */
+  private static final long NOTICE_NANOS = SECONDS.toNanos(1);
+
+  private static final long INQUIRY_NANOS = SECONDS.toNanos(5);
+
+  private final Peers peers;
+  private final Credentials credentials;
+  private final Transcript transcript;
+  private final Waker waker;
+
+  private @Nullable Roster intended;
+  private long intendedSinceNanos;
+  private View seated = View.NONE;
+  private long loggedView;
+  private long inquiryNanos;
+  private Configuration announced;
+  private List<Roster> awaited = List.of();
+  private boolean hasNews;
+
+  Succession(Peers peers, Credentials credentials, Transcript transcript, Waker waker) {
+    this.peers = peers;
+    this.credentials = credentials;
+    this.transcript = transcript;
+    this.waker = waker;
+    this.announced = Configuration.of(credentials.roster());
+  }
+
+  /** For this replica's standing. A change that it has logged goes before one that it intends. */
+  Configuration announced() {
+    return announced;
+  }
+
+  void learn(Roster installed) {
+    if (credentials.learn(installed)) {
+      hasNews = true;
+      review();
+    }
+  }
+
+  void intend(Roster installed, @Nullable Roster next) {
+    learn(installed);
+    if (!Objects.equals(next, intended)) {
+      intended = next;
+      intendedSinceNanos = waker.nowNanos();
+      review();
+    }
+  }
+
+  void onStanding(Peer from, Standing standing) {
+    boolean isNews =
+        !Objects.equals(standing.configuration().next(), from.standing().configuration().next());
+    from.onStanding(standing);
+    if (isNews || !awaited.isEmpty()) {
+      review();
+    }
+  }
+
+  /** The replica needs a peer for each member of the view that it is about to work in. */
+  void seat(View view) {
+    boolean hasGuests =
+        !seated.members().stream().allMatch(this::isOnRoster)
+            || !view.members().stream().allMatch(this::isOnRoster);
+    seated = view;
+    if (hasGuests) {
+      review();
+    }
+  }
+
+  /** Takes up what the log has shown since the last step. */
+  void step() {
+    View logged = transcript.logged().view();
+    learn(logged.configuration().installed());
+    learn(transcript.delivered().view().roster());
+    if (logged.number() != loggedView) {
+      loggedView = logged.number();
+      if (announced.next() != null || logged.configuration().next() != null) {
+        review();
+      }
+    }
+    // The members may have no reason to speak to a newcomer whose view came to nothing.
+    while (!peers.self().isOnRoster() && waker.isPast(inquiryNanos)) {
+      inquiryNanos = waker.nowNanos() + INQUIRY_NANOS;
+      peers.all().forEach(Peer::query);
+    }
+  }
+
+  /** The intended roster, if the sequencer can bring it in now without holding anyone up. */
+  @Nullable Roster dueRoster(Predicate<Peer> isPresent, Predicate<Peer> isJoiner) {
+    Roster next = intended;
+    if (next == null
+        || !next.follows(peers.roster())
+        || !next.contains(peers.identity().server())) {
+      return null;
+    }
+    int ready = 0;
+    for (Peer peer : peers.all()) {
+      boolean stays = next.contains(peer.server());
+      if (peer.isOnRoster() && stays) {
+        ready += isPresent.test(peer) ? 1 : 0;
+      } else if (stays) {
+        if (!isJoiner.test(peer)) {
+          return null;
+        }
+        ready++;
+      } else if (isPresent.test(peer) && !waker.isPast(intendedSinceNanos + NOTICE_NANOS)) {
+        return null;
+      }
+    }
+    return ready >= next.majority() ? next : null;
+  }
+
+  boolean isLeaving(Peer peer) {
+    if (!peer.isOnRoster()) {
+      return !isAwaited(peer);
+    }
+    return !awaited.isEmpty() && awaited.stream().anyMatch(next -> !next.contains(peer.server()));
+  }
+
+  /** Whether this replica, or one on its roster, speaks of a next roster with that peer on it. */
+  boolean isAwaited(Peer peer) {
+    return awaited.stream().anyMatch(next -> next.contains(peer.server()));
+  }
+
+  /**
+   * Whether the replica may erase itself. A newcomer that has logged the view that brings it in may
+   * not, whatever is intended by now: that view may have been installed on its word.
+   */
+  boolean isUnwanted() {
+    return !peers.self().isOnRoster() && !isAwaited(peers.self());
+  }
+
+  /** Whether the roster, or this replica's prospects on it, have changed since the last call. */
+  boolean takeNews() {
+    boolean had = hasNews;
+    hasNews = false;
+    return had;
+  }
+
+  private boolean isOnRoster(Member member) {
+    return credentials.roster().contains(member.server());
+  }
+
+  private void review() {
+    Configuration logged = transcript.logged().view().configuration();
+    credentials.learn(logged.installed());
+    Roster installed = credentials.roster();
+    Roster next = wasPassedOver(installed) ? null : logged.given(installed).next();
+    if (next == null && intended != null && intended.follows(installed)) {
+      next = intended;
+    }
+    announced = new Configuration(installed, next);
+
+    List<Roster> before = awaited;
+    awaited = successorsOf(installed);
+    hasNews |= !awaited.equals(before) || installed.epoch() != peers.roster().epoch();
+    var guests = new ArrayList<ServerId>();
+    awaited.forEach(roster -> guests.addAll(roster.servers()));
+    seated.members().forEach(member -> guests.add(member.server()));
+    peers.keep(installed, guests);
+    waker.wake();
+  }
+
+  /** Whether a newcomer's last view was never installed, since a later one has kept the roster. */
+  private boolean wasPassedOver(Roster installed) {
+    return !installed.contains(peers.identity().server())
+        && peers.all().stream()
+            .map(Peer::standing)
+            .anyMatch(
+                theirs ->
+                    theirs.lastView() > transcript.logged().view().number()
+                        && theirs.configuration().latest().epoch() == installed.epoch());
+  }
+
+  private List<Roster> successorsOf(Roster installed) {
+    return Stream.concat(
+            Stream.of(announced),
+            peers.all().stream()
+                .filter(peer -> !peer.equals(peers.self()) && installed.contains(peer.server()))
+                .map(peer -> peer.standing().configuration()))
+        .map(Configuration::next)
+        .filter(next -> next != null && next.follows(installed))
+        .distinct()
+        .toList();
+  }
+}

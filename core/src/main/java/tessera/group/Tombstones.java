@@ -1,0 +1,49 @@
+package tessera.group;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import tessera.log.Log;
+
+/** A server's tombstones, which last until their groups are dissolved. */
+final class Tombstones {
+  private final Log log;
+  private final Map<Integer, Tombstone> byGroup = new TreeMap<>();
+
+  Tombstones(Log log) {
+    this.log = log;
+    for (int number : log.ledgers(Log.Shelf.TOMBSTONE)) {
+      byte[] state = log.ledger(Log.Shelf.TOMBSTONE, number).state();
+      if (state != null) {
+        byGroup.put(number, Tombstone.fromBytes(state));
+      }
+    }
+  }
+
+  Optional<Tombstone> find(GroupId id) {
+    return Optional.ofNullable(byGroup.get(id.number()));
+  }
+
+  /** What a new replica starts from, given a roster that is known to be installed. */
+  Tombstone of(GroupId id, Roster installed) {
+    return find(id)
+        .map(old -> new Tombstone(old.roster().orLater(installed), old.promise(), old.lastSerial()))
+        .orElseGet(() -> new Tombstone(installed, 0, 0));
+  }
+
+  List<GroupId> groups() {
+    return byGroup.keySet().stream().map(GroupId::new).toList();
+  }
+
+  void put(GroupId id, Tombstone tombstone) {
+    byGroup.put(id.number(), tombstone);
+    log.ledger(Log.Shelf.TOMBSTONE, id.number()).putState(tombstone.toBytes());
+  }
+
+  void remove(GroupId id) {
+    if (byGroup.remove(id.number()) != null) {
+      log.ledger(Log.Shelf.TOMBSTONE, id.number()).erase();
+    }
+  }
+}
