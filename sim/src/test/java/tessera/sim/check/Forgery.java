@@ -57,10 +57,14 @@ final class Forgery {
   }
 
   static View view(long number, ServerId... servers) {
+    return view(copy(A).roster(), number, servers);
+  }
+
+  static View view(Roster roster, long number, ServerId... servers) {
     return new View(
         number,
         Arrays.stream(servers).map(server -> new Member(server, 1)).toList(),
-        Configuration.of(copy(A).roster()));
+        Configuration.of(roster));
   }
 
   static StateHash hash(long seq) {

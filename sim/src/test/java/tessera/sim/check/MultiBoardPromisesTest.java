@@ -285,7 +285,7 @@ final class MultiBoardPromisesTest {
             A,
             new Request.CreateBoard(board, "berth-plan", 3, "", List.of(), INIT.getBytes(UTF_8)));
     record.tell(checker -> checker.onOpened(copy));
-    record.tell(checker -> checker.onView(copy, 1, view(1, roster)));
+    record.tell(checker -> checker.onView(copy, 1, view(copy.roster(), 1, roster)));
     record.tell(checker -> checker.onCreated(copy, board));
     record.tell(checker -> checker.onState(copy, 0, HASH));
     record.answer(create, new Answer.Created(true));
