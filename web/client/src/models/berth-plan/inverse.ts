@@ -1,7 +1,7 @@
 import type { Inverse } from "../../core/model.ts";
 import * as conflicts from "./conflicts.ts";
 import type { Draft } from "./draft.ts";
-import { amend, book, type Call, cancel, type Plan, type PlanOp } from "./plan.ts";
+import { amend, book, type Call, cancel, type Equip, type Plan, type PlanOp } from "./plan.ts";
 
 const FIELDS = ["vessel", "berth", "cranes", "start", "end", "note"] as const;
 
@@ -19,6 +19,14 @@ export function inverseOf(plan: Plan, draft: Draft): Inverse<Plan, PlanOp> {
     addCranes: without(plan.cranes, crane),
     removeCranes: without(crane, plan.cranes),
   };
+  return undoing(changes, equipment);
+}
+
+/** Apart, so that an undo stack holds on to the calls that were changed and not to whole plans. */
+function undoing(
+  changes: readonly { before: Call | undefined; after: Call | undefined }[],
+  equipment: Record<Exclude<keyof Equip, "op">, string[]>,
+): Inverse<Plan, PlanOp> {
   return (now) => {
     const ops: PlanOp[] = [];
     for (const { before, after } of changes) {

@@ -1,0 +1,52 @@
+import type { Conflict, Copy, Inverse, Model } from "../../core/model.ts";
+import type { Json, PatchOp } from "./patch.ts";
+import { Tree } from "./tree.ts";
+
+export const json: Model<Json, PatchOp> = {
+  empty: {},
+  idempotent: false,
+  load: (state) => new Document(state as Json),
+  explain(reason, message) {
+    const [, id] = /^operation \d+: [^"]*"(.*)"/s.exec(message) ?? [];
+    return { reason, message, hit: id === undefined ? [] : [{ kind: "path", id }] };
+  },
+};
+
+class Document implements Copy<Json, PatchOp> {
+  readonly #tree: Tree;
+
+  constructor(root: Json) {
+    this.#tree = new Tree(root);
+  }
+
+  check(ops: readonly PatchOp[]): Conflict | undefined {
+    return new Tree(this.state()).patch(ops);
+  }
+
+  apply(ops: readonly PatchOp[]): void {
+    const conflict = this.#tree.patch(ops);
+    if (conflict) throw new Error(conflict.message);
+  }
+
+  /** What was written is guarded by a `test`. JSON Patch can't guard that a member is still absent. */
+  inverse(ops: readonly PatchOp[]): Inverse<Json, PatchOp> {
+    const undo: PatchOp[] = [];
+    new Tree(this.state()).patch(ops, undo);
+    return (now) => {
+      const conflict = new Tree(now).patch(undo);
+      return conflict ? { ...conflict, reason: "changed" } : undo;
+    };
+  }
+
+  hash(): string {
+    return this.#tree.hash().toString();
+  }
+
+  state(): Json {
+    return this.#tree.share();
+  }
+
+  fork(): Document {
+    return new Document(this.state());
+  }
+}
