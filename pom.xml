@@ -10,6 +10,8 @@
   <!-- Bottom up: a module depends only on those above it in this list. -->
   <modules>
     <module>app</module>
+    <module>app-kit</module>
+    <module>example-app</module>
     <module>berth-plan</module>
     <module>json-doc</module>
     <module>core</module>
@@ -51,6 +53,16 @@
       <dependency>
         <groupId>tessera</groupId>
         <artifactId>tessera-app</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>tessera</groupId>
+        <artifactId>tessera-app-kit</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>tessera</groupId>
+        <artifactId>tessera-example-app</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

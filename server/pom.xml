@@ -67,5 +67,10 @@
       <artifactId>tessera-client</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>tessera</groupId>
+      <artifactId>tessera-example-app</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

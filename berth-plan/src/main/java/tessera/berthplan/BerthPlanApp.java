@@ -1,5 +1,8 @@
 package tessera.berthplan;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
 import tessera.app.App;
 import tessera.app.BadInputException;
 import tessera.app.State;
@@ -14,7 +17,8 @@ public final class BerthPlanApp implements App {
   /** {@code init} has the form of a state, and may leave out any part. Its calls get version 0. */
   @Override
   public State create(byte[] initJson) {
-    return initJson.length == 0 ? new BerthPlan() : build(Parser.plan(initJson, "init", false));
+    boolean isAbsent = initJson.length == 0 || Arrays.equals(initJson, "null".getBytes(UTF_8));
+    return isAbsent ? new BerthPlan() : build(Parser.plan(initJson, "init", false));
   }
 
   @Override

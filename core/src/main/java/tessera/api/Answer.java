@@ -50,7 +50,9 @@ public sealed interface Answer {
       /** That part of the history is no longer kept. */
       GONE,
       /** A local watch was asked of a server that is not on the roster. */
-      NOT_A_REPLICA
+      NOT_A_REPLICA,
+      /** A user's app threw when it was asked for the state. */
+      APP_FAILED
     }
   }
 

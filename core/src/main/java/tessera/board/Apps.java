@@ -20,7 +20,7 @@ public final class Apps {
   App named(String name) {
     App app = byName.get(name);
     if (app == null) {
-      throw new IllegalStateException("this server lacks the app '" + name + "' of a board");
+      throw new MissingAppException(name);
     }
     return app;
   }

@@ -23,6 +23,7 @@ import tessera.base.Member;
 import tessera.group.Application;
 import tessera.group.Group;
 import tessera.group.View;
+import tessera.guard.AppFailure;
 
 /**
  * This server's replica of one board.
@@ -314,8 +315,17 @@ public final class Board implements Application {
     return closed ? Refusals.closed() : Refusals.unfit(group);
   }
 
-  Event.Snapshot toEvent() {
-    return new Event.Snapshot(name(), seq(), hash(), view, state().toJson(), pending());
+  /** The board as it stands, unless its app fails to write it. */
+  Answer show() {
+    try {
+      return new Answer.Found(
+          new Event.Snapshot(name(), seq(), hash(), view, state().toJson(), pending()));
+    } catch (AppFailure failure) {
+      machine().content().onFailure(failure, hash());
+      return new Answer.Invalid(
+          Answer.Invalid.Reason.APP_FAILED,
+          "the application cannot write this board's state; see the server's log");
+    }
   }
 
   int rememberedEntries() {

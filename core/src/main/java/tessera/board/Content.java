@@ -14,6 +14,7 @@ import tessera.app.State;
 import tessera.app.StateHash;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
+import tessera.guard.GuardedState;
 
 /**
  * A board's state and its {@code seq}, and the only place where the application is run.
@@ -115,7 +116,8 @@ final class Content {
   }
 
   void write(Encoder out) {
-    out.string(name).string(app.name()).bytes(state.toJson()).number(seq);
+    byte[] saved = state instanceof GuardedState guarded ? guarded.snapshot() : state.toJson();
+    out.string(name).string(app.name()).bytes(saved).number(seq);
   }
 
   static Content read(Decoder in, Apps apps, Observer observer) {
@@ -150,10 +152,10 @@ final class Content {
     }
   }
 
-  private void onFailure(RuntimeException failure, StateHash before) {
+  void onFailure(RuntimeException failure, StateHash before) {
     if (!failureLogged) {
       failureLogged = true;
-      LOG.error("app {} threw on an edit of board {} at seq {}", app.name(), name, seq, failure);
+      LOG.error("app {} threw on board {} at seq {}", app.name(), name, seq, failure);
     }
     observer.onAppFailed(!state.hash().equals(before));
   }

@@ -33,9 +33,9 @@ final class Reads {
   void read(Request.Read read, Consumer<Answer> answer) {
     if (read.atLeast().isPresent()) {
       boolean farEnough = board.seq() >= read.atLeast().getAsLong();
-      answer.accept(farEnough ? new Answer.Found(board.toEvent()) : board.refusal());
+      answer.accept(farEnough ? board.show() : board.refusal());
     } else {
-      whenCurrent(answer, current -> current.accept(new Answer.Found(board.toEvent())));
+      whenCurrent(answer, current -> current.accept(board.show()));
     }
   }
 

@@ -62,9 +62,7 @@ final class Steps {
 
   void onTurn(Claim claim) {
     if (awaitingTurn.containsKey(claim.vote())) {
-      answer(
-          claim.vote(),
-          claim.isFence() ? new Answer.Found(board.toEvent()) : new Answer.Reached(claim.seq()));
+      answer(claim.vote(), claim.isFence() ? board.show() : new Answer.Reached(claim.seq()));
     }
   }
 

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import tessera.api.Answer;
 import tessera.api.Event;
 import tessera.group.Group;
 
@@ -52,6 +53,7 @@ final class Watcher {
   private final Counters counters;
   private final Consumer<Event> events;
   private Phase phase = Simple.NEW;
+  private boolean awaitsApp;
 
   // What the watcher has been told.
   private long seq;
@@ -180,13 +182,29 @@ final class Watcher {
   }
 
   private void sendSnapshot() {
+    if (!(board.show() instanceof Answer.Found found)) {
+      onAppFailed();
+      return;
+    }
     phase = Simple.LIVE;
     needsSnapshot = false;
-    Event.Snapshot snapshot = board.toEvent();
+    awaitsApp = false;
+    Event.Snapshot snapshot = found.snapshot();
     seq = snapshot.seq();
     view = snapshot.view();
     toldPending = snapshot.pending();
     send(snapshot);
+  }
+
+  /** Each later edit may mend the state, and is a reason to try again. */
+  private void onAppFailed() {
+    phase = Simple.WAITING;
+    needsSnapshot = true;
+    awaitsApp = true;
+    if (!toldStalled) {
+      toldStalled = true;
+      send(new Event.Stalled(board.name(), "the application cannot write this board's state"));
+    }
   }
 
   /**
@@ -197,7 +215,7 @@ final class Watcher {
     if (!toldStalled && group.status() == Group.Status.STALLED) {
       toldStalled = true;
       send(new Event.Stalled(board.name(), Refusals.whyStalled(group)));
-    } else if (toldStalled && group.status() == Group.Status.MEMBER) {
+    } else if (toldStalled && !awaitsApp && group.status() == Group.Status.MEMBER) {
       toldStalled = false;
       send(new Event.Live(board.name()));
     }

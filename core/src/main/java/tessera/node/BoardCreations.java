@@ -41,6 +41,7 @@ final class BoardCreations implements Mirror.Listener {
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(100);
 
   private final List<App> apps;
+  private final AppVersions versions;
   private final Mirror mirror;
   private final DirectoryClient directory;
   private final Foundings foundings;
@@ -50,11 +51,13 @@ final class BoardCreations implements Mirror.Listener {
 
   BoardCreations(
       List<App> apps,
+      AppVersions versions,
       Mirror mirror,
       DirectoryClient directory,
       Foundings foundings,
       Deadlines deadlines) {
     this.apps = apps;
+    this.versions = versions;
     this.mirror = mirror;
     this.directory = directory;
     this.foundings = foundings;
@@ -62,7 +65,8 @@ final class BoardCreations implements Mirror.Listener {
     mirror.addListener(this);
   }
 
-  void submit(Request.CreateBoard request, long deadlineNanos, Consumer<Answer> answer) {
+  void submit(Request.CreateBoard asked, long deadlineNanos, Consumer<Answer> answer) {
+    Request.CreateBoard request = versions.withVersion(asked);
     Answer.Invalid flaw = flawIn(request);
     if (flaw != null) {
       answer.accept(flaw);
@@ -110,7 +114,7 @@ final class BoardCreations implements Mirror.Listener {
     }
     try {
       app.get().create(request.initJson());
-      return null;
+      return versions.obstacleTo(request);
     } catch (BadInputException e) {
       return malformed("init: " + e.getMessage());
     } catch (RuntimeException e) {

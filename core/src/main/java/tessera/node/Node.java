@@ -110,7 +110,8 @@ public final class Node {
     var mirror = new Mirror();
     var directory =
         new DirectoryClient(self, seeds, router, mirror, liveness, deadlines, clock, metrics);
-    var entry = new ServerEntry(self, config.advertised(), config.zone());
+    var versions = new AppVersions(config.apps(), mirror, this::stop);
+    var entry = new ServerEntry(self, config.advertised(), config.zone(), versions.loaded());
     var enrolment =
         new Enrolment(entry, identity, seeds, links, mirror, directory, clock, this::stop);
     var foundings =
@@ -124,7 +125,7 @@ public final class Node {
             router,
             new MultiBoardRequests(self, resolver, router, courier, new Apps(apps), deadlines),
             boards,
-            new BoardCreations(config.apps(), mirror, directory, foundings, deadlines),
+            new BoardCreations(config.apps(), versions, mirror, directory, foundings, deadlines),
             (deadlineNanos, answer) ->
                 new ClusterCreation(
                         seeds,

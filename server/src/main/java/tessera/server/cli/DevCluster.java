@@ -71,7 +71,7 @@ final class DevCluster {
   }
 
   /** All five are seeds, so that any two may be down and boards can still be made. */
-  void start() throws IOException {
+  void start(List<String> moreFlags) throws IOException {
     String seeds =
         IntStream.range(0, SERVERS)
             .mapToObj(i -> HOST + ":" + (firstPort + i))
@@ -83,6 +83,7 @@ final class DevCluster {
       List<String> command = new ArrayList<>(List.of(LAUNCHER, "server", "--name", name));
       command.addAll(List.of("--listen", HOST + ":" + (firstPort + i), "--data", data.toString()));
       command.addAll(List.of("--seeds", seeds, "--secret-file", secretFile.toString()));
+      command.addAll(moreFlags);
       // Also for a server that was started again by hand, and also if this process is killed.
       command.addAll(List.of("--exit-with", Long.toString(ProcessHandle.current().pid())));
       Process process =

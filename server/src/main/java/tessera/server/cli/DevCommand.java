@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
@@ -26,6 +27,9 @@ final class DevCommand implements Callable<Integer> {
   @Option(names = "--port", description = "The first port to try; the last run's, or else 7400.")
   @Nullable Integer port;
 
+  @Option(names = "--app", paramLabel = "FILE.jar", description = "Your own app; may be repeated.")
+  List<Path> appJars = new ArrayList<>();
+
   @Override
   public Integer call() throws InterruptedException {
     Path home = dir.toAbsolutePath().normalize();
@@ -33,7 +37,7 @@ final class DevCommand implements Callable<Integer> {
       var cluster = new DevCluster(home, port);
       Runtime.getRuntime().addShutdownHook(new Thread(cluster::stop));
       System.err.println("Starting five servers...");
-      cluster.start();
+      cluster.start(DevApps.flags(home, appJars));
       String token = TokenCommand.adminToken(cluster.secret(), "dev", Duration.ofDays(30));
       prepare(cluster, token);
       introduce(cluster.servers(), token);

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -17,12 +18,12 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tessera.base.Address;
 import tessera.base.ServerId;
-import tessera.berthplan.BerthPlanApp;
+import tessera.board.MissingAppException;
 import tessera.group.GroupSettings;
-import tessera.jsondoc.JsonApp;
 import tessera.log.LogSettings;
 import tessera.node.Node;
 import tessera.node.NodeConfig;
+import tessera.server.apps.Catalogue;
 import tessera.server.auth.Secret;
 import tessera.server.auth.Tokens;
 import tessera.server.gateway.Gateway;
@@ -75,6 +76,9 @@ final class ServerCommand implements Runnable {
   @Option(names = "--zone", description = "What it may fail together with, such as a rack.")
   String zone = "default";
 
+  @Option(names = "--app", paramLabel = "FILE.jar", description = "Your own app; may be repeated.")
+  List<Path> appJars = new ArrayList<>();
+
   @Option(names = "--gateway-threads", paramLabel = "N", description = "Threads for clients.")
   int gatewayThreads = Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 2));
 
@@ -98,6 +102,8 @@ final class ServerCommand implements Runnable {
       }
     } catch (IOException | UncheckedIOException e) {
       throw new StartupException("cannot use the data folder " + data + ": " + e.getMessage());
+    } catch (MissingAppException e) {
+      halt(String.valueOf(e.getMessage()));
     } catch (StartupException mistake) {
       throw mistake;
     } catch (RuntimeException | Error bug) {
@@ -129,7 +135,7 @@ final class ServerCommand implements Runnable {
             zone,
             seeds,
             secret.bytes(),
-            List.of(new BerthPlanApp(), new JsonApp()),
+            Catalogue.with(appJars),
             LogSettings.DEFAULT,
             GroupSettings.DEFAULT);
     var node =

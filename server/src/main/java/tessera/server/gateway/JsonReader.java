@@ -115,7 +115,8 @@ final class JsonReader {
     }
     int start = offset() - 1;
     for (String name = parser.nextName(); name != null; name = parser.nextName()) {
-      if (parser.nextToken() != JsonToken.VALUE_NULL) {
+      // Elsewhere null means "left out", but it is a document like any other.
+      if (parser.nextToken() != JsonToken.VALUE_NULL || name.equals("init")) {
         readField(name);
       }
     }

@@ -25,6 +25,7 @@ final class Wire {
         case FORBIDDEN -> HttpResponseStatus.FORBIDDEN;
         case NO_SUCH_BOARD -> HttpResponseStatus.NOT_FOUND;
         case CONFLICT -> HttpResponseStatus.CONFLICT;
+        case APP_FAILED -> HttpResponseStatus.INTERNAL_SERVER_ERROR;
         case GONE -> HttpResponseStatus.GONE;
         case TOO_LARGE -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
       };

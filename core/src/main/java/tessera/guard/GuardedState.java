@@ -1,0 +1,203 @@
+package tessera.guard;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.LinkedHashSet;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.app.App;
+import tessera.app.Hold;
+import tessera.app.HoldAttempt;
+import tessera.app.Rejection;
+import tessera.app.State;
+import tessera.app.StateHash;
+
+/** A user's state, which is thrown away and made again whenever a call to it fails. */
+public final class GuardedState implements State {
+  private static final Logger LOG = LoggerFactory.getLogger(GuardedState.class);
+
+  /** Differs from the peers' hash, if they still have the state, so that an audit steps in. */
+  private static final StateHash LOST = new StateHash(-1, -1);
+
+  private final App app;
+  private final Set<GuardedHold> holds = new LinkedHashSet<>();
+  private Recipe recipe;
+
+  /** Null if even the recipe has failed, which takes an app that is not deterministic. */
+  private @Nullable State state;
+
+  /** Kept until the next edit, or every read would cost a recovery. */
+  private @Nullable AppFailure writeFailure;
+
+  GuardedState(App app, Recipe recipe, @Nullable State state) {
+    this.app = app;
+    this.recipe = recipe;
+    this.state = state;
+  }
+
+  static GuardedState restore(App app, Recipe recipe) {
+    var restored = new GuardedState(app, recipe, null);
+    restored.remake();
+    return restored;
+  }
+
+  /** What {@link GuardedApp#restore} takes. It runs none of the app's code, and so cannot fail. */
+  public byte[] snapshot() {
+    return recipe.toBytes();
+  }
+
+  @Override
+  public Optional<Rejection> apply(byte[] opsJson, long seq) {
+    try {
+      Optional<Rejection> rejection = state().apply(opsJson, seq);
+      if (rejection.isPresent()) {
+        Contract.check(rejection.get());
+        requireUnchanged();
+      } else if (recipe.isLong()) {
+        rebase();
+      } else {
+        onApplied(new Recipe.Step(opsJson, seq, false));
+      }
+      return rejection;
+    } catch (Throwable thrown) {
+      throw undo(thrown);
+    }
+  }
+
+  @Override
+  public HoldAttempt hold(byte[] opsJson) {
+    try {
+      Contract.require(!recipe.isOverlong(), "a state can be written and restored");
+      HoldAttempt attempt = requireNonNull(state().hold(opsJson));
+      requireUnchanged();
+      if (attempt instanceof Rejection rejection) {
+        Contract.check(rejection);
+        return rejection;
+      }
+      var hold = new GuardedHold(opsJson, (Hold) attempt);
+      holds.add(hold);
+      return hold;
+    } catch (Throwable thrown) {
+      throw undo(thrown);
+    }
+  }
+
+  @Override
+  public StateHash hash() {
+    return state == null ? LOST : recipe.hash();
+  }
+
+  @Override
+  public byte[] toJson() {
+    if (writeFailure == null) {
+      try {
+        return Contract.jsonOf(state());
+      } catch (Throwable thrown) {
+        writeFailure = undo(thrown);
+      }
+    }
+    throw writeFailure;
+  }
+
+  private State state() {
+    return requireNonNull(state, "this replica could not restore the app's state");
+  }
+
+  private void requireUnchanged() {
+    Contract.require(recipe.hash().equals(state().hash()), "only an applied edit changes a state");
+  }
+
+  private void onApplied(Recipe.Step step) {
+    recipe.add(step, state().hash());
+    writeFailure = null;
+  }
+
+  /**
+   * Starts a new recipe, and goes on with the state that it makes. So no recipe is relied on that
+   * has not worked, and a replica that restarts is no different from one that did not.
+   */
+  private void rebase() {
+    Recipe next = Recipe.of(state());
+    state = withHolds(next.make(app));
+    recipe = next;
+    writeFailure = null;
+  }
+
+  /** A held part is past rejecting. If its state has no recipe, the old one must grow. */
+  private void shortenRecipe() {
+    if (recipe.isLong()) {
+      try {
+        rebase();
+      } catch (Throwable thrown) {
+        remake();
+      }
+    }
+  }
+
+  private AppFailure undo(Throwable thrown) {
+    if (state != null) {
+      remake();
+    }
+    return new AppFailure(thrown);
+  }
+
+  private void remake() {
+    try {
+      state = withHolds(recipe.make(app));
+    } catch (Throwable thrown) {
+      state = null;
+      LOG.error("an app is not deterministic, and a board's state is lost here", thrown);
+    }
+  }
+
+  private State withHolds(State fresh) {
+    for (GuardedHold hold : holds) {
+      hold.inner = fresh.hold(hold.opsJson) instanceof Hold granted ? granted : null;
+    }
+    return fresh;
+  }
+
+  private final class GuardedHold implements Hold {
+    final byte[] opsJson;
+
+    /** Null if the app did not grant it again. The part then takes its chance. */
+    @Nullable Hold inner;
+
+    GuardedHold(byte[] opsJson, Hold inner) {
+      this.opsJson = opsJson;
+      this.inner = inner;
+    }
+
+    @Override
+    public void apply(long seq) {
+      holds.remove(this);
+      try {
+        if (inner != null) {
+          inner.apply(seq);
+        } else {
+          Contract.require(state().apply(opsJson, seq).isEmpty(), "a held part applies");
+        }
+        onApplied(new Recipe.Step(opsJson, seq, inner != null));
+      } catch (Throwable thrown) {
+        throw undo(thrown);
+      }
+      shortenRecipe();
+    }
+
+    @Override
+    public void release() {
+      holds.remove(this);
+      try {
+        if (inner != null) {
+          inner.release();
+        }
+        requireUnchanged();
+      } catch (Throwable thrown) {
+        throw undo(thrown);
+      }
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package tessera.guard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static tessera.guard.Saboteur.json;
+import static tessera.guard.Saboteur.wordIn;
+
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.app.Hold;
+import tessera.app.State;
+
+class GuardTest {
+  private final Saboteur saboteur = new Saboteur();
+  private final GuardedApp app = new GuardedApp(saboteur, "1");
+  private final GuardedState state = (GuardedState) app.create(json("first"));
+
+  @ParameterizedTest
+  @ValueSource(strings = {"apply", "hash", "null", "reject"})
+  void anEditThatFailsHalfWayLeavesNoMark(String failure) {
+    state.apply(json("second"), 1);
+    hold("third").apply(2);
+
+    assertFailsWithoutAMark(() -> state.apply(json(failure), 3));
+    assertThat(wordIn(state.toJson())).isEqualTo("third");
+  }
+
+  @Test
+  void aHoldThatFailsAtAnyStageLeavesNoMarkAndHoldsNothing() {
+    assertFailsWithoutAMark(() -> hold("hold"));
+    Hold commit = hold("commit");
+    assertFailsWithoutAMark(() -> commit.apply(1));
+    assertFailsWithoutAMark(hold("release")::release);
+
+    assertThat(wordIn(state.toJson())).isEqualTo("first");
+    assertThat(state.apply(json("alone"), 1)).isEmpty();
+  }
+
+  @Test
+  void holdsOutliveAFailureAndANewBase() {
+    Hold hold = hold("held");
+    assertFailsWithoutAMark(() -> state.apply(json("apply"), 1));
+    assertThat(state.apply(json("alone"), 1)).isPresent();
+    for (int seq = 1; seq < 1_000; seq++) {
+      state.apply(json("filler"), seq);
+    }
+    assertThat(state.apply(json("alone"), 1_000)).isPresent();
+
+    hold.apply(1_000);
+
+    assertThat(wordIn(state.toJson())).isEqualTo("held");
+    assertThat(state.apply(json("alone"), 1_001)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"create", "restore", "hash", "toJson", "garble"})
+  void noBoardIsMadeThatCouldNotBeSaved(String failure) {
+    assertThatThrownBy(() -> app.create(json(failure))).isInstanceOf(AppFailure.class);
+  }
+
+  @Test
+  void aValidationThatOverflowsIsAnOrdinaryFailure() {
+    assertThatThrownBy(() -> app.validate(json("validate")))
+        .isInstanceOf(AppFailure.class)
+        .hasCauseInstanceOf(StackOverflowError.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"toJson", "garble"})
+  void aStateThatCannotBeShownCanStillBeCopiedAndMended(String failure) {
+    state.apply(json(failure), 1);
+    assertFailsWithoutAMark(state::toJson);
+
+    State copy = app.restore(state.snapshot());
+    assertThat(copy.hash()).isEqualTo(state.hash());
+    state.apply(json("mended"), 2);
+    assertThat(wordIn(state.toJson())).isEqualTo("mended");
+  }
+
+  /** One of the two copies restarts after every edit, and must give up at the very same one. */
+  @ParameterizedTest
+  @ValueSource(strings = {"toJson", "restore"})
+  void aStateThatCannotBeSavedTakesOnlySoManyEditsOnEveryReplica(String failure) {
+    GuardedState restarted = state;
+    int seq = 0;
+    boolean applied = true;
+    while (applied) {
+      restarted = (GuardedState) app.restore(restarted.snapshot());
+      applied = applies(state, failure, ++seq);
+      assertThat(applies(restarted, failure, seq)).isEqualTo(applied);
+      assertThat(state.snapshot().length).isLessThan(Recipe.MIN_STEP_BYTES);
+    }
+    assertThat(applies(state, "mended", seq)).isTrue();
+  }
+
+  @Test
+  void heldPartsAloneCannotMakeARecipeGrowForEver() {
+    assertThatThrownBy(
+            () -> {
+              for (int seq = 1; seq < 1_000; seq++) {
+                hold("restore" + "\"".repeat(4_096)).apply(seq);
+              }
+            })
+        .isInstanceOf(AppFailure.class);
+  }
+
+  @Test
+  void ordinaryEditsSeldomWriteOrRestoreTheState() {
+    for (int seq = 1; seq <= 10_000; seq++) {
+      state.apply(json("word " + seq), seq);
+    }
+    assertThat(saboteur.writes).isEqualTo(saboteur.restores).isBetween(2, 100);
+  }
+
+  @Test
+  void aReplicaThatCannotRestoreDiffersFromItsPeersAndAppliesNothing() {
+    saboteur.isAmnesiac = true;
+    State lost = app.restore(state.snapshot());
+
+    assertThat(lost.hash()).isNotEqualTo(state.hash());
+    assertThat(applies(lost, "word", 1)).isFalse();
+    assertThatThrownBy(lost::toJson).isInstanceOf(AppFailure.class);
+  }
+
+  private Hold hold(String word) {
+    return (Hold) state.hold(json(word));
+  }
+
+  private static boolean applies(State state, String word, long seq) {
+    try {
+      return state.apply(json(word), seq).isEmpty();
+    } catch (AppFailure failure) {
+      return false;
+    }
+  }
+
+  private void assertFailsWithoutAMark(ThrowingCallable call) {
+    var hash = state.hash();
+    byte[] snapshot = state.snapshot();
+    assertThatThrownBy(call).isInstanceOf(AppFailure.class);
+    assertThat(state.hash()).isEqualTo(hash);
+    assertThat(state.snapshot()).isEqualTo(snapshot);
+  }
+}

@@ -1,0 +1,5 @@
+/** A warehouse's stock, which never falls below zero. {@code docs/apps.md} walks through it. */
+@NullMarked
+package example.stock;
+
+import org.jspecify.annotations.NullMarked;
