@@ -31,7 +31,7 @@ class AppCheckTest {
     "HOLDS_NOTHING,            SOUND_HOLDS",
     "SPENDS_WHAT_IS_TO_COME,   SOUND_HOLDS",
     "APPLIES_HELD_PARTS_TWICE, SOUND_HOLDS",
-    "NEVER_RELEASES,           SNAPSHOTS",
+    "NEVER_RELEASES,           HELD",
     "CALLS_HELD_SHORT,         HELD",
     "CALLS_SHORT_HELD,         HELD",
   })

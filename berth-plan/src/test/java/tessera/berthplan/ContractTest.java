@@ -26,7 +26,8 @@ class ContractTest {
     String cranes = "'cranes': [" + (random.nextBoolean() ? aName(random) : "") + "]";
     String field = oneOf(random, window, berth, cranes, "'note': " + aName(random));
     return switch (random.nextInt(10)) {
-      case 0, 1, 2, 3 -> "{'op': 'book', 'call': {%s, %s, %s, %s}}".formatted(id, berth, cranes, window);
+      case 0, 1, 2, 3 ->
+          "{'op': 'book', 'call': {%s, %s, %s, %s}}".formatted(id, berth, cranes, window);
       case 4, 5, 6 -> "{'op': 'amend', %s, 'set': {%s}}".formatted(id, field);
       case 7 -> "{'op': 'cancel', %s}".formatted(id);
       default ->

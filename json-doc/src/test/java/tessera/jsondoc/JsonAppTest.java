@@ -74,7 +74,8 @@ class JsonAppTest {
   @Test
   void aFailedTestUndoesTheOperationsBeforeIt() {
     State state = create("{'a': 1}");
-    String patch = "{'op': 'add', 'path': '/b', 'value': 2}, {'op': 'test', 'path': '/a', 'value': 2}";
+    String patch =
+        "{'op': 'add', 'path': '/b', 'value': 2}, {'op': 'test', 'path': '/a', 'value': 2}";
 
     assertThat(apply(state, patch)).isEqualTo("test_failed");
     assertThat(state.toJson()).isEqualTo(bytes("{'a':1}"));
@@ -93,7 +94,8 @@ class JsonAppTest {
     String name = "n".repeat(200_000);
 
     assertThat(apply(state, "{'op': 'copy', 'from': '/a', 'path': '/a/0'}")).isEqualTo("too_deep");
-    assertThat(apply(state, "{'op': 'copy', 'from': '/a', 'path': '/" + name + "'}")).isEqualTo("ok");
+    assertThat(apply(state, "{'op': 'copy', 'from': '/a', 'path': '/" + name + "'}"))
+        .isEqualTo("ok");
     assertThat(app.restore(state.toJson()).hash()).isEqualTo(state.hash());
   }
 

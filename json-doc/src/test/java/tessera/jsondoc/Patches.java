@@ -9,12 +9,14 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Random patches, aimed at places that exist and at places just beside them. */
 final class Patches {
-  static final String INIT = "{\"a\": {\"a\": 1, \"b\": [1, 2]}, \"b\": [{\"a\": 1}, []], \"c\": {}}";
+  static final String INIT =
+      "{\"a\": {\"a\": 1, \"b\": [1, 2]}, \"b\": [{\"a\": 1}, []], \"c\": {}}";
 
   private static final JsonMapper JSON = JsonMapper.shared();
   private static final List<String> KINDS =
       List.of("add", "add", "add", "remove", "replace", "move", "copy", "test");
-  private static final List<String> TOKENS = List.of("a", "b", "ab", "a~1b", "", "0", "1", "01", "-");
+  private static final List<String> TOKENS =
+      List.of("a", "b", "ab", "a~1b", "", "0", "1", "01", "-");
   private static final List<String> VALUES =
       List.of("1", "2", "null", "\"a\"", "{}", "[]", "[1, 2]", "{\"a\": {\"b\": 1}}");
 

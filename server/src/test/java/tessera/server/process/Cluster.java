@@ -38,12 +38,13 @@ final class Cluster implements AutoCloseable {
     final Path data = dir.resolve(name);
     final Http http = new Http(port, token);
     String advertised = "127.0.0.1:" + port;
+    List<String> flags = List.of();
     private @Nullable Launch launch;
 
     String[] command() {
       String seeds =
           servers.stream().limit(3).map(s -> s.advertised).collect(Collectors.joining(","));
-      return new String[] {
+      String[] usual = {
         "server",
         "--name=" + name,
         "--listen=127.0.0.1:" + port,
@@ -53,6 +54,7 @@ final class Cluster implements AutoCloseable {
         "--secret-file=" + secret,
         "--exit-with=" + ProcessHandle.current().pid()
       };
+      return Stream.concat(Stream.of(usual), flags.stream()).toArray(String[]::new);
     }
 
     void start() throws IOException {

@@ -82,7 +82,9 @@ class JsonPatchSuiteTest {
     create(board, before.toString());
     Http.Response answer = edit(board, "'" + board + "': " + example.get("patch"));
     if (example.has("error")) {
-      assertThat(answer.field("reason")).as(answer.text()).isIn("malformed", "missing", "test_failed");
+      assertThat(answer.field("reason"))
+          .as(answer.text())
+          .isIn("malformed", "missing", "test_failed");
       assertEveryReplicaShows(board, 0, before);
     } else {
       assertThat(answer.field("status")).as(answer.text()).isEqualTo("confirmed");

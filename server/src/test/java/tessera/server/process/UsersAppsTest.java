@@ -86,11 +86,12 @@ class UsersAppsTest {
       assertThat(http.insist("GET", "/v1/boards/victim", "").code()).isEqualTo(500);
       assertThat(http.insist("POST", "/v1/reads", "{'boards': ['victim', 'bystander']}").code())
           .isEqualTo(500);
-      try (var socket = Socket.open(http)) {
+      try (var socket = Socket.to(http)) {
         socket.send("{'type': 'watch', 'ref': 2, 'board': 'victim'}");
         assertThat(nextEvent(socket)).isEqualTo("stalled");
         assertThat(edit(http, "'victim': ['mended']")).isEqualTo("confirmed");
-        assertThat(List.of(nextEvent(socket), nextEvent(socket))).containsExactly("snapshot", "live");
+        assertThat(List.of(nextEvent(socket), nextEvent(socket)))
+            .containsExactly("snapshot", "live");
       }
 
       assertThat(edit(http, append)).isEqualTo("confirmed");
@@ -108,7 +109,9 @@ class UsersAppsTest {
     server.flags = List.of("--app=" + jar);
     try (Launch launch = Launch.in(jar.getParent(), server.command())) {
       assertThat(launch.exitCode()).isOne();
-      assertThat(launch.err()).hasLineCount(1).containsPattern("stock@\\w{16}, which this server lacks");
+      assertThat(launch.err())
+          .hasLineCount(1)
+          .containsPattern("stock@\\w{16}, which this server lacks");
     }
   }
 
@@ -124,7 +127,8 @@ class UsersAppsTest {
 
   private static Http.Response create(Http http, String board, String app, String init)
       throws Exception {
-    return http.insist("PUT", "/v1/boards/" + board, "{'app': '" + app + "', 'init': " + init + "}");
+    return http.insist(
+        "PUT", "/v1/boards/" + board, "{'app': '" + app + "', 'init': " + init + "}");
   }
 
   /** Its status if it is confirmed, or else the reason. */
