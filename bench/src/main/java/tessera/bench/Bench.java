@@ -1,12 +1,16 @@
 package tessera.bench;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.io.PrintStream;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
@@ -15,13 +19,20 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tessera.bench.report.Ladder;
+import tessera.bench.report.Musts;
 import tessera.bench.report.Report;
 import tessera.bench.rig.Launcher;
 import tessera.bench.rig.LocalCluster;
+import tessera.bench.rig.Sink;
+import tessera.bench.workload.Harm;
 import tessera.bench.workload.Workload;
 import tessera.client.TesseraException;
 
-/** {@code ./tessera bench}. Exits with 1 after a wrong answer, and with 2 if it could not run. */
+/**
+ * {@code ./tessera bench}. Exits with 1 after a wrong answer, with 2 if it could not run, and with
+ * 3 if something that must hold did not.
+ */
 @Command(
     name = "tessera bench",
     description = "Offers a workload at its own pace, times every edit, and checks the answers.",
@@ -31,6 +42,7 @@ import tessera.client.TesseraException;
 public final class Bench implements Callable<Integer> {
   private static final int WRONG = 1;
   private static final int COULD_NOT_RUN = 2;
+  private static final int MISSED = 3;
 
   @Mixin Options options = new Options();
 
@@ -69,8 +81,7 @@ public final class Bench implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Workload workload = Workload.load(options.workload, options.settings);
-    options.validate(workload);
+    Workload workload = options.loadWorkload();
     String name =
         options.run != null
             ? options.run
@@ -78,20 +89,48 @@ public final class Bench implements Callable<Integer> {
     Path out =
         Files.createDirectories(
             options.out != null ? options.out : Path.of("target", "bench", name));
+    PrintStream terminal = System.err;
+    Report report;
+    try (var progress = new PrintStream(out.resolve("progress.log").toFile(), UTF_8)) {
+      if (options.brief) {
+        System.setErr(progress);
+      }
+      report = run(name, workload, out);
+    } finally {
+      System.setErr(terminal);
+    }
+    return publish(report, out);
+  }
+
+  private Report run(String name, Workload workload, Path out)
+      throws IOException, InterruptedException {
     if (!options.urls.isEmpty()) {
       String token =
           options.secretFile != null
-              ? Launcher.adminToken(options.secretFile)
+              ? Launcher.OWN.adminToken(options.secretFile)
               : requireNonNull(options.token);
-      return publish(new Run(name, options, workload, options.urls, token, null).call(), out);
+      return new Run(name, options, workload, options.urls, token, null).call();
     }
-    try (var cluster =
-        new LocalCluster(
-            options.servers, options.host, options.data, out, options.serverJavaOptions)) {
-      System.err.println("Starting " + options.servers + " servers");
-      String token = cluster.found();
-      return publish(new Run(name, options, workload, cluster.urls(), token, cluster).call(), out);
+    try (var cluster = new LocalCluster(options.clusterSettings(workload, out))) {
+      System.err.println("Starting " + workload.count("servers") + " servers");
+      if (workload.harm() == Harm.STALL) {
+        cluster.giveOwnDisk(requireNonNull(options.victim));
+      }
+      return new Run(name, options, workload, cluster.urls(), cluster.found(), cluster).call();
     }
+  }
+
+  @Command(name = "plot", description = "Plots p99 against load, for runs that climbed a ladder.")
+  void plot(
+      @Option(names = "--out", required = true, paramLabel = "FILE.SVG") Path out,
+      @Parameters(arity = "1..*", paramLabel = "DIR", description = "Its name labels its line.")
+          List<Path> dirs)
+      throws IOException {
+    var runs = new LinkedHashMap<String, Report>();
+    for (Path dir : dirs) {
+      runs.put(dir.getFileName().toString(), Report.read(dir.resolve("report.json")));
+    }
+    Files.writeString(out, Ladder.plot(runs));
   }
 
   @Command(name = "merge", description = "Merges the reports of a run's load machines.")
@@ -106,9 +145,21 @@ public final class Bench implements Callable<Integer> {
     return publish(Report.merge(parts), out);
   }
 
-  private static int publish(Report report, Path out) throws IOException {
-    System.out.print("\n" + report.write(out));
-    System.err.println("Also as JSON, and with plots: " + out.resolve("report.html"));
-    return report.tally().wrongAnswers() > 0 ? WRONG : 0;
+  @Command(name = "sink", description = "Confirms every edit at once, to time the generator alone.")
+  void sink(
+      @Option(names = "--url", required = true, description = "Where to listen.") URI url,
+      @Option(names = "--threads", defaultValue = "8") int threads)
+      throws InterruptedException {
+    Sink.serve(url, threads);
+  }
+
+  private int publish(Report report, Path out) throws IOException {
+    report.write(out);
+    System.out.print(options.brief ? report.brief() : "\n" + report.text());
+    System.err.println("More in " + out);
+    if (report.tally().wrongAnswers() > 0) {
+      return WRONG;
+    }
+    return Musts.of(report).stream().allMatch(Musts.Finding::held) ? 0 : MISSED;
   }
 }

@@ -1,51 +1,156 @@
 package tessera.bench;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import tessera.bench.report.Fault;
+import tessera.bench.report.Observed.Aftermath;
+import tessera.bench.report.Series;
 import tessera.bench.rig.LocalCluster;
+import tessera.bench.rig.Spells;
+import tessera.bench.workload.Harm;
+import tessera.bench.workload.Workload;
 
-/** Kills and pauses a local server at the seconds asked for, and brings it back. */
+/** Harms local servers at the seconds planned, on a thread of its own, and undoes the harm. */
 final class Faults {
-  private static final String KILLED = "killed";
-  private static final String PAUSED = "paused";
+  private static final int CENSUS_LEAD_SECONDS = 2;
 
-  private final List<Fault> plan = new ArrayList<>();
+  private final List<Fault> plan;
+  private final Workload workload;
+  private final LocalCluster cluster;
+  private final Series series;
+  private final @Nullable Victim victim;
+  private final long zeroNanos;
 
-  /** A second fault takes the second victim, since the first has lost its tokens by then. */
-  Faults(Options options, List<String> victims) {
+  /** {@code zeroNanos} is when the warm-up ends. */
+  Faults(
+      List<Fault> plan,
+      Workload workload,
+      LocalCluster cluster,
+      Series series,
+      @Nullable Victim victim,
+      long zeroNanos) {
+    this.plan = plan;
+    this.workload = workload;
+    this.cluster = cluster;
+    this.series = series;
+    this.victim = victim;
+    this.zeroNanos = zeroNanos;
+  }
+
+  /** The second of the options' faults takes the second victim: the first has lost its tokens. */
+  static List<Fault> plan(Options options, Workload workload, List<String> victims) {
+    var plan = new ArrayList<Fault>();
+    Harm harm = workload.harm();
+    for (int i = 0; harm != Harm.NONE && i < workload.count("faultTimes"); i++) {
+      int at = workload.count("faultAt") + i * workload.count("faultEvery");
+      String server = harm == Harm.LOSE ? "all" : victims.get(0);
+      plan.add(new Fault(server, harm, at, workload.count("faultFor")));
+    }
     if (options.killAt != null) {
-      plan.add(new Fault(victims.get(0), KILLED, options.killAt, options.faultSeconds));
+      plan.add(new Fault(victims.get(0), Harm.KILL, options.killAt, options.faultSeconds));
     }
     if (options.pauseAt != null) {
       String victim = victims.get(Math.min(plan.size(), victims.size() - 1));
-      plan.add(new Fault(victim, PAUSED, options.pauseAt, options.faultSeconds));
+      plan.add(new Fault(victim, Harm.PAUSE, options.pauseAt, options.faultSeconds));
     }
-  }
-
-  List<Fault> plan() {
+    plan.sort(Comparator.comparingInt(Fault::atSecond));
     return plan;
   }
 
-  void onSecond(int second, LocalCluster cluster) throws IOException, InterruptedException {
-    for (Fault fault : plan) {
-      boolean kill = fault.action().equals(KILLED);
-      if (second == fault.atSecond()) {
-        System.err.println(fault.server() + " is " + fault.action());
-        if (kill) {
-          cluster.kill(fault.server());
-        } else {
-          cluster.signal(fault.server(), "STOP");
-        }
-      } else if (second == fault.atSecond() + fault.forSeconds()) {
-        System.err.println(fault.server() + " returns");
-        if (kill) {
-          cluster.start(fault.server());
-        } else {
-          cluster.signal(fault.server(), "CONT");
-        }
+  CompletableFuture<@Nullable Aftermath> start() {
+    var done = new CompletableFuture<@Nullable Aftermath>();
+    var thread =
+        new Thread(
+            () -> {
+              try {
+                done.complete(inflictAll());
+              } catch (Exception e) {
+                done.completeExceptionally(e);
+              }
+            },
+            "faults");
+    thread.setDaemon(true);
+    thread.start();
+    return done;
+  }
+
+  private @Nullable Aftermath inflictAll() throws Exception {
+    if (workload.count("rest") > 0) {
+      sleepUntil(1 - workload.count("rest"));
+      cluster.restartAll();
+      if (System.nanoTime() - zeroNanos > 0) {
+        throw new IllegalStateException("the servers were not ready in time; raise 'rest'");
       }
     }
+    if (victim != null) {
+      sleepUntil(plan.get(0).atSecond() - CENSUS_LEAD_SECONDS);
+      victim.takeCensus();
+    }
+    for (Fault fault : plan) {
+      sleepUntil(fault.atSecond());
+      System.err.println("Now: " + fault.title());
+      AutoCloseable harm = begin(fault);
+      try (harm) {
+        sleepUntil(fault.endSecond());
+      }
+      System.err.println("No longer: " + fault.title());
+    }
+    if (victim == null) {
+      return null;
+    }
+    victim.awaitWhole(nanosAt(workload.count("seconds")));
+    sleepUntil(workload.count("seconds"));
+    return victim.aftermath();
+  }
+
+  private AutoCloseable begin(Fault fault) throws IOException {
+    String name = fault.server();
+    double share = workload.number("faultPercent") / 100;
+    return switch (fault.harm()) {
+      case NONE, CROWD -> () -> {}; // A crowd is part of the load.
+      case KILL, WIPE -> {
+        cluster.kill(name);
+        if (fault.harm() == Harm.WIPE) {
+          cluster.wipe(name);
+        }
+        yield () -> cluster.start(name);
+      }
+      case PAUSE -> Spells.pause(cluster.pid(name));
+      case STALL -> cluster.stallDisk(name);
+      case MUTE -> Spells.mute(cluster.url(name));
+      case DEAFEN -> Spells.deafen(cluster.url(name));
+      case LOSE -> Spells.lose(cluster.urls(), 100 * share);
+      case SLOW -> Spells.limitCpu(cluster.pid(name), share * calmRate(name, "cpu_seconds_total"));
+      case NARROW -> Spells.narrow(cluster.url(name), Math.round(share * calmBytesReceived()));
+    };
+  }
+
+  /** Servers count only what they send, and on average they receive as much. */
+  private double calmBytesReceived() {
+    return cluster.names().stream()
+        .mapToDouble(name -> calmRate(name, "sent_bytes_total"))
+        .average()
+        .orElseThrow();
+  }
+
+  private double calmRate(String server, String metric) {
+    return series
+        .mean(metric, server)
+        .orElseThrow(() -> new IllegalStateException("the calm told nothing of " + metric));
+  }
+
+  private void sleepUntil(int second) throws InterruptedException {
+    NANOSECONDS.sleep(nanosAt(second) - System.nanoTime());
+  }
+
+  private long nanosAt(int second) {
+    return zeroNanos + SECONDS.toNanos(second);
   }
 }

@@ -1,5 +1,6 @@
 package tessera.bench;
 
+import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -9,14 +10,21 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
+import tessera.bench.rig.Launcher;
+import tessera.bench.rig.LocalCluster;
+import tessera.bench.workload.Harm;
 import tessera.bench.workload.Workload;
 
 /** The command line of a run. */
 final class Options {
+  /** Without this a profile blames the nearest safepoint. */
+  private static final String EXACT_STACKS =
+      "-XX:+UnlockDiagnosticVMOptions -XX:+DebugNonSafepoints ";
+
   @Option(
       names = "--workload",
       paramLabel = "FILE",
-      description = "A file, or peak (the default), or smoke.")
+      description = "A file, or one that docs/bench.md names; peak by default.")
   String workload = "peak";
 
   @Option(
@@ -37,7 +45,7 @@ final class Options {
   @Option(
       names = "--threads",
       paramLabel = "N",
-      description = "The generator's; one per 5,000 edits/s by default, up to half the cores.")
+      description = "The generator's; one per 20,000 edits/s by default, up to half the cores.")
   @Nullable Integer threads;
 
   @Option(
@@ -46,11 +54,26 @@ final class Options {
       description = "For the report and logs; target/bench/RUN by default.")
   @Nullable Path out;
 
+  @Option(names = "--brief", description = "Prints the key figures, and nothing meanwhile.")
+  boolean brief;
+
+  @Option(
+      names = "--launcher",
+      paramLabel = "FILE",
+      description = "Runs the servers by another checkout's ./tessera.")
+  @Nullable Path launcher;
+
+  @Option(
+      names = "--profile",
+      paramLabel = "NAME",
+      description = "Has that server write NAME.jfr of the measured seconds, as in s4.")
+  @Nullable String profiled;
+
   @Option(
       names = "--servers",
       paramLabel = "N",
-      description = "How many to start on this machine; 9 by default.")
-  int servers = 9;
+      description = "How many to start on this machine; the workload says, by default.")
+  @Nullable Integer servers;
 
   @Option(names = "--host", description = "The address that they listen on; 127.0.0.1 by default.")
   String host = "127.0.0.1";
@@ -128,10 +151,45 @@ final class Options {
       description = "When they all start the load. Without it, their seconds do not line up.")
   @Nullable Long startAt;
 
-  void validate(Workload workload) {
+  Workload loadWorkload() throws IOException {
+    if (servers != null) {
+      settings.put("servers", servers.toString());
+    }
+    Workload loaded = Workload.load(workload, settings);
+    validate(loaded);
+    if (loaded.harm() == Harm.STALL && victim == null) {
+      victim = "s" + loaded.count("servers"); // Its disk is made before any board is placed.
+    }
+    return loaded;
+  }
+
+  LocalCluster.Settings clusterSettings(Workload loaded, Path logs) {
+    String javaOptions =
+        serverJavaOptions != null
+            ? serverJavaOptions
+            : System.getenv().getOrDefault("TESSERA_JAVA_OPTS", "");
+    return new LocalCluster.Settings(
+        loaded.count("servers"),
+        host,
+        data,
+        logs,
+        launcher == null ? Launcher.OWN : new Launcher(launcher),
+        profiled == null ? javaOptions : EXACT_STACKS + javaOptions,
+        loaded.count("coresEach"));
+  }
+
+  private void validate(Workload workload) {
     require(scale > 0 && size > 0, "--scale and --size must be above 0");
     require(threads == null || threads >= 1, "--threads must be 1 or more");
-    require(servers >= 3, "a cluster has 3 servers or more");
+    boolean meddles =
+        workload.harm() != Harm.NONE || workload.count("rest") + workload.count("coresEach") > 0;
+    require(urls.isEmpty() || !(meddles || profiled != null), "that needs a local cluster");
+    require(
+        workload.harm() == Harm.NONE || (killAt == null && pauseAt == null),
+        "this workload has a fault of its own");
+    require(
+        workload.count("servers") * workload.count("coresEach") < LocalCluster.CORES,
+        "the servers would leave no core to the generator");
     require(part >= 1 && part <= parts, "--part must be from 1 to --parts");
     require(
         run == null || run.matches("[A-Za-z0-9]{1,24}"), "--run takes up to 24 letters and digits");

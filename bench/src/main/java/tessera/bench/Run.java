@@ -5,17 +5,23 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
 import java.net.URI;
-import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tessera.bench.load.Head;
 import tessera.bench.load.Load;
+import tessera.bench.report.Fault;
 import tessera.bench.report.Floor;
+import tessera.bench.report.Observed;
+import tessera.bench.report.Observed.Aftermath;
 import tessera.bench.report.Report;
+import tessera.bench.report.Series;
 import tessera.bench.report.Setup;
 import tessera.bench.report.Tally;
 import tessera.bench.report.Usage;
@@ -23,20 +29,23 @@ import tessera.bench.rig.Admin;
 import tessera.bench.rig.FloorProbe;
 import tessera.bench.rig.Gauges;
 import tessera.bench.rig.LocalCluster;
+import tessera.bench.rig.Replica;
 import tessera.bench.workload.BoardPlan;
+import tessera.bench.workload.Harm;
 import tessera.bench.workload.Layout;
+import tessera.bench.workload.Pace;
 import tessera.bench.workload.Workload;
 import tessera.client.TesseraClient;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
 /** One load machine's run, from making boards to checking what became of them. */
 final class Run {
-  /** About half of what a thread carries against real servers, since a full one is late. */
-  private static final double EDITS_PER_THREAD = 5_000;
+  /** About half of what a thread carries, since a full one is late. */
+  private static final double EDITS_PER_THREAD = 20_000;
 
-  /** A large fleet's metrics are read less often than every second, to keep to this. */
-  private static final int MAX_SCRAPES_PER_SECOND = 50;
+  /** A ladder ends at a rung that leaves unconfirmed the edits of this many seconds. */
+  private static final double HOPELESS_SECONDS = 0.5;
+
+  private static final long DRAIN_POLL_MILLIS = 100;
 
   private final String name;
   private final Options options;
@@ -47,6 +56,7 @@ final class Run {
   private final Admin admin;
   private final Tally extras = new Tally();
   private Map<String, URI> servers = Map.of();
+  private int seconds;
 
   Run(
       String name,
@@ -62,14 +72,17 @@ final class Run {
     this.token = token;
     this.cluster = cluster;
     this.admin = new Admin(token);
+    this.seconds = workload.count("seconds");
   }
 
   Report call() throws IOException, InterruptedException {
     try (var client = TesseraClient.builder(seeds, () -> token).build()) {
       servers = client.openSession().placement().join().servers();
     }
-    if (options.victim != null && !servers.containsKey(options.victim)) {
-      throw new IllegalArgumentException("--victim must be one of " + servers.keySet());
+    for (String server : Arrays.asList(options.victim, options.profiled)) {
+      if (server != null && !servers.containsKey(server)) {
+        throw new IllegalArgumentException(server + " is none of " + servers.keySet());
+      }
     }
     Floor floor =
         cluster != null
@@ -79,22 +92,25 @@ final class Run {
         Layout.draw(workload, name, options.size, options.scale, servers.size())
             .split(options.parts)
             .get(options.part - 1);
-    int threads = threadsFor(layout);
+    Pace pace = Pace.of(workload);
+    List<Layout> shares = share(layout, pace);
+    List<Layout> crowd = workload.harm() == Harm.CROWD ? crowd() : List.of();
+    int threads = shares.size() + crowd.size();
     try (var load = new Load(workload, seeds, token, threads)) {
+      load.add(shares, pace);
+      load.add(crowd, Pace.ofCrowd(workload));
       long startNanos = System.nanoTime();
-      load.createBoards(layout.split(threads));
+      load.createBoards();
       long createdNanos = System.nanoTime();
       load.bookFirstCalls();
       long bookedNanos = System.nanoTime();
       Usage idle = measureIdle();
       load.connect();
-      var faults =
-          new Faults(
-              options, options.victim != null ? List.of(options.victim) : sequencers(load, layout));
+      List<Fault> faults = planFaults(load, layout);
       Instant started = awaitStart();
-      Usage loaded = offer(load, faults);
+      Observed observed = offer(load, faults);
       check(load);
-      extras.count(Tally.Count.BOARDS, layout.boards().size());
+      extras.count(Tally.Count.BOARDS, load.boards());
       extras.count(Tally.Count.CONNECTIONS, load.connections());
       extras.count(Tally.Count.WATCHES, load.watches());
       extras.count(Tally.Count.GENERATOR_THREADS, threads);
@@ -103,45 +119,68 @@ final class Run {
           (createdNanos - startNanos) / 1e9,
           (bookedNanos - createdNanos) / 1e9,
           idle,
-          loaded,
+          observed,
           floor,
-          faults.plan(),
           load.tally().add(extras));
     }
   }
 
   /** With two ports for each thread if possible, since a move stays among one thread's boards. */
-  private int threadsFor(Layout layout) {
-    int usual =
-        Math.min(
-            (int) Math.ceil(Math.rint(layout.rate()) / EDITS_PER_THREAD),
-            Runtime.getRuntime().availableProcessors() / 2);
-    return Math.max(
-        1, Math.min(options.threads != null ? options.threads : usual, layout.ports() / 2));
+  private List<Layout> share(Layout layout, Pace pace) {
+    double rate = Math.rint(layout.rate() * pace.highestFactor());
+    int usual = Math.min((int) Math.ceil(rate / EDITS_PER_THREAD), LocalCluster.CORES / 2);
+    int threads = options.threads != null ? options.threads : usual;
+    return layout.split(Math.max(1, Math.min(threads, layout.ports() / 2)));
   }
 
-  /** The servers that order the busiest boards, the busiest first. */
-  private static List<String> sequencers(Load load, Layout layout) {
+  private List<Layout> crowd() {
+    String home = crowdedServer();
+    List<String> others = servers.keySet().stream().filter(other -> !other.equals(home)).toList();
+    Layout crowd = Layout.crowd(workload, name, options.scale, home, others);
+    return crowd.split((int) Math.ceil(crowd.rate() / EDITS_PER_THREAD));
+  }
+
+  private String crowdedServer() {
+    return options.victim != null ? options.victim : "s" + servers.size();
+  }
+
+  /**
+   * The victims are those that order the busiest boards, the busiest first, unless one is named.
+   */
+  private List<Fault> planFaults(Load load, Layout layout) {
     Map<String, List<String>> rosters = load.placement().rosters();
-    return layout.boards().stream()
-        .sorted(Comparator.comparingDouble(BoardPlan::rate).reversed())
-        .flatMap(board -> rosters.getOrDefault(board.id(), List.of()).stream().limit(1))
-        .distinct()
-        .toList();
+    Function<BoardPlan, String> sequencerOf =
+        board -> rosters.getOrDefault(board.id(), List.of("")).get(0);
+    List<String> victims =
+        layout.boards().stream()
+            .sorted(Comparator.comparingDouble(BoardPlan::rate).reversed())
+            .map(sequencerOf)
+            .distinct()
+            .toList();
+    if (workload.harm() == Harm.CROWD) {
+      load.markBystanders(board -> !board.busy());
+      return Faults.plan(options, workload, List.of(crowdedServer()));
+    }
+    List<Fault> plan =
+        Faults.plan(options, workload, options.victim != null ? List.of(options.victim) : victims);
+    if (!plan.isEmpty() && workload.harm() != Harm.LOSE) {
+      load.markBystanders(board -> !sequencerOf.apply(board).equals(plan.get(0).server()));
+    }
+    return plan;
   }
 
   private @Nullable Usage measureIdle() throws InterruptedException {
-    int seconds = workload.count("idle");
-    if (options.part != 1 || seconds == 0) {
+    int idleSeconds = workload.count("idle");
+    if (options.part != 1 || idleSeconds == 0 || options.brief) {
       return null;
     }
     System.err.println("Measuring the idle servers");
     // First as long again, for the last snapshots and compilations, and for /metrics to be loaded.
-    new Gauges(admin, servers.values()).finish(0).join();
-    SECONDS.sleep(seconds);
-    var gauges = new Gauges(admin, servers.values());
-    SECONDS.sleep(seconds);
-    return gauges.finish(residentBytes()).join();
+    new Gauges(admin, servers, new Series()).finish().join();
+    SECONDS.sleep(idleSeconds);
+    var gauges = new Gauges(admin, servers, new Series());
+    SECONDS.sleep(idleSeconds);
+    return gauges.finish().join();
   }
 
   private Instant awaitStart() throws InterruptedException {
@@ -157,35 +196,80 @@ final class Run {
   }
 
   /** Offers the load and waits for the last answers. Stops early at a wrong one. */
-  private @Nullable Usage offer(Load load, Faults faults) throws IOException, InterruptedException {
+  private Observed offer(Load load, List<Fault> faults) throws IOException, InterruptedException {
     int warmup = workload.count("warmup");
-    int seconds = workload.count("seconds");
-    long startNanos = System.nanoTime();
-    load.start(startNanos);
-    Stretch stretch = null;
-    CompletableFuture<@Nullable Usage> usage = CompletableFuture.completedFuture(null);
-    for (int second = -warmup; second <= seconds + workload.count("drain"); second++) {
-      NANOSECONDS.sleep(startNanos + SECONDS.toNanos((long) second + warmup) - System.nanoTime());
-      if (second > -warmup) {
-        String phase = second <= 0 ? "warm-up" : second <= seconds ? "of " + seconds : "drain";
-        System.err.printf("%5d s %-7s %s%n", second, phase, load.progress().line());
-      }
-      if (cluster != null) {
-        faults.onSecond(second, cluster);
-      }
-      if (second == 0) {
-        stretch = new Stretch(load);
-      } else if (stretch != null && second == seconds) {
-        usage = stretch.finish();
-      } else if (stretch != null && second < seconds) {
+    var series = new Series();
+    new Gauges(admin, servers, new Series()).finish().join(); // The first scrape loads classes.
+    profile("JFR.start", "settings=profile", "delay=" + Math.max(1, warmup) + "s");
+    long zeroNanos = System.nanoTime() + SECONDS.toNanos(warmup);
+    load.start(zeroNanos - SECONDS.toNanos(warmup));
+    CompletableFuture<@Nullable Aftermath> harm = inflict(faults, load, series, zeroNanos);
+    for (int second = 1 - warmup; second <= 0; second++) {
+      awaitSecond(zeroNanos, second, "warm-up", load);
+    }
+    var stretch = new Stretch(load, admin, options.part == 1 ? servers : Map.of(), cluster, series);
+    for (int second = 1; second <= seconds; second++) {
+      awaitSecond(zeroNanos, second, "of " + seconds, load);
+      if (harm.isCompletedExceptionally()) {
+        harm.join();
+      } else if (load.progress().sawWrongAnswer() || isHopeless(second, load)) {
+        seconds = second;
+        load.endAt(zeroNanos + SECONDS.toNanos(second));
+      } else if (second < seconds) {
         stretch.onSecond(second);
       }
-      if (load.progress().sawWrongAnswer() || (second >= seconds && load.isDrained())) {
-        break;
-      }
     }
+    stretch.finish(extras);
+    long drainedNanos = System.nanoTime() + SECONDS.toNanos(workload.count("drain"));
+    while (!load.progress().sawWrongAnswer()
+        && System.nanoTime() - drainedNanos < 0
+        && !load.isDrained()) {
+      Thread.sleep(DRAIN_POLL_MILLIS);
+    }
+    profile(
+        "JFR.stop",
+        "filename="
+            + (cluster == null ? "" : cluster.logs().toAbsolutePath())
+            + "/"
+            + options.profiled
+            + ".jfr");
     load.stop();
-    return usage.join();
+    return stretch.observed(faults, load.progress().sawWrongAnswer() ? null : harm.join());
+  }
+
+  private static void awaitSecond(long zeroNanos, int second, String phase, Load load)
+      throws InterruptedException {
+    if (!load.progress().sawWrongAnswer()) {
+      NANOSECONDS.sleep(zeroNanos + SECONDS.toNanos(second) - System.nanoTime());
+      System.err.printf("%5d s %-7s %s%n", second, phase, load.progress().line());
+    }
+  }
+
+  private boolean isHopeless(int second, Load load) {
+    int length = workload.count("rungSeconds");
+    return !workload.ladder().isEmpty()
+        && second % length == 0
+        && load.progress().unconfirmed()
+            > HOPELESS_SECONDS * options.scale * workload.ladder().get(second / length - 1);
+  }
+
+  private CompletableFuture<@Nullable Aftermath> inflict(
+      List<Fault> plan, Load load, Series series, long zeroNanos) {
+    if (cluster == null) {
+      return CompletableFuture.completedFuture(null);
+    }
+    Victim victim = null;
+    if (workload.harm().hasVictim()) {
+      String server = plan.get(0).server();
+      victim = new Victim(server, cluster.url(server), admin, load);
+    }
+    return new Faults(plan, workload, cluster, series, victim, zeroNanos).start();
+  }
+
+  private void profile(String... command) throws IOException, InterruptedException {
+    if (cluster != null && options.profiled != null) {
+      cluster.command(options.profiled, String.join(" ", command), "name=bench");
+    }
   }
 
   private void check(Load load) throws InterruptedException {
@@ -194,24 +278,31 @@ final class Run {
     }
     Map<String, Head> heads = load.checkFinalStates();
     extras.count(Tally.Count.BOARDS_CHECKED, heads.size());
-    servers.forEach(
-        (server, url) -> {
-          String listing = admin.get(url, "/v1/replicas").join().orElse("{}");
-          for (JsonNode replica : JsonMapper.shared().readTree(listing).path("replicas")) {
-            String board = replica.path("board").asString();
-            var own = new Head(replica.path("seq").asLong(), replica.path("hash").asString());
-            var head = heads.get(board);
-            if (head != null && !head.admits(own)) {
-              extras.addWrong(board + ": it ends at " + head + ", but on " + server + " at " + own);
-            }
-            extras.count(Tally.Count.REPLICAS_CHECKED, own.equals(head) ? 1 : 0);
-          }
-        });
+    for (Map.Entry<String, URI> server : servers.entrySet()) {
+      Replica.allOn(admin, server.getValue())
+          .forEach(
+              (board, replica) -> {
+                var own = new Head(replica.seq(), replica.hash());
+                var head = heads.get(board);
+                if (head != null && !head.admits(own)) {
+                  extras.addWrong(
+                      board
+                          + ": it ends at "
+                          + head
+                          + ", but on "
+                          + server.getKey()
+                          + " at "
+                          + own);
+                }
+                extras.count(Tally.Count.REPLICAS_CHECKED, own.equals(head) ? 1 : 0);
+              });
+    }
   }
 
   private Setup setup(Instant started) {
-    String machine =
-        Runtime.getRuntime().availableProcessors() + " cores, Java " + Runtime.version().feature();
+    var settings = new TreeMap<>(workload.settings());
+    settings.put("seconds", Integer.toString(seconds));
+    String machine = LocalCluster.CORES + " cores, Java " + Runtime.version().feature();
     return new Setup(
         name,
         List.of(options.part),
@@ -221,45 +312,6 @@ final class Run {
         servers.size(),
         options.scale,
         options.size,
-        workload.settings());
-  }
-
-  private long residentBytes() {
-    return cluster == null ? 0 : cluster.peakResidentBytes();
-  }
-
-  /** What the servers and the generator spend on the measured seconds. */
-  private final class Stretch {
-    private final Load load;
-    private final Map<Tally.Count, Long> atStart;
-    private final @Nullable Gauges gauges =
-        options.part == 1 ? new Gauges(admin, servers.values()) : null;
-
-    Stretch(Load load) {
-      this.load = load;
-      this.atStart = spent();
-    }
-
-    void onSecond(int second) {
-      if (gauges != null && second % (1 + servers.size() / MAX_SCRAPES_PER_SECOND) == 0) {
-        gauges.sample();
-      }
-    }
-
-    CompletableFuture<@Nullable Usage> finish() {
-      spent().forEach((what, total) -> extras.count(what, total - atStart.getOrDefault(what, 0L)));
-      return gauges == null
-          ? CompletableFuture.completedFuture(null)
-          : gauges.finish(residentBytes());
-    }
-
-    private Map<Tally.Count, Long> spent() {
-      Duration cpu = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
-      return Map.of(
-          Tally.Count.GENERATOR_CPU_MILLIS, cpu.toMillis(),
-          Tally.Count.EXTRA_CONNECTIONS, load.counters().connections(),
-          Tally.Count.RESENDS, load.counters().resends(),
-          Tally.Count.RETRIES, load.counters().retries());
-    }
+        settings);
   }
 }

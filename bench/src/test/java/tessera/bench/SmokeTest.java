@@ -13,6 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tessera.bench.report.Kind;
 import tessera.bench.report.Report;
 import tessera.bench.report.Tally;
+import tessera.bench.rig.Launcher;
 import tessera.bench.rig.LocalCluster;
 
 /** The whole command against real servers. It judges answers and counts, and never speed. */
@@ -51,7 +52,9 @@ final class SmokeTest {
 
   @Test
   void twoLoadMachinesShareARunningClusterAndTheirReportsMerge() throws Exception {
-    try (var cluster = new LocalCluster(3, "127.0.0.1", dir, dir, SMALL_JVM)) {
+    try (var cluster =
+        new LocalCluster(
+            new LocalCluster.Settings(3, "127.0.0.1", dir, dir, Launcher.OWN, SMALL_JVM, 0))) {
       String token = cluster.found();
       Function<Integer, Integer> part =
           i ->

@@ -1,7 +1,6 @@
 package tessera.client;
 
 import java.util.List;
-import tools.jackson.core.JsonToken;
 
 /**
  * The settings of a new board.
@@ -16,7 +15,7 @@ public record BoardSpec(
     String app, int replicas, String affinity, List<String> servers, String init) {
   public BoardSpec {
     servers = List.copyOf(servers);
-    Json.checked(init, JsonToken.START_OBJECT);
+    Json.checked(init, '{');
   }
 
   public BoardSpec(String app, int replicas, String init) {

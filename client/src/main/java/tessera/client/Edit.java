@@ -2,7 +2,6 @@ package tessera.client;
 
 import java.util.List;
 import java.util.stream.Stream;
-import tools.jackson.core.JsonToken;
 
 /** Operations on 1 to 8 boards, which are applied on all of them or on none. Immutable. */
 public final class Edit {
@@ -44,7 +43,7 @@ public final class Edit {
   }
 
   private static String member(String board, String opsJson) {
-    return '"' + Json.boardId(board) + "\":" + Json.checked(opsJson, JsonToken.START_ARRAY);
+    return '"' + Json.boardId(board) + "\":" + Json.checked(opsJson, '[');
   }
 
   /** The edit's {@code boards}, as JSON. */

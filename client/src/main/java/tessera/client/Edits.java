@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -40,13 +41,17 @@ final class Edits {
   }
 
   void submit(Edit edit, Consumer<Outcome> done) {
-    var submission = new Submission(this, edit, done);
+    var submission = new Submission(this, edit, edit.boards(), done);
     for (String board : edit.boards()) {
       lanes.computeIfAbsent(board, unused -> new ArrayDeque<>(2)).add(submission);
     }
     if (leadsItsLanes(submission)) {
       submission.send();
     }
+  }
+
+  void submitUnordered(Edit edit, Consumer<Outcome> done) {
+    new Submission(this, edit, List.of(), done).send();
   }
 
   long nextN() {
@@ -64,7 +69,7 @@ final class Edits {
 
   /** Tells of the outcome before any successor can have one. */
   void finish(Submission submission, Runnable tell) {
-    for (String board : submission.boards()) {
+    for (String board : submission.lanes()) {
       ArrayDeque<Submission> lane = requireNonNull(lanes.get(board));
       lane.removeFirst();
       if (lane.isEmpty()) {
@@ -85,7 +90,7 @@ final class Edits {
   }
 
   private boolean leadsItsLanes(Submission submission) {
-    for (String board : submission.boards()) {
+    for (String board : submission.lanes()) {
       if (!requireNonNull(lanes.get(board)).getFirst().equals(submission)) {
         return false;
       }

@@ -55,6 +55,10 @@ final class Fleet {
     return preferred.isSuspected(nowNanos) ? after(preferred, route, nowNanos) : preferred;
   }
 
+  boolean holds(Server server, String board) {
+    return routes.getOrDefault(board, anywhere).roster.contains(server);
+  }
+
   /** Many requests fail together, and the board moves on only once for all of them. */
   void moveOn(String board, Server failed, long nowNanos) {
     Route route = routes.getOrDefault(board, anywhere);

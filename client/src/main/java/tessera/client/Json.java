@@ -1,58 +1,54 @@
 package tessera.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.HexFormat;
 import java.util.List;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
-import tools.jackson.core.ObjectReadContext;
-import tools.jackson.core.io.JsonStringEncoder;
-import tools.jackson.core.json.JsonFactory;
-import tools.jackson.core.util.JsonRecyclerPools;
 
 /** Guards what is pasted into requests: a server can't say which request it was unable to parse. */
 final class Json {
-  /**
-   * Board ids are field names. Jackson would keep them in a table that it copies for each parser
-   * that meets a new one, which with thousands of boards is nearly every parser.
-   */
-  private static final JsonFactory FACTORY =
-      JsonFactory.builder()
-          .disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
-          .recyclerPool(JsonRecyclerPools.threadLocalPool())
-          .build();
-
-  private static final Pattern BOARD_ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
+  private static final int MAX_ID_CHARS = 64;
 
   private Json() {}
 
-  static JsonParser parser(String json) {
-    return FACTORY.createParser(ObjectReadContext.empty(), json);
-  }
-
   static String boardId(String id) {
-    if (!BOARD_ID.matcher(id).matches()) {
-      throw new IllegalArgumentException("a board's id matches " + BOARD_ID + ", unlike " + id);
+    boolean valid = !id.isEmpty() && id.length() <= MAX_ID_CHARS;
+    for (int i = 0; valid && i < id.length(); i++) {
+      char c = id.charAt(i);
+      boolean alphanumeric =
+          (c >= 'a' && c <= 'z') || (c >= '0' && c <= '9') || (c >= 'A' && c <= 'Z');
+      valid = alphanumeric || (i > 0 && (c == '.' || c == '_' || c == '-'));
+    }
+    if (!valid) {
+      throw new IllegalArgumentException(
+          "a board's id matches [A-Za-z0-9][A-Za-z0-9._-]{0,63}, unlike " + id);
     }
     return id;
   }
 
   /** Returns {@code json} if it is exactly one array or object, as {@code opening} says. */
-  static String checked(String json, JsonToken opening) {
-    try (JsonParser in = parser(json)) {
-      if (in.nextToken() != opening || in.skipChildren().nextToken() != null) {
-        throw new IllegalArgumentException("expected one JSON value from " + opening.asString());
-      }
-      return json;
-    } catch (JacksonException e) {
-      throw new IllegalArgumentException("not JSON: " + e.getOriginalMessage(), e);
+  static String checked(String json, char opening) {
+    byte[] bytes = json.getBytes(UTF_8);
+    var in = new JsonReader(bytes, 0, bytes.length);
+    if (in.peek() != opening) {
+      throw new IllegalArgumentException("expected one JSON value from " + opening);
     }
+    in.skip();
+    in.expectEnd();
+    return json;
   }
 
   static String quoted(String text) {
     var out = new StringBuilder("\"");
-    JsonStringEncoder.getInstance().quoteAsString(text, out);
+    for (int i = 0; i < text.length(); i++) {
+      char c = text.charAt(i);
+      if (c < ' ' || c == '"' || c == '\\') {
+        out.append("\\u").append(HexFormat.of().toHexDigits(c));
+      } else {
+        out.append(c);
+      }
+    }
     return out.append('"').toString();
   }
 

@@ -1,6 +1,7 @@
 package tessera.client;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -45,9 +46,9 @@ final class Links {
       return link;
     }
     if (isFull()) {
-      open.values().stream().filter(Link::isDisused).findFirst().ifPresent(Links::close);
+      closeOneDisused();
     }
-    return isFull() ? standIn() : connect(server);
+    return isFull() ? standIn(board) : connect(server);
   }
 
   /** A server that keeps refusing must not keep a full session from trying another. */
@@ -57,13 +58,33 @@ final class Links {
     }
   }
 
+  private void closeOneDisused() {
+    for (Link link : open.values()) {
+      if (link.isDisused()) {
+        close(link);
+        return;
+      }
+    }
+  }
+
   private boolean isFull() {
     return open.size() >= maxLinks;
   }
 
-  private Link standIn() {
-    List<Link> heard = open.values().stream().filter(link -> !link.isSilent()).toList();
-    List<Link> choices = heard.isEmpty() ? List.copyOf(open.values()) : heard;
+  /** A server that answers, and if possible one that holds the board and so need not forward. */
+  private Link standIn(String board) {
+    var choices = new ArrayList<Link>(open.size());
+    int best = 0;
+    for (Link link : open.values()) {
+      int merit = link.isSilent() ? 0 : fleet.holds(link.server(), board) ? 2 : 1;
+      if (merit > best) {
+        best = merit;
+        choices.clear();
+      }
+      if (merit == best) {
+        choices.add(link);
+      }
+    }
     return choices.get(environment.random().nextInt(choices.size()));
   }
 

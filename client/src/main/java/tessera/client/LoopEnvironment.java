@@ -1,16 +1,40 @@
 package tessera.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.EventLoop;
+import io.netty.util.collection.LongObjectHashMap;
 import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.random.RandomGenerator;
+import org.slf4j.LoggerFactory;
 
 /** The real world, on one Netty event loop. */
 @SuppressWarnings("FutureReturnValueIgnored") // Timers are never cancelled.
-record LoopEnvironment(EventLoop loop, Transport transport) implements Environment, Session.Owner {
+final class LoopEnvironment implements Environment, Session.Owner {
+  private final EventLoop loop;
+  private final Transport transport;
+
+  /** By millisecond: every link ticks, and thousands of timers would each wake the thread. */
+  private final LongObjectHashMap<List<Runnable>> timers = new LongObjectHashMap<>();
+
+  LoopEnvironment(EventLoop loop, Transport transport) {
+    this.loop = loop;
+    this.transport = transport;
+  }
+
+  EventLoop loop() {
+    return loop;
+  }
+
+  Transport transport() {
+    return transport;
+  }
+
   @Override
   public boolean run(Runnable task) {
     if (loop.inEventLoop()) {
@@ -32,7 +56,24 @@ record LoopEnvironment(EventLoop loop, Transport transport) implements Environme
 
   @Override
   public void schedule(long delayMillis, Runnable task) {
-    loop.schedule(task, delayMillis, MILLISECONDS);
+    long dueMillis = NANOSECONDS.toMillis(nanos()) + delayMillis;
+    List<Runnable> due = timers.get(dueMillis);
+    if (due == null) {
+      due = new ArrayList<>();
+      timers.put(dueMillis, due);
+      loop.schedule(() -> fire(dueMillis), delayMillis, MILLISECONDS);
+    }
+    due.add(task);
+  }
+
+  private void fire(long dueMillis) {
+    for (Runnable task : timers.remove(dueMillis)) {
+      try {
+        task.run();
+      } catch (RuntimeException e) {
+        LoggerFactory.getLogger(LoopEnvironment.class).error("A session's timer failed", e);
+      }
+    }
   }
 
   @Override

@@ -1,13 +1,13 @@
 package tessera.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
 
 /** Anything that a server says: an answer or an event. Fields that it lacks stay empty. */
 final class Message {
@@ -49,15 +49,23 @@ final class Message {
     return answer;
   }
 
-  /** Reads one message, or an array of them. */
   static void parse(String json, Consumer<Message> each) {
-    try (JsonParser in = Json.parser(json)) {
-      if (in.nextToken() == JsonToken.START_ARRAY) {
-        objects(in, json).forEach(each);
-      } else {
-        each.accept(object(in, json));
+    byte[] bytes = json.getBytes(UTF_8);
+    parse(bytes, 0, bytes.length, each);
+  }
+
+  /** Reads one message, or an array of them. */
+  static void parse(byte[] bytes, int from, int to, Consumer<Message> each) {
+    var in = new JsonReader(bytes, from, to);
+    if (in.peek() == '[') {
+      in.open('[');
+      while (in.hasNext(']')) {
+        each.accept(object(in));
       }
+    } else {
+      each.accept(object(in));
     }
+    in.expectEnd();
   }
 
   Event.Snapshot toSnapshot() {
@@ -68,62 +76,67 @@ final class Message {
     return new Event.Applied(board, seq, hash, view, subject, client, n, ops, with);
   }
 
-  private static Message object(JsonParser in, String json) {
+  private static Message object(JsonReader in) {
     var message = new Message();
+    in.open('{');
     for (String field = in.nextName(); field != null; field = in.nextName()) {
-      if (in.nextToken() != JsonToken.VALUE_NULL) {
-        message.read(field, in, json);
+      if (in.peek() == 'n') {
+        in.skip(); // A null.
+      } else {
+        message.read(field, in);
       }
     }
     return message;
   }
 
-  private void read(String field, JsonParser in, String json) {
+  private void read(String field, JsonReader in) {
     switch (field) {
-      case "type" -> type = in.getString();
-      case "ref" -> ref = in.getLongValue();
-      case "status" -> status = in.getString();
-      case "reason" -> reason = in.getString();
-      case "message" -> message = in.getString();
-      case "retryAfterMs" -> retryAfterMillis = in.getLongValue();
-      case "try" -> sooner = in.getString();
-      case "time" -> timeMillis = in.getLongValue();
+      case "type" -> type = in.word();
+      case "ref" -> ref = in.integer();
+      case "status" -> status = in.word();
+      case "reason" -> reason = in.string();
+      case "message" -> message = in.string();
+      case "retryAfterMs" -> retryAfterMillis = in.integer();
+      case "try" -> sooner = in.string();
+      case "time" -> timeMillis = in.integer();
       case "seqs" -> seqs = numbers(in);
-      case "board" -> board = in.getString();
-      case "seq" -> seq = in.getLongValue();
-      case "hash" -> hash = in.getString();
-      case "view" -> view = in.getLongValue();
-      case "subject" -> subject = in.getString();
-      case "client" -> client = in.getString();
-      case "n" -> n = in.getLongValue();
-      case "ops" -> ops = verbatim(in, json);
-      case "state" -> state = verbatim(in, json);
-      case "pending" -> pending = verbatim(in, json);
+      case "board" -> board = in.string();
+      case "seq" -> seq = in.integer();
+      case "hash" -> hash = in.string();
+      case "view" -> view = in.integer();
+      case "subject" -> subject = in.string();
+      case "client" -> client = in.string();
+      case "n" -> n = in.integer();
+      case "ops" -> ops = in.verbatim();
+      case "state" -> state = in.verbatim();
+      case "pending" -> pending = in.verbatim();
       case "with" -> with = strings(in);
       case "members" -> members = strings(in);
-      case "name" -> name = in.getString();
-      case "url" -> url = in.getString();
-      case "events", "servers" -> parts = objects(in, json);
-      case "boards" -> parts = boards(in, json);
-      default -> in.skipChildren();
+      case "name" -> name = in.string();
+      case "url" -> url = in.string();
+      case "events", "servers" -> parts = objects(in);
+      case "boards" -> parts = boards(in);
+      default -> in.skip();
     }
   }
 
-  private static List<Message> objects(JsonParser in, String json) {
+  private static List<Message> objects(JsonReader in) {
     var objects = new ArrayList<Message>();
-    while (in.nextToken() == JsonToken.START_OBJECT) {
-      objects.add(object(in, json));
+    in.open('[');
+    while (in.hasNext(']')) {
+      objects.add(object(in));
     }
     return objects;
   }
 
   /** A cut gives each board's snapshot, and a placement its roster. */
-  private static List<Message> boards(JsonParser in, String json) {
+  private static List<Message> boards(JsonReader in) {
     var boards = new ArrayList<Message>();
+    in.open('{');
     for (String id = in.nextName(); id != null; id = in.nextName()) {
       Message board;
-      if (in.nextToken() == JsonToken.START_OBJECT) {
-        board = object(in, json);
+      if (in.peek() == '{') {
+        board = object(in);
       } else {
         board = new Message();
         board.members = strings(in);
@@ -134,30 +147,27 @@ final class Message {
     return boards;
   }
 
-  private static Map<String, Long> numbers(JsonParser in) {
-    var numbers = new LinkedHashMap<String, Long>(4);
+  private static Map<String, Long> numbers(JsonReader in) {
+    in.open('{');
+    Map<String, Long> numbers = Map.of();
     for (String key = in.nextName(); key != null; key = in.nextName()) {
-      numbers.put(key, in.nextLongValue(0));
+      if (numbers.isEmpty()) {
+        numbers = Map.of(key, in.integer());
+      } else {
+        var more = new LinkedHashMap<>(numbers);
+        more.put(key, in.integer());
+        numbers = Collections.unmodifiableMap(more);
+      }
     }
-    return Collections.unmodifiableMap(numbers);
+    return numbers;
   }
 
-  private static List<String> strings(JsonParser in) {
+  private static List<String> strings(JsonReader in) {
     var strings = new ArrayList<String>();
-    while (in.nextToken() == JsonToken.VALUE_STRING) {
-      strings.add(in.getString());
+    in.open('[');
+    while (in.hasNext(']')) {
+      strings.add(in.string());
     }
     return List.copyOf(strings);
-  }
-
-  private static String verbatim(JsonParser in, String json) {
-    if (!in.currentToken().isStructStart()) {
-      return in.currentToken() == JsonToken.VALUE_STRING
-          ? Json.quoted(in.getString())
-          : in.getString();
-    }
-    int start = (int) in.currentTokenLocation().getCharOffset();
-    int end = (int) in.skipChildren().currentLocation().getCharOffset();
-    return json.substring(start, end);
   }
 }

@@ -59,13 +59,27 @@ public final class Session implements AutoCloseable {
    * future never fails, and cancelling it does not take the edit back.
    */
   public CompletableFuture<Outcome> edit(Edit edit) {
+    return submit(edit, true);
+  }
+
+  /**
+   * Like {@link #edit}, but sent at once, so that any number can be in flight on one board. It may
+   * be applied before or after any of the session's edits that have no outcome yet.
+   */
+  public CompletableFuture<Outcome> editUnordered(Edit edit) {
+    return submit(edit, false);
+  }
+
+  private CompletableFuture<Outcome> submit(Edit edit, boolean ordered) {
     var result = new CompletableFuture<Outcome>();
     Consumer<Outcome> done =
         outcome -> {
           open.decrementAndGet();
           result.complete(outcome);
         };
-    admit(() -> edits.submit(edit, done), result::complete);
+    admit(
+        ordered ? () -> edits.submit(edit, done) : () -> edits.submitUnordered(edit, done),
+        result::complete);
     return result;
   }
 

@@ -1,42 +1,37 @@
 package tessera.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.socket.SocketChannel;
-import io.netty.handler.codec.http.HttpClientCodec;
-import io.netty.handler.codec.http.HttpObjectAggregator;
-import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
-import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolConfig;
-import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
-import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
-import io.netty.handler.flush.FlushConsolidationHandler;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** A WebSocket to one server, and HTTP to the same server for what the WebSocket lacks. */
 @SuppressWarnings("FutureReturnValueIgnored") // Whatever fails closes the channel.
-final class SocketConnection extends SimpleChannelInboundHandler<TextWebSocketFrame>
-    implements Environment.Connection {
-  /** A board's 16 MiB, with room for JSON's escapes and for whatever shares its frame. */
-  private static final int MAX_FRAME_BYTES = 128 << 20;
-
-  private static final int MAX_HANDSHAKE_BYTES = 8 << 10;
-  private static final int MAX_WRITES_PER_FLUSH = 256;
+final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
+    implements Environment.Connection, Frames.Reader {
+  private static final int FIRST_BUFFER_BYTES = 512;
   private static final Duration HTTP_TIMEOUT = Duration.ofSeconds(6);
 
   private final LoopEnvironment environment;
   private final URI server;
   private final Environment.Listener listener;
   private final Channel channel;
+  private final Frames frames = new Frames(this);
+
+  /** What was sent in this turn of the loop. It leaves in one write at the turn's end. */
+  private @Nullable ByteBuf unwritten;
 
   SocketConnection(LoopEnvironment environment, URI server, Environment.Listener listener) {
     this.environment = environment;
@@ -47,13 +42,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<TextWebSocketFr
             .group(environment.loop())
             .channel(environment.transport().channelType())
             .option(ChannelOption.TCP_NODELAY, true)
-            .handler(
-                new ChannelInitializer<SocketChannel>() {
-                  @Override
-                  protected void initChannel(SocketChannel socket) {
-                    addHandlers(socket);
-                  }
-                })
+            .handler(this)
             .connect(server.getHost(), server.getPort());
     this.channel = connecting.channel();
     connecting.addListener(
@@ -65,28 +54,27 @@ final class SocketConnection extends SimpleChannelInboundHandler<TextWebSocketFr
         });
   }
 
-  private void addHandlers(SocketChannel socket) {
-    var config =
-        WebSocketClientProtocolConfig.newBuilder()
-            .webSocketUri("ws://" + server.getAuthority() + "/v1/ws")
-            .maxFramePayloadLength(MAX_FRAME_BYTES)
-            .withUTF8Validator(false) // Decoding reads every byte anyway.
-            .forceCloseTimeoutMillis(0)
-            .build();
-    socket
-        .pipeline()
-        .addLast(
-            new FlushConsolidationHandler(MAX_WRITES_PER_FLUSH, true),
-            new HttpClientCodec(),
-            new HttpObjectAggregator(MAX_HANDSHAKE_BYTES),
-            new WebSocketClientProtocolHandler(config),
-            new WebSocketFrameAggregator(MAX_FRAME_BYTES),
-            this);
-  }
-
   @Override
   public void send(String json) {
-    channel.writeAndFlush(new TextWebSocketFrame(ByteBufUtil.writeUtf8(channel.alloc(), json)));
+    send(Frames.TEXT, json.getBytes(UTF_8));
+  }
+
+  private void send(int opcode, byte[] payload) {
+    ByteBuf buffer = unwritten;
+    if (buffer == null) {
+      environment.loop().execute(this::write);
+      buffer = channel.alloc().directBuffer(FIRST_BUFFER_BYTES);
+      unwritten = buffer;
+    }
+    Frames.write(buffer, opcode, payload);
+  }
+
+  private void write() {
+    ByteBuf buffer = unwritten;
+    unwritten = null;
+    if (buffer != null) {
+      channel.writeAndFlush(buffer, channel.voidPromise());
+    }
   }
 
   @Override
@@ -131,16 +119,30 @@ final class SocketConnection extends SimpleChannelInboundHandler<TextWebSocketFr
   }
 
   @Override
-  public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event == WebSocketClientProtocolHandler.ClientHandshakeStateEvent.HANDSHAKE_COMPLETE) {
-      String token = Json.quoted(environment.transport().token().get());
-      send("{\"type\":\"hello\",\"ref\":" + Link.HELLO_REF + ",\"token\":" + token + '}');
-    }
+  public void channelActive(ChannelHandlerContext context) {
+    String request = frames.upgrade(server.getAuthority(), "/v1/ws");
+    context.writeAndFlush(ByteBufUtil.writeAscii(context.alloc(), request));
   }
 
   @Override
-  protected void channelRead0(ChannelHandlerContext context, TextWebSocketFrame frame) {
-    Message.parse(frame.text(), listener::onMessage);
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
+    frames.onBytes(bytes);
+  }
+
+  @Override
+  public void onOpen() {
+    String token = Json.quoted(environment.transport().token().get());
+    send("{\"type\":\"hello\",\"ref\":" + Link.HELLO_REF + ",\"token\":" + token + '}');
+  }
+
+  @Override
+  public void onText(byte[] bytes, int from, int to) {
+    Message.parse(bytes, from, to, listener::onMessage);
+  }
+
+  @Override
+  public void onPing(byte[] payload) {
+    send(Frames.PONG, payload);
   }
 
   @Override

@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 final class Submission extends Errand {
   private final Edits edits;
   private final Edit edit;
+  private final List<String> lanes;
   private final Consumer<Outcome> done;
 
   /** Zero until it is first sent, and again after a rejection that is worth a new try. */
@@ -25,15 +26,21 @@ final class Submission extends Errand {
   /** For each board, a seq from before the first attempt: where a search of history starts. */
   private final long[] seqsBefore;
 
-  Submission(Edits edits, Edit edit, Consumer<Outcome> done) {
+  Submission(Edits edits, Edit edit, List<String> lanes, Consumer<Outcome> done) {
     super(edits.links, edit.boards().get(0));
     this.edits = edits;
     this.edit = edit;
+    this.lanes = lanes;
     this.done = done;
     this.seqsBefore = new long[edit.boards().size()];
   }
 
-  List<String> boards() {
+  /** The boards on which it keeps its place among the session's edits. */
+  List<String> lanes() {
+    return lanes;
+  }
+
+  private List<String> boards() {
     return edit.boards();
   }
 

@@ -14,6 +14,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -75,6 +76,8 @@ public final class TesseraClient implements AutoCloseable {
   private final EventLoopGroup loops;
   private final boolean ownsLoops;
   private final Transport transport;
+  private final Map<EventLoop, LoopEnvironment> environments = new ConcurrentHashMap<>();
+  private final SecureRandom ids = new SecureRandom();
   private final Set<Session> sessions = ConcurrentHashMap.newKeySet();
 
   private TesseraClient(Builder settings) {
@@ -114,10 +117,11 @@ public final class TesseraClient implements AutoCloseable {
     if (maxConnections < 2) {
       throw new IllegalArgumentException("a session needs two connections to fail over");
     }
-    var environment = new LoopEnvironment(loop, transport);
+    LoopEnvironment environment =
+        environments.computeIfAbsent(loop, unused -> new LoopEnvironment(loop, transport));
     // Seventy-two random bits, which need only differ among the sessions of one token's subject.
     var id = new byte[9];
-    new SecureRandom().nextBytes(id);
+    ids.nextBytes(id);
     var session =
         new Session(
             Base64.getUrlEncoder().encodeToString(id),
@@ -126,6 +130,11 @@ public final class TesseraClient implements AutoCloseable {
             sessions::remove);
     sessions.add(session);
     return session;
+  }
+
+  /** Where a board's next edit would go: to its sequencer, as far as answers have told. */
+  public URI route(String board) {
+    return fleet.serverFor(board, System.nanoTime()).url();
   }
 
   public Counters counters() {

@@ -11,6 +11,8 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** One board, as the driver that alone edits it knows it. */
 final class Board {
+  private static final String CALLS = "\"calls\":";
+
   final BoardPlan plan;
   final Quay quay;
   final Ledger ledger;
@@ -18,6 +20,9 @@ final class Board {
 
   /** Edits that are under way, or whose outcome will never be known. */
   int unsettled;
+
+  /** Whether the workload's fault should leave it alone. */
+  boolean bystander;
 
   Board(BoardPlan plan, Operations operations, Ledger.Judge judge) {
     this.plan = plan;
@@ -32,8 +37,12 @@ final class Board {
   /** Checks a default read, made when nothing was {@link #unsettled}. */
   void checkFinal(Event.Snapshot read) {
     ledger.checkFinal(read.seq(), read.hash());
+    String calls = quay.expected();
+    if (spellsTheSame(read.state(), calls)) {
+      return;
+    }
     JsonNode found = JsonMapper.shared().readTree(read.state()).path("calls");
-    JsonNode expected = JsonMapper.shared().readTree(quay.expected());
+    JsonNode expected = JsonMapper.shared().readTree(calls);
     Stream.concat(expected.propertyNames().stream(), found.propertyNames().stream())
         .filter(call -> !expected.path(call).equals(found.path(call)))
         .findFirst()
@@ -46,5 +55,23 @@ final class Board {
                         + found.get(call)
                         + " and not "
                         + expected.get(call)));
+  }
+
+  /** A short cut: the state ends with the very same text for each call, in whatever order. */
+  private static boolean spellsTheSame(String state, String calls) {
+    int at = state.indexOf(CALLS);
+    return at >= 0
+        && state.endsWith("}}}")
+        && members(state, at + CALLS.length(), state.length() - 1)
+            .equals(members(calls, 0, calls.length()));
+  }
+
+  private static List<String> members(String json, int from, int to) {
+    var members = new ArrayList<String>();
+    for (int at = from + 1, end; (end = json.indexOf('}', at)) >= 0 && end < to - 1; at = end + 2) {
+      members.add(json.substring(at, end));
+    }
+    members.sort(null);
+    return members;
   }
 }

@@ -12,6 +12,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import tessera.bench.report.Kind;
 import tessera.bench.workload.Layout;
+import tessera.bench.workload.Pace;
 import tessera.bench.workload.Workload;
 import tessera.client.Edit;
 import tessera.client.Outcome;
@@ -46,16 +47,18 @@ final class Driver {
   final Meter meter;
 
   private final RandomGenerator random = new SplittableRandom();
-  private final long rampNanos;
+  private final Pace pace;
+  private final boolean pipelined;
   private long startNanos;
   private long endNanos;
   private long dueNanos;
   private int underWay;
   private boolean offering;
 
-  Driver(EventLoop loop, Layout share, Workload workload, Meter meter) {
+  Driver(EventLoop loop, Layout share, Pace pace, Workload workload, Meter meter) {
     var operations = new Operations(workload.count("noteBytes"), random);
-    this.rampNanos = SECONDS.toNanos(workload.count("warmup")) / 2;
+    this.pace = pace;
+    this.pipelined = workload.count("pipelined") > 0;
     this.loop = loop;
     this.meter = meter;
     this.boards = share.boards().stream().map(plan -> new Board(plan, operations, meter)).toList();
@@ -71,11 +74,16 @@ final class Driver {
     offerWhatIsDue();
   }
 
+  /** Ends the load sooner than planned. */
+  void endAt(long nanos) {
+    endNanos = nanos;
+  }
+
   /** What fell due, and a late driver never got to, waits for ever like the rest. */
   void stop() {
     long nowNanos = System.nanoTime();
     while (offering && dueNanos - endNanos < 0 && dueNanos - nowNanos < 0) {
-      meter.onDue(mix.nextBoard().plan.busy() ? Kind.BUSY : Kind.QUIET, dueNanos, nowNanos);
+      meter.onDue(mix.nextBoard().plan.busy() ? Kind.BUSY : Kind.QUIET, false, dueNanos, nowNanos);
       meter.onGivenUp("late");
       drawNextDue();
     }
@@ -107,24 +115,37 @@ final class Driver {
     }
   }
 
-  /** The rate rises over half the warm-up, or cold code would build a backlog that outlasts it. */
+  /** The ramp thins a Poisson process at the full rate. A second at no rate is stepped over. */
   private void drawNextDue() {
+    long rampNanos = SECONDS.toNanos(pace.rampSeconds());
     do {
-      dueNanos += Math.round(mix.nextGapNanos());
-    } while (dueNanos - startNanos < random.nextDouble() * rampNanos);
+      int second = (int) NANOSECONDS.toSeconds(dueNanos - startNanos);
+      while (pace.factorAt().applyAsDouble(second) == 0) {
+        dueNanos = startNanos + SECONDS.toNanos(++second);
+      }
+      dueNanos += Math.round(mix.nextGapNanos() / pace.factorAt().applyAsDouble(second));
+    } while (dueNanos - startNanos < random.nextDouble() * rampNanos || isResting());
+  }
+
+  private boolean isResting() {
+    return pace.factorAt().applyAsDouble((int) NANOSECONDS.toSeconds(dueNanos - startNanos)) == 0;
   }
 
   private void offer(long due, long nowNanos) {
     Board board = mix.nextBoard();
     List<Mix.Part> parts = mix.nextEdit(board);
     Kind kind = parts.size() > 1 ? Kind.MOVES : board.plan.busy() ? Kind.BUSY : Kind.QUIET;
-    meter.onDue(kind, due, nowNanos);
+    meter.onDue(kind, onBystanders(parts), due, nowNanos);
     if (underWay < MAX_UNDER_WAY) {
       new Flight(kind, due, parts).send();
     } else {
       parts.forEach(part -> part.change().onNotApplied().run());
       meter.onGivenUp("backlog");
     }
+  }
+
+  private static boolean onBystanders(List<Mix.Part> parts) {
+    return parts.get(0).board().bystander && parts.get(parts.size() - 1).board().bystander;
   }
 
   /** One edit, until its outcome. Its first part is on the board that decides it. */
@@ -154,7 +175,10 @@ final class Driver {
         board.unsettled++;
       }
       underWay++;
-      planner.edit(requireNonNull(edit)).thenAccept(this::onOutcome).exceptionally(this::onBug);
+      requireNonNull(edit);
+      (pipelined ? planner.editUnordered(edit) : planner.edit(edit))
+          .thenAccept(this::onOutcome)
+          .exceptionally(this::onBug);
     }
 
     private void onOutcome(Outcome outcome) {
@@ -175,7 +199,7 @@ final class Driver {
     }
 
     private void onConfirmed(Outcome.Confirmed confirmed) {
-      meter.onConfirmed(kind, due, System.nanoTime());
+      meter.onConfirmed(kind, onBystanders(parts), due, System.nanoTime());
       for (int i = 0; i < parts.size(); i++) {
         Board board = parts.get(i).board();
         long seq = confirmed.seq(board.id());

@@ -45,7 +45,7 @@ final class Ledger {
   private long oldestOpenSeq = FIRST_SEQ + 1;
   private long sent = FIRST_SEQ;
   private long confirmed = FIRST_SEQ;
-  private long highestConfirmedSeq = FIRST_SEQ;
+  private volatile long highestConfirmedSeq = FIRST_SEQ;
   private int watchers;
   private long watchedSeq;
   private String watchedHash = "";
@@ -70,7 +70,9 @@ final class Ledger {
       }
       confirmedSeqs.set((int) seq);
       confirmed++;
-      highestConfirmedSeq = Math.max(highestConfirmedSeq, seq);
+      if (seq > highestConfirmedSeq) {
+        highestConfirmedSeq = seq;
+      }
       if (watchers > 0 && seq >= oldestOpenSeq) {
         confirm(seq, client, n, dueNanos);
       }
@@ -152,6 +154,11 @@ final class Ledger {
       entry.earlyNanos[entry.sightings] = nowNanos;
     }
     entry.sightings++;
+  }
+
+  /** For any thread. */
+  long highestConfirmedSeq() {
+    return highestConfirmedSeq;
   }
 
   boolean watchersAreLevel() {

@@ -19,11 +19,13 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import tessera.bench.report.Tally;
 import tessera.bench.workload.BoardPlan;
 import tessera.bench.workload.Layout;
+import tessera.bench.workload.Pace;
 import tessera.bench.workload.Workload;
 import tessera.client.BoardSpec;
 import tessera.client.Counters;
@@ -40,7 +42,8 @@ import tessera.client.TesseraException;
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class Load implements AutoCloseable {
   private static final int BOARDS_AT_ONCE = 128;
-  private static final int CONNECTIONS_AT_ONCE = 32;
+  private static final int FOUNDINGS_AT_ONCE = 512;
+  private static final int CONNECTIONS_AT_ONCE = 128;
   private static final int CLERK_CONNECTIONS = 16;
 
   /** One, and a spare for when its server fails. */
@@ -54,10 +57,12 @@ public final class Load implements AutoCloseable {
   private final Workload workload;
   private final EventLoopGroup loops;
   private final TesseraClient client;
+  private final TesseraClient onlooker;
   private final Session surveyor;
   private final Progress progress = new Progress();
   private final Map<Driver, Layout> drivers = new LinkedHashMap<>();
   private final List<Site> sites = new ArrayList<>();
+  private final List<String> crowd = new ArrayList<>();
   private final List<Seat> seats = new ArrayList<>();
 
   public Load(Workload workload, List<URI> urls, String token, int threads) {
@@ -73,11 +78,38 @@ public final class Load implements AutoCloseable {
         TesseraClient.builder(urls, () -> token)
             .eventLoops(loops, epoll ? EpollSocketChannel.class : NioSocketChannel.class)
             .build();
+    this.onlooker = TesseraClient.builder(urls, () -> token).build();
     this.surveyor = client.openSession();
   }
 
+  /** Asks afresh, and points every route at its board's likely sequencer. */
   public Placement placement() {
     return surveyor.placement().join();
+  }
+
+  /** Asks afresh, and leaves the planners' routes as they are. */
+  public Map<String, List<String>> rosters() {
+    return onlooker.openSession().placement().join().rosters();
+  }
+
+  /** Where the edits of each of the crowd's boards go now. */
+  public List<URI> crowdRoutes() {
+    return crowd.stream().map(client::route).toList();
+  }
+
+  public Map<String, Long> confirmedSeqs() {
+    return sites.stream()
+        .map(Site::board)
+        .collect(Collectors.toMap(Board::id, board -> board.ledger.highestConfirmedSeq()));
+  }
+
+  /** Before the load starts. */
+  public void markBystanders(Predicate<BoardPlan> bystander) {
+    sites.forEach(site -> site.board().bystander = bystander.test(site.board().plan));
+  }
+
+  private static boolean isCrowd(BoardPlan board) {
+    return !board.roster().isEmpty();
   }
 
   public Progress progress() {
@@ -89,23 +121,28 @@ public final class Load implements AutoCloseable {
   }
 
   /** Takes one share for each thread. */
-  public void createBoards(List<Layout> shares) throws InterruptedException {
+  public void add(List<Layout> shares, Pace pace) {
     for (Layout share : shares) {
       var driver =
-          new Driver(loops.next(), share, workload, new Meter(workload, progress.newSource()));
+          new Driver(
+              loops.next(), share, pace, workload, new Meter(workload, progress.newSource()));
       Session clerk = client.openSession(driver.loop, CLERK_CONNECTIONS);
       drivers.put(driver, share);
       driver.boards.forEach(board -> sites.add(new Site(board, driver, clerk)));
+      share.boards().stream().filter(Load::isCrowd).map(BoardPlan::id).forEach(crowd::add);
     }
+  }
+
+  public void createBoards() throws InterruptedException {
     Collections.shuffle(sites);
     String init = Operations.equipment();
     Batch.run(
         "Making boards",
         sites,
-        BOARDS_AT_ONCE,
+        FOUNDINGS_AT_ONCE,
         site -> {
           BoardPlan plan = site.board().plan;
-          var spec = new BoardSpec("berth-plan", plan.replicas(), plan.port(), List.of(), init);
+          var spec = new BoardSpec("berth-plan", plan.replicas(), plan.port(), plan.roster(), init);
           return site.clerk().createBoard(plan.id(), spec);
         });
   }
@@ -121,17 +158,16 @@ public final class Load implements AutoCloseable {
 
   private static CompletableFuture<Void> bookFirstCalls(Site site) {
     String id = site.board().id();
-    List<Change> bookings = site.driver().mix.firstCalls(site.board());
-    String ops = bookings.stream().map(Change::op).collect(Collectors.joining(",", "[", "]"));
+    Change bookings = Change.all(site.driver().mix.firstCalls(site.board()));
     return site.clerk()
-        .edit(Edit.on(id, ops))
+        .edit(Edit.on(id, '[' + bookings.op() + ']'))
         .thenAccept(
             outcome -> {
               if (!(outcome instanceof Outcome.Confirmed first)
                   || first.seq(id) != Ledger.FIRST_SEQ) {
                 throw new IllegalStateException("is " + id + " new? Its first edit was " + outcome);
               }
-              bookings.forEach(booking -> booking.onApplied().accept(Ledger.FIRST_SEQ));
+              bookings.onApplied().accept(Ledger.FIRST_SEQ);
             });
   }
 
@@ -142,8 +178,9 @@ public final class Load implements AutoCloseable {
         board -> rosters.getOrDefault(board.id(), List.of("")).get(0);
     drivers.forEach(
         (driver, share) -> {
-          var crews =
-              new Crews(workload, () -> client.openSession(driver.loop, PLANNER_CONNECTIONS));
+          // A crowd's tokens are meant to move, and its planners must be able to follow.
+          int most = isCrowd(share.boards().get(0)) ? CLERK_CONNECTIONS : PLANNER_CONNECTIONS;
+          var crews = new Crews(workload, () -> client.openSession(driver.loop, most));
           on(driver, () -> crews.assign(driver.boards, share.connections(), sequencerOf))
               .join()
               .forEach(planner -> seats.add(new Seat(planner, driver)));
@@ -167,6 +204,10 @@ public final class Load implements AutoCloseable {
     return planner.session().readAtLeast(planner.home().id(), Ledger.FIRST_SEQ);
   }
 
+  public int boards() {
+    return sites.size();
+  }
+
   public int connections() {
     return seats.size();
   }
@@ -177,6 +218,10 @@ public final class Load implements AutoCloseable {
 
   public void start(long startNanos) {
     drivers.keySet().forEach(driver -> driver.loop.execute(() -> driver.start(startNanos)));
+  }
+
+  public void endAt(long nanos) {
+    drivers.keySet().forEach(driver -> driver.loop.execute(() -> driver.endAt(nanos)));
   }
 
   public boolean isDrained() {
@@ -239,6 +284,7 @@ public final class Load implements AutoCloseable {
   @Override
   public void close() {
     client.close();
+    onlooker.close();
     loops.shutdownGracefully(0, 1, SECONDS);
   }
 

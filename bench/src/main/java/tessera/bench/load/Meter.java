@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import tessera.bench.report.Kind;
+import tessera.bench.report.Second;
 import tessera.bench.report.Tally;
 import tessera.bench.workload.Workload;
 
@@ -32,18 +33,25 @@ final class Meter implements Ledger.Judge {
   }
 
   /** An edit counts as waiting for ever until it is confirmed. */
-  void onDue(Kind kind, long dueNanos, long nowNanos) {
+  void onDue(Kind kind, boolean bystander, long dueNanos, long nowNanos) {
     progress.onDue();
-    tally.second(secondOf(dueNanos)).waits().begin(1);
+    Second second = tally.second(secondOf(dueNanos));
+    second.waits().begin(1);
+    second.bystanders().begin(bystander ? 1 : 0);
+    second.lateness().add(nowNanos - dueNanos);
     if (counts(dueNanos)) {
       tally.waits(kind).begin(1);
       tally.waits(Kind.LATENESS).add(nowNanos - dueNanos);
     }
   }
 
-  void onConfirmed(Kind kind, long dueNanos, long nowNanos) {
+  void onConfirmed(Kind kind, boolean bystander, long dueNanos, long nowNanos) {
     progress.onConfirmed(nowNanos - dueNanos);
-    tally.second(secondOf(dueNanos)).waits().end(nowNanos - dueNanos);
+    Second second = tally.second(secondOf(dueNanos));
+    second.waits().end(nowNanos - dueNanos);
+    if (bystander) {
+      second.bystanders().end(nowNanos - dueNanos);
+    }
     tally.second(secondOf(nowNanos)).onApplied();
     if (counts(dueNanos)) {
       tally.waits(kind).end(nowNanos - dueNanos);

@@ -2,6 +2,7 @@ package tessera.bench.load;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,8 @@ final class Mix {
   private final double movesPercent;
   private final double farPercent;
   private final double bookingsPercent;
+  private final double replansPercent;
+  private final int replanBytes;
   private int lastCall;
 
   Mix(List<Board> boards, Workload workload, RandomGenerator random) {
@@ -35,6 +38,8 @@ final class Mix {
     this.movesPercent = workload.number("movesPercent");
     this.farPercent = workload.number("movesToAnotherPortPercent");
     this.bookingsPercent = workload.number("bookingsAndCancellationsPercent");
+    this.replansPercent = workload.number("replansPercent");
+    this.replanBytes = workload.count("replanBytes");
   }
 
   /** The gap until the next edit is due, in a Poisson process. */
@@ -56,6 +61,8 @@ final class Mix {
       parts = move(board, partnerOf(board));
     } else if (kind < movesPercent + bookingsPercent) {
       parts = board.quay.surplus() > 0 ? cancellation(board) : booking(board);
+    } else if (kind < movesPercent + bookingsPercent + replansPercent) {
+      parts = replan(board);
     }
     return parts.isEmpty() ? amendment(board) : parts;
   }
@@ -69,6 +76,16 @@ final class Mix {
 
   private List<Part> amendment(Board board) {
     return List.of(new Part(board, board.quay.amend(board.quay.slotToAmend(random), draw())));
+  }
+
+  private List<Part> replan(Board board) {
+    var changes = new ArrayList<Change>();
+    for (int bytes = 0; bytes < replanBytes; ) {
+      Change change = board.quay.amend(board.quay.slotToAmend(random), draw());
+      changes.add(change);
+      bytes += change.op().length() + 1;
+    }
+    return List.of(new Part(board, Change.all(changes)));
   }
 
   private List<Part> booking(Board board) {

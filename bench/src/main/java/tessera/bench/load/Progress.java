@@ -43,6 +43,10 @@ public final class Progress {
     return wrong;
   }
 
+  public long unconfirmed() {
+    return unconfirmed.sum();
+  }
+
   /** What has happened since the last call. */
   public String line() {
     var waits = new Histogram(2);

@@ -93,7 +93,7 @@ final class Quay {
         operations.amend(calls[slot], slot, draw),
         seq -> {
           amending[slot]--;
-          if (seq > versions[slot]) {
+          if (seq >= versions[slot]) { // Equal if one edit amends it twice.
             write(slot, draw, seq);
           }
         },

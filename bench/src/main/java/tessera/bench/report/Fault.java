@@ -1,4 +1,14 @@
 package tessera.bench.report;
 
-/** A server that was {@code killed} or {@code paused}, in seconds from the end of the warm-up. */
-public record Fault(String server, String action, int atSecond, int forSeconds) {}
+import tessera.bench.workload.Harm;
+
+/** What was done to a server, in seconds from the end of the warm-up. */
+public record Fault(String server, Harm harm, int atSecond, int forSeconds) {
+  public int endSecond() {
+    return atSecond + forSeconds;
+  }
+
+  public String title() {
+    return server + " " + harm.description;
+  }
+}

@@ -62,7 +62,7 @@ final class Page {
             escaped(Text.summary(report)),
             mood,
             escaped(Text.verdict(report)),
-            tally.wrongExamples().stream()
+            Stream.concat(tally.wrongExamples().stream(), Text.findings(report).stream())
                 .map(what -> "<p>" + escaped(what) + "</p>")
                 .collect(Collectors.joining()),
             row("th", Text.COLUMNS),
@@ -113,7 +113,7 @@ final class Page {
         List.of(
             line(report, "due", second -> (double) second.waits().count()),
             line(report, "applied", second -> (double) second.applied()));
-    return overTime(report, Axis.plain(0, 1 + 1.15 * values(lines).max().orElse(0), ""), lines);
+    return overTime(report, plainAxis(lines), lines);
   }
 
   private static String overTime(Report report, Axis y, List<Plot.Line> lines) {
@@ -124,13 +124,7 @@ final class Page {
     if (warmup > 0) {
       bands.add(new Plot.Band("warm-up", -warmup, 0));
     }
-    for (Fault fault : report.faults()) {
-      bands.add(
-          new Plot.Band(
-              fault.server() + " " + fault.action(),
-              fault.atSecond(),
-              fault.atSecond() + fault.forSeconds()));
-    }
+    bands.addAll(bands(report));
     return Plot.of(
         Axis.plain(-warmup, report.setup().seconds("seconds"), " s"), y, xs, lines, bands);
   }
@@ -144,7 +138,21 @@ final class Page {
     return report.tally().timeline().stream().limit(seconds).toList();
   }
 
-  private static Axis millisAxis(List<Plot.Line> lines) {
+  /** Only the first is named, since the names of many would run into each other. */
+  static List<Plot.Band> bands(Report report) {
+    var bands = new ArrayList<Plot.Band>();
+    for (Fault fault : report.faults()) {
+      String name = bands.isEmpty() || report.faults().size() <= 2 ? fault.title() : "";
+      bands.add(new Plot.Band(name, fault.atSecond(), fault.endSecond()));
+    }
+    return bands;
+  }
+
+  static Axis plainAxis(List<Plot.Line> lines) {
+    return Axis.plain(0, 1 + 1.15 * values(lines).max().orElse(0), "");
+  }
+
+  static Axis millisAxis(List<Plot.Line> lines) {
     double least = Math.max(LEAST_MILLIS, values(lines).min().orElse(1));
     return Axis.decades(least, Math.max(least, values(lines).max().orElse(1)), " ms");
   }

@@ -1,19 +1,23 @@
 package tessera.bench.report;
 
 import java.util.List;
+import java.util.Map;
 
 /** A line chart in SVG, so that the page needs no script and no network. */
 final class Plot {
   private static final int WIDTH = 920;
   private static final int HEIGHT = 290;
-  private static final int LEFT = 76;
+  private static final int TITLE = 28;
+  private static final int LEFT = 92;
   private static final int RIGHT = WIDTH - 30;
   private static final int TOP = 34;
   private static final int BOTTOM = HEIGHT - 26;
 
   /** Okabe and Ito's, which the colour-blind can tell apart. */
   private static final List<String> COLOURS =
-      List.of("#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#7f8892");
+      List.of(
+          "#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#7f8892", "#56b4e9", "#000000",
+          "#b8ad20");
 
   /** A value for each x. One that is not a number leaves a gap. */
   record Line(String name, double[] ys) {}
@@ -36,10 +40,35 @@ final class Plot {
     bands.forEach(plot::drawBand);
     int legendAt = LEFT;
     for (int i = 0; i < lines.size(); i++) {
-      plot.drawLine(xs, lines.get(i), COLOURS.get(i), legendAt);
+      plot.drawLine(xs, lines.get(i), COLOURS.get(i % COLOURS.size()), legendAt);
       legendAt += 44 + 6 * lines.get(i).name().length();
     }
     return "<svg role='img' viewBox='0 0 " + WIDTH + " " + HEIGHT + "'>\n" + plot.svg + "</svg>\n";
+  }
+
+  /** A file that stands alone, of plots one above the other under their titles. */
+  static String stack(Map<String, String> plots) {
+    var body = new StringBuilder();
+    int top = 0;
+    for (Map.Entry<String, String> plot : plots.entrySet()) {
+      String place = Text.format("<svg y='%d' width='%d' height='%d'", top + TITLE, WIDTH, HEIGHT);
+      body.append(Text.format("<text class='title' x='8' y='%d'>", top + TITLE - 6))
+          .append(Page.escaped(plot.getKey()))
+          .append("</text>")
+          .append(plot.getValue().replace("<svg", place));
+      top += TITLE + HEIGHT;
+    }
+    return """
+        <svg xmlns='http://www.w3.org/2000/svg' viewBox='0 0 %d %d'>
+        <style>
+        text { font: 12px sans-serif; fill: #55606e } .title { font-size: 14px; font-weight: bold }
+        .grid { stroke: #e3e7ec } .band { fill: #1c2430; opacity: .06 }
+        path { fill: none; stroke-width: 1.8; stroke-linejoin: round; stroke-linecap: round }
+        </style>
+        <rect width='100%%' height='100%%' fill='white'/>
+        %s</svg>
+        """
+        .formatted(WIDTH, top, body);
   }
 
   private void drawGrid() {

@@ -17,17 +17,14 @@ import tools.jackson.databind.json.JsonMapper;
  * A run's figures.
  *
  * @param idle the servers with their boards made, before any planner connects
- * @param loaded the servers after the warm-up; of several load machines only the first measures
- *     them
  */
 public record Report(
     Setup setup,
     double createSeconds,
     double firstCallsSeconds,
     @Nullable Usage idle,
-    @Nullable Usage loaded,
+    Observed observed,
     Floor floor,
-    List<Fault> faults,
     Tally tally) {
   private static final JsonMapper JSON =
       JsonMapper.builder().enable(SerializationFeature.INDENT_OUTPUT).build();
@@ -69,22 +66,32 @@ public record Report(
         parts.stream().mapToDouble(Report::createSeconds).max().orElseThrow(),
         parts.stream().mapToDouble(Report::firstCallsSeconds).max().orElseThrow(),
         first.idle,
-        first.loaded,
+        first.observed,
         first.floor,
-        first.faults,
         tally);
   }
 
-  /**
-   * Writes {@code report.json}, {@code report.txt} and {@code report.html}, and returns the text.
-   */
-  public String write(Path dir) throws IOException {
-    String text = Text.of(this);
+  /** Writes it as JSON, as text, as a page, and second by second. */
+  public void write(Path dir) throws IOException {
+    var timeline = new Timeline(this);
     Files.createDirectories(dir);
     Files.writeString(dir.resolve("report.json"), JSON.writeValueAsString(this));
-    Files.writeString(dir.resolve("report.txt"), text);
+    Files.writeString(dir.resolve("report.txt"), text());
     Files.writeString(dir.resolve("report.html"), Page.of(this));
-    return text;
+    Files.writeString(dir.resolve("timeline.csv"), timeline.csv());
+    Files.writeString(dir.resolve("timeline.svg"), timeline.svg());
+  }
+
+  public String text() {
+    return Text.of(this);
+  }
+
+  public String brief() {
+    return Brief.of(this);
+  }
+
+  public List<Fault> faults() {
+    return observed.faults();
   }
 
   @JsonProperty(access = JsonProperty.Access.READ_ONLY)
@@ -104,19 +111,33 @@ public record Report(
   /** Unknown while some load machine's edits are missing from the count. */
   @JsonProperty(access = JsonProperty.Access.READ_ONLY)
   public @Nullable Double serverCpuMicrosPerEdit() {
+    Usage loaded = observed.usage();
     return loaded == null || setup.parts().size() < setup.ofParts() || appliedPerSecond() == 0
         ? null
         : loaded.cores() * 1e6 / appliedPerSecond();
   }
 
-  /** The waits of all edits that were due in these seconds after the warm-up. */
-  Waits waitsBetween(int fromSecond, int toSecond) {
-    Waits waits = Waits.coarse();
-    measured()
-        .skip(fromSecond)
-        .limit(Math.max(0, toSecond - fromSecond))
-        .forEach(second -> waits.add(second.waits()));
-    return waits;
+  /** These seconds after the warm-up, as one. */
+  Second between(int fromSecond, int toSecond) {
+    var all = new Second();
+    measured().skip(fromSecond).limit(Math.max(0, toSecond - fromSecond)).forEach(all::add);
+    return all;
+  }
+
+  /** From the second before, since edits that were under way are hit too. */
+  double longestDuring(Fault fault) {
+    return between(Math.max(0, fault.atSecond() - 1), fault.endSecond()).waits().millisAt(100);
+  }
+
+  /** Until the next fault. */
+  double longestAfter(Fault fault) {
+    int next =
+        faults().stream()
+            .mapToInt(Fault::atSecond)
+            .filter(at -> at > fault.atSecond())
+            .min()
+            .orElse(Integer.MAX_VALUE);
+    return between(fault.endSecond(), next - 1).waits().millisAt(100);
   }
 
   private Stream<Second> measured() {

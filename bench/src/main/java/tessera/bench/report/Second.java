@@ -5,10 +5,21 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 /** One second of a run: the waits of the edits that were due in it, and how many were applied. */
 public final class Second {
   @JsonProperty private Waits waits = Waits.coarse();
+  @JsonProperty private Waits bystanders = Waits.coarse();
+  @JsonProperty private Waits lateness = Waits.coarse();
   @JsonProperty private long applied;
 
   public Waits waits() {
     return waits;
+  }
+
+  /** Those of the waits that were on boards which the workload's fault should not touch. */
+  public Waits bystanders() {
+    return bystanders;
+  }
+
+  public Waits lateness() {
+    return lateness;
   }
 
   public void onApplied() {
@@ -21,6 +32,8 @@ public final class Second {
 
   void add(Second other) {
     waits.add(other.waits);
+    bystanders.add(other.bystanders);
+    lateness.add(other.lateness);
     applied += other.applied;
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * What a run was, and where.
@@ -25,6 +26,16 @@ public record Setup(
   }
 
   int seconds(String setting) {
-    return (int) Double.parseDouble(requireNonNull(workload.get(setting)));
+    return (int) number(setting);
+  }
+
+  double number(String setting) {
+    return Double.parseDouble(requireNonNull(workload.get(setting)));
+  }
+
+  List<String> words(String setting) {
+    return Stream.of(workload.getOrDefault(setting, "").split(" +", -1))
+        .filter(word -> !word.isEmpty())
+        .toList();
   }
 }

@@ -5,7 +5,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** A report in words. The page shows the same words, around its plots. */
@@ -22,7 +21,9 @@ final class Text {
     }
     text.append('\n');
     facts(report).forEach((name, value) -> text.append(format("%-14s%s\n", name, value)));
-    text.append('\n').append(verdict(report)).append('\n');
+    text.append('\n');
+    findings(report).forEach(line -> text.append(line).append('\n'));
+    text.append(verdict(report)).append('\n');
     report
         .tally()
         .wrongExamples()
@@ -63,27 +64,16 @@ final class Text {
         format(
             "%,.0f applied a second, of %,.0f offered",
             report.appliedPerSecond(), report.offeredPerSecond()));
-    Usage loaded = report.loaded();
-    Double cpuMicros = report.serverCpuMicrosPerEdit();
-    if (loaded != null) {
-      facts.put("under load", usage(loaded));
-    }
-    if (loaded != null && cpuMicros != null) {
-      Function<String, Double> perEdit =
-          name ->
-              loaded.perSecond().getOrDefault("tessera_" + name + "_total", 0.0)
-                  / report.appliedPerSecond();
-      facts.put(
-          "per edit",
-          format(
-              "%,.0f us of server CPU, %.2f datagrams, %,.0f bytes between servers, %.2f syncs",
-              cpuMicros,
-              perEdit.apply("datagrams_sent"),
-              perEdit.apply("sent_bytes"),
-              perEdit.apply("log_syncs")));
-    }
+    facts.putAll(Costs.of(report));
     for (Fault fault : report.faults()) {
-      facts.put(fault.server() + " " + fault.action(), fault(report, fault));
+      facts.put(
+          "at " + fault.atSecond() + " s",
+          format(
+              "%s for %d s: longest wait %s ms, and %s ms afterwards",
+              fault.title(),
+              fault.forSeconds(),
+              millis(report.longestDuring(fault)),
+              millis(report.longestAfter(fault))));
     }
     facts.put(
         "setbacks",
@@ -101,12 +91,6 @@ final class Text {
     if (report.idle() != null) {
       facts.put("idle", usage(report.idle()));
     }
-    facts.put(
-        "generator",
-        format(
-            "%.2f cores; threads: %d",
-            tally.count(Tally.Count.GENERATOR_CPU_MILLIS) / 1e3 / setup.seconds("seconds"),
-            tally.count(Tally.Count.GENERATOR_THREADS)));
     facts.put(
         "run",
         format(
@@ -135,32 +119,18 @@ final class Text {
         tally.count(Tally.Count.REPLICAS_CHECKED));
   }
 
-  /** From the second before, since edits that were under way are hit too. */
-  private static String fault(Report report, Fault fault) {
-    int back = fault.atSecond() + fault.forSeconds();
-    int next =
-        report.faults().stream()
-            .mapToInt(Fault::atSecond)
-            .filter(at -> at > fault.atSecond())
-            .min()
-            .orElse(Integer.MAX_VALUE);
-    return format(
-        "at %d s for %d s: longest wait %s ms, and %s ms from its return on",
-        fault.atSecond(),
-        fault.forSeconds(),
-        millis(report.waitsBetween(Math.max(0, fault.atSecond() - 1), back).millisAt(100)),
-        millis(report.waitsBetween(back, next - 1).millisAt(100)));
+  /** The rungs of a ladder, and what must hold. */
+  static List<String> findings(Report report) {
+    return Stream.concat(
+            Ladder.rungs(report).stream().map(Ladder.Rung::line),
+            Musts.of(report).stream().map(Musts.Finding::line))
+        .toList();
   }
 
   private static String usage(Usage usage) {
     return format(
-        "%.2f cores in %d servers; the largest has %,d MiB live%s",
-        usage.cores(),
-        usage.servers(),
-        usage.liveBytes() >> 20,
-        usage.residentBytes() == 0
-            ? ""
-            : format(", %,d MiB resident", usage.residentBytes() >> 20));
+        "%.2f cores in %d servers; the largest has %,d MiB live",
+        usage.cores(), usage.servers(), usage.liveBytes() >> 20);
   }
 
   private static List<String> row(String title, Waits waits) {
@@ -174,7 +144,7 @@ final class Text {
         format("%,d", waits.unanswered()));
   }
 
-  private static String millis(double millis) {
+  static String millis(double millis) {
     if (!Double.isFinite(millis)) {
       return Double.isNaN(millis) ? "-" : "for ever";
     }

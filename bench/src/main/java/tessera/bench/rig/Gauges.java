@@ -1,12 +1,14 @@
 package tessera.bench.rig;
 
 import java.net.URI;
-import java.util.Collection;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import tessera.bench.report.Series;
 import tessera.bench.report.Usage;
 
 /** What the servers use over a stretch of time, by their {@code /metrics}. */
@@ -16,62 +18,102 @@ public final class Gauges {
   private static final String LIVE = "tessera_live_bytes";
 
   private final Admin admin;
-  private final Collection<URI> servers;
-  private final Map<URI, Map<String, Double>> latest = new HashMap<>();
+  private final List<Source> sources = new ArrayList<>();
+  private final Series series;
   private final Map<String, Double> increases = new TreeMap<>();
   private final long startNanos = System.nanoTime();
   private long liveBytes;
 
-  /** Starts measuring. */
-  public Gauges(Admin admin, Collection<URI> servers) {
+  /** One server, and the last that it said. */
+  private static final class Source {
+    final String name;
+    final URI url;
+    CompletableFuture<?> asking = CompletableFuture.completedFuture(null);
+    Map<String, Double> values = Map.of();
+    double atSeconds;
+
+    Source(String name, URI url) {
+      this.name = name;
+      this.url = url;
+    }
+  }
+
+  /** Starts measuring, and fills {@code series} from its second 0. */
+  public Gauges(Admin admin, Map<String, URI> servers, Series series) {
     this.admin = admin;
-    this.servers = servers;
+    this.series = series;
+    servers.forEach((name, url) -> sources.add(new Source(name, url)));
     sample();
   }
 
   /** Does not wait. A killed server's use since its last sample is lost, so call it often. */
-  @SuppressWarnings("FutureReturnValueIgnored")
   public void sample() {
-    askAll();
+    for (Source source : sources) {
+      if (source.asking.isDone()) {
+        source.asking = ask(source);
+      }
+    }
   }
 
   /** Stops measuring. */
-  public CompletableFuture<Usage> finish(long residentBytes) {
-    double seconds = (System.nanoTime() - startNanos) / 1e9;
-    return askAll().thenApply(answered -> usage(seconds, residentBytes));
+  public CompletableFuture<Usage> finish() {
+    double seconds = elapsedSeconds();
+    return CompletableFuture.allOf(
+            sources.stream()
+                .map(source -> source.asking.thenCompose(earlier -> ask(source)))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenApply(answered -> usage(seconds));
   }
 
-  private synchronized Usage usage(double seconds, long residentBytes) {
+  private synchronized Usage usage(double seconds) {
     var perSecond = new TreeMap<String, Double>();
     increases.forEach((name, increase) -> perSecond.put(name, increase / seconds));
-    return new Usage(
-        latest.size(), perSecond.getOrDefault(CPU, 0.0), liveBytes, residentBytes, perSecond);
+    int answered = (int) sources.stream().filter(source -> !source.values.isEmpty()).count();
+    return new Usage(answered, perSecond.getOrDefault(CPU, 0.0), liveBytes, perSecond);
   }
 
-  private CompletableFuture<Void> askAll() {
-    return CompletableFuture.allOf(
-        servers.stream()
-            .map(
-                server ->
-                    admin
-                        .get(server, "/metrics")
-                        .thenAccept(text -> text.ifPresent(page -> onSample(server, parse(page)))))
-            .toArray(CompletableFuture<?>[]::new));
+  private CompletableFuture<?> ask(Source source) {
+    return admin
+        .get(source.url, "/metrics")
+        .thenAccept(text -> text.ifPresent(page -> onSample(source, parse(page))));
   }
 
-  private synchronized void onSample(URI server, Map<String, Double> now) {
+  /** A late answer's growth is shared out over the seconds that it covers. */
+  private synchronized void onSample(Source source, Map<String, Double> now) {
+    double nowSeconds = elapsedSeconds();
+    int from = (int) Math.round(source.atSeconds);
+    int to = (int) Math.round(nowSeconds);
     liveBytes = Math.max(liveBytes, now.getOrDefault(LIVE, 0.0).longValue());
-    Map<String, Double> before = latest.put(server, now);
-    if (before != null) {
+    if (!source.values.isEmpty()) {
+      if (to == from && to > 0) {
+        return; // Too soon for a rate. The next sample covers this one.
+      }
       Map<String, Double> base =
-          Objects.equals(before.get(STARTED), now.get(STARTED)) ? before : Map.of();
+          Objects.equals(source.values.get(STARTED), now.get(STARTED)) ? source.values : Map.of();
       now.forEach(
           (name, value) -> {
             if (name.endsWith("_total")) {
-              increases.merge(name, value - base.getOrDefault(name, 0.0), Double::sum);
+              double increase = value - base.getOrDefault(name, 0.0);
+              increases.merge(name, increase, Double::sum);
+              for (int second = from; second < to; second++) {
+                double rate = increase / (nowSeconds - source.atSeconds);
+                series.put(shortName(name), source.name, second, rate);
+              }
+            } else if (to > 0) {
+              series.put(shortName(name), source.name, to - 1, value);
             }
           });
     }
+    source.values = now;
+    source.atSeconds = nowSeconds;
+  }
+
+  private double elapsedSeconds() {
+    return (System.nanoTime() - startNanos) / 1e9;
+  }
+
+  private static String shortName(String metric) {
+    return metric.substring(metric.indexOf('_') + 1);
   }
 
   private static Map<String, Double> parse(String page) {

@@ -4,20 +4,22 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.stream.Stream;
+import java.util.ArrayList;
+import java.util.List;
 
-/** Runs {@code ./tessera}, as an operator would. */
-public final class Launcher {
-  private static final String PATH = System.getProperty("tessera.launcher", "./tessera");
+/** Runs some checkout's {@code ./tessera}, as an operator would. */
+public record Launcher(Path script) {
+  public static final Launcher OWN =
+      new Launcher(Path.of(System.getProperty("tessera.launcher", "./tessera")));
 
-  private Launcher() {}
-
-  public static String adminToken(Path secretFile) throws IOException, InterruptedException {
+  public String adminToken(Path secretFile) throws IOException, InterruptedException {
     return output(command("token", "--secret-file=" + secretFile, "--subject=bench", "--admin"));
   }
 
-  static ProcessBuilder command(String... args) {
-    return new ProcessBuilder(Stream.concat(Stream.of(PATH), Stream.of(args)).toList());
+  ProcessBuilder command(String... args) {
+    var words = new ArrayList<>(List.of(args));
+    words.add(0, script.toAbsolutePath().toString());
+    return new ProcessBuilder(words);
   }
 
   static String output(ProcessBuilder command) throws IOException, InterruptedException {

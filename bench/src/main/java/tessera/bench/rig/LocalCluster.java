@@ -3,7 +3,6 @@ package tessera.bench.rig;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -18,31 +17,52 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Server processes on this machine, in a fresh folder. They end with this process, however it ends.
  */
 public final class LocalCluster implements AutoCloseable {
+  public static final int CORES = Runtime.getRuntime().availableProcessors();
+
   private static final int SEEDS = 3;
   private static final Duration PATIENCE = Duration.ofMinutes(3);
 
+  /**
+   * How to run them.
+   *
+   * @param data under which they keep theirs until the end
+   * @param logs where theirs stay
+   * @param coresEach how many cores each is pinned to, or 0 to let them share all
+   */
+  public record Settings(
+      int size,
+      String host,
+      Path data,
+      Path logs,
+      Launcher launcher,
+      String javaOptions,
+      int coresEach) {}
+
+  private final Settings settings;
   private final Path home;
-  private final Path logs;
   private final Path secretFile;
-  private final @Nullable String javaOptions;
   private final Map<String, String> addresses = new LinkedHashMap<>();
   private final Map<String, Process> processes = new ConcurrentHashMap<>();
+  private final Map<String, Spell> disks = new ConcurrentHashMap<>();
+  private final List<Spell> stalls = new CopyOnWriteArrayList<>();
+  private String token = "";
 
-  /** Data goes under {@code parent} and is removed at the end; the servers' logs stay. */
-  public LocalCluster(int size, String host, Path parent, Path logs, @Nullable String javaOptions)
-      throws IOException {
-    this.home = Files.createTempDirectory(Files.createDirectories(parent), "tessera-bench-");
-    this.logs = logs;
-    this.javaOptions = javaOptions;
+  public LocalCluster(Settings settings) throws IOException {
+    String host = settings.host;
+    int size = settings.size;
+    this.settings = settings;
+    this.home =
+        Files.createTempDirectory(Files.createDirectories(settings.data), "tessera-bench-")
+            .toAbsolutePath();
     var secret = new byte[32];
     new SecureRandom().nextBytes(secret);
     this.secretFile = Files.write(home.resolve("secret"), secret);
@@ -61,27 +81,64 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Starts the servers, founds the cluster, and returns an admin's token once all are ready. */
   public String found() throws IOException, InterruptedException {
-    String token = Launcher.adminToken(secretFile);
     for (String name : addresses.keySet()) {
       start(name);
     }
+    token = settings.launcher.adminToken(secretFile);
     Launcher.output(
-        Launcher.command("init", "--url=" + urls().get(0), "--secret-file=" + secretFile));
+        settings.launcher.command("init", "--url=" + urls().get(0), "--secret-file=" + secretFile));
+    awaitReady();
+    if (settings.coresEach > 0) {
+      String rest = settings.size * settings.coresEach + "-" + (CORES - 1);
+      Launcher.output(
+          new ProcessBuilder("taskset", "-apc", rest, "" + ProcessHandle.current().pid()));
+    }
+    return token;
+  }
+
+  public void restartAll() throws IOException, InterruptedException {
+    names().forEach(this::kill);
+    for (String name : names()) {
+      start(name);
+    }
+    awaitReady();
+  }
+
+  private void awaitReady() throws IOException, InterruptedException {
     var admin = new Admin(token);
     Instant deadline = Instant.now().plus(PATIENCE);
     for (URI url : urls()) {
       while (admin.get(url, "/readyz").join().isEmpty()) {
         if (Instant.now().isAfter(deadline) || !stopped().isEmpty()) {
-          throw new IOException(url + " did not get ready; see the logs in " + logs);
+          throw new IOException(url + " did not get ready; see the logs in " + logs());
         }
         Thread.sleep(100);
       }
     }
-    return token;
+  }
+
+  public List<String> names() {
+    return List.copyOf(addresses.keySet());
   }
 
   public List<URI> urls() {
-    return addresses.values().stream().map(address -> URI.create("http://" + address)).toList();
+    return names().stream().map(this::url).toList();
+  }
+
+  public URI url(String name) {
+    return URI.create("http://" + addresses.get(name));
+  }
+
+  public long pid(String name) {
+    return requireNonNull(processes.get(name), name).pid();
+  }
+
+  List<Long> pids() {
+    return processes.values().stream().map(Process::pid).toList();
+  }
+
+  public Path logs() {
+    return settings.logs;
   }
 
   public Path home() {
@@ -90,18 +147,25 @@ public final class LocalCluster implements AutoCloseable {
 
   public void start(String name) throws IOException {
     ProcessBuilder command =
-        Launcher.command(
+        settings.launcher.command(
             "server",
             "--name=" + name,
             "--listen=" + addresses.get(name),
-            "--data=" + home.resolve(name),
+            "--data=" + (disks.containsKey(name) ? diskOf(name) : home).resolve(name),
             "--seeds=" + addresses.values().stream().limit(SEEDS).collect(Collectors.joining(",")),
             "--secret-file=" + secretFile,
             "--exit-with=" + ProcessHandle.current().pid());
-    if (javaOptions != null) {
-      command.environment().put("TESSERA_JAVA_OPTS", javaOptions);
+    if (settings.coresEach > 0) {
+      int first = names().indexOf(name) * settings.coresEach;
+      String cores = first + "-" + (first + settings.coresEach - 1);
+      command.command().addAll(0, List.of("taskset", "-c", cores));
     }
-    var log = ProcessBuilder.Redirect.appendTo(logs.resolve(name + ".log").toFile());
+    // Written by a thread of its own, or a slow disk would lengthen the pauses that it records.
+    String pauses =
+        "-Xlog:async -Xlog:safepoint:file=%s-%%p%s:timemillis:filecount=0 "
+            .formatted(logs().resolve(name), ProcessMeter.PAUSES_SUFFIX);
+    command.environment().put("TESSERA_JAVA_OPTS", pauses + settings.javaOptions);
+    var log = ProcessBuilder.Redirect.appendTo(logs().resolve(name + ".log").toFile());
     processes.put(name, command.redirectErrorStream(true).redirectOutput(log).start());
   }
 
@@ -109,9 +173,31 @@ public final class LocalCluster implements AutoCloseable {
     requireNonNull(processes.remove(name)).destroyForcibly().onExit().join();
   }
 
-  public void signal(String name, String signal) throws IOException, InterruptedException {
-    long pid = requireNonNull(processes.get(name)).pid();
-    Launcher.output(new ProcessBuilder("bash", "-c", "kill -" + signal + " " + pid));
+  /** Only while it is down. */
+  public void wipe(String name) throws IOException {
+    delete(home.resolve(name));
+  }
+
+  /** Before it is first started, if its disk is to be stalled. */
+  public void giveOwnDisk(String name) throws IOException {
+    disks.put(name, Spells.mount(diskOf(name)));
+  }
+
+  public Spell stallDisk(String name) throws IOException {
+    Spell stall = Spells.freeze(diskOf(name));
+    stalls.add(stall);
+    return stall;
+  }
+
+  private Path diskOf(String name) {
+    return home.resolve(name + "-disk");
+  }
+
+  /** Runs {@code jcmd} on a server. */
+  public void command(String name, String... words) throws IOException, InterruptedException {
+    var jcmd = new ProcessBuilder(System.getProperty("java.home") + "/bin/jcmd", "" + pid(name));
+    jcmd.command().addAll(List.of(words));
+    Launcher.output(jcmd);
   }
 
   /** The servers that have ended without being killed. */
@@ -122,33 +208,30 @@ public final class LocalCluster implements AutoCloseable {
         .toList();
   }
 
-  /** The most that any server has had resident so far, or 0 where there is no {@code /proc}. */
-  public long peakResidentBytes() {
-    return processes.values().stream().mapToLong(LocalCluster::peakResidentBytes).max().orElse(0);
-  }
-
-  private static long peakResidentBytes(Process process) {
-    try (Stream<String> status = Files.lines(Path.of("/proc/" + process.pid() + "/status"))) {
-      return status
-          .filter(line -> line.startsWith("VmHWM:"))
-          .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) << 10)
-          .sum();
-    } catch (IOException | UncheckedIOException gone) {
-      return 0;
+  @Override
+  public synchronized void close() {
+    try {
+      // A process that waits for a frozen disk can't even be killed.
+      for (Spell stall : stalls) {
+        stall.close();
+      }
+      processes.values().forEach(Process::destroyForcibly);
+      processes.values().forEach(process -> process.onExit().join());
+      for (Spell disk : disks.values()) {
+        disk.close();
+      }
+      delete(home);
+    } catch (IOException e) {
+      System.err.println("Could not remove " + home + ": " + e);
     }
   }
 
-  @Override
-  public synchronized void close() {
-    processes.values().forEach(Process::destroyForcibly);
-    processes.values().forEach(process -> process.onExit().join());
-    if (Files.exists(home)) {
-      try (Stream<Path> files = Files.walk(home)) {
+  private static void delete(Path dir) throws IOException {
+    if (Files.exists(dir)) {
+      try (Stream<Path> files = Files.walk(dir)) {
         for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
           Files.delete(file);
         }
-      } catch (IOException e) {
-        System.err.println("Could not remove " + home + ": " + e);
       }
     }
   }

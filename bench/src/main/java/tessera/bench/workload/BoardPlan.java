@@ -1,10 +1,13 @@
 package tessera.bench.workload;
 
+import java.util.List;
+
 /**
  * One board of a run.
  *
  * @param rate the edits a second that are due on it
  * @param extraWatchers how many watch it because it is among the hottest
+ * @param roster the servers that it is pinned to, if any
  */
 public record BoardPlan(
     String id,
@@ -13,4 +16,5 @@ public record BoardPlan(
     int calls,
     double rate,
     boolean busy,
-    int extraWatchers) {}
+    int extraWatchers,
+    List<String> roster) {}

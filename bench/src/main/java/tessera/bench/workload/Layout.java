@@ -38,18 +38,45 @@ public record Layout(List<BoardPlan> boards, int connections) {
     var boards = new ArrayList<BoardPlan>();
     for (int rank = 0; rank < count; rank++) {
       String port = run + "-p" + (rank % ports);
+      int replicas = drawReplicas(workload.replicaRatio(), random);
+      if (rank < hottest) {
+        replicas = Math.max(replicas, workload.count("hottestReplicas"));
+      }
       boards.add(
           new BoardPlan(
               // Not by rank: the first name decides a move, and would always be the busier board.
               port + '-' + random.nextInt(100, 1_000) + '.' + (rank / ports),
               port,
-              Math.min(servers, drawReplicas(workload.replicaRatio(), random)),
+              Math.min(servers, replicas),
               random.nextInt(workload.count("minCalls"), workload.count("maxCalls") + 1),
-              rates[rank] * scale / size,
+              rates[rank] * workload.number("share") * scale / size,
               rates[rank] >= workload.number("busyRate"),
-              rank < hottest ? workload.count("hottestExtraWatchers") : 0));
+              rank < hottest ? workload.count("hottestExtraWatchers") : 0,
+              List.of()));
     }
     return new Layout(boards, scaled(workload.count("connections"), size));
+  }
+
+  /**
+   * Very busy boards whose tokens all start at {@code home}. Each is a port of its own, and has its
+   * other replicas on the next few of {@code others}.
+   */
+  public static Layout crowd(
+      Workload workload, String run, double scale, String home, List<String> others) {
+    int count = workload.count("crowdBoards");
+    int followers = Math.min(workload.count("crowdReplicas") - 1, others.size());
+    var boards = new ArrayList<BoardPlan>();
+    for (int i = 0; i <= count; i++) {
+      var roster = new ArrayList<>(List.of(home));
+      for (int j = 0; j < followers; j++) {
+        roster.add(others.get((i * followers + j) % others.size()));
+      }
+      double rate = workload.number(i < count ? "crowdRate" : "crowdGiantRate") * scale;
+      String id = run + "-crowd" + i;
+      boards.add(
+          new BoardPlan(id, id, roster.size(), workload.count("maxCalls"), rate, true, 0, roster));
+    }
+    return new Layout(boards, workload.count("crowdConnections"));
   }
 
   public double rate() {

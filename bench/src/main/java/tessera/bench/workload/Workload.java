@@ -6,8 +6,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Properties;
 import java.util.TreeMap;
@@ -29,16 +31,26 @@ public final class Workload {
   public static Workload load(String source, Map<String, String> overrides) throws IOException {
     Map<String, String> settings = read("peak");
     Map<String, String> changes = read(source);
+    String base = changes.remove("extends");
+    if (base != null) {
+      settings.putAll(load(base, Map.of()).settings);
+      settings.keySet().removeIf(key -> key.startsWith(Must.PREFIX));
+    }
     changes.putIfAbsent("name", source);
     changes.putAll(overrides);
     changes.forEach(
         (key, value) -> {
-          if (settings.put(key, value.strip()) == null) {
+          boolean must = Arrays.stream(Must.values()).map(Must::setting).anyMatch(key::equals);
+          if (settings.put(key, value.strip()) == null && !must) {
             throw new IllegalArgumentException("a workload has no setting '" + key + "'");
           }
         });
     var workload = new Workload(settings);
     workload.validate();
+    if (!workload.ladder().isEmpty()) {
+      int seconds = workload.ladder().size() * workload.count("rungSeconds");
+      settings.put("seconds", Integer.toString(seconds));
+    }
     return workload;
   }
 
@@ -54,6 +66,19 @@ public final class Workload {
     return (int) number(key);
   }
 
+  public Harm harm() {
+    return Harm.valueOf(requireNonNull(settings.get("fault")).toUpperCase(Locale.ROOT));
+  }
+
+  /** The rates of the rungs, if there are any. */
+  public List<Double> ladder() {
+    return Pattern.compile(" +")
+        .splitAsStream(requireNonNull(settings.get("ladder")))
+        .filter(rate -> !rate.isEmpty())
+        .map(Double::valueOf)
+        .toList();
+  }
+
   /** How often boards have 3, 5, 7 and 9 replicas. */
   int[] replicaRatio() {
     return Pattern.compile(":")
@@ -66,7 +91,13 @@ public final class Workload {
     settings.forEach(
         (key, value) -> {
           switch (key) {
-            case "name" -> {}
+            case "name", "plot" -> {}
+            case "ladder" ->
+                require(value.matches("([1-9]\\d* *)*"), "a ladder is a list of rates");
+            case "fault" -> {
+              List<String> known = Arrays.stream(Harm.values()).map(Harm::setting).toList();
+              require(known.contains(value), "a fault is one of " + known);
+            }
             case "replicas" ->
                 require(
                     value.matches("(?=.*[1-9])\\d{1,6}(:\\d{1,6}){0,3}"),
@@ -83,16 +114,28 @@ public final class Workload {
             "connections",
             "crew",
             "busyCrew",
+            "rungSeconds",
+            "faultTimes",
             "seconds")) {
       require(count(key) >= 1, key + " must be 1 or more");
     }
     require(
         count("minCalls") >= 2 && count("minCalls") <= count("maxCalls"),
         "minCalls must be from 2 to maxCalls");
+    require(count("servers") >= 3, "a cluster has 3 servers or more");
+    require(number("share") > 0, "share must be above 0");
+    require(count("rest") <= count("warmup"), "the rest is part of the warm-up");
+    int lastFault = count("faultAt") + (count("faultTimes") - 1) * count("faultEvery");
+    require(
+        harm() == Harm.NONE || lastFault + count("faultFor") <= count("seconds"),
+        "the faults must end within the run's seconds");
     require(count("noteBytes") <= 4_096, "a note takes up to 4,096 bytes");
     require(
-        number("bookingsAndCancellationsPercent") + number("movesPercent") <= 100,
-        "bookings, cancellations and moves come to more than 100%");
+        number("bookingsAndCancellationsPercent")
+                + number("movesPercent")
+                + number("replansPercent")
+            <= 100,
+        "bookings, cancellations, moves and replans come to more than 100%");
   }
 
   private static Map<String, String> read(String source) throws IOException {
@@ -100,7 +143,7 @@ public final class Workload {
     InputStream builtIn = Workload.class.getResourceAsStream(source + ".properties");
     require(
         builtIn != null || Files.isRegularFile(file),
-        "the workload '" + source + "' is no file, and neither 'peak' nor 'smoke'");
+        "the workload '" + source + "' is no file, and none of those in docs/bench.md");
     var properties = new Properties();
     try (InputStream in = builtIn != null ? builtIn : Files.newInputStream(file)) {
       properties.load(in);

@@ -18,7 +18,7 @@ final class ChecksTest implements Ledger.Judge {
   private final List<Long> watcherWaits = new ArrayList<>();
   private final Operations operations = new Operations(8, new SplittableRandom(1));
   private final Board board =
-      new Board(new BoardPlan("b", "p", 3, 2, 1, false, 0), operations, this);
+      new Board(new BoardPlan("b", "p", 3, 2, 1, false, 0, List.of()), operations, this);
   private final Ledger ledger = board.ledger;
   private long nowNanos;
   private final Consumer<Event> ana = ledger.newWatcher(() -> nowNanos);

@@ -1,0 +1,78 @@
+package tessera.bench.report;
+
+import static tessera.bench.report.Text.format;
+
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
+
+/** What the measured seconds cost the servers and the generator, in words. */
+final class Costs {
+  private static final int MAX_THREAD_KINDS = 6;
+
+  private Costs() {}
+
+  static Map<String, String> of(Report report) {
+    var costs = new LinkedHashMap<String, String>();
+    Usage usage = report.observed().usage();
+    Processes processes = report.observed().processes();
+    Double cpuMicros = report.serverCpuMicrosPerEdit();
+    double applied = report.appliedPerSecond();
+    int seconds = report.setup().seconds("seconds");
+    if (usage != null && cpuMicros != null) {
+      ToDoubleFunction<String> rate =
+          name -> usage.perSecond().getOrDefault("tessera_" + name + "_total", 0.0);
+      costs.put(
+          "per edit",
+          format(
+              "%,.0f us CPU, %.2f datagrams, %,.0f B sent, %.3f syncs",
+              cpuMicros,
+              rate.applyAsDouble("datagrams_sent") / applied,
+              rate.applyAsDouble("sent_bytes") / applied,
+              rate.applyAsDouble("log_syncs") / applied));
+      if (processes != null) {
+        costs.put("us user+sys", threads(processes, applied));
+      }
+      costs.put(
+          "servers",
+          format(
+              "%.1f cores, %,.0f views; max MiB %,d live%s",
+              usage.cores(),
+              rate.applyAsDouble("views_installed") * seconds,
+              usage.liveBytes() >> 20,
+              processes == null ? "" : format(", %,d resident", processes.residentBytes() >> 20)));
+    }
+    if (usage != null && processes != null) {
+      Waits pauses = processes.pauses();
+      costs.put(
+          "GC pauses",
+          format(
+              "%.1f/s a server, p50 %s, max %s ms",
+              (double) pauses.count() / seconds / usage.servers(),
+              Text.millis(pauses.millisAt(50)),
+              Text.millis(pauses.millisAt(100))));
+    }
+    costs.put(
+        "generator",
+        format(
+            "%.1f cores, %d threads%s",
+            report.tally().count(Tally.Count.GENERATOR_CPU_MILLIS) / 1e3 / seconds,
+            report.tally().count(Tally.Count.GENERATOR_THREADS),
+            processes == null ? "" : format("; machine %.1f busy", processes.busyCores())));
+    return costs;
+  }
+
+  private static String threads(Processes processes, double applied) {
+    return processes.threads().entrySet().stream()
+        .sorted(Comparator.comparingDouble(kind -> -kind.getValue().total()))
+        .limit(MAX_THREAD_KINDS)
+        .map(
+            kind -> {
+              Processes.Cores micros = kind.getValue().times(1e6 / applied);
+              return format("%s %.0f+%.0f", kind.getKey(), micros.user(), micros.system());
+            })
+        .collect(Collectors.joining(", "));
+  }
+}

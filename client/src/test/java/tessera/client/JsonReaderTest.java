@@ -1,0 +1,69 @@
+package tessera.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Jackson is the judge of what JSON is, and of what a string says. */
+final class JsonReaderTest {
+  private static final String SAMPLE =
+      "[{\"op\": \"book\", \"call\":{\"note\":\"a long note, with \\\"quotes\\\", \\u00e5 and ö\\n\","
+          + "\"start\":-10.5e+3,\"cranes\":[[],{},0]}},\ttrue,false,null]";
+  private static final String ALPHABET = "[]{}\",:\\ue.-+01 \n\u0001tfnå";
+
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  @Test
+  void acceptsExactlyWhatJacksonAccepts() {
+    int accepted = 0;
+    for (int i = 0; i < 20_000; i++) {
+      var text = new StringBuilder(SAMPLE);
+      int at = random.nextInt(1, text.length());
+      text.replace(at, at + random.nextInt(3), randomText(random.nextInt(3)));
+      String json = text.toString();
+
+      assertThat(isAccepted(json)).as(json).isEqualTo(jacksonAccepts(json));
+      accepted += isAccepted(json) ? 1 : 0;
+    }
+    assertThat(accepted).isBetween(2_000, 18_000);
+  }
+
+  @Test
+  void stringsSurviveEitherSidesEscapes() {
+    for (int i = 0; i < 2_000; i++) {
+      String text = randomText(random.nextInt(30));
+      byte[] theirs = JsonMapper.shared().writeValueAsBytes(text);
+      byte[] ours = Json.quoted(text).getBytes(UTF_8);
+
+      assertThat(new JsonReader(theirs, 0, theirs.length).string()).isEqualTo(text);
+      assertThat(new JsonReader(ours, 0, ours.length).word()).isEqualTo(text);
+      assertThat(JsonMapper.shared().readValue(ours, String.class)).isEqualTo(text);
+    }
+  }
+
+  private String randomText(int length) {
+    var text = new StringBuilder();
+    random.ints(length, 0, ALPHABET.length()).forEach(i -> text.append(ALPHABET.charAt(i)));
+    return text.toString();
+  }
+
+  private static boolean isAccepted(String json) {
+    try {
+      return Json.checked(json, '[').equals(json);
+    } catch (IllegalArgumentException e) {
+      return false;
+    }
+  }
+
+  private static boolean jacksonAccepts(String json) {
+    try {
+      return JsonMapper.shared().readTree(json).isArray();
+    } catch (JacksonException e) {
+      return false;
+    }
+  }
+}
