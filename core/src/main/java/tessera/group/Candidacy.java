@@ -10,7 +10,7 @@ import java.util.random.RandomGenerator;
 import tessera.runtime.Clock;
 
 /**
- * Decides when a replica may coordinate a view change, and how long it then waits for stragglers.
+ * Decides when a replica may coordinate a view change.
  *
  * <p>Proposing wedges everyone, so it takes a majority that wants it: one member with a bad link
  * disturbs nobody. The best placed goes first, and the others only if it does not.
@@ -20,14 +20,6 @@ final class Candidacy {
   private static final long FOUNDING_NANOS = SECONDS.toNanos(3);
   private static final long BACKOFF_NANOS = MILLISECONDS.toNanos(25);
   private static final int MAX_DOUBLINGS = 6;
-
-  /** How long a quorum waits for a straggler, who would otherwise cost a second view change. */
-  private static final long GRACE_NANOS = MILLISECONDS.toNanos(150);
-
-  /** Enough for a sync that is not yet called a stall, and short of giving the change up. */
-  private static final int MAX_GRACE_DOUBLINGS = 3;
-
-  private static final long SETTLE_NANOS = MILLISECONDS.toNanos(250);
 
   /** The more it is trusted and the more it holds, the less it must fetch before it can lead. */
   private static final Comparator<Peer> BEST_FIRST =
@@ -44,7 +36,6 @@ final class Candidacy {
   private long foundingUntilNanos;
   private long backoffNanos;
   private int attempts;
-  private int graceDoublings;
 
   Candidacy(Peers peers, Succession succession, Waker waker, RandomGenerator random) {
     this.succession = succession;
@@ -87,26 +78,6 @@ final class Candidacy {
   /** Rivals that keep overtaking each other draw apart. */
   void onProposed() {
     backoffNanos = random.nextLong(BACKOFF_NANOS << Math.min(attempts++, MAX_DOUBLINGS));
-  }
-
-  /**
-   * A change that can wait gives a straggler longer each time that one was left out. A distant or
-   * slow joiner would otherwise miss every view, and ask for the next, for ever.
-   */
-  long graceNanos(boolean canWait) {
-    return canWait ? GRACE_NANOS << graceDoublings : GRACE_NANOS;
-  }
-
-  /**
-   * How long a new view is left alone by changes that can wait. It grows faster than the grace, so
-   * a joiner that is too slow for any cannot keep the group wedged.
-   */
-  long settleNanos() {
-    return SETTLE_NANOS << (2 * graceDoublings);
-  }
-
-  void onCut(boolean leavesStraggler) {
-    graceDoublings = leavesStraggler ? Math.min(graceDoublings + 1, MAX_GRACE_DOUBLINGS) : 0;
   }
 
   void onInstalled() {

@@ -10,11 +10,14 @@ import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Member;
-import tessera.runtime.Clock;
 
 /**
  * Leads a view change: propose, gather the reports, recheck them, cut, and fetch up to the cut. It
  * then logs the new view as its sequencer, and its standing tells the others to flush.
+ *
+ * <p>It waits for a quorum and nobody else. The view names all who were invited, and the slow ones
+ * flush when they get to it. Such a one may have forgotten a higher promise, but its incarnation is
+ * older than every report here, so the quorum has someone in it who would have remembered.
  */
 final class Coordinating implements Phase {
   /** A last resort. Giving up a change that is merely slow adds work where there is too much. */
@@ -24,8 +27,7 @@ final class Coordinating implements Phase {
   private final Roster roster;
   private final @Nullable Roster wanted;
   private final boolean founding;
-  private final long graceNanos;
-  private final Candidacy candidacy;
+
   private final Peers peers;
   private final Transcript transcript;
   private final Fetcher fetcher;
@@ -34,23 +36,15 @@ final class Coordinating implements Phase {
   private final Reports reports;
   private final Map<Peer, Member> invited = new LinkedHashMap<>();
   private final long proposedNanos;
-  private long reportGraceNanos = Clock.NEVER;
-  private long recheckGraceNanos = Clock.NEVER;
+
   private Reports.@Nullable Cut cut;
   private boolean hasFetched;
 
   Coordinating(
-      List<Peer> servers,
-      @Nullable Roster wanted,
-      boolean canWait,
-      Candidacy candidacy,
-      Holdings holdings,
-      Site site) {
+      List<Peer> servers, @Nullable Roster wanted, boolean founding, Holdings holdings, Site site) {
     this.roster = holdings.peers().roster();
     this.wanted = wanted;
-    this.founding = candidacy.isFounding();
-    this.graceNanos = candidacy.graceNanos(canWait);
-    this.candidacy = candidacy;
+    this.founding = founding;
     this.peers = holdings.peers();
     this.transcript = holdings.transcript();
     this.fetcher = holdings.fetcher();
@@ -133,36 +127,22 @@ final class Coordinating implements Phase {
         && (standing.promise() < number || isWedged);
   }
 
-  /** When everything is slow, a straggler is given as long again as the quorum took. */
-  private long endOfGrace() {
-    return waker.nowNanos() + Math.max(graceNanos, waker.nowNanos() - proposedNanos);
-  }
-
   private Optional<Reports.Cut> decide() {
     if (!reports.isQuorum()) {
       return Optional.empty();
     }
     if (!reports.isRechecking()) {
-      reportGraceNanos = Math.min(reportGraceNanos, endOfGrace());
-      if (reports.count() < invited.size() && !waker.isPast(reportGraceNanos)) {
-        return Optional.empty();
-      }
       reports.beginRecheck();
-      recheckGraceNanos = Clock.NEVER;
     }
-    Optional<Reports.Cut> found = reports.cut();
-    if (found.isEmpty() || reports.areAllRechecked()) {
-      return found;
-    }
-    recheckGraceNanos = Math.min(recheckGraceNanos, endOfGrace());
-    return waker.isPast(recheckGraceNanos) ? found : Optional.empty();
+    return reports.cut();
   }
 
   private Phase flushTo(Reports.Cut decided, Next next) {
+    if (!isStillInvited(peers.self())) {
+      return next.seek();
+    }
     if (transcript.logged().end().compareTo(decided.point()) >= 0) {
-      return viewAfter(decided)
-          .map(view -> next.work(logView(view, decided)))
-          .orElseGet(next::seek);
+      return nextView().map(view -> next.work(logView(view, decided))).orElseGet(next::seek);
     }
     if (!fetcher.isIdle()) {
       return this;
@@ -176,9 +156,10 @@ final class Coordinating implements Phase {
   }
 
   /** None if the cut leaves a change of roster half made, and too few are here to finish it. */
-  private Optional<View> viewAfter(Reports.Cut decided) {
+  private Optional<View> nextView() {
     List<Member> present =
-        decided.members().stream()
+        invited.keySet().stream()
+            .filter(peer -> isStillInvited(peer) && (reports.has(peer) || !peer.isOverdue()))
             .sorted(
                 Comparator.<Peer, Boolean>comparing(peer -> !peer.equals(peers.self()))
                     .thenComparingInt(Peer::rank))
@@ -203,7 +184,7 @@ final class Coordinating implements Phase {
   private Entry.ViewStart logView(View view, Reports.Cut decided) {
     var start = Entry.ViewStart.after(transcript.logged().end(), view);
     transcript.append(start);
-    candidacy.onCut(decided.members().size() < invited.size());
+
     counters.decidedBy(decided.rule()).increment();
     if (decided.adopts()) {
       counters.viewsAdopted.increment();

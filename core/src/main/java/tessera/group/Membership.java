@@ -107,8 +107,7 @@ final class Membership implements Phase.Next {
 
   private Phase propose(List<Peer> invited, @Nullable Roster next) {
     candidacy.onProposed();
-    boolean canWait = phase.mood() == Standing.Mood.SEQUENCING;
-    return new Coordinating(invited, next, canWait, candidacy, holdings, site);
+    return new Coordinating(invited, next, candidacy.isFounding(), holdings, site);
   }
 
   private void enter(Phase next) {

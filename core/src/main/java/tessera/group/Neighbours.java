@@ -85,6 +85,10 @@ final class Neighbours {
       return room;
     }
 
+    boolean isOverdue() {
+      return liveness.isOverdue(server);
+    }
+
     void add(Peer peer) {
       peers.add(peer);
     }

@@ -2,15 +2,24 @@ package tessera.group;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-/** Spreads out the view changes that can wait, so that one server's fate starts no flush storm. */
+/**
+ * Spreads out the view changes that can wait, so that one server's fate starts no flush storm. They
+ * go in bursts, since changes that go together share their datagrams and syncs.
+ */
 final class Pace {
-  private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(1);
+  private static final int BURST = 32;
+  private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(40);
 
-  private long nextFreeNanos;
+  private long burstNanos;
+  private int booked = BURST;
 
-  /** Books the next free moment that is not before {@code earliestNanos}. */
-  long book(long earliestNanos) {
-    nextFreeNanos = Math.max(nextFreeNanos + INTERVAL_NANOS, earliestNanos);
-    return nextFreeNanos;
+  /** Books a place in the next burst that has one. */
+  long book(long nowNanos) {
+    if (booked == BURST || burstNanos < nowNanos) {
+      burstNanos = Math.max(burstNanos + INTERVAL_NANOS, nowNanos);
+      booked = 0;
+    }
+    booked++;
+    return burstNanos;
   }
 }

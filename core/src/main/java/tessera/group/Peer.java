@@ -81,6 +81,10 @@ final class Peer {
     return isClosed || neighbour.verdict() == Liveness.Verdict.GONE;
   }
 
+  boolean isOverdue() {
+    return neighbour.isOverdue();
+  }
+
   boolean isClosed() {
     return isClosed;
   }

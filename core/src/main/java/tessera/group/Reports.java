@@ -22,9 +22,8 @@ import tessera.base.Counter;
  * is still on the same promise after all the others have come in.
  */
 final class Reports {
-  /** Where the old view ends, and who is in the next. */
-  record Cut(
-      Point point, List<Peer> holders, List<Peer> members, QuorumRule rule, boolean adopts) {}
+  /** Where the old view ends, and who can give it. */
+  record Cut(Point point, List<Peer> holders, QuorumRule rule, boolean adopts) {}
 
   private final long number;
   private final Peers peers;
@@ -68,8 +67,8 @@ final class Reports {
     rechecked.retainAll(servers);
   }
 
-  int count() {
-    return reports.size();
+  boolean has(Peer peer) {
+    return reports.containsKey(peer);
   }
 
   boolean isQuorum() {
@@ -91,10 +90,6 @@ final class Reports {
     }
   }
 
-  boolean areAllRechecked() {
-    return rechecked.size() == reports.size();
-  }
-
   /**
    * The furthest point in the latest view, if the rechecked reports are enough. A view that a dead
    * coordinator left half installed is thereby adopted: a majority may have logged it unseen.
@@ -108,7 +103,7 @@ final class Reports {
                   Collections.max(members.stream().map(peer -> reportOf(peer).last()).toList());
               List<Peer> holders =
                   members.stream().filter(peer -> reportOf(peer).last().equals(point)).toList();
-              return new Cut(point, holders, members, rule, isHalfInstalled(point.view()));
+              return new Cut(point, holders, rule, isHalfInstalled(point.view()));
             });
   }
 

@@ -1,5 +1,6 @@
 package tessera.group;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static tessera.base.Invariants.invariant;
 
 import java.util.List;
@@ -14,6 +15,9 @@ import tessera.runtime.Clock;
 final class Working implements Phase {
   /** A member this near to the end of the order can take the token without a pause. */
   private static final int LEVEL_ENTRIES = 64;
+
+  /** How long a new view is left alone by changes that can wait. */
+  private static final long SETTLE_NANOS = MILLISECONDS.toNanos(250);
 
   private final Entry.ViewStart start;
   private final Seats seats;
@@ -33,7 +37,7 @@ final class Working implements Phase {
     this.site = site;
     this.seats = new Seats(start.view(), peers);
     this.multicast = new OrderedMulticast(start.position(), seats, holdings, site);
-    this.settledNanos = holdings.waker().nowNanos() + candidacy.settleNanos();
+    this.settledNanos = holdings.waker().nowNanos() + SETTLE_NANOS;
     invariant(holdings.credentials().promise() <= start.viewNumber(), "a promise is kept");
     holdings.credentials().onFlushed(start.viewNumber());
   }

@@ -63,6 +63,7 @@ public final class FailureDetector implements Liveness {
   private long tickDueNanos;
   private long listeningUntilNanos;
   private boolean hadRoom = true;
+  private long ownLoad;
 
   public FailureDetector(
       ServerId self,
@@ -119,6 +120,26 @@ public final class FailureDetector implements Liveness {
   }
 
   @Override
+  public boolean isOverdue(ServerId server) {
+    Neighbour neighbour = known.get(server);
+    return neighbour != null && neighbour.isOverdue(clock.nanos());
+  }
+
+  @Override
+  public void announceLoad(long load) {
+    ownLoad = load;
+  }
+
+  @Override
+  public long load(ServerId server) {
+    Neighbour neighbour = known.get(server);
+    if (neighbour != null) {
+      return neighbour.load();
+    }
+    return server.equals(self) ? ownLoad : 0;
+  }
+
+  @Override
   public boolean hasRoom(ServerId server) {
     Neighbour neighbour = known.get(server);
     if (neighbour != null) {
@@ -156,7 +177,10 @@ public final class FailureDetector implements Liveness {
     }
     var changed = new LinkedHashSet<>(restarted);
     restarted.clear();
-    boolean ownNews = judgeSelf();
+    // The others hold such a pause against this server, so it should not put itself forward.
+    boolean ownNews =
+        nowNanos - tickDueNanos >= Neighbour.SUSPECT_AFTER_NANOS && own.flap(nowNanos);
+    ownNews |= judgeSelf();
     if (ownNews) {
       changed.add(self);
     }
@@ -248,7 +272,7 @@ public final class FailureDetector implements Liveness {
     public byte[] compose(Member peer) {
       boolean stalled = own.verdict() != Verdict.ALIVE;
       return neighbour(peer.server())
-          .compose(clock.nanos(), clock.wallMillis(), stalled, disk.hasRoom())
+          .compose(clock.nanos(), clock.wallMillis(), stalled, disk.hasRoom(), ownLoad)
           .toBytes();
     }
 

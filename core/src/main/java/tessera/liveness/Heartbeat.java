@@ -17,7 +17,8 @@ record Heartbeat(
     long heldNanos,
     long wallMillis,
     boolean diskStalled,
-    boolean hasRoom) {
+    boolean hasRoom,
+    long load) {
 
   static final long NO_STAMP = -1;
 
@@ -36,7 +37,14 @@ record Heartbeat(
   static Heartbeat read(byte[] signal) {
     var in = new Decoder(signal);
     return new Heartbeat(
-        in.choice(KINDS), in.number(), in.number(), in.number(), in.number(), in.flag(), in.flag());
+        in.choice(KINDS),
+        in.number(),
+        in.number(),
+        in.number(),
+        in.number(),
+        in.flag(),
+        in.flag(),
+        in.number());
   }
 
   byte[] toBytes() {
@@ -48,6 +56,7 @@ record Heartbeat(
         .number(wallMillis)
         .flag(diskStalled)
         .flag(hasRoom)
+        .number(load)
         .toBytes();
   }
 }

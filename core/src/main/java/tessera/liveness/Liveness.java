@@ -28,6 +28,18 @@ public interface Liveness {
   /** Whether it has been alive for a time that doubles with each recent flap. */
   boolean isSteady(ServerId server);
 
+  /**
+   * Whether a heartbeat of its has gone missing. That is too little for a verdict, and no listener
+   * is told.
+   */
+  boolean isOverdue(ServerId server);
+
+  /** Sets the figure that this server's heartbeats carry, by which neighbours share out work. */
+  void announceLoad(long load);
+
+  /** The load that it last announced; 0 if it has not been heard. */
+  long load(ServerId server);
+
   /** False if it last said that its disk is full. */
   boolean hasRoom(ServerId server);
 

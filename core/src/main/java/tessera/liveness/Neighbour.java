@@ -75,6 +75,10 @@ final class Neighbour {
     return true;
   }
 
+  long load() {
+    return latest == null ? 0 : latest.load();
+  }
+
   boolean hasRoom() {
     return latest == null || latest.hasRoom();
   }
@@ -108,7 +112,7 @@ final class Neighbour {
     if (latest != null && beat.stampNanos() < latest.stampNanos()) {
       return false;
     }
-    boolean endsSilence = latest == null || nowNanos - heardNanos > OVERDUE_NANOS;
+    boolean endsSilence = isOverdue(nowNanos);
     latest = beat;
     heardNanos = nowNanos;
     if (beat.echoNanos() != Heartbeat.NO_STAMP) {
@@ -143,6 +147,10 @@ final class Neighbour {
     return hasEvidence && !isMissed(nowNanos);
   }
 
+  boolean isOverdue(long nowNanos) {
+    return latest == null || nowNanos - heardNanos > OVERDUE_NANOS;
+  }
+
   boolean isLate(long nowNanos) {
     return nowNanos - inTouchNanos >= SUSPECT_AFTER_NANOS;
   }
@@ -152,13 +160,15 @@ final class Neighbour {
         || (latest != null && latest.diskStalled());
   }
 
-  Heartbeat compose(long nowNanos, long wallMillis, boolean diskStalled, boolean hasRoom) {
+  Heartbeat compose(
+      long nowNanos, long wallMillis, boolean diskStalled, boolean hasRoom, long load) {
     Kind kind = !isMonitored() ? Kind.ANSWER : probing ? Kind.PROBE : Kind.BEAT;
     probing = false;
     sentNanos = nowNanos;
     long echoNanos = latest == null ? Heartbeat.NO_STAMP : latest.stampNanos();
     long heldNanos = Math.min(nowNanos - heardNanos, BEAT_NANOS);
-    return new Heartbeat(kind, nowNanos, echoNanos, heldNanos, wallMillis, diskStalled, hasRoom);
+    return new Heartbeat(
+        kind, nowNanos, echoNanos, heldNanos, wallMillis, diskStalled, hasRoom, load);
   }
 
   private long patienceNanos(long nowNanos) {

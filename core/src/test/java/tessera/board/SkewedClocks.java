@@ -44,6 +44,19 @@ final class SkewedClocks implements Liveness {
   }
 
   @Override
+  public boolean isOverdue(ServerId server) {
+    return false;
+  }
+
+  @Override
+  public void announceLoad(long load) {}
+
+  @Override
+  public long load(ServerId server) {
+    return 0;
+  }
+
+  @Override
   public boolean hasRoom(ServerId server) {
     throw new UnsupportedOperationException();
   }

@@ -194,10 +194,12 @@ final class ViewChangeTest extends Story {
     beginWithENextInLine();
     fleet.crash(D);
     runUntilNext(E, VIEWS_PROPOSED);
+    fleet.server(G).stallDisk(true);
     fleet.server(H).stallDisk(true);
     fleet.runFor(ofMillis(100));
     network.hold(F, E);
-    fleet.runFor(ofMillis(100)); // E has given up on H, and waits for F's answer to its recheck.
+    fleet.server(G).stallDisk(false);
+    fleet.runFor(ofMillis(100)); // E has its quorum, and waits for F's answer to its recheck.
 
     fleet.server(H).stallDisk(false);
     runUntilNext(E, RECHECKS_RESTARTED);
