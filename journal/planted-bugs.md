@@ -11,7 +11,7 @@ out of production code; a test sees that they still apply.
 
 The random simulator catches all twenty-four; the group layer's come first. Any change to the core or
 the faults moves the seeds, and five failures give only a rough share. The last column counts how many
-of the group layer's 72 named scenarios fail too.
+of the group layer's 72 named scenarios fail too. Two later ones are in [witnesses.md](witnesses.md).
 
 | Bug | First seed | Seeds failing | First caught by | Scenarios |
 | --- | ---: | ---: | --- | ---: |

@@ -40,8 +40,8 @@ And in the audit of replicas' states, each in 1 of 30,000 seeds:
 
 - **A member that disagreed with a tampered one, and lagged, took that one's snapshot.** Two of four
   were then wrong, and no majority was left. A member in a dispute now asks for entries. One that
-  has seen no mismatch could still copy a wrong state; [simulator.md](simulator.md) ends with how far
-  that has been closed.
+  has seen no mismatch could still copy a wrong state; [witnesses.md](witnesses.md) tells how that
+  was closed, and what has replaced the next remedy.
 - **A dispute outlasted the log.** The member that could settle it was paused for minutes, the
   others let their old entries go, and none may give a snapshot while in doubt. They now decline
   to checkpoint while the disk has room, at the price of pinning the server's segments.

@@ -100,5 +100,5 @@ two then outvoted the only right copy. A replica's standing now says that it awa
 that is settled its peers give the log's tail instead of a snapshot
 (`OrderingTest.aStateThatAnotherMemberDoubtsIsNotCopiedToTheMemberThatMustJudgeIt`).
 
-This narrows the hole and does not close it. A replica whose state is wrong, and has not yet been compared
-with any other, can still give it away. Closing that needs a second member to vouch for each snapshot's digest.
+That narrowed the hole and did not close it: a wrong state that had not yet been compared with any other
+could still be given away. [witnesses.md](witnesses.md) tells how it was closed, which made this rule needless.

@@ -37,10 +37,6 @@ wrong, a replica that holds edits is no longer erased on its word.
 
 ## What is left
 
-- Two replicas that differ stay in doubt if the third needs a snapshot to catch up, since neither
-  may give one. They now keep their entries while they dispute
-  ([simulating-moves.md](simulating-moves.md)), so this takes a third that was too far behind
-  already, or disks that run out of room.
 - Messages of groups that have lost their majority stay in memory until it returns. Enough large
   ones overdraw the server's budget, and then its healthy boards refuse edits too.
 - A sequencer that reaches a bare majority, one of them with a full disk, keeps the token and

@@ -149,6 +149,7 @@ final class Audit {
   void call() {
     if (outbox.find(ownCallSeq) == null && waker.isPast(nextCallNanos)) {
       nextCallNanos = waker.nowNanos() + CALL_AGAIN_NANOS;
+      counters.auditsCalled.increment();
       ownCallSeq = outbox.add(Multicast.Audience.AUDIT, new Encoder().number(0).toBytes());
     }
   }

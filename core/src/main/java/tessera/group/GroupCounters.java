@@ -16,6 +16,7 @@ final class GroupCounters {
   final Counter entriesFetched;
   final Counter tokensPassed;
   final Counter retired;
+  final Counter auditsCalled;
   final Counter diverged;
   final Counter rebuilt;
   final Counter staleMessages;
@@ -37,6 +38,10 @@ final class GroupCounters {
     tokensPassed =
         metrics.counter("tokens_passed_total", "Ordering tokens handed on within a view.");
     retired = metrics.counter("replicas_retired_total", "Replicas erased on leaving a roster.");
+    auditsCalled =
+        metrics.counter(
+            "audits_called_total",
+            "Calls for testimony, to settle a doubt or to vouch for a checkpoint.");
     diverged = metrics.counter("replicas_diverged_total", "Replicas that a majority contradicted.");
     rebuilt =
         metrics.counter("replicas_rebuilt_total", "Diverged replicas mended from a snapshot.");

@@ -236,7 +236,7 @@ final class OrderingTest extends Story {
     fleet.runFor(AGES.multipliedBy(4));
     confirmManyVia(D, 30);
 
-    // Had F been the sound one, a donor's snapshot would have given the wrong state a second vote.
+    // A donor's snapshot would mend F too, but nobody would learn that a copy had gone wrong.
     recover();
 
     assertThat(count(F, REPLICAS_DIVERGED)).isOne();

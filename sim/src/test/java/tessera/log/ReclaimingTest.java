@@ -79,6 +79,36 @@ final class ReclaimingTest {
   }
 
   @Test
+  void anOwnerThatCannotCheckpointMayHaveWhatItHoldsCarriedForward() {
+    rig.group(1).append(1, bytes("no checkpoint"));
+    rig.group(2).replace(5, bytes("old"), List.of(bytes("six")));
+    rig.group(2).append(7, bytes("seven"));
+    rig.group(1).onCheckpointWanted(rig.group(1)::carryForward);
+    rig.group(2).onCheckpointWanted(rig.group(2)::carryForward);
+
+    writeHistory(5 * BUDGET);
+    rig.settle();
+    rig.restart();
+
+    assertThat(rig.disk.usedBytes()).isLessThanOrEqualTo(BUDGET);
+    assertThat(replay(rig.group(1))).containsExactly("no checkpoint");
+    assertThat(replay(rig.group(2))).containsExactly("[old]", "six", "seven");
+    assertThat(rig.group(2).lastIndex()).isEqualTo(7);
+  }
+
+  @Test
+  void aChangeMadeWhileALedgerIsBeingCarriedForwardIsNotUndone() {
+    rig.group(1).append(1, bytes("dropped"));
+    rig.settle();
+
+    rig.group(1).carryForward();
+    rig.group(1).append(1, bytes("kept"));
+    rig.settle();
+
+    assertThat(replay(rig.group(1))).containsExactly("kept");
+  }
+
+  @Test
   void liveDataBeyondTheBudgetIsNotRewrittenForEver() {
     String checkpoint = "x".repeat(10_000);
     for (int group = 1; group <= 40; group++) {

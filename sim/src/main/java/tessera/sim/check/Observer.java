@@ -54,6 +54,17 @@ public interface Observer {
    */
   default void onTamperedState(StateHash hash) {}
 
+  /** The simulator has just put a text that no edit holds into this replica's state. */
+  default void onTampered(Copy copy, String mark) {}
+
+  /** The snapshot just restored, from a peer or from the replica's own disk, was tampered with. */
+  default void onRestoredTampered(Copy copy) {}
+
+  /**
+   * How many of the server's replicas a majority has contradicted in this life, as of this turn.
+   */
+  default void onOutvoted(ServerId server, long replicas) {}
+
   default void onStatus(Copy copy, Group.Status status) {}
 
   /** The replica has just ended the first turn in which it was willing to answer. */

@@ -12,6 +12,7 @@ public final class Promises {
     var errors = new HonestErrors(witness, nanos);
     return List.of(
         new OneOrder(),
+        new WrongStatesLose(),
         new NoDuplicates(),
         new ViewSynchrony(),
         new MajorityViews(),

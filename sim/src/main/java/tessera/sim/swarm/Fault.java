@@ -31,23 +31,21 @@ enum Fault {
   BUSY_HANDOVER(Plots::busyHandover),
   ATTRITION(Plots::attrition),
   CLEAN_PARTITION(Plots::cleanPartition),
-  TAMPER(Plots::tamper),
+  TAMPER(Tampering::tamper),
+  CONTAGION(Tampering::contagion),
   INTERCEPTION(Interception::strike);
 
   /** All that mix well, with more weight on those that test the rules for restarts. */
   static final List<Fault> USUAL =
       Stream.concat(
               EnumSet.complementOf(
-                  EnumSet.of(TAMPER, HALF_HEARD_PROPOSAL, BUSY_HANDOVER, INTERCEPTION))
+                  EnumSet.of(TAMPER, CONTAGION, HALF_HEARD_PROPOSAL, BUSY_HANDOVER, INTERCEPTION))
                   .stream(),
               Stream.of(PIVOT, PIVOT, OLD_DISK, WIPED_DISK, ISOLATE))
           .toList();
 
-  /**
-   * A wrong state is outvoted only while a majority has the right one. A lost disk could be
-   * refilled from the wrong one, which no rule can put right, so those faults stay out.
-   */
-  static final List<Fault> WHILE_TAMPERING = List.of(TAMPER, TAMPER, PAUSE, SLOW_WIRES, ISOLATE);
+  /** What is added to a seed's faults to give some of its boards a wrong copy. */
+  static final List<Fault> TAMPERING = List.of(TAMPER, CONTAGION);
 
   /** Plots that need five members or the stage to themselves, and so get seeds of their own. */
   static final List<Fault> INTRICATE =

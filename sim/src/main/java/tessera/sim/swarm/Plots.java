@@ -97,15 +97,4 @@ final class Plots {
           stage.network().setWeather(stage.swarm.weather());
         });
   }
-
-  /** Silently changes one replica's state. Once a board, so that a majority stays right. */
-  static void tamper(Stage stage, SimulatedServer victim) {
-    SimulatedBoard board = stage.boardOf(victim);
-    if (stage.fleet.boards().contains(board)
-        && board.isCreated()
-        && board.isLevel()
-        && stage.tamperedBoards.add(board.name())) {
-      board.on(victim.id()).replica().tamper();
-    }
-  }
 }

@@ -64,7 +64,7 @@ record Swarm(
     for (int boards = dice.pick(List.of(1, 1, 2, 2, 3, 4)); boards > 0; boards--) {
       replicas.add(intricate || dice.oneIn(2) ? servers : dice.between(3, servers));
     }
-    boolean tampering = !intricate && dice.oneIn(25);
+    boolean tampering = !intricate && dice.oneIn(10);
     boolean roughStart = !tampering && dice.oneIn(8);
     return new Swarm(
         new Layout(
@@ -76,7 +76,7 @@ record Swarm(
         durationNanos / dice.scaled(30, MOST_REQUESTS),
         0,
         dice.oneIn(2) ? Weather.CALM : weather(dice, 0.1),
-        tampering ? Fault.WHILE_TAMPERING : faults(dice, intricate),
+        faults(dice, intricate, tampering),
         dice.some(dice.between(0, 3), List.of(Cue.values())),
         faultGapNanos,
         longestOutageNanos,
@@ -94,7 +94,7 @@ record Swarm(
       boards.add(dice.oneIn(4) ? dice.between(3, servers) : 3);
     }
     var withInterceptions = new ArrayList<>(faults);
-    if (!faults.contains(Fault.TAMPER) && !dice.oneIn(4)) {
+    if (!dice.oneIn(4)) {
       withInterceptions.addAll(
           Collections.nCopies(dice.between(1, 2 * faults.size()), Fault.INTERCEPTION));
     }
@@ -129,13 +129,16 @@ record Swarm(
         dice.oneIn(3) ? dice.upTo(worst / 4) : 0);
   }
 
-  private static List<Fault> faults(Dice dice, boolean intricate) {
+  private static List<Fault> faults(Dice dice, boolean intricate, boolean tampering) {
     if (intricate) {
       return List.of(dice.pick(Fault.INTRICATE));
     }
     var faults = new ArrayList<Fault>();
     for (long count = dice.scaled(2, 16); count > 0; count--) {
       faults.add(dice.pick(Fault.USUAL));
+    }
+    for (int left = tampering ? 1 + faults.size() / 4 : 0; left > 0; left--) {
+      faults.addAll(Fault.TAMPERING);
     }
     return faults;
   }

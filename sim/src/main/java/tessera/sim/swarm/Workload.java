@@ -69,6 +69,13 @@ final class Workload {
     }
   }
 
+  /** An edit of this board through this server, now. */
+  void editAt(ServerId server, SimulatedBoard board) {
+    if (!stopped) {
+      edit(server, board);
+    }
+  }
+
   /** A read and an edit through this server, now. */
   void askAt(ServerId server) {
     if (!stopped && !fleet.boards().isEmpty()) {

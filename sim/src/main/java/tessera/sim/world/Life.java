@@ -154,6 +154,10 @@ final class Life {
       throw new AssertionError("server " + server.id() + " stopped: " + e, e);
     }
     replicas.values().forEach(replica -> replica.onTurnEnded(disk.isIdle()));
+    if (replicas.values().stream().anyMatch(ObservedReplica::isDiverged)) {
+      long outvoted = server.count(RarePath.REPLICAS_DIVERGED);
+      world.tell(observer -> observer.onOutvoted(server.id(), outvoted));
+    }
     drain(outbox);
     world.tell(observer -> observer.onTurnEnded(server.id()));
     wakeAt(datagrams.isEmpty() ? Math.max(timerNanos, busyUntilNanos) : busyUntilNanos);

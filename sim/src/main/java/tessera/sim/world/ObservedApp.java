@@ -55,6 +55,7 @@ public final class ObservedApp implements App {
     private final State state;
     private final List<Change> changes = new ArrayList<>();
     private final List<Tag> holds = new ArrayList<>();
+    private StateHash hashError = StateHash.ZERO;
 
     private ObservedState(State state) {
       this.state = state;
@@ -63,6 +64,11 @@ public final class ObservedApp implements App {
     /** Oldest first. */
     List<Tag> holds() {
       return List.copyOf(holds);
+    }
+
+    /** From now on its hash goes on from this one, and not from its own. */
+    void passOffAs(StateHash hash) {
+      hashError = hash.minus(state.hash());
     }
 
     List<Change> takeChanges() {
@@ -109,7 +115,7 @@ public final class ObservedApp implements App {
 
     @Override
     public StateHash hash() {
-      return state.hash();
+      return state.hash().plus(hashError);
     }
 
     @Override

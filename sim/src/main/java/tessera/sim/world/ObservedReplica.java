@@ -86,6 +86,13 @@ public final class ObservedReplica implements Application {
     tamper(("[{\"op\":\"equip\",\"addCranes\":[\"" + GHOST + "\"]}]").getBytes(UTF_8));
   }
 
+  /** The same, and unseen by the hash that the state keeps, as a flipped bit would be. */
+  public void tamperBehindTheHash() {
+    StateHash before = board.hash();
+    tamper();
+    observedState().orElseThrow().passOffAs(before);
+  }
+
   /** The same for a replica of the directory, which gains a server that does not exist. */
   public void tamperWithDirectory() {
     var ghost = new ServerEntry(new Member(new ServerId(GHOST), 1), new Address(GHOST, 1), "");
@@ -96,6 +103,7 @@ public final class ObservedReplica implements Application {
     world.fault("tamper with " + copy);
     board.state().apply(opsJson, board.seq());
     tampered = true;
+    world.tell(observer -> observer.onTampered(copy, GHOST));
     tellState();
   }
 
@@ -134,6 +142,9 @@ public final class ObservedReplica implements Application {
     board.restore(snapshot);
     takeHoldChanges(); // The snapshot's holds are no news.
     tampered = new String(snapshot, ISO_8859_1).contains(GHOST);
+    if (tampered) {
+      world.tell(observer -> observer.onRestoredTampered(copy));
+    }
     tellState();
   }
 
@@ -151,6 +162,10 @@ public final class ObservedReplica implements Application {
   public void onStatusChanged() {
     world.tell(observer -> observer.onStatus(copy, group.status()));
     board.onStatusChanged();
+  }
+
+  boolean isDiverged() {
+    return group.status() == Group.Status.DIVERGED;
   }
 
   /** Clients see nothing before a turn ends, so this is when a replica's status counts. */

@@ -1,0 +1,66 @@
+# Independent witnesses
+
+## The problem
+
+An audit is a vote, and a copy of a witness is no second witness. A replica whose state had gone wrong
+could give a lagging member its snapshot before anyone had compared with it. The two then outvoted the
+right copy, which was rebuilt from the wrong one. Withholding snapshots during a dispute
+([simulator.md](simulator.md)) left that window open, and had a price: two members in dispute stood
+still for good if the third needed a snapshot. Both are stories in `DivergenceTest` that failed first.
+
+## Options
+
+None but the last was built.
+
+**Lineage.** A state remembers whose copy it is until it has been seen equal to another, and copies of
+one origin count once. That stops the wrong verdict and gives no right one. One against one is a tie,
+whichever of them the third was copied from. Replaying one's own log breaks the tie only if the
+checkpoint is older than the fault, and nothing made it so.
+
+**Ask a second member to vouch for each transfer.** Then two of three cannot recover while the third is
+down, which is when a transfer matters most.
+
+**Vouch for checkpoints.** What lineage needed to break its tie turns out to be enough by itself. If only
+states that two members have had are logged or given, every replica is a right state plus its own work
+on the log. There is no lineage to keep, nothing to do when a roster changes, and the vouching is done
+before it is needed. It cannot starve: a log grows only while a majority works.
+
+## What it took
+
+- **A follower is vouched for at no cost**, by the digests that its sequencer sends anyway. A member
+  whose checkpoint has been due for 50 ms calls an audit, at most once a second. It takes a draft at
+  the call and logs it when a majority has upheld it, so no delivery waits.
+- **A donor that is not vouched for** reads its checkpoint from disk, and the log follows.
+- **The log frees segments oldest first,** so one group with no witness would pin them all. Asked a
+  second time, it has its old checkpoint and the records after it copied forward.
+- **A hash that is kept by sums misses a flipped bit,** so a snapshot carries the digest that was
+  vouched for, and the receiver works it out anew from the content before it gives up its own state.
+
+## Numbers
+
+All from the simulator; the cost on real servers has not been measured. With the ordinary settings and
+5,000 edits, one at a time through each of three members in turn, there were no calls when the edits came
+back to back, and 5 when they came 100 ms apart.
+
+Tampering used to be kept apart from crashes and lost disks, which could have spread it. It now mixes
+with all the usual faults, in about one seed of eleven, and a plot (`Tampering.contagion`) aims at the
+window. `WrongStatesLose` fails a run in which a wrong state is logged or restored, or a right one
+outvoted. Seeds 1 to 5,000 passed, with 427 replicas outvoted. Two planted bugs show its teeth:
+
+| bug | first seed | seeds failing |
+| --- | ---: | ---: |
+| `give-unvouched-state` | 120 | 5 of 262 |
+| `log-unvouched-state` | 590 | 5 of 1,118 |
+
+The second failed only 3 of 5,000 seeds while the checker looked at restores alone, and not at writes.
+
+## What is left
+
+- A wrong copy may be shown to clients until it is next compared, and an idle board compares nothing.
+- Two members that differ stay out of service until a third is back or the wrong one is restarted.
+  Each could settle it alone, by replaying its own log. That is not built.
+- The digest covers a board's document and `seq`. A fault in its holds or remembered outcomes that has
+  not yet changed either is vouched for, and can be copied.
+- A fault that the kept hash misses can reach the replica's own checkpoint. Peers refuse that, and it
+  is outvoted after a restart; but a member with no other donor waits.
+- Two copies that go wrong in the same way vouch for each other.
