@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -11,23 +12,64 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Three container terminals, with a week of calls each. The ships are invented. */
+/** Container terminals with a fortnight of calls each. The terminals and the ships are invented. */
 final class DemoBoards {
-  private record Terminal(String id, String port, int replicas, int berths) {}
+  private record Terminal(String port, String name, int replicas, int berths) {
+    String id() {
+      return port + "-" + name;
+    }
+  }
 
   private static final List<Terminal> TERMINALS =
       List.of(
-          new Terminal("north", "rotterdam", 5, 4),
-          new Terminal("south", "rotterdam", 3, 3),
-          new Terminal("estuary", "antwerp", 3, 5));
+          new Terminal("rotterdam", "north", 5, 6),
+          new Terminal("rotterdam", "south", 3, 5),
+          new Terminal("antwerp", "estuary", 3, 5),
+          new Terminal("antwerp", "canal-dock", 3, 3),
+          new Terminal("hamburg", "river-quay", 5, 4),
+          new Terminal("valencia", "east-mole", 3, 4));
 
   private static final List<String> LINES =
       List.of("Nordic", "Atlantic", "Baltic", "Pacific", "Iberian", "Hanse", "Coral", "Polar");
   private static final List<String> SHIPS =
       List.of(
-          "Aurora", "Meridian", "Petrel", "Trader", "Horizon", "Tern", "Spirit", "Dawn", "Star");
+          "Aurora",
+          "Meridian",
+          "Petrel",
+          "Trader",
+          "Horizon",
+          "Tern",
+          "Spirit",
+          "Dawn",
+          "Star",
+          "Voyager",
+          "Fulmar",
+          "Crest",
+          "Pioneer",
+          "Osprey",
+          "Harmony",
+          "Venture",
+          "Skua",
+          "Pearl",
+          "Carrier",
+          "Breeze",
+          "Endeavour",
+          "Gannet",
+          "Bridge",
+          "Grace",
+          "Sirius");
   private static final List<String> NOTES =
-      List.of("", "", "", "", "Reefers first", "Two tugs", "Bunkers alongside", "Needs high water");
+      List.of(
+          "Reefers first",
+          "Two tugs",
+          "Bunkers alongside",
+          "Needs high water",
+          "Crew change",
+          "Out-of-gauge cargo on deck",
+          "Shore power",
+          "Port side to quay");
+  private static final List<String> CLOSURES =
+      List.of("Dredging", "Fender repair", "Crane service", "Quay inspection");
   private static final int CRANES_PER_BERTH = 3;
   private static final long HOUR_SECONDS = Duration.ofHours(1).toSeconds();
 
@@ -54,7 +96,7 @@ final class DemoBoards {
     var init =
         Map.of(
             "berths", names("B", 0, terminal.berths()),
-            "cranes", names("C", 0, terminal.berths() * CRANES_PER_BERTH));
+            "cranes", names("QC", 0, terminal.berths() * CRANES_PER_BERTH));
     return Map.of(
         "app",
         "berth-plan",
@@ -69,35 +111,37 @@ final class DemoBoards {
   /** Each berth has its own cranes and one call after another, so nothing overlaps. */
   private static List<Object> bookings(Terminal terminal) {
     var random = new Random(terminal.id().hashCode());
-    long from = Instant.now().truncatedTo(ChronoUnit.HOURS).getEpochSecond() - 12 * HOUR_SECONDS;
-    long until = from + Duration.ofDays(7).toSeconds();
+    List<String> vessels = new ArrayList<>();
+    LINES.forEach(line -> SHIPS.forEach(ship -> vessels.add(line + " " + ship)));
+    Collections.shuffle(vessels, random);
+    long from = Instant.now().truncatedTo(ChronoUnit.HOURS).getEpochSecond() - 48 * HOUR_SECONDS;
+    long until = from + Duration.ofDays(14).toSeconds();
     List<Object> bookings = new ArrayList<>();
     for (int berth = 0; berth < terminal.berths(); berth++) {
       long start = from + random.nextInt(8) * HOUR_SECONDS;
-      while (start < until) {
-        int cranes = 1 + random.nextInt(CRANES_PER_BERTH);
-        long end = start + (4 + 6 * cranes + random.nextInt(10)) * HOUR_SECONDS;
-        int number = bookings.size();
-        int fleet = number + terminal.berths();
-        String vessel = LINES.get(fleet % LINES.size()) + " " + SHIPS.get(fleet % SHIPS.size());
+      for (int nth = 0; start < until; nth++) {
+        boolean closure = (nth + 4 * berth) % 11 == 7;
+        int cranes = closure ? random.nextInt(2) : 1 + random.nextInt(CRANES_PER_BERTH);
+        long end = start + (9 + 3 * cranes + random.nextInt(8)) * HOUR_SECONDS;
+        String note = random.nextInt(3) == 0 ? NOTES.get(random.nextInt(NOTES.size())) : "";
         var call =
             Map.of(
                 "id",
-                "c" + (number + 1),
+                terminal.name() + "-" + (bookings.size() + 1),
                 "vessel",
-                vessel,
+                closure ? "" : vessels.get(bookings.size()),
                 "berth",
                 "B" + (berth + 1),
                 "cranes",
-                names("C", berth * CRANES_PER_BERTH, cranes),
+                names("QC", berth * CRANES_PER_BERTH, cranes),
                 "start",
                 start,
                 "end",
                 end,
                 "note",
-                NOTES.get(random.nextInt(NOTES.size())));
+                closure ? CLOSURES.get(2 * cranes + random.nextInt(2)) : note);
         bookings.add(Map.of("op", "book", "call", call));
-        start = end + (2 + random.nextInt(12)) * HOUR_SECONDS;
+        start = end + (2 + random.nextInt(random.nextInt(4) == 0 ? 26 : 9)) * HOUR_SECONDS;
       }
     }
     return bookings;

@@ -19,6 +19,8 @@ import tessera.server.runtime.StartupException;
     description = "Runs a local cluster of five servers with demo boards, until Ctrl-C.",
     sortOptions = false)
 final class DevCommand implements Callable<Integer> {
+  static final Duration TOKEN_LIFE = Duration.ofDays(30);
+
   private static final Duration PATIENCE = Duration.ofMinutes(3);
 
   @Option(names = "--dir", description = "Where it keeps its state; ./.tessera.")
@@ -30,6 +32,15 @@ final class DevCommand implements Callable<Integer> {
   @Option(names = "--app", paramLabel = "FILE.jar", description = "Your own app; may be repeated.")
   List<Path> appJars = new ArrayList<>();
 
+  @Option(
+      names = "--no-colleagues",
+      description = "No pretend planners at work while a page is open.")
+  boolean noColleagues;
+
+  /** The launcher reads this one. */
+  @Option(names = "--no-page-build", description = "Does not build the page, and so needs no npm.")
+  boolean noPageBuild;
+
   @Override
   public Integer call() throws InterruptedException {
     Path home = dir.toAbsolutePath().normalize();
@@ -38,8 +49,11 @@ final class DevCommand implements Callable<Integer> {
       Runtime.getRuntime().addShutdownHook(new Thread(cluster::stop));
       System.err.println("Starting five servers...");
       cluster.start(DevApps.flags(home, appJars));
-      String token = TokenCommand.adminToken(cluster.secret(), "dev", Duration.ofDays(30));
+      String token = TokenCommand.adminToken(cluster.secret(), "dev", TOKEN_LIFE);
       prepare(cluster, token);
+      var colleagues = new Colleagues(!noColleagues);
+      colleagues.start(cluster);
+      new DevControls(cluster, colleagues).listen();
       introduce(cluster.servers(), token);
       cluster.reportExits();
       new CountDownLatch(1).await();
@@ -52,7 +66,7 @@ final class DevCommand implements Callable<Integer> {
   private static void prepare(DevCluster cluster, String token) throws InterruptedException {
     List<AdminClient> clients =
         cluster.servers().stream()
-            .map(server -> URI.create("http://" + server.address()))
+            .map(server -> URI.create(server.url()))
             .map(url -> new AdminClient(url, token, PATIENCE, why -> cluster.requireAlive()))
             .toList();
     clients.get(0).send("POST", "/v1/init", "");
@@ -62,7 +76,7 @@ final class DevCommand implements Callable<Integer> {
     DemoBoards.create(clients.get(0));
   }
 
-  private static void introduce(List<DevCluster.Server> servers, String token) {
+  private static void introduce(List<DevServer> servers, String token) {
     String url = "http://localhost:" + servers.get(0).port();
     var text = new StringBuilder();
     text.append(
@@ -77,14 +91,14 @@ final class DevCommand implements Callable<Integer> {
           TOKEN=%2$s
           curl -H "Authorization: Bearer $TOKEN" %1$s/v1/boards/%4$s
           curl -H "Authorization: Bearer $TOKEN" %1$s/v1/edits -d '{"client": "me", "n": 1,
-            "boards": {"%4$s": [{"op": "amend", "id": "c1", "set": {"note": "Pilot booked"}}]}}'
+            "boards": {"%4$s": [{"op": "amend", "id": "north-1", "set": {"note": "Pilot booked"}}]}}'
 
         Any server takes any request. Try kill -9 or kill -STOP on one, or wipe its folder
         while it is down; the line under it starts it again.
 
         """
             .formatted(url, token, String.join(", ", DemoBoards.ids()), DemoBoards.ids().get(0)));
-    for (DevCluster.Server server : servers) {
+    for (DevServer server : servers) {
       text.append(
           "  %s  pid %d  port %d  data %s  log %s%n      %s%n"
               .formatted(
@@ -95,6 +109,14 @@ final class DevCommand implements Callable<Integer> {
                   server.log().getFileName(),
                   server.restartLine()));
     }
+    text.append(
+        PageFolder.find().isPresent()
+            ? "\nOpen this in a window or two. Its fleet page kills, pauses, cuts off and wipes:\n\n  "
+                + url
+                + "/#token="
+                + token
+                + "\n"
+            : "\nThe planners' page is not built. That needs Node 20 and npm: ./tessera build\n");
     System.out.println(text.append("\nCtrl-C stops them all."));
   }
 }

@@ -18,6 +18,7 @@ import tessera.server.runtime.StartupException;
     description = "Keeps copies of shared boards identical across machines.",
     subcommands = {DevCommand.class, ServerCommand.class, InitCommand.class, TokenCommand.class},
     footer = {
+      "  build     Builds the server and the planners' page, which needs npm.",
       "Tools, each with its own --help:",
       "  bench     Measures a cluster under load.",
       "  simulate  Runs the protocol under simulated faults.",

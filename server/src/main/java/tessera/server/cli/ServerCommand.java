@@ -28,6 +28,7 @@ import tessera.server.auth.Secret;
 import tessera.server.auth.Tokens;
 import tessera.server.gateway.Gateway;
 import tessera.server.gateway.Names;
+import tessera.server.gateway.Page;
 import tessera.server.io.FileDisk;
 import tessera.server.runtime.DataFolder;
 import tessera.server.runtime.ProtocolThread;
@@ -85,10 +86,18 @@ final class ServerCommand implements Runnable {
   @Option(names = "--exit-with", paramLabel = "PID", description = "Ends when that process ends.")
   @Nullable Long parentPid;
 
+  /** These two are for {@code tessera dev} alone. */
+  @Option(names = "--dev-partition", hidden = true)
+  @Nullable Path devPartition;
+
+  @Option(names = "--dev-controls", hidden = true)
+  @Nullable String devControls;
+
   @Override
   public void run() {
     InetSocketAddress address = checkFlags();
     Secret secret = secretFile.read();
+    Page page = PageFolder.read(seeds, devControls);
     Thread.setDefaultUncaughtExceptionHandler((thread, bug) -> crash(bug));
     if (parentPid != null) {
       exitWith(parentPid);
@@ -96,7 +105,7 @@ final class ServerCommand implements Runnable {
     try (var folder = DataFolder.lock(data)) {
       var protocol = new ProtocolThread(address);
       // Clients are told "catching up" from here on, however long recovery takes.
-      try (var unused = new Gateway(address, gatewayThreads, new Tokens(secret), protocol)) {
+      try (var unused = new Gateway(address, gatewayThreads, new Tokens(secret), protocol, page)) {
         folder.claim(new ServerId(name), secret);
         protocol.run(recover(secret, protocol));
       }
@@ -141,7 +150,9 @@ final class ServerCommand implements Runnable {
     var node =
         new Node(
             config,
-            protocol.network(),
+            devPartition == null
+                ? protocol.network()
+                : new DevPartition(protocol.network(), devPartition, listen.port()),
             FileDisk.open(data, protocol::execute, ServerCommand::halt),
             new SplittableRandom(new SecureRandom().nextLong()),
             System.currentTimeMillis(),

@@ -32,12 +32,15 @@ public final class Gateway implements AutoCloseable {
 
   private final Shared shared = new Shared();
   private final Map<Executor, Desk> desks = new ConcurrentHashMap<>();
+  private final Page page;
   private final Tokens tokens;
   private final ServiceThread thread;
   private final EventLoopGroup loops;
   private final Channel listener;
 
-  public Gateway(InetSocketAddress address, int threads, Tokens tokens, ServiceThread thread) {
+  public Gateway(
+      InetSocketAddress address, int threads, Tokens tokens, ServiceThread thread, Page page) {
+    this.page = page;
     this.tokens = tokens;
     this.thread = thread;
     loops =
@@ -88,7 +91,7 @@ public final class Gateway implements AutoCloseable {
             new HttpResponseEncoder(),
             new HttpRequestDecoder(new HttpDecoderConfig().setMaxHeaderSize(MAX_HEADER_BYTES)),
             new HttpConnection(
-                new Routes(tokens, desk),
+                new Routes(tokens, desk, page),
                 shared.unsent.newAccount(),
                 () -> new WebSocketConnection(channel, tokens, desk, shared)));
   }

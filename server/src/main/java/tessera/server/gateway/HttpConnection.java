@@ -166,6 +166,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     serving = true;
     if (request.denial != null) {
       respond(context, request, Responses.of(request.denial));
+    } else if (CrossOrigin.isPreflight(request.head)) {
+      respond(context, request, CrossOrigin.preflight());
     } else if (isUpgrade(request.head)) {
       upgrade(context, request.head);
     } else {
@@ -175,6 +177,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void respond(ChannelHandlerContext context, Incoming request, FullHttpResponse response) {
+    CrossOrigin.allow(request.head, response);
     if (!request.keepAlive) {
       response.headers().set(CONNECTION, HttpHeaderValues.CLOSE);
     } else if (!request.head.protocolVersion().isKeepAliveDefault()) {

@@ -35,6 +35,7 @@ final class Routes {
   private static final String FRONT_PAGE =
       """
       This is a Tessera server. It keeps copies of shared boards identical across machines.
+      Once `./tessera build` has built the planners' page, it starts with that at /.
 
       Requests carry a token, which `./tessera dev` prints and `./tessera token` makes:
 
@@ -69,12 +70,14 @@ final class Routes {
           new Route(GET, "/healthz", Exchange::health),
           new Route(GET, "/readyz", Exchange::readiness),
           new Route(GET, WEBSOCKET_PATH, Exchange::notAnUpgrade),
-          new Route(GET, "/", Exchange::frontPage));
+          new Route(GET, "/(?:v1)?", Exchange::frontPage));
 
   private final Tokens tokens;
   private final Desk desk;
+  private final Page page;
 
-  Routes(Tokens tokens, Desk desk) {
+  Routes(Tokens tokens, Desk desk, Page page) {
+    this.page = page;
     this.tokens = tokens;
     this.desk = desk;
   }
@@ -99,6 +102,11 @@ final class Routes {
       throw Denial.malformed("a % in a URL must be followed by two hexadecimal digits");
     }
     HttpMethod method = head.method().equals(HEAD) ? GET : head.method();
+    FullHttpResponse file = method.equals(GET) ? page.serve(head, path) : null;
+    if (file != null) {
+      respond.accept(file);
+      return;
+    }
     List<String> allowed = new ArrayList<>();
     for (Route route : ROUTES) {
       Matcher match = route.path().matcher(path);
@@ -118,7 +126,7 @@ final class Routes {
     return Responses.invalid(
         HttpResponseStatus.NOT_FOUND,
         "no_such_route",
-        "there is nothing at " + Denial.quote(path) + "; GET / lists the routes");
+        "there is nothing at " + Denial.quote(path) + "; GET /v1 lists the routes");
   }
 
   private static FullHttpResponse wrongMethod(String path, List<String> allowed) {

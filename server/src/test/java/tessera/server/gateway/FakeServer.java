@@ -51,10 +51,16 @@ final class FakeServer implements Service, ServiceThread, AutoCloseable {
   private final List<Runnable> afterTurn = new ArrayList<>();
   private final Metrics metrics = new Metrics();
   private final Tokens tokens = new Tokens(new Secret(new byte[Secret.MIN_BYTES]));
-  private final Gateway gateway =
-      new Gateway(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1, tokens, this);
+  private final Gateway gateway;
 
   FakeServer() {
+    this(Page.NONE);
+  }
+
+  FakeServer(Page page) {
+    gateway =
+        new Gateway(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1, tokens, this, page);
     answerWith(new Answer.Confirmed(Map.of("north", 1L)));
   }
 

@@ -16,18 +16,22 @@ final class DevTest {
   void runsFiveServersOutlivesOneEndsThemAllAndRunsAgain(@TempDir(cleanup = ON_SUCCESS) Path dir)
       throws Exception {
     String hash;
-    try (var dev = Launch.in(dir, "dev", "--port=" + Cluster.freePort())) {
+    try (var dev = Launch.in(dir, "dev", "--no-page-build", "--port=" + Cluster.freePort())) {
       Http first = awaitWelcome(dev);
       List<ProcessHandle> servers = dev.process().children().toList();
       assertThat(servers).hasSize(5);
-      assertThat(first.insist("GET", "/v1/boards/north", "").json().at("/state/calls"))
+      assertThat(first.insist("GET", "/v1/boards/rotterdam-north", "").json().at("/state/calls"))
           .hasSizeGreaterThan(10);
 
       ProcessHandle.of(Long.parseLong(find("s2 +pid (\\d+)", dev))).orElseThrow().destroyForcibly();
       Await.until("dev says so", () -> dev.out().contains("s2 has stopped"));
       assertThat(first.insist("POST", "/v1/edits", find("(?s)-d '(.*?)'", dev)).field("status"))
           .isEqualTo("confirmed");
-      hash = first.insist("GET", "/v1/boards/north", "").field("hash");
+      hash = first.insist("GET", "/v1/boards/rotterdam-north", "").field("hash");
+
+      String kill = "/dev/servers/s3/kill";
+      assertThat(first.send("POST", kill, "").code()).as("a server has no controls").isEqualTo(404);
+      assertThat(new Http(first.port() + 5, "").send("POST", kill, "").code()).isEqualTo(401);
 
       dev.signal("TERM");
       dev.exitCode();
@@ -35,8 +39,8 @@ final class DevTest {
     }
 
     List<ProcessHandle> orphans;
-    try (var dev = Launch.in(dir, "dev")) {
-      assertThat(awaitWelcome(dev).insist("GET", "/v1/boards/north", "").field("hash"))
+    try (var dev = Launch.in(dir, "dev", "--no-page-build")) {
+      assertThat(awaitWelcome(dev).insist("GET", "/v1/boards/rotterdam-north", "").field("hash"))
           .isEqualTo(hash);
       orphans = dev.process().children().toList();
     }

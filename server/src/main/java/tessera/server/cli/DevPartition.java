@@ -1,0 +1,62 @@
+package tessera.server.cli;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import tessera.base.Address;
+import tessera.runtime.Network;
+
+/**
+ * A network partition that needs no root. {@code tessera dev} lists the ports of the far side in a
+ * file, and each of its servers drops what it would send across. Clients still reach both sides.
+ *
+ * <p>Only a server that was started with the file's name has this in its path, and nothing that
+ * arrives over a network can put it there.
+ */
+final class DevPartition implements Network {
+  private static final long POLL_MILLIS = 50;
+
+  private final Network real;
+  private final Path file;
+  private final int ownPort;
+  private volatile Set<Integer> farSide = Set.of();
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  DevPartition(Network real, Path file, int ownPort) {
+    this.real = real;
+    this.file = file;
+    this.ownPort = ownPort;
+    reread();
+    Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("partition", true))
+        .scheduleWithFixedDelay(this::reread, POLL_MILLIS, POLL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  static void write(Path file, Collection<Integer> farSide) throws IOException {
+    Path draft = Path.of(file + ".new");
+    Files.write(draft, farSide.stream().map(String::valueOf).toList());
+    Files.move(draft, file, ATOMIC_MOVE);
+  }
+
+  private void reread() {
+    try {
+      farSide = Set.copyOf(Files.readAllLines(file).stream().map(Integer::valueOf).toList());
+    } catch (IOException | NumberFormatException e) {
+      farSide = Set.of();
+    }
+  }
+
+  @Override
+  public void send(Address to, byte[] datagram) {
+    Set<Integer> far = farSide;
+    if (far.contains(ownPort) == far.contains(to.port())) {
+      real.send(to, datagram);
+    }
+  }
+}

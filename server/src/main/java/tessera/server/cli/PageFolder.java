@@ -1,0 +1,37 @@
+package tessera.server.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import tessera.base.Address;
+import tessera.server.gateway.Gateway;
+import tessera.server.gateway.Page;
+
+/** Where the launcher keeps the built page. A server without one is still a whole server. */
+final class PageFolder {
+  private PageFolder() {}
+
+  static Optional<Path> find() {
+    return Optional.ofNullable(System.getProperty("tessera.page"))
+        .map(Path::of)
+        .filter(Files::isDirectory);
+  }
+
+  /** The page falls back on the seeds: few enough to name in its security policy. */
+  static Page read(List<Address> seeds, @Nullable String devControls) {
+    Optional<Path> folder = find();
+    if (folder.isEmpty()) {
+      return Page.NONE;
+    }
+    try {
+      return Page.read(folder.get(), seeds.stream().map(Gateway::urlOf).toList(), devControls);
+    } catch (IOException e) {
+      LoggerFactory.getLogger("Server").warn("Serving no page: {}", e.toString());
+      return Page.NONE;
+    }
+  }
+}
