@@ -47,15 +47,17 @@ final class Routes {
         POST /v1/edits                 edit it
              /v1/ws                    all that, and watching, by WebSocket
         GET  /v1/cluster, /v1/placement, /v1/replicas, /metrics, /healthz, /readyz
+        GET  /v1/openapi.json          all the routes, described for tools
       """;
 
-  private record Route(HttpMethod method, Pattern path, Consumer<Exchange> action) {
+  record Route(HttpMethod method, Pattern path, Consumer<Exchange> action) {
     Route(HttpMethod method, String path, Consumer<Exchange> action) {
       this(method, Pattern.compile(path), action);
     }
   }
 
-  private static final List<Route> ROUTES =
+  /** Each is described in {@code openapi.json}. */
+  static final List<Route> ROUTES =
       List.of(
           new Route(POST, "/v1/edits", Exchange::edit),
           new Route(GET, "/v1/boards/([^/]*)", Exchange::read),
@@ -66,6 +68,7 @@ final class Routes {
           new Route(GET, "/v1/cluster", Exchange::cluster),
           new Route(GET, "/v1/placement", Exchange::placement),
           new Route(GET, "/v1/replicas", Exchange::replicas),
+          new Route(GET, "/v1/openapi.json", Exchange::describe),
           new Route(GET, "/metrics", Exchange::metrics),
           new Route(GET, "/healthz", Exchange::health),
           new Route(GET, "/readyz", Exchange::readiness),
@@ -140,7 +143,7 @@ final class Routes {
   }
 
   /** One request and its response. */
-  private final class Exchange {
+  final class Exchange {
     private final HttpRequest head;
     private final @Nullable String board;
     private final Map<String, List<String>> query;
@@ -220,6 +223,10 @@ final class Routes {
       inspect(
           service -> Prometheus.service(desk.thread().metrics()),
           text -> Responses.text(Prometheus.CONTENT_TYPE, text + Prometheus.process()));
+    }
+
+    void describe() {
+      respond.accept(OpenApi.response());
     }
 
     void health() {

@@ -1,0 +1,116 @@
+package tessera.server.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.server.testing.Await;
+import tessera.server.testing.Http;
+
+/** Calls every operation that a real server describes, and holds it to its own description. */
+@SuppressWarnings("NullAway.Init")
+class OpenApiTest {
+  private static final String BOARD = "{'app': 'json', 'replicas': 3, 'init': {'a': 1}}";
+  private static final String EDIT =
+      "{'client': 'c', 'n': %d, 'timeoutMs': 2000, 'boards': {'%s': [{'op': '%s', 'path': '/a'}]}}";
+
+  private Description description;
+  private Http admin;
+  private Http stranger;
+
+  @Test
+  void realAnswersAreAsDescribed(@TempDir Path dir) throws Exception {
+    try (var cluster = new Cluster(dir, 3)) {
+      for (Cluster.Server server : cluster.servers) {
+        server.start();
+      }
+      admin = cluster.server("s1").http;
+      stranger = new Http(admin.port(), "");
+      description = new Description(stranger.insist("GET", "/v1/openapi.json", "").json());
+
+      expect(503, "GET", "/readyz", "");
+      expect(2, "POST", "/v1/init", "");
+      useBoards();
+      lookInside();
+      makeMistakes(new Http(admin.port(), cluster.token("--subject=guest")));
+      loseTheMajority(cluster);
+
+      // A WebSocket has no answer to judge.
+      assertThat(description.neverSucceeded()).containsExactly("connect");
+      theJudgeCanSayNo();
+    }
+  }
+
+  private void useBoards() throws Exception {
+    expect(200, "GET", "/readyz", "");
+    expect(2, "PUT", "/v1/boards/doc?timeoutMs=60000", BOARD);
+    expect(200, "PUT", "/v1/boards/doc", BOARD);
+    expect(200, "POST", "/v1/edits", EDIT.formatted(1, "doc", "remove"));
+    expect(409, "POST", "/v1/edits", EDIT.formatted(2, "doc", "remove"));
+    expect(200, "GET", "/v1/boards/doc?atLeast=1", "");
+    expect(200, "GET", "/v1/boards/doc/history?after=0&limit=5", "");
+    expect(200, "POST", "/v1/reads", "{'boards': ['doc']}");
+  }
+
+  private void lookInside() throws Exception {
+    String paths = "/v1 /v1/openapi.json /v1/cluster /v1/placement /v1/replicas /metrics /healthz";
+    for (String path : paths.split(" ", -1)) {
+      expect(200, "GET", path, "");
+    }
+  }
+
+  private void makeMistakes(Http guest) throws Exception {
+    expect(409, "PUT", "/v1/boards/doc", "{'app': 'berth-plan'}");
+    expect(400, "PUT", "/v1/boards/other", "{'app': 'none'}");
+    expect(400, "POST", "/v1/edits", EDIT.formatted(3, "doc", "shred"));
+    expect(404, "POST", "/v1/edits", EDIT.formatted(4, "absent", "remove"));
+    expect(413, "POST", "/v1/edits", " ".repeat(300_000));
+    expect(404, "GET", "/v1/boards/absent", "");
+    expect(400, "GET", "/v1/ws", "");
+    assertThat(call(guest, "GET", "/v1/boards/doc", "")).isEqualTo(403);
+    assertThat(call(guest, "GET", "/v1/replicas", "")).isEqualTo(403);
+  }
+
+  /** Edits that come before the loss is noticed end as 504, which is judged on the way. */
+  private void loseTheMajority(Cluster cluster) throws Exception {
+    cluster.server("s2").kill();
+    cluster.server("s3").kill();
+    expect(503, "POST", "/v1/edits", EDIT.formatted(5, "doc", "remove"));
+    expect(503, "GET", "/v1/boards/doc", "");
+    expect(200, "GET", "/v1/replicas", "");
+  }
+
+  private void theJudgeCanSayNo() {
+    var wrongType = new Http.Response(200, "{\"status\": \"confirmed\", \"seqs\": {\"a\": \"1\"}}");
+    String edit = EDIT.formatted(1, "a", "remove");
+    assertThatThrownBy(() -> description.check("POST", "/v1/edits", edit, wrongType))
+        .hasMessageContaining("/seqs/a");
+    assertThatThrownBy(() -> description.check("GET", "/healthz", "", new Http.Response(418, "{}")))
+        .hasMessageContaining("the status is described");
+  }
+
+  /** Insists until the code, or with 2 any success, comes. It also tries without a token. */
+  private void expect(int code, String method, String url, String body) throws Exception {
+    Await.until(
+        method + " " + url + " gives " + code,
+        () -> {
+          int given = call(admin, method, url, body);
+          boolean isExpected = given == code || given / 100 == code;
+          assertThat(isExpected || given == 503 || given == 504).as("%s: %d", url, given).isTrue();
+          return isExpected;
+        });
+    if (code != 413) {
+      assertThat(call(stranger, method, url, body) == 401)
+          .as("%s needs a token", url)
+          .isEqualTo(description.needsToken(method, url));
+    }
+  }
+
+  private int call(Http http, String method, String url, String body) throws Exception {
+    Http.Response answer = http.send(method, url, body);
+    description.check(method, url, body, answer);
+    return answer.code();
+  }
+}
