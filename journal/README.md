@@ -25,6 +25,8 @@ Figures are of the code as it was when they were taken.
 - [exactly-once](exactly-once.md): when a board may forget an outcome.
 - [history](history.md): a note per applied edit, for history and watches.
 - [berth-plan](berth-plan.md): a draft laid over compact indexes.
+- [json-app](json-app.md): a hash that an edit can afford, and holds as locks on paths.
+- [apps-that-throw](apps-that-throw.md): undoing a user's half-made edit, and never mixing two versions.
 - [multi-board](multi-board.md): who drives an edit on several boards, and who remembers what.
 - [multi-board-model](multi-board-model.md): three things that its model says the code must get right.
 - [multi-board-review](multi-board-review.md): five faults that only reading the code found.

@@ -9,7 +9,7 @@ not for a `StackOverflowError`, which strikes at a different depth in each JVM.
 
 | option | |
 | --- | --- |
-| Copy the state before each edit | Measured below: ten to two hundred times an edit. |
+| Copy the state before each edit | Measured below: about ten to two hundred times an edit. |
 | Ask apps for immutable states, or for an undo | The undo is the same author's code, and fails in the same way. |
 | Reload the group's checkpoint and replay its log | Free until it is needed. But delivery would have to pause for the disk, and the checkpoint itself rests on `toJson` and `restore`, which may be what throws. Not built. |
 | **Keep an earlier JSON and the edits since** | One append per edit, and a new base when the edits reach four times its size. |
