@@ -63,7 +63,7 @@ final class Acknowledgements {
   }
 
   boolean owes(int seat) {
-    int sequencer = transcript.logged().sequencer();
+    int sequencer = transcript.sequencer();
     boolean listens = seat == sequencer || toldSynced[seat] < awaited[seat];
     return (listens && toldSynced[seat] < synced[seats.own()])
         || (sequencer == seats.own() && toldSafe[seat] < safe);
@@ -77,7 +77,7 @@ final class Acknowledgements {
 
   private void onSynced(long position) {
     synced[seats.own()] = position;
-    waker.wake();
+    waker.nudge();
   }
 
   private boolean isSyncedByQuorum(long position) {

@@ -89,7 +89,7 @@ final class Audit {
 
   /** Whether the last entry delivered is a call that this member testifies to. */
   boolean isAtCall() {
-    return callPosition != 0 && callPosition == transcript.delivered().position();
+    return callPosition != 0 && callPosition == transcript.deliveredPosition();
   }
 
   /** Whether it was taken at the latest call, and a majority has testified to its digest. */
@@ -104,7 +104,7 @@ final class Audit {
 
   /** The position that {@link #digest} is for, or 0 if it is not worth comparing with. */
   long comparablePosition() {
-    return isInDoubt() ? 0 : transcript.delivered().position();
+    return isInDoubt() ? 0 : transcript.deliveredPosition();
   }
 
   long digest() {
@@ -113,7 +113,7 @@ final class Audit {
 
   /** Keeps the nearest digest that is still ahead, or a member that lags would never reach one. */
   void onPeerDigest(long position, long digest) {
-    long delivered = transcript.delivered().position();
+    long delivered = transcript.deliveredPosition();
     if (position >= delivered
         && (peerPosition == 0 || peerPosition < delivered || position < peerPosition)) {
       peerPosition = position;
@@ -122,7 +122,7 @@ final class Audit {
   }
 
   void compare() {
-    if (peerPosition != 0 && peerPosition == transcript.delivered().position()) {
+    if (peerPosition != 0 && peerPosition == transcript.deliveredPosition()) {
       long position = peerPosition;
       peerPosition = 0;
       if (peerDigest == digest()) {
@@ -185,7 +185,7 @@ final class Audit {
 
   private void onCall(long position) {
     // A call that is replayed from the log, or met while catching up, was settled without us.
-    if (transcript.delivered().view().members().contains(peers.identity())) {
+    if (transcript.deliveredView().members().contains(peers.identity())) {
       callPosition = position;
       digestAtCall = digest();
       testimony.clear();

@@ -21,10 +21,14 @@ final class Candidacy {
   private static final long BACKOFF_NANOS = MILLISECONDS.toNanos(25);
   private static final int MAX_DOUBLINGS = 6;
 
-  /** The more it is trusted and the more it holds, the less it must fetch before it can lead. */
+  /**
+   * The more it is trusted and the more it holds, the less it must fetch before it can lead. The
+   * coordinator starts with the token, so one that flaps stands back.
+   */
   private static final Comparator<Peer> BEST_FIRST =
       Comparator.<Peer, Trust>comparing(peer -> peer.standing().witness().trust())
           .thenComparingLong(peer -> peer.standing().lastView())
+          .thenComparing(Peer::isSteady)
           .reversed()
           .thenComparingInt(Peer::rank);
 

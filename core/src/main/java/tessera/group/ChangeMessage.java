@@ -32,7 +32,7 @@ sealed interface ChangeMessage extends GroupMessage {
       return new Report(
           number,
           last,
-          transcript.delivered().view().number() == last.view(),
+          transcript.deliveredView().number() == last.view(),
           new QuorumRule.Witness(credentials.trust(), transcript.logged().hasMessages()),
           credentials.roster().epoch());
     }

@@ -104,7 +104,7 @@ final class Checkpoints {
 
   /** Whether {@link #give} has a snapshot at or beyond the position. */
   boolean reaches(long position) {
-    return position <= (audit.isVouchedFor() ? transcript.delivered().position() : lastPosition);
+    return position <= (audit.isVouchedFor() ? transcript.deliveredPosition() : lastPosition);
   }
 
   /** Gives a snapshot at or beyond the position, now or later; or nothing, and sees about one. */
@@ -138,7 +138,7 @@ final class Checkpoints {
 
   /** An earlier draft is of no use any more: only the latest call is judged. */
   private boolean hasCurrentDraft() {
-    return draft != null && draft.position() == transcript.delivered().position();
+    return draft != null && draft.position() == transcript.deliveredPosition();
   }
 
   private Snapshot snapshot() {

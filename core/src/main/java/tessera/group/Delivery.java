@@ -117,7 +117,7 @@ final class Delivery {
 
   private void deliver(Entry.Message message) {
     Multicast multicast = message.multicast();
-    Member sender = transcript.delivered().view().members().get(message.sender());
+    Member sender = transcript.deliveredView().members().get(message.sender());
     boolean isAwaited = sender.equals(site.self()) && outbox.onDelivered(multicast.seq());
     switch (multicast.audience()) {
       case APPLICATION -> {

@@ -19,11 +19,11 @@ final class Donor {
 
   void onFetch(Peer peer, TransferMessage.Fetch fetch) {
     peer.onFetch(fetch);
-    long delivered = transcript.delivered().position();
+    long delivered = transcript.deliveredPosition();
     boolean deliveredOnly = fetch.view() == TransferMessage.Fetch.DELIVERED;
     long through = deliveredOnly ? delivered : transcript.last();
     // The asker will drop what disagrees with our answer, so we must be on the very order it names.
-    if (!deliveredOnly && transcript.logged().view().number() != fetch.view()) {
+    if (!deliveredOnly && transcript.lastView() != fetch.view()) {
       peer.donate(fetch, List.of(new TransferMessage.Unavailable(fetch.id())));
     } else if (fetch.need() == Need.SNAPSHOT
         || !transcript.keeps(fetch.after() + 1)
@@ -47,7 +47,7 @@ final class Donor {
   }
 
   private boolean prefersSnapshot(long after) {
-    return transcript.delivered().position() - after > settings.longestTail()
+    return transcript.deliveredPosition() - after > settings.longestTail()
         && checkpoints.reaches(after + 1);
   }
 

@@ -120,8 +120,8 @@ final class Fetcher {
     var begun = new Transfer(donors.get(Math.floorMod(failures, donors.size())), view);
     transfer = begun;
     // Only what is delivered, or was logged in that very view, is sure to be in the donor's log.
-    boolean isOnView = transcript.logged().view().number() == view;
-    long after = isOnView && !needsSnapshot ? transcript.last() : transcript.delivered().position();
+    boolean isOnView = transcript.lastView() == view;
+    long after = isOnView && !needsSnapshot ? transcript.last() : transcript.deliveredPosition();
     request(begun, after, needsSnapshot);
   }
 
@@ -147,7 +147,7 @@ final class Fetcher {
     long position = 0;
     for (Entry entry : tail.entries()) {
       position = entry.position();
-      if (position > transcript.delivered().position() && !accept(entry, tail.delivered())) {
+      if (position > transcript.deliveredPosition() && !accept(entry, tail.delivered())) {
         fail();
         return;
       }
@@ -178,7 +178,7 @@ final class Fetcher {
 
   private void onSnapshot(Transfer current, Snapshot snapshot) {
     Point end = snapshot.prefix().end();
-    if (end.position() < transcript.delivered().position()) {
+    if (end.position() < transcript.deliveredPosition()) {
       fail();
       return;
     }

@@ -41,7 +41,7 @@ final class Flushing implements Phase {
   @Override
   public Phase step(Next next) {
     long number = start.viewNumber();
-    if (transcript.logged().view().number() == number) {
+    if (transcript.lastView() == number) {
       return next.work(start);
     }
     if (transcript.canAppend(start)) {

@@ -7,14 +7,15 @@ package tessera.group;
  * @param batchBytes the size of one piece of a transfer, or of one run of messages
  * @param longestTail a member further behind than this many entries is given a snapshot
  * @param unstableBytes the server's budget for entries kept in memory to be sent again
+ * @param busyEntries a group that orders this many in half a second is worth balancing
  */
 public record GroupSettings(
-    int checkpointBytes, int batchBytes, int longestTail, long unstableBytes) {
+    int checkpointBytes, int batchBytes, int longestTail, long unstableBytes, int busyEntries) {
   public static final GroupSettings DEFAULT =
-      new GroupSettings(64 << 10, 32 << 10, 20_000, 32 << 20);
+      new GroupSettings(64 << 10, 32 << 10, 20_000, 32 << 20, 100);
 
   /** So small that a short simulation reaches every limit. */
   public static GroupSettings small() {
-    return new GroupSettings(2 << 10, 512, 24, 8 << 10);
+    return new GroupSettings(2 << 10, 512, 24, 8 << 10, 3);
   }
 }

@@ -19,7 +19,10 @@ import tessera.runtime.Clock;
 /** All of one server's replicas, on its one set of links, one failure detector and one log. */
 public final class Groups {
   private static final int MAX_CATCH_UPS = 64;
-  private static final int MAX_STEPS_PER_FLUSH = 256;
+
+  // In routine steps.
+  private static final int FULL_STEP_WORK = 4;
+  private static final int MAX_WORK_PER_FLUSH = 1024;
 
   private final Links links;
   private final Clock clock;
@@ -54,7 +57,8 @@ public final class Groups {
             new GroupCounters(metrics),
             memory,
             new Permits(MAX_CATCH_UPS),
-            new Pace());
+            new Pace(),
+            new Balancer(settings.busyEntries(), liveness, clock, metrics));
     metrics.gauge(
         "group_unstable_bytes", "Messages held in memory to be logged or sent.", memory::used);
     metrics.gauge("replicas", "Groups that this server holds a replica of.", replicas::size);
@@ -112,11 +116,13 @@ public final class Groups {
    * heartbeat would be suspected in its turn, and so on round the fleet.
    */
   public boolean flush() {
-    for (int steps = 0; steps < MAX_STEPS_PER_FLUSH && wantsFlush(); steps++) {
+    for (int work = 0; work < MAX_WORK_PER_FLUSH && wantsFlush(); ) {
       if (awake.isEmpty()) {
         site.catchUps().wakeNext();
       }
-      awake.remove().step();
+      Waker next = awake.remove();
+      work += next.isDisturbed() ? FULL_STEP_WORK : 1;
+      next.step();
     }
     return !wantsFlush();
   }

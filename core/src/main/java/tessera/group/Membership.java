@@ -58,6 +58,9 @@ final class Membership implements Phase.Next {
 
   void step() {
     succession.step();
+    if (phase instanceof Working working) {
+      working.review();
+    }
     long latest = peers.latestWorkingView();
     if (latest > credentials.promise() && latest > Entry.ViewStart.FOUNDING_VIEW) {
       // A quorum has promised that view, so whatever this replica was doing is over.
@@ -129,7 +132,6 @@ final class Membership implements Phase.Next {
             phase.mood(),
             phase instanceof Working working ? working.start() : null,
             logged.view().number(),
-            new QuorumRule.Witness(credentials.trust(), logged.hasMessages()),
-            holdings.audit().isDisputed()));
+            new QuorumRule.Witness(credentials.trust(), logged.hasMessages())));
   }
 }

@@ -55,29 +55,32 @@ final class OrderedMulticast {
     }
   }
 
-  /** Logs whatever can be logged, and finds out what is safe. */
-  void beforeDelivery() {
-    invariant(
-        transcript.logged().view().number() == seats.viewNumber(),
-        "a member's log ends in its view");
-    boolean hasRoom = seats.peer(seats.own()).hasRoom();
+  /**
+   * Logs whatever can be logged, and finds out what is safe. Returns how much it ordered itself.
+   */
+  long beforeDelivery() {
+    invariant(transcript.lastView() == seats.viewNumber(), "a member's log ends in its view");
+    boolean hasRoom = seats.hasRoom();
     if (hasRoom) {
       assembler.assemble();
     }
     followToken();
     sequencer.dropStaleOffers();
+    long before = transcript.last();
     if (hasRoom && sequencer.holdsToken()) {
       while (sender.hasUnsent(seats.own())) {
         sequencer.onOffer(seats.own(), sender.take(seats.own()));
       }
       sequencer.orderOffers();
     }
+    long ordered = transcript.last() - before;
     noticeNewMessages();
     assembler.shed();
     if (hasRoom) {
       repair.step();
     }
     acknowledgements.step();
+    return ordered;
   }
 
   /** Lets reads through, and wakes the links to the members that are owed something. */
@@ -137,6 +140,10 @@ final class OrderedMulticast {
     return acknowledgements.syncedBy(seat);
   }
 
+  boolean holdsToken() {
+    return sequencer.holdsToken();
+  }
+
   void passToken(int taker) {
     sequencer.passToken(taker);
   }
@@ -146,10 +153,10 @@ final class OrderedMulticast {
   }
 
   private void followToken() {
-    Prefix logged = transcript.logged();
-    if (logged.tokenPosition() == tokenPosition) {
+    if (transcript.tokenPosition() == tokenPosition) {
       return;
     }
+    Prefix logged = transcript.logged();
     if (tokenPosition != 0) {
       // The passer may die before everyone has heard. Acknowledging a pass to all the members
       // shows those that missed it that there is something to fetch.

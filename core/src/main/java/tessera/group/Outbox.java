@@ -26,7 +26,7 @@ final class Outbox {
     var message = new Multicast(messages.last() + 1, audience, payload);
     messages.add(message);
     account(message.weight());
-    waker.wake();
+    waker.nudge();
     return message.seq();
   }
 

@@ -1,7 +1,5 @@
 package tessera.group;
 
-import static tessera.base.Invariants.invariant;
-
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 
@@ -26,18 +24,5 @@ record Prefix(long position, View view, int sequencer, long tokenPosition, boole
 
   Point end() {
     return new Point(view.number(), position);
-  }
-
-  Prefix plus(Entry entry) {
-    invariant(
-        entry.previous().equals(end()), "each entry follows the one that it was ordered after");
-    long next = entry.position();
-    if (entry instanceof Entry.ViewStart start) {
-      return new Prefix(next, start.view(), 0, next, hasMessages);
-    }
-    if (entry instanceof Entry.TokenPass pass) {
-      return new Prefix(next, view, pass.taker(), next, hasMessages);
-    }
-    return new Prefix(next, view, sequencer, tokenPosition, true);
   }
 }

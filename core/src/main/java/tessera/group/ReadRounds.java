@@ -77,7 +77,7 @@ final class ReadRounds {
   }
 
   private boolean isDeliveredFor(Vouched reads) {
-    long delivered = transcript.delivered().position();
+    long delivered = transcript.deliveredPosition();
     int mayHoldMore =
         seats.where(seat -> answeredRound[seat] < reads.round() || answeredLast[seat] > delivered);
     return reads.position() <= delivered || !seats.isMajority(mayHoldMore);

@@ -86,7 +86,7 @@ final class Replica implements Group {
     this.availability = new Availability(peers, audit, waker);
 
     delivery.recover();
-    credentials.witness(transcript.logged().view().number());
+    credentials.witness(transcript.lastView());
     ledger.onCheckpointWanted(checkpoints::onWantedByLog);
     waker.wake();
   }
@@ -114,7 +114,11 @@ final class Replica implements Group {
     if (from == null || !dispatch(from, message)) {
       site.counters().staleMessages.increment();
     }
-    waker.wake();
+    if (message instanceof ViewMessage) {
+      waker.nudge();
+    } else {
+      waker.wake();
+    }
   }
 
   /** What to tell a server that was a peer. Nothing, if it is one again. */
@@ -157,6 +161,31 @@ final class Replica implements Group {
     if (isDissolved) {
       return;
     }
+    Working working = membership.working();
+    if (!waker.takeDisturbance()
+        && status == Status.MEMBER
+        && working != null
+        && working.isRoutine()) {
+      routineStep(working);
+    } else {
+      fullStep();
+    }
+  }
+
+  private void routineStep(Working working) {
+    int landmarks = transcript.landmarks();
+    working.beforeDelivery();
+    delivery.step();
+    afterDelivery(working);
+    if (transcript.landmarks() != landmarks) {
+      waker.wake();
+    }
+    if (waker.isDisturbed() || barriers.latest() != 0) {
+      report(availability.assess(working.isDelivering()));
+    }
+  }
+
+  private void fullStep() {
     fetcher.step();
     membership.step();
     delivery.step();
@@ -167,13 +196,17 @@ final class Replica implements Group {
       return;
     }
     Working working = membership.working();
+    afterDelivery(working);
+    report(availability.assess(working != null && working.isDelivering()));
+  }
+
+  private void afterDelivery(@Nullable Working working) {
     long stable = Long.MAX_VALUE;
     if (working != null) {
       working.afterDelivery();
       stable = site.memory().isSpent() ? stable : working.stablePosition();
     }
     transcript.release(stable);
-    report(availability.assess(working != null && working.isDelivering()));
   }
 
   private void retire() {
@@ -253,7 +286,7 @@ final class Replica implements Group {
 
   @Override
   public View view() {
-    return transcript.delivered().view();
+    return transcript.deliveredView();
   }
 
   @Override

@@ -7,18 +7,29 @@ import java.util.Arrays;
 import java.util.function.IntPredicate;
 import tessera.base.Member;
 
-/** One view's members by seat, and the peers that they are reached through. */
+/**
+ * One view's members by seat, and the peers that they are reached through. How those stand is asked
+ * for every message, and changes seldom, so it is kept here as of the last {@link #review}.
+ */
 final class Seats {
   private final View view;
   private final Peer[] peers;
+  private final long viewNumber;
+  private final int majority;
   private final int own;
 
   // Sets of seats, a bit for each.
   private final int voters;
   private final int formerVoters;
+  private int restarted;
+  private int present;
+  private int listening;
+  private boolean hasRoom;
 
   Seats(View view, Peers roster) {
     this.view = view;
+    this.viewNumber = view.number();
+    this.majority = view.roster().majority();
     this.peers =
         view.members().stream()
             .map(member -> requireNonNull(roster.find(member.server())))
@@ -30,10 +41,27 @@ final class Seats {
     invariant(
         own >= 0 && canInstall(where(seat -> true)),
         "a view is a majority that includes its members");
+    review();
+  }
+
+  void review() {
+    restarted = where(this::hasRestarted);
+    present =
+        ~restarted
+            & where(
+                seat ->
+                    !peers[seat].isSuspected() && peers[seat].standing().promise() <= viewNumber);
+    listening = where(seat -> seat != own && peers[seat].standing().workingView() == viewNumber);
+    hasRoom = peers[own].hasRoom();
+  }
+
+  /** Whether this member's own disk has room. */
+  boolean hasRoom() {
+    return hasRoom;
   }
 
   long viewNumber() {
-    return view.number();
+    return viewNumber;
   }
 
   int count() {
@@ -41,12 +69,12 @@ final class Seats {
   }
 
   int majority() {
-    return view.roster().majority();
+    return majority;
   }
 
   /** False for a member that is here only to help install a roster without it. */
   boolean votes(int seat) {
-    return (voters >> seat & 1) != 0;
+    return contains(voters, seat);
   }
 
   /** The set of the seats that match. */
@@ -91,8 +119,8 @@ final class Seats {
   /** The seat of the peer's present incarnation, or -1. */
   int of(Peer peer) {
     for (int seat = 0; seat < peers.length; seat++) {
-      if (peers[seat].equals(peer)) {
-        return hasRestarted(seat) ? -1 : seat;
+      if (peer.equals(peers[seat])) {
+        return contains(restarted, seat) ? -1 : seat;
       }
     }
     return -1;
@@ -100,14 +128,16 @@ final class Seats {
 
   /** Whether the member may still be counted on: not suspected, restarted or wedged. */
   boolean isPresent(int seat) {
-    return !peers[seat].isSuspected()
-        && !hasRestarted(seat)
-        && peers[seat].standing().promise() <= view.number();
+    return contains(present, seat);
   }
 
   /** Whether another member has logged the view. What it is sent before that, it would drop. */
   boolean isListening(int seat) {
-    return seat != own && peers[seat].standing().workingView() == view.number();
+    return contains(listening, seat);
+  }
+
+  private static boolean contains(int seats, int seat) {
+    return (seats >> seat & 1) != 0;
   }
 
   private boolean hasRestarted(int seat) {

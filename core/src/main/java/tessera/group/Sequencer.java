@@ -31,7 +31,7 @@ final class Sequencer {
 
   /** Logging the pass is all that it takes, since a log has no gaps. */
   boolean holdsToken() {
-    return transcript.logged().sequencer() == seats.own();
+    return transcript.sequencer() == seats.own();
   }
 
   void onOffer(int sender, ViewMessage.Data data) {
@@ -41,7 +41,7 @@ final class Sequencer {
   /** Forgets the offers to turns that are over. Their senders will make them again. */
   void dropStaleOffers() {
     if (!offers.isEmpty()) {
-      long turn = transcript.logged().tokenPosition();
+      long turn = transcript.tokenPosition();
       offers.removeIf(offer -> offer.data().tokenPosition() < turn);
     }
   }
@@ -49,7 +49,7 @@ final class Sequencer {
   void orderOffers() {
     for (Offer offer = offers.poll(); offer != null; offer = offers.poll()) {
       invariant(
-          holdsToken() && offer.data().tokenPosition() == transcript.logged().tokenPosition(),
+          holdsToken() && offer.data().tokenPosition() == transcript.tokenPosition(),
           "a message is ordered only in the turn that it was offered to");
       for (Multicast message : offer.data().messages()) {
         order(

@@ -18,4 +18,5 @@ record Site(
     GroupCounters counters,
     MemoryBudget memory,
     Permits catchUps,
-    Pace optionalChanges) {}
+    Pace optionalChanges,
+    Balancer balancer) {}

@@ -12,7 +12,6 @@ import tessera.base.Encoder;
  * @param configuration the roster, and the next one that the replica has logged or intends
  * @param workingIn the view that the replica has logged and is not wedged in, if any
  * @param lastView the view of its last entry
- * @param isDisputed it has seen two digests differ, and does not yet know which is right
  */
 record Standing(
     Configuration configuration,
@@ -20,8 +19,7 @@ record Standing(
     Mood mood,
     Entry.@Nullable ViewStart workingIn,
     long lastView,
-    QuorumRule.Witness witness,
-    boolean isDisputed)
+    QuorumRule.Witness witness)
     implements GroupMessage {
   static final int TAG = 0;
 
@@ -68,8 +66,7 @@ record Standing(
         in.choice(MOODS),
         in.flag() && Entry.read(in) instanceof Entry.ViewStart start ? start : null,
         in.number(),
-        QuorumRule.Witness.read(in),
-        in.flag());
+        QuorumRule.Witness.read(in));
   }
 
   /** What is assumed of a replica that has not spoken yet. */
@@ -85,13 +82,7 @@ record Standing(
   private static Standing blank(
       Configuration configuration, long promise, Mood mood, long lastView) {
     return new Standing(
-        configuration,
-        promise,
-        mood,
-        null,
-        lastView,
-        new QuorumRule.Witness(Trust.NONE, true),
-        false);
+        configuration, promise, mood, null, lastView, new QuorumRule.Witness(Trust.NONE, true));
   }
 
   Roster roster() {
@@ -111,6 +102,5 @@ record Standing(
       workingIn.write(out);
     }
     witness.write(out.number(lastView));
-    out.flag(isDisputed);
   }
 }

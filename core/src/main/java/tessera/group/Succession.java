@@ -92,7 +92,7 @@ final class Succession {
   void step() {
     View logged = transcript.logged().view();
     learn(logged.configuration().installed());
-    learn(transcript.delivered().view().roster());
+    learn(transcript.deliveredView().roster());
     if (logged.number() != loggedView) {
       loggedView = logged.number();
       if (announced.next() != null || logged.configuration().next() != null) {
@@ -189,7 +189,7 @@ final class Succession {
             .map(Peer::standing)
             .anyMatch(
                 theirs ->
-                    theirs.lastView() > transcript.logged().view().number()
+                    theirs.lastView() > transcript.lastView()
                         && theirs.configuration().latest().epoch() == installed.epoch());
   }
 

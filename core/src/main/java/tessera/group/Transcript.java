@@ -26,8 +26,8 @@ final class Transcript {
   private final MemoryBudget memory;
   private final Counter suffixesDropped;
   private final Ring<Entry> entries = new Ring<>(1);
-  private Prefix delivered = Prefix.EMPTY;
-  private Prefix logged = Prefix.EMPTY;
+  private final Frontier delivered = new Frontier();
+  private final Frontier logged = new Frontier();
   private long safePosition;
   private long retainedAfter = Long.MAX_VALUE;
 
@@ -38,11 +38,38 @@ final class Transcript {
   }
 
   Prefix delivered() {
-    return delivered;
+    return delivered.prefix();
+  }
+
+  long deliveredPosition() {
+    return delivered.position();
+  }
+
+  View deliveredView() {
+    return delivered.view();
   }
 
   Prefix logged() {
-    return logged;
+    return logged.prefix();
+  }
+
+  long lastView() {
+    return logged.viewNumber();
+  }
+
+  /** The seat that holds the token after the last entry. */
+  int sequencer() {
+    return logged.sequencer();
+  }
+
+  /** The entry that gave it the token. */
+  long tokenPosition() {
+    return logged.tokenPosition();
+  }
+
+  /** Grows whenever more has changed in {@link #logged} than its position. */
+  int landmarks() {
+    return logged.landmarks();
   }
 
   long last() {
@@ -61,7 +88,7 @@ final class Transcript {
   boolean holds(Point point) {
     return point.position() > delivered.position()
         ? point.position() <= last() && entry(point.position()).viewNumber() == point.view()
-        : point.equals(delivered.end());
+        : point.equals(delivered().end());
   }
 
   /** Whether the entry follows a point in this log, and would displace nothing that is safe. */
@@ -101,7 +128,7 @@ final class Transcript {
   /** Counts the next safe entry as delivered. */
   Entry takeSafeEntry() {
     Entry entry = entry(delivered.position() + 1);
-    delivered = delivered.plus(entry);
+    delivered.advance(entry);
     return entry;
   }
 
@@ -213,7 +240,7 @@ final class Transcript {
   }
 
   private void add(Entry entry, long safeThrough) {
-    logged = logged.plus(entry);
+    logged.advance(entry);
     entries.add(entry);
     memory.add(entry.weight());
     markSafe(safeThrough);
@@ -225,9 +252,9 @@ final class Transcript {
     while (entries.last() >= position) {
       memory.add(-entries.removeLast().weight());
     }
-    logged = delivered;
+    logged.moveTo(delivered());
     while (last() < entries.last()) {
-      logged = logged.plus(entry(last() + 1));
+      logged.advance(entry(last() + 1));
     }
   }
 
@@ -236,14 +263,14 @@ final class Transcript {
     // Entries that continue the snapshot may have been acknowledged, so they stay. Any others
     // contradict what was delivered, and can never be safe.
     boolean continuesIt = holds(prefix.end());
-    delivered = prefix;
+    delivered.moveTo(prefix);
     if (continuesIt) {
       release(prefix.position());
     } else {
       invariant(safePosition <= prefix.position(), "a safe entry is never dropped");
       clearMemory();
       entries.startAt(prefix.position() + 1);
-      logged = prefix;
+      logged.moveTo(prefix);
     }
     markSafe(prefix.position());
   }

@@ -3,13 +3,20 @@ package tessera.group;
 import java.util.Collection;
 import tessera.runtime.Clock;
 
-/** Gets one replica its next step: in this turn, or when a deadline passes. */
+/**
+ * Gets one replica its next step: in this turn, or when a deadline passes.
+ *
+ * <p>Nearly all steps are for the traffic of a settled view, which cannot change who is in it. Such
+ * traffic only <em>nudges</em> the replica, and the step then leaves membership alone. Anything
+ * else <em>wakes</em> it, to look at everything.
+ */
 final class Waker {
   private final Clock clock;
   private final Collection<Waker> awake;
   private final Runnable step;
   private final Clock.Timer timer;
-  private boolean isAwake;
+  private boolean isQueued;
+  private boolean isDisturbed;
 
   Waker(Clock clock, Collection<Waker> awake, Runnable step) {
     this.clock = clock;
@@ -19,10 +26,26 @@ final class Waker {
   }
 
   void wake() {
-    if (!isAwake) {
-      isAwake = true;
+    isDisturbed = true;
+    nudge();
+  }
+
+  void nudge() {
+    if (!isQueued) {
+      isQueued = true;
       awake.add(this);
     }
+  }
+
+  boolean isDisturbed() {
+    return isDisturbed;
+  }
+
+  /** Whether the replica was woken since the last call, and not merely nudged. */
+  boolean takeDisturbance() {
+    boolean was = isDisturbed;
+    isDisturbed = false;
+    return was;
   }
 
   long nowNanos() {
@@ -39,7 +62,7 @@ final class Waker {
   }
 
   void step() {
-    isAwake = false;
+    isQueued = false;
     step.run();
   }
 }

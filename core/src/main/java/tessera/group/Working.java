@@ -13,8 +13,6 @@ import tessera.runtime.Clock;
  * members that are gone, changes the roster, and passes the token.
  */
 final class Working implements Phase {
-  /** A member this near to the end of the order can take the token without a pause. */
-  private static final int LEVEL_ENTRIES = 64;
 
   /** How long a new view is left alone by changes that can wait. */
   private static final long SETTLE_NANOS = MILLISECONDS.toNanos(250);
@@ -26,8 +24,11 @@ final class Working implements Phase {
   private final Candidacy candidacy;
   private final Site site;
   private final OrderedMulticast multicast;
+  private final Token token;
+  private final Balancer.Tally tally;
   private final long settledNanos;
   private long changeNanos = Clock.NEVER;
+  private boolean isRoutine;
 
   Working(Entry.ViewStart start, Holdings holdings, Candidacy candidacy, Site site) {
     this.start = start;
@@ -37,6 +38,8 @@ final class Working implements Phase {
     this.site = site;
     this.seats = new Seats(start.view(), peers);
     this.multicast = new OrderedMulticast(start.position(), seats, holdings, site);
+    this.token = new Token(seats, multicast, holdings, site);
+    this.tally = site.balancer().tally(token);
     this.settledNanos = holdings.waker().nowNanos() + SETTLE_NANOS;
     invariant(holdings.credentials().promise() <= start.viewNumber(), "a promise is kept");
     holdings.credentials().onFlushed(start.viewNumber());
@@ -48,14 +51,14 @@ final class Working implements Phase {
 
   /** Whether it has delivered the view, and is not left behind in it by a full disk. */
   boolean isDelivering() {
-    return holdings.transcript().delivered().position() >= start.position()
+    return holdings.transcript().deliveredPosition() >= start.position()
         && (peers.self().hasRoom() || !multicast.isBehind());
   }
 
   /** False if the message does not belong to this view. */
   boolean onMessage(Peer from, ViewMessage message) {
     int seat = seats.of(from);
-    if (seat < 0 || message.view() != start.viewNumber()) {
+    if (seat < 0 || message.view() != seats.viewNumber()) {
       return false;
     }
     multicast.onMessage(seat, message);
@@ -65,6 +68,23 @@ final class Working implements Phase {
   @Nullable ViewMessage poll(Peer to) {
     int seat = seats.of(to);
     return seat < 0 ? null : multicast.poll(seat);
+  }
+
+  /** Whether the last full step left nothing open that the view's own traffic could settle. */
+  boolean isRoutine() {
+    return isRoutine;
+  }
+
+  /** Takes up what has changed in the peers. It must come before a full step. */
+  void review() {
+    seats.review();
+  }
+
+  void beforeDelivery() {
+    long ordered = multicast.beforeDelivery();
+    if (ordered > 0) {
+      tally.add(ordered);
+    }
   }
 
   void afterDelivery() {
@@ -77,12 +97,13 @@ final class Working implements Phase {
 
   @Override
   public Phase step(Next next) {
+    isRoutine = false;
     if (start.view().roster().epoch() < peers.roster().epoch()) {
       // Only a later view can have brought that roster in.
       holdings.credentials().witness(start.viewNumber() + 1);
       return next.seek();
     }
-    multicast.beforeDelivery();
+    beforeDelivery();
     if (holdings.audit().hasDiverged() && holdings.fetcher().isIdle()) {
       holdings
           .fetcher()
@@ -100,6 +121,7 @@ final class Working implements Phase {
     }
     candidacy.onInstalled();
     if (mood != Standing.Mood.SEQUENCING) {
+      isRoutine = peers.self().hasRoom();
       return this;
     }
     if (start.view().roster().epoch() == peers.roster().epoch() && isChangeDue()) {
@@ -110,13 +132,13 @@ final class Working implements Phase {
         return successor == null ? next.coordinate(invited) : next.reconfigure(invited, successor);
       }
     }
-    passTokenIfDue();
+    isRoutine = token.step() && peers.self().hasRoom();
     return this;
   }
 
   @Override
   public Standing.Mood mood() {
-    int sequencer = holdings.transcript().logged().sequencer();
+    int sequencer = holdings.transcript().sequencer();
     if (!seats.isPresent(seats.own()) || !seats.isPresent(sequencer)) {
       return Standing.Mood.SEEKING;
     }
@@ -146,7 +168,7 @@ final class Working implements Phase {
 
   /** A taker whose disk has filled since the pass cannot log it, and so cannot pass it on. */
   private boolean isTokenStranded(int taker) {
-    long passPosition = holdings.transcript().logged().tokenPosition();
+    long passPosition = holdings.transcript().tokenPosition();
     return passPosition > start.position()
         && !seats.peer(taker).hasRoom()
         && multicast.syncedBy(taker) < passPosition;
@@ -192,35 +214,5 @@ final class Working implements Phase {
       }
     }
     return dueRoster() != null;
-  }
-
-  /** The token goes home when home has been steady, and away from a full disk or a leaver. */
-  private void passTokenIfDue() {
-    for (Peer peer : peers.all()) {
-      boolean isDue =
-          !peers.self().hasRoom()
-              || holdings.succession().isLeaving(peers.self())
-              || (peer.rank() == 0 && peer.isSteady());
-      if (isDue && canTakeToken(peer)) {
-        multicast.passToken(seats.of(peer));
-        site.counters().tokensPassed.increment();
-        holdings.waker().wake();
-        return;
-      }
-    }
-  }
-
-  private boolean canTakeToken(Peer peer) {
-    int seat = seats.of(peer);
-    Prefix logged = holdings.transcript().logged();
-    return seat >= 0
-        && seats.isListening(seat)
-        && seats.votes(seat)
-        && !holdings.succession().isLeaving(peer)
-        && peer.isAlive()
-        && peer.hasRoom()
-        && peer.standing().mood() == Standing.Mood.CONTENT
-        && multicast.syncedBy(seat)
-            >= Math.max(logged.tokenPosition(), logged.position() - LEVEL_ENTRIES);
   }
 }

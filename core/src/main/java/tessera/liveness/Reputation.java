@@ -12,8 +12,14 @@ final class Reputation {
   /** How long a server with no recent flap must be alive to be steady. */
   static final long STEADY_AFTER_NANOS = SECONDS.toNanos(1);
 
-  /** Caps that time at 64 s. */
-  private static final int MAX_FLAPS = 6;
+  /**
+   * And one with a single flap. A server that pauses every few seconds must not get there in
+   * between.
+   */
+  static final long STEADY_AFTER_FLAP_NANOS = SECONDS.toNanos(10);
+
+  /** That time doubles with each flap, up to 80 s. */
+  private static final int MAX_FLAPS = 4;
 
   /** Each stretch of unbroken life this long makes up for one flap. */
   private static final long FORGIVE_NANOS = SECONDS.toNanos(60);
@@ -67,7 +73,10 @@ final class Reputation {
       become(Verdict.ALIVE, nowNanos);
       return true;
     }
-    boolean settles = !steady && nowNanos - sinceNanos >= STEADY_AFTER_NANOS << flaps;
+    boolean settles =
+        !steady
+            && nowNanos - sinceNanos
+                >= (flaps == 0 ? STEADY_AFTER_NANOS : STEADY_AFTER_FLAP_NANOS << (flaps - 1));
     steady |= settles;
     return settles;
   }

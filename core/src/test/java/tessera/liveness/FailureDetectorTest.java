@@ -215,11 +215,11 @@ final class FailureDetectorTest {
       flap();
       waits.add(secondsUntilSteady());
     }
-    assertThat(waits).containsExactly(2L, 4L, 8L, 16L, 32L, 64L, 64L);
+    assertThat(waits).containsExactly(10L, 20L, 40L, 80L, 80L, 80L, 80L);
 
     network.runMillis(360_000);
     flap();
-    assertThat(secondsUntilSteady()).isEqualTo(2);
+    assertThat(secondsUntilSteady()).isEqualTo(10);
   }
 
   @Test

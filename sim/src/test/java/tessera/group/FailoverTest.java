@@ -181,9 +181,26 @@ final class FailoverTest extends Story {
     IntStream.range(0, 3).forEach(unused -> pauseBriefly(D));
 
     assertThat(count(VIEWS_PROPOSED)).isEqualTo(views);
+    fleet.runFor(ofSeconds(76)); // Four flaps, so 10 s doubled three times.
     assertThat(count(TOKENS_PASSED)).isZero();
-    assertThat(timeOf(() -> fleet.runUntil(() -> board.hasSequencer(D))))
-        .isBetween(ofSeconds(12), ofSeconds(16));
+    assertThat(timeOf(() -> fleet.runUntil(() -> board.hasSequencer(D)))).isLessThan(ofSeconds(4));
+    recover();
+  }
+
+  @Test
+  void pausesOfThreeSecondsInTenCostOneViewChangeToLeaveAndOneToReturn() {
+    begin(THREE);
+    long views = count(VIEWS_PROPOSED);
+
+    for (int pause = 0; pause < 12; pause++) {
+      fleet.pause(D);
+      fleet.runFor(ofSeconds(3));
+      fleet.resume(D);
+      fleet.runFor(ofSeconds(7));
+      confirmVia(D);
+    }
+
+    assertThat(count(VIEWS_PROPOSED) - views).isEqualTo(2);
     recover();
   }
 

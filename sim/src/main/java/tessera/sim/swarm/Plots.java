@@ -62,15 +62,15 @@ final class Plots {
   }
 
   /**
-   * Restarts the token's home, which gets it back two seconds later. By then the wires are slow and
+   * Restarts the token's home, which gets it back ten seconds later. By then the wires are slow and
    * the clients busy, so that the pass falls among messages that are ordered but not delivered.
    */
   static void busyHandover(Stage stage, SimulatedServer victim) {
     List<ServerId> roster = stage.boardOf(victim).roster();
-    stage.interlude(2_300 * MILLIS);
+    stage.interlude(10_300 * MILLIS);
     stage.fleet.restart(roster.get(0));
     stage.later(
-        1_900 * MILLIS,
+        9_900 * MILLIS,
         () -> {
           for (ServerId from : roster) {
             for (ServerId to : stage.others(stage.fleet.server(from))) {
@@ -78,7 +78,7 @@ final class Plots {
             }
           }
         });
-    for (long millis = 1_950; millis <= 2_100; millis += 30) {
+    for (long millis = 9_950; millis <= 10_100; millis += 30) {
       stage.later(millis * MILLIS, stage.workload::burst);
     }
   }

@@ -66,6 +66,10 @@ record Swarm(
     }
     boolean tampering = !intricate && dice.oneIn(10);
     boolean roughStart = !tampering && dice.oneIn(8);
+    List<Fault> faults = faults(dice, intricate, tampering);
+    if (faults.equals(List.of(Fault.BUSY_HANDOVER))) {
+      durationNanos += 10 * SECONDS; // A restarted server waits that long for its tokens.
+    }
     return new Swarm(
         new Layout(
             servers, dice.oneIn(4) ? dice.between(3, Math.min(5, servers)) : 3, !dice.oneIn(3)),
@@ -76,7 +80,7 @@ record Swarm(
         durationNanos / dice.scaled(30, MOST_REQUESTS),
         0,
         dice.oneIn(2) ? Weather.CALM : weather(dice, 0.1),
-        faults(dice, intricate, tampering),
+        faults,
         dice.some(dice.between(0, 3), List.of(Cue.values())),
         faultGapNanos,
         longestOutageNanos,

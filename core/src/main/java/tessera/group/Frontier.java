@@ -1,0 +1,70 @@
+package tessera.group;
+
+import static tessera.base.Invariants.invariant;
+
+/**
+ * A {@link Prefix} that moves along a group's order. It changes in place, since an object that each
+ * edit left behind in a long-lived replica would have to be copied at every collection.
+ */
+final class Frontier {
+  private long position;
+  private View view = View.NONE;
+  private long viewNumber;
+  private int sequencer;
+  private long tokenPosition;
+  private boolean hasMessages;
+  private int landmarks;
+
+  Prefix prefix() {
+    return new Prefix(position, view, sequencer, tokenPosition, hasMessages);
+  }
+
+  long position() {
+    return position;
+  }
+
+  View view() {
+    return view;
+  }
+
+  long viewNumber() {
+    return viewNumber;
+  }
+
+  int sequencer() {
+    return sequencer;
+  }
+
+  long tokenPosition() {
+    return tokenPosition;
+  }
+
+  /** How often more than the position has changed. */
+  int landmarks() {
+    return landmarks;
+  }
+
+  void advance(Entry entry) {
+    invariant(
+        entry.previous().equals(new Point(viewNumber, position)),
+        "each entry follows the one that it was ordered after");
+    position++;
+    if (entry instanceof Entry.ViewStart start) {
+      moveTo(new Prefix(position, start.view(), 0, position, hasMessages));
+    } else if (entry instanceof Entry.TokenPass pass) {
+      moveTo(new Prefix(position, view, pass.taker(), position, hasMessages));
+    } else if (!hasMessages) {
+      moveTo(new Prefix(position, view, sequencer, tokenPosition, true));
+    }
+  }
+
+  void moveTo(Prefix prefix) {
+    position = prefix.position();
+    view = prefix.view();
+    viewNumber = view.number();
+    sequencer = prefix.sequencer();
+    tokenPosition = prefix.tokenPosition();
+    hasMessages = prefix.hasMessages();
+    landmarks++;
+  }
+}

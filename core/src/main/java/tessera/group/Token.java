@@ -1,0 +1,108 @@
+package tessera.group;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tessera.base.ServerId;
+
+/**
+ * Decides whether a sequencer keeps the ordering token, and to whom it goes if not.
+ *
+ * <p>It leaves a server that is full or leaving. Otherwise a quiet group's token belongs at home,
+ * on the roster's first server, and a busy one's wherever the {@link Balancer} finds room for it.
+ */
+final class Token implements Balancer.Burden {
+  /** A member this near to the end of the order can take the token without a pause. */
+  private static final int LEVEL_ENTRIES = 256;
+
+  /** Long enough for the balancer to find out whether a token that has just come is busy. */
+  private static final long TRIAL_NANOS = 3 * Balancer.WINDOW_NANOS;
+
+  /** So that a lull does not send a busy token home and back. */
+  private static final long STAY_NANOS = SECONDS.toNanos(5);
+
+  private final Seats seats;
+  private final OrderedMulticast multicast;
+  private final Holdings holdings;
+  private final Site site;
+
+  private long turn;
+  private long stayUntilNanos;
+  private @Nullable Peer lighter;
+
+  Token(Seats seats, OrderedMulticast multicast, Holdings holdings, Site site) {
+    this.seats = seats;
+    this.multicast = multicast;
+    this.holdings = holdings;
+    this.site = site;
+  }
+
+  /** For its holder. False while it waits for a member to catch up and take it. */
+  boolean step() {
+    Waker waker = holdings.waker();
+    long tokenPosition = holdings.transcript().tokenPosition();
+    if (turn != tokenPosition) {
+      turn = tokenPosition;
+      stayUntilNanos = waker.nowNanos() + TRIAL_NANOS;
+      lighter = null;
+    }
+    Peer self = holdings.peers().self();
+    boolean mustGo = !self.hasRoom() || holdings.succession().isLeaving(self);
+    boolean isSettled = true;
+    for (Peer peer : holdings.peers().all()) {
+      if (isFit(peer)
+          && (mustGo
+              || peer.equals(lighter)
+              || (peer.rank() == 0 && peer.isSteady() && waker.isPast(stayUntilNanos)))) {
+        if (isLevel(peer)) {
+          multicast.passToken(seats.of(peer));
+          site.counters().tokensPassed.increment();
+          waker.wake();
+          return false;
+        }
+        isSettled = false;
+      }
+    }
+    return isSettled;
+  }
+
+  @Override
+  public List<ServerId> onBusy() {
+    stayUntilNanos = holdings.waker().nowNanos() + STAY_NANOS;
+    lighter = null;
+    if (holdings.peers().self().standing().workingView() != seats.viewNumber()
+        || !multicast.holdsToken()) {
+      return List.of();
+    }
+    return holdings
+        .peers()
+        .othersAlive(peer -> isFit(peer) && peer.isSteady() && isLevel(peer))
+        .stream()
+        .map(Peer::server)
+        .toList();
+  }
+
+  @Override
+  public void moveTo(ServerId taker) {
+    lighter = holdings.peers().find(taker);
+    holdings.waker().wake();
+  }
+
+  private boolean isFit(Peer peer) {
+    int seat = seats.of(peer);
+    return seat >= 0
+        && seats.isListening(seat)
+        && seats.votes(seat)
+        && peer.isAlive()
+        && peer.hasRoom()
+        && peer.standing().mood() == Standing.Mood.CONTENT
+        && !holdings.succession().isLeaving(peer);
+  }
+
+  private boolean isLevel(Peer peer) {
+    Transcript transcript = holdings.transcript();
+    return multicast.syncedBy(seats.of(peer))
+        >= Math.max(transcript.tokenPosition(), transcript.last() - LEVEL_ENTRIES);
+  }
+}
