@@ -38,7 +38,7 @@ The view change's own model takes 12.4 million states for three members, three v
 edit. We did not try it with a fourth. This one takes that model's result as given, that Recheck makes
 reports simultaneous, and makes a view change one step. A log is one small number, gossip is
 folded away, and a bad disk's history is chosen only when it reports. The same bounds with four
-servers and any changes of roster take 16.1 million states.
+servers and any changes of roster take 17.3 million states.
 
 ## What it taught
 
@@ -48,10 +48,20 @@ disk but no edit. They needed both. A view that is cut wrongly must still be log
 both rosters, and a bad disk supplies the missing member. So a simulator that
 changes rosters without spoiling disks in the same run should not be expected to find them.
 
-**A newcomer that erases too early is harmless from three to four**, in the searches that we ran:
-two majorities of four share two servers. From four to five it loses a confirmed edit with no fault at
-all. The newcomer acknowledges the edit, erases its log, and learns the joint view again. That
-names its incarnation, so it is proven, and a proven majority of the five lacks the edit.
+**A newcomer that erases too early is only a lost disk that nobody counts.** It did no harm from three
+to four, nor from four to five with one bad disk. It takes two more bad disks of the five to lose an
+edit. But erasing a log does not end the server's incarnation. In a first version, where logging any
+view proved an empty replica, it lost an edit with no fault at all: the newcomer acknowledged the edit,
+erased its log, and was proven by learning the joint view again. The code proves a replica only
+when it starts work in a view, and the tombstone's promise keeps it out of the old ones.
+
+**The code lets a newcomer go sooner than the first design did**, once a later view has kept the
+roster (`Succession.wasPassedOver`). The model now does that too, and it holds.
+
+**A report need not be up to date with its own log.** The code learns a view's roster a step after
+logging it. As a variant, logging teaches nothing and entries are lost. But with a coordinator that gives
+up when the cut's view shows it a later roster, as ours does, even that held (four servers, three
+view changes, an edit and a bad disk; 17.1 million states, run once by hand).
 
 **Only the old half of the joint majority was ever needed.** Installing by the new roster alone loses
 entries. Installing by the old roster alone held with four servers (three view changes and a bad disk,

@@ -178,8 +178,10 @@ inline onViewRecord(n) {
 #endif
   my.follows = (my.follows < n -> NO_VIEW : my.follows);
   promised = promised | ((n == views) << me);
-  notIntact = notIntact & ~only(me); /* Any view may name the incarnation of one that erased itself. */
-  bad = bad & ~only(me)
+  if
+  :: my.follows == n -> notIntact = notIntact & ~only(me); bad = bad & ~only(me)
+  :: else
+  fi
 }
 
 /* One write towards `source`: drops a conflicting suffix, or else logs the next entry. */
@@ -387,10 +389,15 @@ proctype Coordinator() {
 /* ---- Leaving --------------------------------------------------------------------------------- */
 
 #define myLastView view[lastViewOf(my.log)]
+
+/* Some later view has kept the roster, so this server's last one was never installed. */
+#define keeps(n, e) (n <= views && n > lastViewOf(my.log) && view[(n <= views -> n : 0)].epoch <= e)
+#define wasPassedOver(e) (keeps(2, e) || keeps(3, e) || keeps(4, e) || keeps(5, e))
+
 #ifdef NEWCOMER_ERASES_EARLY
 #define isAwaited(e) false
 #else
-#define isAwaited(e) (myLastView.epoch > e && has(myLastView.roster, me))
+#define isAwaited(e) (myLastView.epoch > e && has(myLastView.roster, me) && !wasPassedOver(e))
 #endif
 
 /* Gossip: it hears that the roster of epoch e is installed. Raising its promise ends its part in any view. */
