@@ -40,6 +40,11 @@ reports simultaneous, and makes a view change one step. A log is one small numbe
 folded away, and a bad disk's history is chosen only when it reports. The same bounds with four
 servers and any changes of roster take 17.3 million states.
 
+Two deeper bitstate searches were run once, before views could name servers that had not reported. Each
+was stopped after 8 minutes, far from its end, with no error: five servers, five view changes, two
+edits and two bad disks (133 million states), and four servers, five view changes, one edit and two bad
+disks (156 million).
+
 ## What it taught
 
 **Most broken variants survive a small search.** `JUDGE_BY_UNINSTALLED`, `SECOND_CHANGE_EARLY` and

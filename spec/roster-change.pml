@@ -50,7 +50,8 @@
 typedef Server {
   unsigned log : 11;
   unsigned knows : 3;   /* the epoch of the latest roster that it knows to be installed */
-  unsigned follows : 3  /* the view that names it, until it promises more */
+  unsigned follows : 3; /* the view that names it, until it promises more */
+  unsigned past : 3     /* it can join no view up to this one, by its promise or its incarnation */
 }
 
 typedef View {
@@ -110,9 +111,18 @@ inline witness(what, condition) {
   assert(!witnessed)
 }
 
+/* With -DLATE_JOINERS a view also names servers that did not report, and they join it at any time. */
+#ifdef LATE_JOINERS
+#define mayJoin(m, n) (server[m].past < n && n <= views)
+#define pass(m, n) server[m].past = (n > server[m].past -> n : server[m].past)
+#else
+#define mayJoin(m, n) false
+#define pass(m, n) skip
+#endif
+
 inline findFollowers(n) {
   set = 0;
-  for (j : 0 .. SERVERS - 1) { set = set | ((server[j].follows == n) << j) }
+  for (j : 0 .. SERVERS - 1) { set = set | ((server[j].follows == n || mayJoin(j, n)) << j) }
 }
 
 /* Any server may now deliver this much of view n's log, and the rosters in it. */
@@ -177,6 +187,7 @@ inline onViewRecord(n) {
   my.knows = (view[n].base > my.knows -> view[n].base : my.knows);
 #endif
   my.follows = (my.follows < n -> NO_VIEW : my.follows);
+  pass(me, n - 1);
   promised = promised | ((n == views) << me);
   if
   :: my.follows == n -> notIntact = notIntact & ~only(me); bad = bad & ~only(me)
@@ -242,6 +253,14 @@ inline work() {
     :: else
     fi;
     tidy()
+  }
+}
+
+inline join() {
+  atomic {
+    mayJoin(me, views) ->
+    select (late : my.past + 1 .. views);
+    d_step { my.follows = late; pass(me, late); late = 0; tidy() }
   }
 }
 
@@ -356,7 +375,10 @@ inline startView() {
   promised = reporters;
   set = 0;
   for (i : 0 .. SERVERS - 1) {
-    server[i].follows = (has(reporters, i) -> views : server[i].follows);
+    if
+    :: has(reporters, i) -> server[i].follows = views; pass(i, views)
+    :: else
+    fi;
     set = set | ((has(reporters, i) && server[i].log == cut) << i)
   }
   witness(GUEST_SETS_CUT, set != 0 && (set & rosterAt[base]) == 0);
@@ -458,6 +480,7 @@ inline goBad(looksIntact) {
       notIntact = (notIntact & ~only(me)) | ((!looksIntact) << me);
       promised = promised & ~only(me);
       my.log = 0; my.knows = 0; my.follows = NO_VIEW;
+      pass(me, views);
       tidy()
     :: else
     fi;
@@ -477,8 +500,12 @@ inline retire() {
 }
 
 proctype Member(byte me) {
+  byte late;
   do
   :: work()
+#ifdef LATE_JOINERS
+  :: join()
+#endif
   :: d_step { !has(bad, me) && !isPrefix(safe, my.log) -> fetchFrom(safe); tidy() } /* Learn in the background. */
   :: erase(0)
   :: erase(1)
