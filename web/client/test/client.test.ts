@@ -1,0 +1,368 @@
+import { beforeEach, describe, expect, test, vi } from "vitest";
+import type { Board, Client, Edit } from "../src/index.ts";
+import {
+  amend,
+  berthPlan,
+  book,
+  cancel,
+  type Plan,
+  type PlanOp,
+} from "../src/models/berth-plan/index.ts";
+import { json } from "../src/models/json/index.ts";
+import { type Fate, type ModelCluster, SERVERS } from "./support/model-cluster.ts";
+import { ModelDisk, World } from "./support/world.ts";
+
+type Quay = Board<Plan, PlanOp>;
+
+const AURORA = { id: "aurora", berth: "B1", cranes: ["C1"], start: 0, end: 10 };
+const BOREAS = { id: "boreas", berth: "B2", cranes: ["C1"], start: 5, end: 15 };
+
+let world: World;
+let cluster: ModelCluster;
+let ines: Client;
+let north: Quay;
+
+beforeEach(async () => {
+  world = new World();
+  cluster = world.cluster;
+  for (const id of ["north", "south"]) {
+    cluster.create(id, berthPlan, { berths: ["B1", "B2"], cranes: ["C1"], calls: {} });
+  }
+  ines = await world.connect("ines");
+  north = await open(ines);
+});
+
+async function open(client: Client, id = "north"): Promise<Quay> {
+  const board = client.open(id, berthPlan);
+  await world.run(20);
+  return board;
+}
+
+async function outcomeOf(edit: Edit) {
+  await world.until(() => edit.state.status !== "pending");
+  await world.run(20);
+  return edit.state;
+}
+
+function shown(board: Quay, id = "aurora") {
+  const call = board.current().state.calls.get(id);
+  if (call === undefined) throw new Error(`${id} is not shown`);
+  return call;
+}
+
+function script(...fates: Fate[]): void {
+  cluster.fate = () => fates.shift() ?? "served";
+}
+
+function setAll(health: Parameters<ModelCluster["set"]>[1]): void {
+  for (const server of SERVERS) cluster.set(server, health);
+}
+
+describe("an optimistic edit", () => {
+  test("shows at once, and stays between its answer and its event", async () => {
+    cluster.watchLagMillis = 1_000;
+    const edit = north.edit(book(AURORA));
+    expect(shown(north).version).toBe(-edit.id);
+    expect(north.current().agreed.calls.size).toBe(0);
+
+    expect(await outcomeOf(edit)).toEqual({ status: "confirmed", seqs: { north: 1 } });
+    expect(north.current().seq).toBe(0);
+    expect(shown(north).version).toBe(1);
+
+    await world.run(1_000);
+    expect(north.current()).toMatchObject({ seq: 1, pending: [] });
+  });
+
+  test("gives way to one that was ordered first, and says what it hit", async () => {
+    const omar = await open(await world.connect("omar"));
+    cluster.fate = ({ boards }) =>
+      JSON.stringify(boards).includes("boreas") ? "refused" : "served";
+    const loser = north.edit(book(BOREAS));
+    await outcomeOf(omar.edit(book(AURORA)));
+
+    const hit = [
+      { kind: "call", id: "aurora" },
+      { kind: "crane", id: "C1" },
+    ];
+    expect([...north.current().state.calls.keys()]).toEqual(["aurora"]);
+    expect(north.current().pending).toMatchObject([{ conflict: { reason: "overlap", hit } }]);
+    script();
+    expect(await outcomeOf(loser)).toMatchObject({ status: "rejected", board: "north", hit });
+  });
+
+  test("may be guarded by the version of one that is still pending, or just was", async () => {
+    north.edit(book(AURORA));
+    north.edit(amend(shown(north), { end: 11 }));
+    const grabbed = shown(north);
+    await world.run(100);
+
+    expect(north.check(amend(grabbed, { end: 12 }))).toBeUndefined();
+    await outcomeOf(north.edit(amend(grabbed, { end: 12 })));
+    expect(cluster.board("north").events).toMatchObject([
+      { seq: 1 },
+      { ops: [{ ifVersion: 1 }] },
+      { ops: [{ ifVersion: 2 }] },
+    ]);
+  });
+
+  test("is rejected unsent if the one that it builds on was", async () => {
+    const omar = await open(await world.connect("omar"));
+    cluster.watchLagMillis = 1_000;
+    await outcomeOf(omar.edit(book({ ...AURORA, vessel: "Omar's" })));
+    north.edit(book(AURORA));
+    const follower = north.edit(cancel(shown(north)));
+
+    expect(await outcomeOf(follower)).toMatchObject({ status: "rejected", reason: "changed" });
+    expect(cluster.requests("edit")).toHaveLength(2);
+  });
+
+  test("is undone and redone, in a row and across boards, around another's change", async () => {
+    const south = await open(ines, "south");
+    const omar = await open(await world.connect("omar"));
+    const booking = north.edit(book(AURORA));
+    const drag = north.edit(amend(shown(north), { start: 2 }));
+    await world.run(100);
+    await outcomeOf(omar.edit(amend(shown(omar), { note: "Omar's" })));
+    const move = ines.edit(north.part(cancel(shown(north))), south.part(book(shown(north))));
+
+    ines.undo(move);
+    const undone = ines.undo(drag);
+    expect(await outcomeOf(undone)).toMatchObject({ status: "confirmed" });
+    expect(shown(omar)).toMatchObject({ start: 0, note: "Omar's" });
+    expect(south.current().state.calls.size).toBe(0);
+    await outcomeOf(ines.undo(undone));
+    expect(shown(omar).start).toBe(2);
+    expect(ines.undo(booking).state).toMatchObject({ status: "rejected", reason: "changed" });
+  });
+});
+
+describe("resending", () => {
+  test("keeps the name while in doubt, and takes a new one after `held`", async () => {
+    script("lost", "refused", "held", "served");
+    await outcomeOf(north.edit(book(AURORA)));
+    const attempts = cluster.requests("edit").map(({ n, settled }) => [n, settled]);
+    expect(attempts).toEqual([
+      [1, 0],
+      [1, 0],
+      [1, 0],
+      [2, 1],
+    ]);
+  });
+
+  test("gives up on an edit that was only refused, but never on one in doubt", async () => {
+    cluster.fate = ({ n }) =>
+      n === 2 && cluster.requests("edit").at(-2)?.n === 1 ? "lost" : "refused";
+    const refused = north.edit(book(AURORA));
+    const doubtful = north.edit(book(BOREAS));
+    await world.run(200_000);
+    expect([refused.state.status, doubtful.state.status]).toEqual(["failed", "pending"]);
+  });
+
+  test.each([
+    ["unanswered", { status: "confirmed", seqs: { south: 4 } }],
+    ["lost", { status: "failed", reason: "expired" }],
+  ] as const)("an edit that was %s, and has expired, is looked up", async (fate, outcome) => {
+    const omar = await world.connect("omar");
+    for (const id of ["B3", "B4", "B5"]) {
+      await outcomeOf(omar.edit({ board: "south", ops: [{ op: "equip", addBerths: [id] }] }));
+    }
+    cluster.fate = () => {
+      setAll("dead");
+      return fate;
+    };
+    const edit = ines.edit({ board: "south", ops: [book(AURORA)] });
+    await world.run(400_000);
+    script();
+    setAll("up");
+    expect(await outcomeOf(edit)).toMatchObject(outcome);
+  });
+
+  test("goes on after a reload, with the versions that later edits wait for", async () => {
+    const disk = new ModelDisk(world);
+    const before = await world.connect("ines", { store: disk.open() });
+    const board = await open(before);
+    cluster.watchLagMillis = 1_000;
+    cluster.fate = () => {
+      world.after(0, () => before.close());
+      return "unanswered";
+    };
+    board.edit(book(AURORA));
+    board.edit(amend(shown(board), { end: 11 }));
+    await world.run(100);
+
+    script();
+    const after = await world.connect("ines", { store: disk.open() });
+    const restored = after.unanswered.current();
+    await world.run(2_000);
+    expect(restored.map((edit) => edit.state.status)).toEqual(["confirmed", "confirmed"]);
+    expect(shown(north)).toMatchObject({ end: 11, version: 2 });
+  });
+
+  test("follows `try`, unless that server can't be reached", async () => {
+    const servers = async (sequencer: "s2" | "s3") => {
+      cluster.sequencer = sequencer;
+      cluster.received.length = 0;
+      for (const id of [1, 2, 3])
+        await outcomeOf(north.edit({ op: "equip", addBerths: [sequencer + id] }));
+      return cluster.requests("edit").map((request) => request.server);
+    };
+    cluster.set("s3", "dead");
+    expect(await servers("s3")).toEqual(["s1", "s1", "s1"]);
+    expect(await servers("s2")).toEqual(["s1", "s2", "s2"]);
+  });
+});
+
+describe("a live copy", () => {
+  test("leaves a silent server without ever going read-only", async () => {
+    const readOnly: boolean[] = [];
+    north.subscribe(() => readOnly.push(north.current().readOnly));
+    expect(north.current().server?.name).toBe("s1");
+    cluster.set("s1", "paused");
+    await world.run(2_000);
+    expect(north.current().server?.name).toMatch(/s2|s3/);
+    expect(new Set(readOnly)).toEqual(new Set([false]));
+  });
+
+  test.each([
+    ["cut off", "no_majority"],
+    ["dead", "unreachable"],
+  ] as const)(
+    "is read-only while all servers are %s, and finds one that is not",
+    async (how, reason) => {
+      setAll(how);
+      await world.run(3_000);
+      expect(north.current()).toMatchObject({
+        readOnly: true,
+        status: { kind: "stalled", reason },
+      });
+      expect(north.edit(book(AURORA)).state).toMatchObject({
+        status: "failed",
+        reason: "read_only",
+      });
+
+      cluster.set("s3", "up");
+      await world.run(10_000);
+      expect(north.current()).toMatchObject({ readOnly: false, server: { name: "s3" } });
+    },
+  );
+
+  test("says so when its hash is not the server's, and takes a fresh snapshot", async () => {
+    const omar = await world.connect("omar");
+    cluster.tamper = (message) => {
+      if (message.type !== "edit") return message;
+      return { ...message, ops: [book({ ...AURORA, note: "a flipped bit" })] };
+    };
+    omar.edit({ board: "north", ops: [book(AURORA)] });
+    while (north.current().seq < 1) await world.run(0.5);
+    expect(north.current()).toMatchObject({ readOnly: true, status: { kind: "diverged", seq: 1 } });
+
+    await world.run(100);
+    const { hash } = cluster.board("north").snapshot();
+    expect(north.current()).toMatchObject({ readOnly: false, mismatches: 1, hash });
+    expect(shown(north).note).toBe("");
+  });
+
+  test("does not flood the servers if no snapshot ever has its hash", async () => {
+    ines.open("south", json);
+    await world.run(60_000);
+    expect(cluster.requests("read").length).toBeLessThan(15);
+  });
+
+  test("fails for good on a board that does not exist, or is of another app", async () => {
+    cluster.create("notes", json, {});
+    const reasons = ["west", "notes"].map((id) =>
+      ines
+        .open(id, berthPlan)
+        .ready()
+        .catch((error) => error.reason),
+    );
+    await world.run(100);
+    expect(await Promise.all(reasons)).toEqual(["no_such_board", "wrong_model"]);
+  });
+
+  test("tells of a burst once a frame, and keeps what did not change", async () => {
+    await outcomeOf(north.edit(book(AURORA)));
+    const [before, listener] = [north.current(), vi.fn()];
+    north.subscribe(listener);
+    for (let n = 1; n <= 500; n++) {
+      const ops = [book({ id: `c${n}`, berth: "B2", start: n, end: n + 1 })];
+      cluster
+        .board("north")
+        .apply({ board: "north", subject: "omar", client: "o", n, ops, with: [] });
+    }
+    cluster.set("s1", "up");
+    await world.run(100);
+
+    expect(listener).toHaveBeenCalledOnce();
+    expect([before.state.calls.size, north.current().state.calls.size]).toEqual([1, 501]);
+    expect(shown(north)).toBe(before.state.calls.get("aurora"));
+    expect(north.current().recent).toHaveLength(200);
+  });
+
+  test("is shared until its last user has closed it", async () => {
+    const second = await open(ines);
+    north.close();
+    north.close();
+    expect(second.current().status.kind).toBe("live");
+    second.close();
+    await world.run(20);
+    expect([cluster.requests("watch").length, cluster.requests("unwatch").length]).toEqual([1, 1]);
+  });
+});
+
+describe("presence", () => {
+  test("sends nothing until used, and then only the latest of a burst", async () => {
+    const omar = await open(await world.connect("omar"));
+    await world.run(10_000);
+    expect(cluster.requests("presence")).toEqual([]);
+
+    for (let x = 1; x <= 1_000; x++) {
+      north.announce({ x });
+      await world.run(1);
+    }
+    await world.run(100);
+    expect(cluster.requests("presence").length).toBeLessThanOrEqual(22);
+    expect(omar.peers.current()).toMatchObject([{ subject: "ines", data: { x: 1_000 } }]);
+  });
+
+  test("outlasts a failover, and expires if a leave is lost", async () => {
+    const omar = await open(await world.connect("omar"));
+    omar.peers.subscribe(() => {});
+    north.announce("here");
+    cluster.set("s1", "dead");
+    await world.run(20_000);
+    expect(omar.peers.current()).toHaveLength(1);
+    ines.close();
+    await world.run(8_100);
+    expect(omar.peers.current()).toEqual([]);
+  });
+});
+
+describe("a token", () => {
+  test("is renewed before it expires, on the same connection, through a failure of its source", async () => {
+    const token = vi.fn(async () => world.token("omar", 60_000));
+    const omar = await world.connect("omar", { token });
+    await open(omar);
+    token.mockRejectedValueOnce(new Error("offline"));
+    cluster.received.length = 0;
+    await world.run(100_000);
+
+    expect(token).toHaveBeenCalledTimes(4);
+    expect(cluster.requests("hello")).toHaveLength(2);
+    expect(cluster.requests("watch")).toEqual([]);
+    expect(omar.connection.current().unauthorized).toBeUndefined();
+  });
+
+  test("that is turned down is replaced, but never by another user's", async () => {
+    let next = world.token("omar", -1);
+    const omar = await world.connect("omar", { token: () => next });
+    next = world.token("mallory");
+    const edit = omar.edit({ board: "north", ops: [book(AURORA)] });
+    await world.run(5_000);
+    expect(omar.connection.current().unauthorized).toBeDefined();
+    expect(cluster.requests("edit")).toEqual([]);
+
+    next = world.token("omar");
+    expect(await outcomeOf(edit)).toMatchObject({ status: "confirmed" });
+  });
+});

@@ -1,0 +1,41 @@
+import "fake-indexeddb/auto";
+import { expect, test } from "vitest";
+import { indexedDbStore } from "../src/index.ts";
+
+const edit = (id: number) => ({ id, parts: [{ board: "north", ops: [id] }] });
+
+async function load(session: Map<string, string>, subject = "ines") {
+  const store = indexedDbStore("test", {
+    getItem: (key) => session.get(key) ?? null,
+    setItem: (key, value) => session.set(key, value),
+  });
+  return { store, edits: await store.load(subject) };
+}
+
+test("a tab's edits outlast any number of reloads, and are no other tab's or user's", async () => {
+  const tab = new Map<string, string>();
+  const { store } = await load(tab);
+  const named = { ...edit(2), name: { client: "c", n: 1, at: 5, after: [0] } };
+  await Promise.all([
+    store.write([edit(1), edit(2), edit(3)], []),
+    store.write([named], [1]),
+    store.write([], [3]),
+  ]);
+
+  expect((await load(new Map())).edits).toEqual([]);
+  expect((await load(tab, "omar")).edits).toEqual([]);
+  await load(tab);
+  expect((await load(tab)).edits).toEqual([named]);
+});
+
+test("a duplicated tab takes over the edits, and the first may go on with new ones only", async () => {
+  const tab = new Map<string, string>();
+  const { store } = await load(tab);
+  await store.write([edit(1)], []);
+
+  expect((await load(new Map(tab))).edits).toEqual([edit(1)]);
+  await expect(store.write([edit(1)], [])).rejects.toThrow("taken over");
+  await expect(store.write([], [1])).rejects.toThrow("taken over");
+  await store.write([edit(2)], []);
+  expect((await load(tab)).edits).toEqual([edit(2)]);
+});

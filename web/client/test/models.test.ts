@@ -1,0 +1,130 @@
+import { readFileSync } from "node:fs";
+import { createRequire } from "node:module";
+import fc from "fast-check";
+import jsonPatch from "fast-json-patch";
+import { describe, expect, test } from "vitest";
+import type { Model } from "../src/index.ts";
+import { berthPlan, type Plan } from "../src/models/berth-plan/index.ts";
+import { type Json, json, type PatchOp } from "../src/models/json/index.ts";
+import { DOCUMENT, patches, planOps, QUAY } from "./support/arbitraries.ts";
+
+const planJson = (plan: Plan) => ({ ...plan, calls: Object.fromEntries(plan.calls) });
+
+test.each([
+  ["berth-plan", berthPlan],
+  ["json", json],
+])("the hashes of %s are those in docs/hashes.md", (app, model) => {
+  const page = readFileSync(new URL("../../../docs/hashes.md", import.meta.url), "utf8");
+  const section = page.split(/^## /m).find((text) => text.startsWith(`\`${app}\``)) ?? "";
+  const vectors = [...section.matchAll(/^\| `(.*)` \| `([0-9a-f]{32})` \|$/gm)];
+  expect(vectors.length).toBeGreaterThan(5);
+  for (const [, state = "", hash] of vectors) {
+    expect(model.load(JSON.parse(state)).hash(), state).toBe(hash);
+  }
+});
+
+function laws<State, Op>(
+  model: Model<State, Op>,
+  init: unknown,
+  edits: fc.Arbitrary<Op[]>,
+  toJson: (state: State) => unknown,
+  essence: (state: State) => unknown,
+): void {
+  const stories = fc.array(fc.tuple(edits, fc.boolean()), { maxLength: 60, size: "max" });
+  const text = (state: State) => JSON.stringify(toJson(state));
+
+  test("the running hash is that of the state, and no state that was handed out changes", () => {
+    fc.assert(
+      fc.property(stories, (story) => {
+        const [judge, copy] = [model.load(init), model.load(init)];
+        const handedOut: [State, string][] = [];
+        for (const [seq, [ops, looks]] of story.entries()) {
+          // Checking hands the state out too, so another copy does it.
+          if (judge.check(ops)) continue;
+          judge.apply(ops, seq);
+          copy.apply(ops, seq);
+          expect(copy.hash()).toBe(model.load(JSON.parse(text(judge.state()))).hash());
+          if (looks) handedOut.push([copy.state(), text(copy.state())]);
+        }
+        for (const [state, asItWas] of handedOut) expect(text(state)).toBe(asItWas);
+      }),
+    );
+  });
+
+  test("undoing every edit, last first, passes back through every state", () => {
+    fc.assert(
+      fc.property(stories, (story) => {
+        const copy = model.load(init);
+        const stack = story.flatMap(([ops], seq) => {
+          if (copy.check(ops)) return [];
+          const entry = { before: copy.state(), inverse: copy.inverse(ops) };
+          copy.apply(ops, seq);
+          return entry;
+        });
+        for (const [index, { before, inverse }] of stack.reverse().entries()) {
+          const ops = inverse(copy.state()) as Op[];
+          expect(copy.check(ops)).toBeUndefined();
+          copy.apply(ops, 100 + index);
+          expect(essence(copy.state())).toEqual(essence(before));
+        }
+      }),
+    );
+  });
+}
+
+describe("a berth plan", () => {
+  laws(berthPlan, QUAY, planOps, planJson, ({ berths, cranes, calls }) => [
+    new Set(berths),
+    new Set(cranes),
+    new Set([...calls.values()].map((call) => ({ ...call, version: 0 }))),
+  ]);
+});
+
+describe("a JSON document", () => {
+  const same = (state: Json) => state;
+  laws(json, DOCUMENT, patches(["a", "0", "1", "-", "~/", "__proto__"]), same, (state) =>
+    json.load(structuredClone(state)).hash(),
+  );
+
+  test("is patched as fast-json-patch does it", () => {
+    fc.assert(
+      fc.property(
+        fc.array(patches(["a", "b", "0", "1", "2"]), { maxLength: 60, size: "max" }),
+        (story) => {
+          const copy = json.load(DOCUMENT);
+          let expected: unknown = DOCUMENT;
+          for (const ops of story) {
+            if (copy.check(ops)) continue;
+            copy.apply(ops, 0);
+            expected = jsonPatch.applyPatch(
+              expected,
+              structuredClone(ops),
+              false,
+              false,
+            ).newDocument;
+          }
+          expect(copy.state()).toEqual(expected);
+        },
+      ),
+    );
+  });
+
+  test("gives every result in json-patch-test-suite", () => {
+    type Case = { doc: Json; patch: PatchOp[]; expected?: Json; disabled?: boolean };
+    const cases: Case[] = ["tests", "spec_tests"]
+      .flatMap((name) => createRequire(import.meta.url)(`json-patch-test-suite/${name}.json`))
+      .filter((it) => "expected" in it && !it.disabled);
+    expect(cases.length).toBeGreaterThan(50);
+    for (const { doc, patch, expected } of cases) {
+      const copy = json.load(doc);
+      copy.apply(patch, 1);
+      expect(copy.state()).toEqual(expected);
+    }
+  });
+
+  test("is not undone over another's change", () => {
+    const copy = json.load({ title: "a" });
+    const inverse = copy.inverse([{ op: "replace", path: "/title", value: "b" }]);
+    expect(inverse({ title: "c" })).toMatchObject({ reason: "changed", hit: [{ id: "/title" }] });
+  });
+});

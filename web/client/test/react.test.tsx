@@ -1,0 +1,74 @@
+// @vitest-environment happy-dom
+import { act, StrictMode } from "react";
+import { createRoot } from "react-dom/client";
+import { expect, test } from "vitest";
+import { Quay } from "../examples/ships.tsx";
+import type { Board } from "../src/index.ts";
+import { berthPlan, book, type Plan, type PlanOp } from "../src/models/berth-plan/index.ts";
+import { TesseraProvider, useHistory } from "../src/react.ts";
+import { QUAY } from "./support/arbitraries.ts";
+import { World } from "./support/world.ts";
+
+Object.assign(globalThis, { IS_REACT_ACT_ENVIRONMENT: true });
+
+const booking = (n: number) =>
+  book({ id: `c${n}`, vessel: `V${n}`, berth: "B1", start: n, end: n + 1 });
+
+async function setUp() {
+  const world = new World();
+  world.cluster.create("north", berthPlan, QUAY);
+  const client = await world.connect("ines");
+  const page = document.createElement("div");
+  const run = (millis: number) => act(() => world.run(millis));
+  return { world, client, page, root: createRoot(page), run };
+}
+
+test("the tutorial's component follows a board, edits it, and lets go of it", async () => {
+  const { world, client, page, root, run } = await setUp();
+  await act(async () =>
+    root.render(
+      <StrictMode>
+        <TesseraProvider client={client}>
+          <Quay id="north" />
+        </TesseraProvider>
+      </StrictMode>,
+    ),
+  );
+  world.cluster.fate = () => "refused";
+  client.edit({ board: "north", ops: [booking(1)] });
+  await run(100);
+  expect(page.textContent).toBe("V1 (pending)");
+
+  world.cluster.fate = () => "served";
+  await run(1_000);
+  expect(page.textContent).toBe("V1");
+  page.querySelector("button")?.click();
+  await run(100);
+  expect([page.textContent, world.cluster.board("north").seq]).toEqual(["", 2]);
+
+  await act(async () => root.unmount());
+  await run(100);
+  expect(world.cluster.requests("unwatch")).toHaveLength(world.cluster.requests("watch").length);
+});
+
+test("a history joins what was fetched to what has come since", async () => {
+  const { client, page, root, run } = await setUp();
+  for (const n of [1, 2]) client.edit({ board: "north", ops: [booking(n)] });
+  await run(100);
+  const History = ({ board }: { board: Board<Plan, PlanOp> }) =>
+    useHistory(board, 3)
+      .map((edit) => edit.seq)
+      .join();
+  const board = client.open("north", berthPlan);
+  await run(100);
+  await act(async () => root.render(<History board={board} />));
+
+  for (const [n, text] of [
+    [3, "3,2,1"],
+    [4, "4,3,2"],
+  ] as const) {
+    board.edit(booking(n));
+    await run(100);
+    expect(page.textContent).toBe(text);
+  }
+});

@@ -1,0 +1,108 @@
+import { type ChildProcess, execFile, spawn } from "node:child_process";
+import { randomInt, randomUUID } from "node:crypto";
+import { createSocket } from "node:dgram";
+import { once } from "node:events";
+import { mkdtemp, rm, writeFile } from "node:fs/promises";
+import { createServer } from "node:net";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
+import { expect, vi } from "vitest";
+
+const LAUNCHER = fileURLToPath(new URL("../../../../tessera", import.meta.url));
+/** Short-lived servers on few cores never repay the optimising compiler. */
+const env = { ...process.env, TESSERA_JAVA_OPTS: "-XX:TieredStopAtLevel=1 -Xmx512m" };
+
+export function eventually<T>(check: () => T | Promise<T>): Promise<T> {
+  return vi.waitFor(check, { timeout: 60_000, interval: 20 });
+}
+
+/** Real server processes, named s1, s2 and so on. The first three are the seeds. */
+export class Cluster {
+  adminToken = "";
+  readonly #dir: string;
+  readonly #addresses = new Map<string, string>();
+  readonly #processes = new Map<string, ChildProcess>();
+
+  static async found(size: number): Promise<Cluster> {
+    const cluster = new Cluster(await mkdtemp(join(tmpdir(), "tessera-client-")));
+    await writeFile(join(cluster.#dir, "secret"), randomUUID());
+    // This also builds the server, if need be.
+    cluster.adminToken = await cluster.token("root", "--admin");
+    for (let i = 1; i <= size; i++)
+      cluster.#addresses.set(`s${i}`, `127.0.0.1:${await freePort()}`);
+    const ready = [...cluster.#addresses.keys()].map((name) => cluster.start(name));
+    await Promise.all([cluster.#run("init", `--url=${cluster.url("s1")}`), ...ready]);
+    return cluster;
+  }
+
+  private constructor(dir: string) {
+    this.#dir = dir;
+  }
+
+  url(name: string): string {
+    return `http://${this.#addresses.get(name)}`;
+  }
+
+  token(subject: string, ...flags: string[]): Promise<string> {
+    return this.#run("token", `--subject=${subject}`, ...flags);
+  }
+
+  async create(board: string, app: string, init: unknown, servers = ["s1", "s2", "s3"]) {
+    const headers = { Authorization: `Bearer ${this.adminToken}` };
+    const request = { method: "PUT", headers, body: JSON.stringify({ app, init, servers }) };
+    await eventually(async () => {
+      expect((await fetch(`${this.url("s1")}/v1/boards/${board}`, request)).ok).toBe(true);
+    });
+  }
+
+  async start(name: string): Promise<void> {
+    const options = [
+      `--name=${name}`,
+      `--listen=${this.#addresses.get(name)}`,
+      `--data=${join(this.#dir, name)}`,
+      `--seeds=${[...this.#addresses.values()].slice(0, 3).join()}`,
+      `--secret-file=${join(this.#dir, "secret")}`,
+      `--exit-with=${process.pid}`,
+    ];
+    const stdio = ["ignore", "ignore", "inherit"] as const;
+    this.#processes.set(name, spawn(LAUNCHER, ["server", ...options], { env, stdio: [...stdio] }));
+    await eventually(async () => expect((await fetch(`${this.url(name)}/readyz`)).ok).toBe(true));
+  }
+
+  signal(name: string, signal: "SIGSTOP" | "SIGCONT"): void {
+    this.#processes.get(name)?.kill(signal);
+  }
+
+  async kill(name: string): Promise<void> {
+    const server = this.#processes.get(name);
+    this.#processes.delete(name);
+    if (server?.kill("SIGKILL")) await once(server, "exit");
+  }
+
+  async close(): Promise<void> {
+    await Promise.all([...this.#processes.keys()].map((name) => this.kill(name)));
+    await rm(this.#dir, { recursive: true });
+  }
+
+  async #run(...args: string[]): Promise<string> {
+    const secret = `--secret-file=${join(this.#dir, "secret")}`;
+    return (await promisify(execFile)(LAUNCHER, [...args, secret], { env })).stdout.trim();
+  }
+}
+
+/** Below the ports that the kernel hands out, so that a dead server's is free when it returns. */
+let nextPort = randomInt(10_000, 30_000);
+
+async function freePort(): Promise<number> {
+  for (;;) {
+    const port = nextPort++;
+    const tcp = createServer().listen(port, "127.0.0.1");
+    const udp = createSocket("udp4").bind(port, "127.0.0.1");
+    const bound = await Promise.allSettled([once(tcp, "listening"), once(udp, "listening")]);
+    tcp.close();
+    udp.close();
+    if (bound.every((result) => result.status === "fulfilled")) return port;
+  }
+}

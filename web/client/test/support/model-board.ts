@@ -1,0 +1,45 @@
+import type { Applied } from "../../src/core/api.ts";
+import type { Copy, Model } from "../../src/core/model.ts";
+import type { Plan } from "../../src/models/berth-plan/index.ts";
+
+/** A board as the servers agree on it, with every state that it has had. */
+export class ModelBoard {
+  readonly events: Applied<unknown>[] = [];
+  readonly #model: Model<unknown, unknown>;
+  readonly #copy: Copy<unknown, unknown>;
+  readonly #states: { state: unknown; hash: string }[] = [];
+
+  constructor(model: Model<unknown, unknown>, init: unknown) {
+    this.#model = model;
+    this.#copy = model.load(init);
+    this.#record();
+  }
+
+  get seq(): number {
+    return this.events.length;
+  }
+
+  check(ops: readonly unknown[]) {
+    return this.#copy.check(ops);
+  }
+
+  apply(edit: Omit<Applied<unknown>, "seq" | "hash" | "view">): number {
+    const seq = this.seq + 1;
+    this.#copy.apply(edit.ops, seq);
+    return this.events.push({ ...edit, seq, hash: this.#record(), view: 1 });
+  }
+
+  snapshot(seq = this.seq) {
+    return { seq, view: 1, pending: [], ...this.#states[seq] };
+  }
+
+  /** The hash is computed from nothing, where the client's is kept up edit by edit. */
+  #record(): string {
+    const now = this.#copy.state() as Plan;
+    const plain = now.calls instanceof Map ? { ...now, calls: Object.fromEntries(now.calls) } : now;
+    const state = structuredClone(plain);
+    const hash = this.#model.load(state).hash();
+    this.#states.push({ state, hash });
+    return hash;
+  }
+}

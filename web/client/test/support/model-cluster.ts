@@ -1,0 +1,290 @@
+import type { Socket, SocketListener } from "../../src/core/environment.ts";
+import type { Model } from "../../src/core/model.ts";
+import { ModelBoard } from "./model-board.ts";
+import type { World } from "./world.ts";
+
+export const SERVERS = ["s1", "s2", "s3"] as const;
+export type ServerName = (typeof SERVERS)[number];
+export const urlOf = (name: string) => `http://${name}`;
+
+const EPOCH_MILLIS = 1_800_000_000_000;
+const REMEMBER_MILLIS = 300_000;
+
+/** A request with every field that any has. */
+export interface Received {
+  server: ServerName;
+  type: string;
+  ref: number;
+  token: string;
+  board: string;
+  after: number;
+  atLeast?: number;
+  client: string;
+  n: number;
+  at: number;
+  settled?: number;
+  boards: Record<string, unknown[]>;
+  data: unknown;
+}
+
+/** What becomes of one attempt at an edit. */
+export type Fate =
+  | "served"
+  | "refused"
+  | "held"
+  /** Answered `unknown`, and ordered much later. */
+  | "late"
+  /** Served, and a copy is ordered much later. */
+  | "doubled"
+  /** The connection breaks before it is ordered. */
+  | "lost"
+  /** The connection breaks after it is ordered. */
+  | "unanswered";
+
+interface Connection {
+  readonly server: ServerName;
+  readonly listener: SocketListener;
+  /** The last `seq` sent of each watched board. */
+  readonly watches: Map<string, number>;
+  readonly frame: object[];
+  subject: string;
+  open: boolean;
+}
+
+/** docs/api.md as a client sees it, with all the liberties that the page allows a server. */
+export class ModelCluster {
+  readonly received: Received[] = [];
+  readonly health: Record<ServerName, "up" | "dead" | "paused" | "cut off"> = {
+    s1: "up",
+    s2: "up",
+    s3: "up",
+  };
+  fate: (attempt: Received) => Fate = () => "served";
+  /** May alter what a client is sent. */
+  tamper: (message: Record<string, unknown>) => object = (message) => message;
+  sequencer: ServerName | undefined;
+  /** How far behind the answers a watch may be. */
+  watchLagMillis = 1;
+
+  readonly #world: World;
+  readonly #boards = new Map<string, ModelBoard>();
+  readonly #connections = new Set<Connection>();
+  readonly #outcomes = new Map<string, object>();
+  readonly #settled = new Map<string, number>();
+  readonly #contents = new Map<string, string>();
+
+  constructor(world: World) {
+    this.#world = world;
+  }
+
+  time(): number {
+    return EPOCH_MILLIS + Math.floor(this.#world.now);
+  }
+
+  create<State, Op>(id: string, model: Model<State, Op>, init: unknown): void {
+    this.#boards.set(id, new ModelBoard(model as Model<unknown, unknown>, init));
+  }
+
+  board(id: string): ModelBoard {
+    const board = this.#boards.get(id);
+    if (board === undefined) throw new Error(`no board ${id}`);
+    return board;
+  }
+
+  requests(type: string): Received[] {
+    return this.received.filter((request) => request.type === type);
+  }
+
+  set(server: ServerName, health: ModelCluster["health"][ServerName]): void {
+    const before = this.health[server];
+    this.health[server] = health;
+    for (const connection of this.#connections) {
+      if (connection.server !== server) continue;
+      if (health === "dead") this.#break(connection);
+      for (const board of connection.watches.keys()) {
+        if (health === "cut off")
+          this.#send(connection, { type: "stalled", board, reason: "no_majority" });
+        else if (before === "cut off") this.#send(connection, { type: "live", board });
+        this.#feed(connection, board);
+      }
+    }
+  }
+
+  /** As if every watcher of the board had fallen behind. */
+  pushSnapshots(board: string): void {
+    for (const connection of this.#connections) {
+      if (!connection.watches.has(board) || this.health[connection.server] !== "up") continue;
+      this.#send(connection, { type: "snapshot", board, ...this.board(board).snapshot() });
+      connection.watches.set(board, this.board(board).seq);
+    }
+  }
+
+  accept(url: string, listener: SocketListener): Socket {
+    const server = new URL(url).hostname as ServerName;
+    const watches = new Map<string, number>();
+    const connection: Connection = {
+      server,
+      listener,
+      watches,
+      frame: [],
+      subject: "",
+      open: true,
+    };
+    this.#connections.add(connection);
+    if (this.health[server] === "dead") this.#break(connection);
+    else this.#world.after(1, () => connection.open && listener.onOpen());
+    const inbox: string[] = [];
+    return {
+      send: (text) => {
+        inbox.push(text);
+        this.#whenRunning(connection, () => {
+          this.#onRequest(connection, { ...JSON.parse(inbox.shift() ?? ""), server });
+        });
+      },
+      close: () => this.#break(connection),
+    };
+  }
+
+  /** A paused server still gets, when it wakes, what was sent before its client gave up on it. */
+  #whenRunning(connection: Connection, action: () => void, millis = 1): void {
+    this.#world.after(millis, () => {
+      const health = this.health[connection.server];
+      if (health === "paused") this.#whenRunning(connection, action, 1_000);
+      else if (health !== "dead") action();
+    });
+  }
+
+  #onRequest(connection: Connection, request: Received): void {
+    this.received.push(request);
+    const { type, ref, board: id } = request;
+    const answer = (fields: object) => this.#send(connection, { type: "answer", ref, ...fields });
+    const ok = (fields?: object) => answer({ status: "ok", ...fields });
+    const board = this.#boards.get(id);
+    const needsMajority = type === "edit" || (type === "read" && request.atLeast === undefined);
+
+    if (type === "hello") {
+      const claims = JSON.parse(
+        Buffer.from(request.token.split(".")[1] ?? "", "base64url").toString(),
+      );
+      connection.subject = claims.sub;
+      if (claims.exp * 1_000 > this.time()) ok({ time: this.time() });
+      else answer(denial("invalid", "unauthorized"));
+    } else if (type === "ping") {
+      ok({ time: this.time() });
+    } else if (type === "cluster") {
+      ok({
+        server: connection.server,
+        servers: SERVERS.map((name) => ({ name, url: urlOf(name) })),
+      });
+    } else if (needsMajority && this.health[connection.server] === "cut off") {
+      answer(denial("refused", "no_majority"));
+    } else if (type === "edit") {
+      this.#onEdit(connection, request, answer);
+    } else if (board === undefined) {
+      answer(denial("invalid", "no_such_board"));
+    } else if (type === "read") {
+      const { atLeast = board.seq } = request;
+      ok(board.snapshot(Math.max(atLeast, board.seq - Math.floor(3 * this.#world.random()))));
+    } else if (type === "history") {
+      ok({ events: board.events.slice(request.after, request.after + 2) });
+    } else if (type === "watch") {
+      ok();
+      connection.watches.set(id, request.after);
+      const isCutOff = this.health[connection.server] === "cut off";
+      if (isCutOff) this.#send(connection, { type: "stalled", board: id, reason: "no_majority" });
+      this.#feed(connection, id);
+    } else if (type === "unwatch") {
+      connection.watches.delete(id);
+      ok();
+    } else if (type === "presence") {
+      const { client, data } = request;
+      for (const other of this.#connections) {
+        if (other === connection || !other.watches.has(id)) continue;
+        this.#send(other, { type, board: id, subject: connection.subject, client, data });
+      }
+      ok();
+    }
+  }
+
+  #onEdit(connection: Connection, request: Received, answer: (fields: object) => void): void {
+    const fate = this.fate(request);
+    const order = () => this.#order(connection.subject, request, fate === "held");
+    if (fate === "late" || fate === "doubled")
+      this.#world.after(5_000 * this.#world.random(), order);
+    if (fate === "unanswered") order();
+
+    if (fate === "refused") answer(denial("refused", "catching_up"));
+    else if (fate === "late") answer(denial("unknown", "no_outcome"));
+    else if (fate === "lost" || fate === "unanswered") this.#break(connection);
+    else {
+      const sooner = this.sequencer === connection.server ? undefined : this.sequencer;
+      this.#world.after(5 * this.#world.random(), () => answer({ ...order(), try: sooner }));
+    }
+  }
+
+  #order(subject: string, { client, n, at, settled, boards }: Received, held: boolean): object {
+    const sender = `${subject} ${client}`;
+    const name = `${sender} ${n}`;
+    const content = JSON.stringify([at, boards]);
+    if ((this.#contents.get(name) ?? content) !== content) throw new Error(`${name} was reused`);
+    this.#contents.set(name, content);
+
+    // Outcomes are forgotten as early as the contract allows.
+    if (at < this.time() - REMEMBER_MILLIS) return denial("invalid", "expired");
+    if (n <= (this.#settled.get(sender) ?? 0)) return denial("invalid", "settled");
+    this.#settled.set(sender, Math.max(settled ?? 0, this.#settled.get(sender) ?? 0));
+    const outcome =
+      this.#outcomes.get(name) ??
+      (held
+        ? { ...denial("rejected", "held"), retryAfterMs: 5 }
+        : this.#apply({ subject, client, n }, boards));
+    this.#outcomes.set(name, outcome);
+    return outcome;
+  }
+
+  #apply(name: { subject: string; client: string; n: number }, boards: Received["boards"]): object {
+    const seqs: Record<string, number> = {};
+    for (const [board, ops] of Object.entries(boards)) {
+      const conflict = this.board(board).check(ops);
+      if (conflict)
+        return { status: "rejected", board, reason: conflict.reason, message: conflict.message };
+    }
+    for (const [board, ops] of Object.entries(boards)) {
+      const others = Object.keys(boards).filter((other) => other !== board);
+      seqs[board] = this.board(board).apply({ ...name, board, ops, with: others });
+      for (const connection of this.#connections) {
+        const lag = this.watchLagMillis * (0.5 + this.#world.random() / 2);
+        this.#world.after(lag, () => this.#feed(connection, board));
+      }
+    }
+    return { status: "confirmed", seqs };
+  }
+
+  #feed(connection: Connection, id: string): void {
+    const sent = connection.watches.get(id);
+    if (sent === undefined || this.health[connection.server] !== "up") return;
+    for (const event of this.board(id).events.slice(sent)) {
+      this.#send(connection, { type: "edit", ...event });
+    }
+    connection.watches.set(id, this.board(id).seq);
+  }
+
+  #send(connection: Connection, message: Record<string, unknown>): void {
+    if (connection.frame.push(this.tamper(message)) > 1) return;
+    this.#whenRunning(connection, () => {
+      const frame = connection.frame.splice(0);
+      if (connection.open)
+        connection.listener.onText(JSON.stringify(frame.length > 1 ? frame : frame[0]));
+    });
+  }
+
+  #break(connection: Connection): void {
+    if (!this.#connections.delete(connection)) return;
+    connection.open = false;
+    this.#world.after(1, () => connection.listener.onClosed());
+  }
+}
+
+function denial(status: string, reason: string): object {
+  return { status, reason, message: reason };
+}
