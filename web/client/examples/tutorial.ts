@@ -23,7 +23,9 @@ export async function tutorial(url: string, adminToken: string, print = console.
 
   // A rejection says what the edit hit.
   const rival = await east.edit(book({ id: "c2", berth: "B2", ...stay })).outcome;
-  if (rival.status === "rejected") print(rival.reason, ...rival.hit.map((it) => it.id)); // overlap c1 C1
+  if (rival.status === "rejected") {
+    print(rival.reason, ...rival.hit.map((it) => it.id)); // overlap c1 C1
+  }
 
   // A move is one edit of two boards, and so is its undoing.
   const move = client.edit(east.part(cancel(aurora)), west.part(book(aurora)));

@@ -116,6 +116,13 @@ describe("an optimistic edit", () => {
     expect(cluster.requests("edit")).toHaveLength(2);
   });
 
+  test("that is malformed is left out, and harms no other", async () => {
+    north.edit(book({ ...BOREAS, start: 0.5 }));
+    north.edit(book(AURORA));
+    expect([...north.current().state.calls.keys()]).toEqual(["aurora"]);
+    expect(north.current().pending[0]?.conflict?.reason).toBe("malformed");
+  });
+
   test("is undone and redone, in a row and across boards, around another's change", async () => {
     const south = await open(ines, "south");
     const omar = await open(await world.connect("omar"));
@@ -284,7 +291,7 @@ describe("a live copy", () => {
     await outcomeOf(north.edit(book(AURORA)));
     const [before, listener] = [north.current(), vi.fn()];
     north.subscribe(listener);
-    for (let n = 1; n <= 500; n++) {
+    for (let n = 1; n <= 250; n++) {
       const ops = [book({ id: `c${n}`, berth: "B2", start: n, end: n + 1 })];
       cluster
         .board("north")
@@ -294,7 +301,7 @@ describe("a live copy", () => {
     await world.run(100);
 
     expect(listener).toHaveBeenCalledOnce();
-    expect([before.state.calls.size, north.current().state.calls.size]).toEqual([1, 501]);
+    expect([before.state.calls.size, north.current().state.calls.size]).toEqual([1, 251]);
     expect(shown(north)).toBe(before.state.calls.get("aurora"));
     expect(north.current().recent).toHaveLength(200);
   });

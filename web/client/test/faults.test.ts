@@ -60,7 +60,7 @@ class User {
     this.client?.close();
     this.client = await this.#world.connect(this.name, { store: this.#disk.open() });
     for (const restored of this.client.unanswered.current()) {
-      const { value } = restored.parts[0]?.ops[0] as { value: number };
+      const [{ value }] = restored.parts.flatMap((part) => part.ops) as [{ value: number }];
       Object.assign(this.made[value] ?? {}, { edit: restored, by: this.client });
     }
     this.boards = BOARDS.map((id) => this.client.open(id, json));

@@ -122,6 +122,16 @@ describe("a JSON document", () => {
     }
   });
 
+  test("keeps every member of a wide object, whatever its name", () => {
+    const names = ["__proto__", ...Array.from({ length: 200 }, (_, i) => `m${i}`)];
+    const wide = (value: number) =>
+      Object.fromEntries(names.map((name) => [name, name === "m7" ? value : 0]));
+    const copy = json.load(wide(0));
+    copy.apply([{ op: "replace", path: "/m7", value: 1 }], 1);
+    expect(Object.entries(copy.state() ?? {})).toEqual(Object.entries(wide(1)));
+    expect(copy.hash()).toBe(json.load(wide(1)).hash());
+  });
+
   test("is not undone over another's change", () => {
     const copy = json.load({ title: "a" });
     const inverse = copy.inverse([{ op: "replace", path: "/title", value: "b" }]);

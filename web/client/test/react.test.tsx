@@ -14,6 +14,12 @@ Object.assign(globalThis, { IS_REACT_ACT_ENVIRONMENT: true });
 const booking = (n: number) =>
   book({ id: `c${n}`, vessel: `V${n}`, berth: "B1", start: n, end: n + 1 });
 
+function History({ board }: { board: Board<Plan, PlanOp> }) {
+  return useHistory(board, 3)
+    .map((edit) => edit.seq)
+    .join();
+}
+
 async function setUp() {
   const world = new World();
   world.cluster.create("north", berthPlan, QUAY);
@@ -55,10 +61,6 @@ test("a history joins what was fetched to what has come since", async () => {
   const { client, page, root, run } = await setUp();
   for (const n of [1, 2]) client.edit({ board: "north", ops: [booking(n)] });
   await run(100);
-  const History = ({ board }: { board: Board<Plan, PlanOp> }) =>
-    useHistory(board, 3)
-      .map((edit) => edit.seq)
-      .join();
   const board = client.open("north", berthPlan);
   await run(100);
   await act(async () => root.render(<History board={board} />));

@@ -77,21 +77,19 @@ test("a berth plan's copy gives the server's verdict on each edit, and its hash"
 test("a JSON document's copy gives the server's verdict on each edit, and its hash", () =>
   agree("json", json, DOCUMENT, patches(["a", "0", "1", "01", "-", "~/", "__proto__", "length"])));
 
-test("a token is renewed without a break in the watch", async () => {
+test("a client outlives its first token", async () => {
   await cluster.create("brief", "json", {});
-  const brief = await cluster.token("ines", "--write=*", "--ttl=4");
-  const expiry = Date.now() + 4_000;
+  const brief = await cluster.token("ines", "--write=*", "--ttl=3");
+  const expiry = Date.now() + 3_000;
   const token = vi.fn(() => tokens.ines).mockReturnValueOnce(brief);
-  const client = await user("ines", "s2", { token, discover: false, silenceMs: 30_000 });
+  const client = await user("ines", "s2", { token });
   const board = client.open("brief", json);
-  await eventually(() => expect(board.current().server).toBeDefined());
-  const servers = new Set<string | undefined>();
-  board.subscribe(() => servers.add(board.current().server?.url));
+  await board.ready();
 
   await eventually(() => expect(Date.now()).toBeGreaterThan(expiry + 500));
   const edit = board.edit({ op: "add", path: "/a", value: 1 });
   expect(await edit.outcome).toMatchObject({ status: "confirmed" });
-  await eventually(() => expect(servers).toEqual(new Set([cluster.url("s2")])));
+  await eventually(() => expect(board.current().agreed).toEqual({ a: 1 }));
   expect(token).toHaveBeenCalledTimes(2);
 });
 

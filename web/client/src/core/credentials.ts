@@ -4,7 +4,9 @@ export type TokenSource = string | (() => string | Promise<string>);
 
 /** A token is renewed when this much of the life that it had at first sight is left. */
 const RENEW_AT_SHARE_LEFT = 0.25;
-const MIN_GAP_MILLIS = 1_000;
+/** Between two calls of the source. It doubles until a server has accepted a new token. */
+const MIN_GAP_MILLIS = 500;
+const MAX_GAP_MILLIS = 16_000;
 const MAX_TIMER_MILLIS = 2 ** 31 - 1;
 
 /** The current token, and its renewal: before it expires, and whenever a server turns it down. */
@@ -19,6 +21,8 @@ export class Credentials {
   readonly #source: TokenSource;
   #timer: { readonly due: number; readonly cancel: () => void } | undefined;
   #askedAt = Number.NEGATIVE_INFINITY;
+  #gapMillis = MIN_GAP_MILLIS;
+  #accepted: string | undefined;
   #closed = false;
 
   static async from(environment: Environment, source: TokenSource): Promise<Credentials> {
@@ -35,6 +39,8 @@ export class Credentials {
   /** The token's life is measured by the server's clock, since the user's may be hours off. */
   onAccepted(token: string, serverMillis: number): void {
     if (token !== this.token) return;
+    if (token !== this.#accepted) this.#gapMillis = MIN_GAP_MILLIS;
+    this.#accepted = token;
     this.#setTrouble(undefined);
     this.#renewWithin((claimsOf(token).exp * 1_000 - serverMillis) * (1 - RENEW_AT_SHARE_LEFT));
   }
@@ -52,7 +58,7 @@ export class Credentials {
 
   #renewWithin(millis: number): void {
     const now = this.#environment.now();
-    const due = Math.max(now + Math.min(millis, MAX_TIMER_MILLIS), this.#askedAt + MIN_GAP_MILLIS);
+    const due = Math.max(now + Math.min(millis, MAX_TIMER_MILLIS), this.#askedAt + this.#gapMillis);
     if (this.#closed || typeof this.#source === "string") return;
     if (this.#timer !== undefined && this.#timer.due <= due) return;
     this.#timer?.cancel();
@@ -73,6 +79,7 @@ export class Credentials {
       this.#setTrouble(error instanceof Error ? error.message : String(error));
     }
     this.#timer = undefined;
+    this.#gapMillis = Math.min(2 * this.#gapMillis, MAX_GAP_MILLIS);
     this.#askedAt = this.#environment.now();
     if (this.token === before) this.#renewWithin(0);
     else this.onChange();

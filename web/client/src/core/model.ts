@@ -24,7 +24,7 @@ export interface Copy<State, Op> {
   /** For operations that the server has applied, or that passed `check`. */
   apply(ops: readonly Op[], seq: number): void;
 
-  /** Called before `apply`. */
+  /** Called before `apply`, and far more often than its result is. */
   inverse(ops: readonly Op[]): Inverse<State, Op>;
 
   /** As docs/hashes.md defines it. */

@@ -74,12 +74,16 @@ export class Replica<State, Op> {
       if (this.seq < 0 || (mayBeIn && !this.#model.idempotent)) {
         return { edit, ops, conflict: undefined };
       }
-      const conflict = shown.check(ops);
-      if (conflict === undefined) {
+      try {
+        const conflict = shown.check(ops);
+        if (conflict) return { edit, ops, conflict };
         if (!mayBeIn) edit.inverses.set(this.#board, shown.inverse(ops));
         shown.apply(ops, seq ?? -edit.id);
+        return { edit, ops, conflict: undefined };
+      } catch (error) {
+        // The server will say what is wrong with it. Until then it must not take the view down.
+        return { edit, ops, conflict: { reason: "malformed", message: String(error), hit: [] } };
       }
-      return { edit, ops, conflict };
     });
     this.#rebased = { shown, pending };
     return this.#rebased;

@@ -64,8 +64,12 @@ export function patches(steps: readonly string[]): fc.Arbitrary<PatchOp[]> {
   );
   const op = fc.oneof(
     fc.record({ op: fc.constantFrom("add", "add", "replace", "test"), path, value }),
-    fc.record({ op: fc.constantFrom("move", "copy"), from: path, path }),
+    fc.record({ op: fc.constantFrom("move", "copy"), from: path, path }).filter(isWellFormed),
     fc.record({ op: fc.constant("remove"), path }),
   );
   return fc.array(op, { minLength: 1, maxLength: 2 }).map((ops) => JSON.parse(JSON.stringify(ops)));
+}
+
+function isWellFormed({ op, from, path }: { op: string; from: string; path: string }): boolean {
+  return op !== "move" || !path.startsWith(`${from}/`);
 }

@@ -3,6 +3,7 @@
 import { hashOf, Sum } from "../hash.ts";
 import { isArray, type Json, type JsonArray, type JsonObject } from "./patch.ts";
 
+const WIDE = 128;
 const P = 2n ** 61n - 1n;
 const B = 0x13c6ef372fe94f82n;
 
@@ -38,9 +39,18 @@ export function digestOf(container: JsonArray | JsonObject): ArrayDigest | Objec
 
 /** A shallow copy with a digest of its own. */
 export function cloneWithDigest(container: JsonArray | JsonObject): JsonArray | JsonObject {
-  const clone = isArray(container) ? [...container] : { ...container };
+  const clone = isArray(container) ? [...container] : cloneObject(container);
   digests.set(clone, digestOf(container).clone());
   return clone;
+}
+
+/** V8 spreads a wide object slowly. One without a prototype is a hash table from the start. */
+function cloneObject(object: JsonObject): JsonObject {
+  const names = Object.keys(object);
+  if (names.length < WIDE) return { ...object };
+  const clone = Object.create(null);
+  for (const name of names) clone[name] = object[name];
+  return Object.setPrototypeOf(clone, Object.prototype);
 }
 
 class ObjectDigest {

@@ -13,26 +13,38 @@ export const json: Model<Json, PatchOp> = {
 };
 
 class Document implements Copy<Json, PatchOp> {
-  readonly #tree: Tree;
+  #tree: Tree;
+  /** A check has already done the work of applying what passed it. */
+  #checked: { readonly ops: readonly PatchOp[]; readonly result: Tree } | undefined;
 
   constructor(root: Json) {
     this.#tree = new Tree(root);
   }
 
   check(ops: readonly PatchOp[]): Conflict | undefined {
-    return new Tree(this.state()).patch(ops);
+    const result = new Tree(this.state());
+    const conflict = result.patch(ops);
+    this.#checked = conflict ? undefined : { ops, result };
+    return conflict;
   }
 
   apply(ops: readonly PatchOp[]): void {
+    const checked = this.#checked;
+    this.#checked = undefined;
+    if (checked?.ops === ops) {
+      this.#tree = checked.result;
+      return;
+    }
     const conflict = this.#tree.patch(ops);
     if (conflict) throw new Error(conflict.message);
   }
 
   /** What was written is guarded by a `test`. JSON Patch can't guard that a member is still absent. */
   inverse(ops: readonly PatchOp[]): Inverse<Json, PatchOp> {
-    const undo: PatchOp[] = [];
-    new Tree(this.state()).patch(ops, undo);
+    const before = this.state();
     return (now) => {
+      const undo: PatchOp[] = [];
+      new Tree(before).patch(ops, undo);
       const conflict = new Tree(now).patch(undo);
       return conflict ? { ...conflict, reason: "changed" } : undo;
     };

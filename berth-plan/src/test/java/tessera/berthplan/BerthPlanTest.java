@@ -5,7 +5,13 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.function.IntFunction;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,6 +36,18 @@ class BerthPlanTest {
 
     // Computed from PartHash's description, with the reference implementation of xxHash.
     assertThat(plan.hash()).hasToString("4c78ef21f8e732ee5115b031fac73b1b");
+  }
+
+  @Test
+  void theHashesAreThoseThatClientsAreGiven() throws IOException {
+    String page = Files.readString(Path.of("../docs/hashes.md"));
+    List<MatchResult> vectors =
+        Pattern.compile("`(\\{\"berths\".*)` \\| `(\\w{32})`").matcher(page).results().toList();
+
+    assertThat(vectors).hasSizeGreaterThan(5);
+    for (MatchResult vector : vectors) {
+      assertThat(app.restore(vector.group(1).getBytes(UTF_8)).hash()).hasToString(vector.group(2));
+    }
   }
 
   @Test

@@ -96,6 +96,37 @@ final class WebSocketApiTest {
   }
 
   @Test
+  void presenceIsStampedWithTheTokensSubjectAndEndsWithTheWatchOrTheSocket() throws Exception {
+    String here =
+        "{'type':'presence','ref':2,'board':'north','client':'c','subject':'boss','data':[1, 2]}";
+    socket.ask(WATCH);
+    socket.send(here);
+
+    assertThat(socket.next("presence"))
+        .isEqualTo(
+            json("{'type':'presence','board':'north','subject':'ines','client':'c','data':[1,2]}"));
+    socket.ask("{'type':'unwatch','ref':3,'board':'north'}");
+    Await.until("the seat is left", () -> server.seatsLeft.size() == 1);
+
+    socket.send("[" + WATCH + "," + here + "]");
+    socket.next("presence");
+    socket.close();
+    Await.until("the second seat is left", () -> server.seatsLeft.size() == 2);
+  }
+
+  @Test
+  void presenceNeedsAWatchAndTheRightToReadAndIsSmall() throws Exception {
+    String presence = "{'type':'presence','ref':2,'board':'%s','client':'c','data':'%s'}";
+
+    assertReason(socket.ask(presence.formatted("north", "")), 2, "malformed");
+    socket.ask(WATCH);
+    assertReason(socket.ask(presence.formatted("west", "")), 2, "forbidden");
+    assertReason(socket.ask(presence.formatted("north", "x".repeat(1_023))), 2, "too_large");
+    assertThat(socket.ask(presence.formatted("north", "x".repeat(1_022))).path("status").asString())
+        .isEqualTo("ok");
+  }
+
+  @Test
   void noEventFollowsTheAnswerToAnUnwatchThoughOneWasOnItsWay() throws Exception {
     socket.ask(WATCH);
     Consumer<Event> straggler = server.watchers.get(0);
