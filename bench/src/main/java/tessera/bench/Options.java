@@ -45,7 +45,7 @@ final class Options {
   @Option(
       names = "--threads",
       paramLabel = "N",
-      description = "The generator's; one per 20,000 edits/s by default, up to half the cores.")
+      description = "The generator's; one per 18,750 edits/s by default, up to half the cores.")
   @Nullable Integer threads;
 
   @Option(

@@ -39,8 +39,8 @@ import tessera.client.TesseraClient;
 
 /** One load machine's run, from making boards to checking what became of them. */
 final class Run {
-  /** About half of what a thread carries, since a full one is late. */
-  private static final double EDITS_PER_THREAD = 20_000;
+  /** Well under what a thread carries, since a full one is late. */
+  private static final double EDITS_PER_THREAD = 18_750;
 
   /** A ladder ends at a rung that leaves unconfirmed the edits of this many seconds. */
   private static final double HOPELESS_SECONDS = 0.5;

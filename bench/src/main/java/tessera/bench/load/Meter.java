@@ -1,5 +1,7 @@
 package tessera.bench.load;
 
+import java.util.stream.Stream;
+import tessera.bench.report.Waits;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -11,6 +13,7 @@ import tessera.bench.workload.Workload;
 /** One driver's measurements. Every wait is counted from when its edit was due. */
 final class Meter implements Ledger.Judge {
   private final Tally tally = new Tally();
+  private final Waits[][] countedAndNot = {byKind(tally), byKind(new Tally())};
   private final Progress.Source progress;
   private final int warmupSeconds;
   private final int endSecond;
@@ -20,6 +23,11 @@ final class Meter implements Ledger.Judge {
     this.progress = progress;
     this.warmupSeconds = workload.count("warmup");
     this.endSecond = warmupSeconds + workload.count("seconds");
+    tally.second(endSecond); // Now, and not under load.
+  }
+
+  private static Waits[] byKind(Tally tally) {
+    return Stream.of(Kind.values()).map(tally::waits).toArray(Waits[]::new);
   }
 
   Tally tally() {
@@ -39,10 +47,8 @@ final class Meter implements Ledger.Judge {
     second.waits().begin(1);
     second.bystanders().begin(bystander ? 1 : 0);
     second.lateness().add(nowNanos - dueNanos);
-    if (counts(dueNanos)) {
-      tally.waits(kind).begin(1);
-      tally.waits(Kind.LATENESS).add(nowNanos - dueNanos);
-    }
+    waits(kind, dueNanos).begin(1);
+    waits(Kind.LATENESS, dueNanos).add(nowNanos - dueNanos);
   }
 
   void onConfirmed(Kind kind, boolean bystander, long dueNanos, long nowNanos) {
@@ -53,9 +59,7 @@ final class Meter implements Ledger.Judge {
       second.bystanders().end(nowNanos - dueNanos);
     }
     tally.second(secondOf(nowNanos)).onApplied();
-    if (counts(dueNanos)) {
-      tally.waits(kind).end(nowNanos - dueNanos);
-    }
+    waits(kind, dueNanos).end(nowNanos - dueNanos);
   }
 
   void onGivenUp(String reason) {
@@ -64,16 +68,12 @@ final class Meter implements Ledger.Judge {
 
   @Override
   public void onSeen(long dueNanos, long seenNanos) {
-    if (counts(dueNanos)) {
-      tally.waits(Kind.WATCHERS).add(seenNanos - dueNanos);
-    }
+    waits(Kind.WATCHERS, dueNanos).add(seenNanos - dueNanos);
   }
 
   @Override
   public void onNeverSeen(long dueNanos, int watchers) {
-    if (counts(dueNanos)) {
-      tally.waits(Kind.WATCHERS).begin(watchers);
-    }
+    waits(Kind.WATCHERS, dueNanos).begin(watchers);
   }
 
   @Override
@@ -82,8 +82,12 @@ final class Meter implements Ledger.Judge {
     tally.addWrong(what);
   }
 
-  private boolean counts(long dueNanos) {
-    return secondOf(dueNanos) >= warmupSeconds;
+  /**
+   * Without a branch. One that is first taken when the warm-up ends would have the JIT throw away
+   * the generator's hottest code just as the counting starts.
+   */
+  private Waits waits(Kind kind, long dueNanos) {
+    return countedAndNot[(secondOf(dueNanos) - warmupSeconds) >>> 31][kind.ordinal()];
   }
 
   private int secondOf(long nanos) {
