@@ -41,6 +41,21 @@ final class EditsTest {
   }
 
   @Test
+  void unorderedEditsAreInFlightTogetherAndNoneIsSettledBeforeItsOutcome() {
+    var first = session.editUnordered(EAST);
+    var second = session.editUnordered(EAST);
+    World.Request slow = world.next();
+    world.next().confirm("east", 1);
+
+    var unused = session.editUnordered(EAST);
+
+    assertThat(world.next().number("settled")).isZero();
+    assertThat(second).isCompletedWithValue(new Outcome.Confirmed(2, Map.of("east", 1L)));
+    slow.confirm("east", 2);
+    assertThat(first).isCompletedWithValue(new Outcome.Confirmed(1, Map.of("east", 2L)));
+  }
+
+  @Test
   void aSilentServersEditIsSoonResentElsewhereUnderTheSameName() {
     var outcome = session.edit(EAST);
     World.Request first = world.next();

@@ -8,6 +8,7 @@ import io.netty.channel.EventLoop;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.locks.LockSupport;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import tessera.bench.report.Kind;
@@ -26,6 +27,9 @@ final class Driver {
 
   /** A driver that has fallen behind still reads its answers, or it would add to their waits. */
   private static final int MAX_EDITS_PER_TURN = 64;
+
+  /** The kernel adds about 50 us. On average a wait gains one whole turn, half at each end. */
+  private static final long TURN_NANOS = 60_000;
 
   /** What a right server may turn a well-formed edit away for. */
   private static final Set<String> EXCUSES =
@@ -52,6 +56,7 @@ final class Driver {
   private long startNanos;
   private long endNanos;
   private long dueNanos;
+  private long turnStartNanos;
   private int underWay;
   private boolean offering;
 
@@ -110,9 +115,24 @@ final class Driver {
         break;
       }
     }
-    if (offering) {
+    if (offering && dueNanos - nowNanos < 3 * TURN_NANOS) {
+      loop.execute(this::nap); // Behind the writes of this turn.
+    } else if (offering) {
       loop.schedule(this::offerWhatIsDue, dueNanos - nowNanos, NANOSECONDS);
     }
+  }
+
+  /**
+   * When edits come thick and fast, being woken for each of them and for each answer costs more
+   * than the work. So the thread sleeps out its turn, and then takes all that has come meanwhile.
+   */
+  private void nap() {
+    long leftNanos = turnStartNanos + TURN_NANOS - System.nanoTime();
+    if (leftNanos > 0 && dueNanos - turnStartNanos > 0) {
+      LockSupport.parkNanos(leftNanos);
+    }
+    turnStartNanos = System.nanoTime();
+    loop.schedule(this::offerWhatIsDue, 0, NANOSECONDS);
   }
 
   /** The ramp thins a Poisson process at the full rate. A second at no rate is stepped over. */

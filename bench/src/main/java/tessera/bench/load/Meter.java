@@ -1,13 +1,13 @@
 package tessera.bench.load;
 
-import java.util.stream.Stream;
-import tessera.bench.report.Waits;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.stream.Stream;
 import tessera.bench.report.Kind;
 import tessera.bench.report.Second;
 import tessera.bench.report.Tally;
+import tessera.bench.report.Waits;
 import tessera.bench.workload.Workload;
 
 /** One driver's measurements. Every wait is counted from when its edit was due. */

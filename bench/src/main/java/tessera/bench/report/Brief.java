@@ -24,8 +24,7 @@ final class Brief {
     lines.add("floor " + waits(report.floor().edit()));
     Costs.of(report).forEach((name, value) -> lines.add(name + " " + value));
     report.faults().stream().limit(2).forEach(fault -> lines.add(longestWaits(report, fault)));
-    Ladder.rungs(report).forEach(rung -> lines.add(rung.line()));
-    Musts.of(report).forEach(must -> lines.add(must.line()));
+    Text.findings(report).forEach(lines::add);
     lines.add(
         format(
             "wrong %,d, unanswered %,d, resends %,d, retries %,d, checked %,d/%,d",

@@ -58,6 +58,13 @@ public final class Musts {
         .toList();
   }
 
+  /** What the ratios are taken against. A calm that is not calm makes them easy to meet. */
+  static Optional<String> calmLine(Report report) {
+    return Optional.of(new Musts(report))
+        .filter(musts -> musts.first.atSecond() > 1)
+        .map(musts -> "calm p99 " + Text.millis(musts.calm().waits().millisAt(99)) + " ms");
+  }
+
   private double measure(Must must) {
     return switch (must) {
       case LONGEST_WAIT_MS -> report.between(0, end).waits().millisAt(100);

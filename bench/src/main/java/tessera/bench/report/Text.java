@@ -121,9 +121,11 @@ final class Text {
 
   /** The rungs of a ladder, and what must hold. */
   static List<String> findings(Report report) {
-    return Stream.concat(
+    return Stream.of(
             Ladder.rungs(report).stream().map(Ladder.Rung::line),
+            Musts.calmLine(report).stream(),
             Musts.of(report).stream().map(Musts.Finding::line))
+        .flatMap(lines -> lines)
         .toList();
   }
 

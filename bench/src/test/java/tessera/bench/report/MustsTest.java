@@ -84,7 +84,10 @@ final class MustsTest {
         .filteredOn(finding -> !finding.held())
         .map(Musts.Finding::must)
         .containsExactly(Must.UNSTABLE_MIB, Must.WHOLE_AGAIN_SECONDS);
-    assertThat(dir.resolve("timeline.svg")).content().contains("short of CPU").doesNotContain("NaN");
+    assertThat(dir.resolve("timeline.svg"))
+        .content()
+        .contains("short of CPU")
+        .doesNotContain("NaN");
   }
 
   private void metric(String name, String server, IntUnaryOperator bySecond) {

@@ -29,7 +29,8 @@ final class WorkloadTest {
   void aLadderWarmsUpAtItsFirstRungAndARestIsSilent() throws IOException {
     Workload workload =
         Workload.load(
-            "peak", Map.of("ladder", "75000 300000", "rungSeconds", "2", "warmup", "3", "rest", "1"));
+            "peak",
+            Map.of("ladder", "75000 300000", "rungSeconds", "2", "warmup", "3", "rest", "1"));
 
     assertThat(workload.count("seconds")).isEqualTo(4);
     assertThat(IntStream.range(0, 7).mapToDouble(Pace.of(workload).factorAt()))
@@ -39,8 +40,7 @@ final class WorkloadTest {
   @Test
   void aCrowdsTokensAllStartOnOneServer() throws IOException {
     Layout crowd =
-        Layout.crowd(
-            Workload.load("crowd", Map.of()), "run", 1, "a", List.of("b", "c", "d"));
+        Layout.crowd(Workload.load("crowd", Map.of()), "run", 1, "a", List.of("b", "c", "d"));
 
     assertThat(crowd.rate()).isEqualTo(20 * 2_000 + 20_000);
     assertThat(crowd.boards())
