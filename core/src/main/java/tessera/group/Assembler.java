@@ -48,16 +48,23 @@ final class Assembler {
   void onOrder(ViewMessage.Order order) {
     long position = order.firstPosition();
     for (ViewMessage.Slot slot : order.slots()) {
-      if (slots.putIfAbsent(position++, slot) == null) {
+      Entry entry =
+          position == transcript.last() + 1 && seats.hasRoom() ? entryAt(position, slot) : null;
+      if (entry != null) {
+        transcript.append(entry);
+      } else if (slots.putIfAbsent(position, slot) == null) {
         account(slot.weight());
       }
+      position++;
     }
   }
 
   /** A message is in the log, by whatever way it came. */
   void onLogged(Entry.Message message) {
     loggedSeq[message.sender()] = message.multicast().seq();
-    dropBefore(message.sender(), message.multicast().seq() + 1);
+    if (bytes > 0) {
+      dropBefore(message.sender(), message.multicast().seq() + 1);
+    }
   }
 
   /**
@@ -72,7 +79,7 @@ final class Assembler {
   }
 
   void assemble() {
-    while (!slots.isEmpty() && slots.firstKey() <= transcript.last() + 1) {
+    while (bytes > 0 && !slots.isEmpty() && slots.firstKey() <= transcript.last() + 1) {
       long position = slots.firstKey();
       if (position > transcript.last()) {
         Entry entry = entryAt(position, slots.firstEntry().getValue());

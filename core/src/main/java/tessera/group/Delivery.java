@@ -3,7 +3,6 @@ package tessera.group;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.base.Counter;
-import tessera.base.Member;
 
 /** Hands safe entries to the application in order, or a snapshot in their place. */
 final class Delivery {
@@ -15,6 +14,8 @@ final class Delivery {
   private final Audit audit;
   private final Checkpoints checkpoints;
   private final Site site;
+  private long seatView;
+  private int ownSeat = -1;
 
   Delivery(
       Application application,
@@ -117,8 +118,7 @@ final class Delivery {
 
   private void deliver(Entry.Message message) {
     Multicast multicast = message.multicast();
-    Member sender = transcript.deliveredView().members().get(message.sender());
-    boolean isAwaited = sender.equals(site.self()) && outbox.onDelivered(multicast.seq());
+    boolean isAwaited = message.sender() == ownSeat() && outbox.onDelivered(multicast.seq());
     switch (multicast.audience()) {
       case APPLICATION -> {
         audit.onChanged(message.position());
@@ -127,8 +127,20 @@ final class Delivery {
             multicast.payload(),
             isAwaited ? multicast.seq() : Application.NO_TICKET);
       }
-      case AUDIT -> audit.onMessage(message.position(), sender.server(), multicast.payload());
+      case AUDIT ->
+          audit.onMessage(
+              message.position(),
+              transcript.deliveredView().members().get(message.sender()).server(),
+              multicast.payload());
       case NOBODY -> {}
     }
+  }
+
+  private int ownSeat() {
+    if (seatView != transcript.deliveredViewNumber()) {
+      seatView = transcript.deliveredViewNumber();
+      ownSeat = transcript.deliveredView().members().indexOf(site.self());
+    }
+    return ownSeat;
   }
 }

@@ -2,6 +2,9 @@ package tessera.group;
 
 import static tessera.base.Invariants.invariant;
 
+import org.jspecify.annotations.Nullable;
+import tessera.base.ServerId;
+
 /**
  * A {@link Prefix} that moves along a group's order. It changes in place, since an object that each
  * edit left behind in a long-lived replica would have to be copied at every collection.
@@ -11,6 +14,7 @@ final class Frontier {
   private View view = View.NONE;
   private long viewNumber;
   private int sequencer;
+  private @Nullable ServerId sequencerServer;
   private long tokenPosition;
   private boolean hasMessages;
   private int landmarks;
@@ -33,6 +37,10 @@ final class Frontier {
 
   int sequencer() {
     return sequencer;
+  }
+
+  @Nullable ServerId sequencerServer() {
+    return sequencerServer;
   }
 
   long tokenPosition() {
@@ -63,6 +71,7 @@ final class Frontier {
     view = prefix.view();
     viewNumber = view.number();
     sequencer = prefix.sequencer();
+    sequencerServer = position == 0 ? null : view.members().get(sequencer).server();
     tokenPosition = prefix.tokenPosition();
     hasMessages = prefix.hasMessages();
     landmarks++;

@@ -222,6 +222,8 @@ public final class Groups {
       }
       if (replica == null) {
         site.counters().staleMessages.increment();
+      } else if (message instanceof ViewMessage traffic) {
+        replica.onTraffic(neighbours.find(from.server()), traffic);
       } else {
         replica.onMessage(from.server(), message);
       }

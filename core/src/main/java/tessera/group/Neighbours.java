@@ -33,6 +33,10 @@ final class Neighbours {
     return neighbour;
   }
 
+  @Nullable Neighbour find(ServerId server) {
+    return byServer.get(server);
+  }
+
   void onSession(Member member) {
     Neighbour neighbour = byServer.get(member.server());
     if (neighbour != null) {

@@ -1,5 +1,7 @@
 package tessera.group;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +18,7 @@ final class Peer {
   private final Neighbours.Neighbour neighbour;
   private final MemoryBudget memory;
   private final Waker waker;
-  private final ArrayDeque<TransferMessage> donation = new ArrayDeque<>(0);
+  private @Nullable ArrayDeque<TransferMessage> donation;
   private Links.@Nullable Channel channel;
   private int rank = -1;
   private boolean isClosed;
@@ -54,6 +56,10 @@ final class Peer {
 
   void onRoster(Roster roster) {
     rank = roster.rankOf(server());
+  }
+
+  Neighbours.Neighbour neighbour() {
+    return neighbour;
   }
 
   ServerId server() {
@@ -113,9 +119,9 @@ final class Peer {
   }
 
   void onJudged() {
-    if (isSuspected() && (unanswered != null || !donation.isEmpty())) {
+    if (isSuspected() && (unanswered != null || donation != null)) {
       // A snapshot is too large to keep for a peer that may be dead. If it is not, it asks again.
-      long id = unanswered != null ? unanswered.id() : donation.getFirst().id();
+      long id = unanswered != null ? unanswered.id() : requireNonNull(donation).getFirst().id();
       dropDonation();
       enqueue(List.of(new TransferMessage.Unavailable(id)));
     }
@@ -157,8 +163,12 @@ final class Peer {
     }
   }
 
+  boolean isOwed() {
+    return isOwedStanding || isOwedQuery || change != null || request != null || donation != null;
+  }
+
   /** The most pressing message that is owed. A standing goes before whatever presumes it. */
-  @Nullable GroupMessage poll(Standing own) {
+  GroupMessage poll(Standing own) {
     GroupMessage next;
     if (isOwedStanding) {
       next = own;
@@ -173,8 +183,9 @@ final class Peer {
       next = request;
       request = null;
     } else {
-      TransferMessage piece = donation.poll();
-      memory.add(piece == null ? 0 : -piece.weight());
+      TransferMessage piece = requireNonNull(donation).remove();
+      memory.add(-piece.weight());
+      donation = donation.isEmpty() ? null : donation;
       next = piece;
     }
     return next;
@@ -199,14 +210,16 @@ final class Peer {
   }
 
   private void enqueue(List<? extends TransferMessage> answer) {
-    donation.addAll(answer);
+    donation = new ArrayDeque<>(answer);
     answer.forEach(piece -> memory.add(piece.weight()));
     wake();
   }
 
   private void dropDonation() {
     unanswered = null;
-    donation.forEach(piece -> memory.add(-piece.weight()));
-    donation.clear();
+    if (donation != null) {
+      donation.forEach(piece -> memory.add(-piece.weight()));
+      donation = null;
+    }
   }
 }

@@ -24,6 +24,7 @@ final class ReadRounds {
   private final long[] answeredRound;
   private final long[] answeredLast;
   private final ArrayDeque<Vouched> vouched = new ArrayDeque<>(0);
+  private boolean wasAsked;
   private long round;
   private int answersNeeded;
   private long furthest;
@@ -40,6 +41,7 @@ final class ReadRounds {
 
   void onHowFar(int seat, ViewMessage.HowFar question) {
     owedRound[seat] = question.round();
+    wasAsked = true;
   }
 
   void onThisFar(int seat, ViewMessage.ThisFar answer) {
@@ -57,13 +59,13 @@ final class ReadRounds {
       answersNeeded = seats.majority();
       count(seats.own(), transcript.last());
     }
-    while (!vouched.isEmpty() && isDeliveredFor(vouched.getFirst())) {
+    while (round > 0 && !vouched.isEmpty() && isDeliveredFor(vouched.getFirst())) {
       barriers.passThrough(vouched.removeFirst().round());
     }
   }
 
   boolean owes(int seat) {
-    return owedRound[seat] != 0 || (answersNeeded > 0 && askedRound[seat] < round);
+    return (wasAsked && owedRound[seat] != 0) || (answersNeeded > 0 && askedRound[seat] < round);
   }
 
   ViewMessage take(int seat) {

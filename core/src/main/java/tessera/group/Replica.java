@@ -51,6 +51,11 @@ final class Replica implements Group {
   private Status status = Status.CATCHING_UP;
   private boolean isDissolved;
 
+  // As of the last full step, so that the traffic of a settled view need not ask.
+  private @Nullable Working routine;
+  private int landmarks;
+  private boolean majorityHasRoom = true;
+
   Replica(GroupId id, Tombstone earlier, Site site, Neighbours neighbours, Landlord landlord) {
     Ledger ledger = site.log().ledger(Log.Shelf.GROUP, id.number());
     this.id = id;
@@ -101,7 +106,17 @@ final class Replica implements Group {
     waker.wake();
   }
 
+  void onTraffic(Neighbours.@Nullable Neighbour sender, ViewMessage message) {
+    Working working = working();
+    if (working != null && working.onMessage(sender, message)) {
+      waker.nudge();
+    } else {
+      site.counters().staleMessages.increment();
+    }
+  }
+
   void onMessage(ServerId sender, GroupMessage message) {
+    routine = null;
     boolean isUnaware = message instanceof Standing.Query;
     if (message instanceof Standing standing) {
       succession.learn(standing.roster());
@@ -111,14 +126,12 @@ final class Replica implements Group {
     if (from == null && isUnaware) {
       landlord.sendNotice(sender, id);
     }
-    if (from == null || !dispatch(from, message)) {
+    if (from == null) {
       site.counters().staleMessages.increment();
-    }
-    if (message instanceof ViewMessage) {
-      waker.nudge();
     } else {
-      waker.wake();
+      dispatch(from, message);
     }
+    waker.wake();
   }
 
   /** What to tell a server that was a peer. Nothing, if it is one again. */
@@ -131,6 +144,7 @@ final class Replica implements Group {
 
   void dissolve() {
     isDissolved = true;
+    routine = null;
     status = Status.STALLED;
     membership.close();
     peers.all().forEach(Peer::close);
@@ -139,11 +153,12 @@ final class Replica implements Group {
     barriers.stallAll();
   }
 
-  private boolean dispatch(Peer from, GroupMessage message) {
-    if (message instanceof ViewMessage traffic) {
-      Working working = membership.working();
-      return working != null && working.onMessage(from, traffic);
-    } else if (message instanceof Standing standing) {
+  private @Nullable Working working() {
+    return routine != null ? routine : membership.working();
+  }
+
+  private void dispatch(Peer from, GroupMessage message) {
+    if (message instanceof Standing standing) {
       succession.onStanding(from, standing);
     } else if (message instanceof Standing.Query) {
       from.oweStanding();
@@ -154,26 +169,20 @@ final class Replica implements Group {
     } else {
       fetcher.onAnswer(from, (TransferMessage) message);
     }
-    return true;
   }
 
   private void step() {
     if (isDissolved) {
       return;
     }
-    Working working = membership.working();
-    if (!waker.takeDisturbance()
-        && status == Status.MEMBER
-        && working != null
-        && working.isRoutine()) {
-      routineStep(working);
+    if (!waker.takeDisturbance() && routine != null) {
+      routineStep(routine);
     } else {
       fullStep();
     }
   }
 
   private void routineStep(Working working) {
-    int landmarks = transcript.landmarks();
     working.beforeDelivery();
     delivery.step();
     afterDelivery(working);
@@ -186,6 +195,8 @@ final class Replica implements Group {
   }
 
   private void fullStep() {
+    routine = null;
+    landmarks = transcript.landmarks();
     fetcher.step();
     membership.step();
     delivery.step();
@@ -197,7 +208,9 @@ final class Replica implements Group {
     }
     Working working = membership.working();
     afterDelivery(working);
+    majorityHasRoom = peers.isMajority(Peer::hasRoom);
     report(availability.assess(working != null && working.isDelivering()));
+    routine = status == Status.MEMBER && working != null && working.isRoutine() ? working : null;
   }
 
   private void afterDelivery(@Nullable Working working) {
@@ -238,8 +251,8 @@ final class Replica implements Group {
     if (peer.isClosed()) {
       return null;
     }
-    GroupMessage message = peer.poll(peers.self().standing());
-    Working working = membership.working();
+    GroupMessage message = peer.isOwed() ? peer.poll(peers.self().standing()) : null;
+    Working working = working();
     if (message == null && working != null) {
       message = working.poll(peer);
     }
@@ -291,8 +304,7 @@ final class Replica implements Group {
 
   @Override
   public @Nullable ServerId sequencer() {
-    Prefix logged = transcript.logged();
-    return logged.position() == 0 ? null : logged.view().members().get(logged.sequencer()).server();
+    return transcript.sequencerServer();
   }
 
   @Override
@@ -313,7 +325,7 @@ final class Replica implements Group {
 
   @Override
   public boolean hasRoom() {
-    return outbox.hasRoom() && site.log().hasRoom() && peers.isMajority(Peer::hasRoom);
+    return outbox.hasRoom() && site.log().hasRoom() && majorityHasRoom;
   }
 
   @Override

@@ -5,6 +5,7 @@ import static tessera.base.Invariants.invariant;
 
 import java.util.Arrays;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 import tessera.base.Member;
 
 /**
@@ -14,6 +15,7 @@ import tessera.base.Member;
 final class Seats {
   private final View view;
   private final Peer[] peers;
+  private final Neighbours.Neighbour[] neighbours;
   private final long viewNumber;
   private final int majority;
   private final int own;
@@ -34,6 +36,8 @@ final class Seats {
         view.members().stream()
             .map(member -> requireNonNull(roster.find(member.server())))
             .toArray(Peer[]::new);
+    this.neighbours =
+        Arrays.stream(peers).map(Peer::neighbour).toArray(Neighbours.Neighbour[]::new);
     this.own = view.members().indexOf(roster.identity());
     this.voters = where(seat -> view.roster().contains(member(seat).server()));
     this.formerVoters =
@@ -118,8 +122,12 @@ final class Seats {
 
   /** The seat of the peer's present incarnation, or -1. */
   int of(Peer peer) {
-    for (int seat = 0; seat < peers.length; seat++) {
-      if (peer.equals(peers[seat])) {
+    return of(peer.neighbour());
+  }
+
+  int of(Neighbours.@Nullable Neighbour server) {
+    for (int seat = 0; seat < neighbours.length; seat++) {
+      if (neighbours[seat].equals(server)) {
         return contains(restarted, seat) ? -1 : seat;
       }
     }

@@ -6,10 +6,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tessera.base.Counter;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.base.Member;
+import tessera.base.ServerId;
 import tessera.log.Ledger;
 
 /**
@@ -45,6 +47,10 @@ final class Transcript {
     return delivered.position();
   }
 
+  long deliveredViewNumber() {
+    return delivered.viewNumber();
+  }
+
   View deliveredView() {
     return delivered.view();
   }
@@ -60,6 +66,10 @@ final class Transcript {
   /** The seat that holds the token after the last entry. */
   int sequencer() {
     return logged.sequencer();
+  }
+
+  @Nullable ServerId sequencerServer() {
+    return logged.sequencerServer();
   }
 
   /** The entry that gave it the token. */

@@ -56,7 +56,7 @@ final class Working implements Phase {
   }
 
   /** False if the message does not belong to this view. */
-  boolean onMessage(Peer from, ViewMessage message) {
+  boolean onMessage(Neighbours.@Nullable Neighbour from, ViewMessage message) {
     int seat = seats.of(from);
     if (seat < 0 || message.view() != seats.viewNumber()) {
       return false;
