@@ -18,6 +18,8 @@ Figures are of the code as it was when they were taken.
 - [standstills](standstills.md): ways to stop for good without breaking a promise, and those that are left.
 - [witnesses](witnesses.md): keeping a wrong state from getting a second vote.
 - [flush-storms](flush-storms.md): view changes that fed on themselves when processors were short.
+- [stragglers](stragglers.md): a view change waits for a quorum and nobody else.
+- [roster-changes](roster-changes.md): one server at a time, and a newcomer that takes no orders.
 - [log](log.md): torn tails, damage and reclaiming in one log for all groups.
 
 **Boards**
