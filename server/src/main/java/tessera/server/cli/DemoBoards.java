@@ -141,7 +141,7 @@ final class DemoBoards {
                 "note",
                 closure ? CLOSURES.get(2 * cranes + random.nextInt(2)) : note);
         bookings.add(Map.of("op", "book", "call", call));
-        start = end + (2 + random.nextInt(random.nextInt(4) == 0 ? 26 : 9)) * HOUR_SECONDS;
+        start = end + (2 + random.nextInt(random.nextInt(3) == 0 ? 34 : 9)) * HOUR_SECONDS;
       }
     }
     return bookings;

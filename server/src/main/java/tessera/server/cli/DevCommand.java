@@ -113,9 +113,7 @@ final class DevCommand implements Callable<Integer> {
         PageFolder.find().isPresent()
             ? "\nOpen this in a window or two. Its fleet page kills, pauses, cuts off and wipes:\n\n  "
                 + url
-                + "/#token="
-                + token
-                + "\n"
+                + "/#token=%s&board=%s%n".formatted(token, DemoBoards.ids().get(0))
             : "\nThe planners' page is not built. That needs Node 20 and npm: ./tessera build\n");
     System.out.println(text.append("\nCtrl-C stops them all."));
   }

@@ -1,0 +1,103 @@
+import { expect, type Page } from "@playwright/test";
+import { createQuay, disturb, edit, expectCall, hour, SERVERS } from "./cluster.ts";
+import { test } from "./planner.ts";
+import { Wiretap } from "./wiretap.ts";
+
+/** Edits that have reached the browser's disk, which takes a moment after they show. */
+function stored(page: Page): Promise<number> {
+  return page.evaluate(async () => {
+    const done = <T>(request: IDBRequest<T>) =>
+      new Promise<T>((resolve) =>
+        request.addEventListener("success", () => resolve(request.result)),
+      );
+    return done(
+      (await done(indexedDB.open("tessera"))).transaction("edits").objectStore("edits").count(),
+    );
+  });
+}
+
+test("a reload keeps unanswered edits, and each is applied once", async ({ open }) => {
+  const board = await createQuay("reload");
+  const tap = new Wiretap();
+  const ada = await open("ada", [board], { prepare: tap.prepare });
+  tap.deafTo = SERVERS;
+
+  // The first is applied, but the page can't know. The second waits behind it.
+  await ada.shift("Aurora", 2);
+  await expectCall(board, "a", { start: hour(6) });
+  await ada.shift("Petrel", 5);
+  await expect.poll(() => stored(ada.page)).toBe(2);
+  await ada.page.reload();
+  await expect(ada.saving).toHaveText("2 edits pending");
+
+  tap.deafTo = [];
+  await ada.page.reload();
+  await ada.expectLevel(board, 3);
+  await expectCall(board, "p", { start: hour(15) });
+  await expect(ada.alert).toHaveCount(0);
+  await expect.poll(() => stored(ada.page)).toBe(0);
+});
+
+test("on a minority side the page says so and is read-only, until the cut heals", async ({
+  open,
+}) => {
+  const board = await createQuay("minority");
+  const tap = new Wiretap();
+  tap.reachable = ["s1", "s2"];
+  const ada = await open("ada", [board], { prepare: tap.prepare });
+  const ben = await open("ben", [board]);
+
+  await disturb("cut-off", "s1", "s2");
+
+  await expect(ada.page.getByText("Cut off from this board’s majority.")).toBeVisible();
+  await expect(ada.page.getByRole("button", { name: "Book a call" })).toBeDisabled();
+  await ada.shift("Aurora", 3);
+  await expect(ada.saving).toHaveText("Nothing pending");
+
+  // Ben's page came from the same server, but can reach the other side.
+  await expect(ben.pane().getByTestId("server")).toHaveText(/s[345]/);
+  await expect(ben.pane().getByLabel("Connection")).toHaveText("Live");
+  await ben.shift("Petrel", 4);
+  await ben.expectLevel(board, 2);
+  await expect(ada.pane().getByTestId("seq")).toHaveText("1");
+  await expect(ada.pane().getByLabel("Connection")).toHaveText("Read-only");
+
+  await disturb("heal", "s1", "s2");
+
+  await expect(ada.pane().getByLabel("Connection")).toHaveText("Live");
+  await ada.expectLevel(board, 2);
+  await ada.shift("Aurora", 1);
+  await expectCall(board, "a", { start: hour(5) });
+});
+
+test("a server is killed in mid-edit: nothing is lost or doubled, and even a reload works", async ({
+  open,
+}) => {
+  const board = await createQuay("killed", { servers: SERVERS });
+  const tap = new Wiretap();
+  const ada = await open("ada", [board], { prepare: tap.prepare });
+  expect(await ada.server()).toBe("s1");
+  await ada.page.evaluate(() => navigator.serviceWorker.ready);
+  tap.deafTo = ["s1"];
+
+  // s1 takes one edit through, and dies with the answer. Another is behind it, and a third in hand.
+  await ada.shift("Aurora", 2);
+  await expectCall(board, "a", { start: hour(6) });
+  await expect(ada.ship("Aurora")).toHaveAttribute("aria-busy", "true");
+  await ada.shift("Aurora", 1);
+  const { middle } = await ada.hull("Petrel");
+  await ada.carry(middle, { ...middle, y: await ada.lane("B3") });
+  await disturb("kill", "s1");
+  await ada.drop();
+
+  await ada.expectLevel(board, 4);
+  await expectCall(board, "a", { start: hour(7) });
+  await expectCall(board, "p", { berth: "B3" });
+  await expect(ada.ship("Aurora")).toHaveAttribute("aria-busy", "false");
+  await expect(ada.alert).toHaveCount(0);
+  expect(await ada.server()).not.toBe("s1");
+
+  await ada.page.reload();
+  await edit(board, [{ op: "cancel", id: "p" }]);
+  await ada.expectLevel(board, 5);
+});

@@ -1,0 +1,136 @@
+/** A planner at a browser window. Every test also proves that the page stays within its cluster. */
+
+import {
+  type BrowserContext,
+  test as base,
+  expect,
+  type Locator,
+  type Page,
+} from "@playwright/test";
+import { CONTROLS, mend, read, SERVERS, tokenOf, type User, urlOf } from "./cluster.ts";
+
+export class Planner {
+  readonly page: Page;
+  readonly form: Locator;
+  readonly alert: Locator;
+  readonly history: Locator;
+  readonly saving: Locator;
+
+  constructor(page: Page) {
+    this.page = page;
+    this.form = page.getByRole("form", { name: "Call" });
+    this.alert = page.getByRole("alert");
+    this.history = page.getByRole("complementary", { name: "History" });
+    this.saving = page.getByLabel("Saving");
+  }
+
+  pane(place = 0): Locator {
+    return this.page.locator(".pane").nth(place);
+  }
+
+  ship(vessel: string, place = 0): Locator {
+    return this.pane(place).getByRole("option", { name: `${vessel},` });
+  }
+
+  async hull(vessel: string, place = 0) {
+    const box = await this.ship(vessel, place).locator(".hull").boundingBox();
+    if (box === null) throw new Error(`${vessel} is not on the chart`);
+    return { ...box, middle: { x: box.x + box.width / 2, y: box.y + box.height / 2 } };
+  }
+
+  /** The height of a berth's or a crane's lane. */
+  async lane(name: string, place = 0): Promise<number> {
+    const box = await this.pane(place)
+      .locator(".gutter")
+      .getByTitle(name, { exact: true })
+      .boundingBox();
+    if (box === null) throw new Error(`there is no lane ${name}`);
+    return box.y + box.height / 2;
+  }
+
+  async select(vessel: string, place = 0): Promise<void> {
+    const { middle } = await this.hull(vessel, place);
+    await this.page.mouse.click(middle.x, middle.y);
+    await expect(this.form).toBeVisible();
+  }
+
+  /** Presses and moves, and leaves the letting go to `drop`. */
+  async carry(from: { x: number; y: number }, to: { x: number; y: number }): Promise<void> {
+    await this.page.mouse.move(from.x, from.y);
+    await this.page.mouse.down();
+    await this.page.mouse.move(to.x, to.y, { steps: 3 });
+  }
+
+  drop(): Promise<void> {
+    return this.page.mouse.up();
+  }
+
+  async shift(vessel: string, hours: number): Promise<void> {
+    const { middle } = await this.hull(vessel);
+    await this.carry(middle, { ...middle, x: middle.x + hours * PX_PER_HOUR });
+    await this.drop();
+  }
+
+  /** Nothing is pending, and the page's copy is the servers', which are at this `seq`. */
+  async expectLevel(board: string, seq: number, place = 0): Promise<void> {
+    await expect(this.pane(place).getByTestId("seq")).toHaveText(String(seq));
+    await expect(this.saving).toHaveText("Nothing pending");
+    const truth = await read(board);
+    expect(truth.seq).toBe(seq);
+    await expect(this.pane(place).getByTestId("hash")).toHaveText(truth.hash.slice(0, 8));
+  }
+
+  /** The one that feeds the first board. */
+  async server(): Promise<string> {
+    const name = this.pane().getByTestId("server");
+    await expect(name).toHaveText(/^s\d$/);
+    return name.innerText();
+  }
+}
+
+/** As the page opens. */
+export const PX_PER_HOUR = 11;
+
+interface Options {
+  readonly through?: string;
+  /** Runs before the page is loaded. */
+  prepare?(page: Page): Promise<unknown>;
+}
+
+export type Open = (user: User, boards: readonly string[], options?: Options) => Promise<Planner>;
+
+export const test = base.extend<{ open: Open }>({
+  async open({ browser }, use) {
+    await mend();
+    const ours = [...SERVERS.map(urlOf), CONTROLS].map((url) => new URL(url).host);
+    const contexts: BrowserContext[] = [];
+    const offences: string[] = [];
+    const check = (url: string) =>
+      ours.includes(new URL(url).host) || offences.push(`fetched ${url}`);
+
+    await use(async (user, boards, { through = "s1", prepare } = {}) => {
+      const context = await browser.newContext();
+      contexts.push(context);
+      context.on("request", (request) => check(request.url()));
+      const page = await context.newPage();
+      page.on("websocket", (socket) => check(socket.url()));
+      page.on("pageerror", (error) => offences.push(`threw ${error.stack}`));
+      page.on(
+        "console",
+        (line) => /Content.Security.Policy/i.test(line.text()) && offences.push(line.text()),
+      );
+      await prepare?.(page);
+      await page.goto(
+        `${urlOf(through)}/#token=${tokenOf(user)}${boards.map((id) => `&board=${id}`).join("")}`,
+      );
+      const planner = new Planner(page);
+      for (const place of boards.keys()) {
+        await expect(planner.pane(place).getByLabel("Connection")).toHaveText("Live");
+      }
+      return planner;
+    });
+
+    for (const context of contexts) await context.close();
+    expect(offences).toEqual([]);
+  },
+});

@@ -1,0 +1,54 @@
+import { execFile, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { promisify } from "node:util";
+
+const TESSERA = join(import.meta.dirname, "../../../tessera");
+const run = promisify(execFile);
+
+/** Runs `./tessera dev`, five real server processes, for as long as the tests take. */
+export default async function start(): Promise<() => Promise<void>> {
+  await run(TESSERA, ["build"]);
+  const dir = mkdtempSync(join(tmpdir(), "tessera-page-"));
+  // Below the ports that the kernel hands out, so that a killed server finds its own still free.
+  const port = process.env.TESSERA_PORT ?? String(20_000 + Math.floor(Math.random() * 10_000));
+  const dev = spawn(TESSERA, ["dev", "--dir", dir, "--port", port, "--no-colleagues"], {
+    // Short-lived servers on few cores never repay the optimising compiler.
+    env: { TESSERA_JAVA_OPTS: "-XX:TieredStopAtLevel=1 -Xmx512m", ...process.env },
+    stdio: ["ignore", "pipe", "inherit"],
+  });
+  const exited = once(dev, "exit");
+  process.on("exit", () => dev.kill());
+
+  let said = "";
+  const [, firstPort, admin] = await new Promise<string[]>((resolve, reject) => {
+    dev.stdout.on("data", (text) => {
+      said += text;
+      const address = /http:\/\/localhost:(\d+)\/#token=([\w.-]+)&/.exec(said);
+      if (address) resolve(address);
+    });
+    exited.then(() => reject(new Error(`./tessera dev ended, having said: ${said}`)));
+  });
+
+  const tokenOf = async (subject: string, right: string) => {
+    const secret = ["--secret-file", join(dir, "secret")];
+    return (
+      await run(TESSERA, ["token", ...secret, "--subject", subject, right, "*"])
+    ).stdout.trim();
+  };
+  const [ada, ben, guest] = await Promise.all([
+    tokenOf("Ada", "--write"),
+    tokenOf("Ben", "--write"),
+    tokenOf("<i>Guest</i>", "--read"),
+  ]);
+  const tokens = { admin, ada, ben, guest };
+  process.env.TESSERA_CLUSTER = JSON.stringify({ firstPort: Number(firstPort), tokens });
+
+  return async () => {
+    dev.kill();
+    await exited;
+    rmSync(dir, { recursive: true });
+  };
+}

@@ -1,0 +1,23 @@
+// Keeps the last copy of the page, so that a reload works while the server that it came from is
+// down. The files that the page names never change, and come from the browser's ordinary cache.
+
+const PATIENCE_MS = 1500; // A paused server accepts the connection and then says nothing.
+
+async function refresh() {
+  const page = await fetch("/");
+  if (page.ok) await (await caches.open("page")).put("/", page.clone());
+  return page;
+}
+
+async function freshOrKept() {
+  const fresh = refresh();
+  const late = new Promise((resolve) => setTimeout(resolve, PATIENCE_MS));
+  const page = await Promise.race([fresh, late]).catch(() => undefined);
+  return page ?? (await caches.match("/")) ?? fresh;
+}
+
+self.addEventListener("install", (event) => event.waitUntil(refresh()));
+self.addEventListener("fetch", (event) => {
+  const { mode, url } = event.request;
+  if (mode === "navigate" && new URL(url).pathname === "/") event.respondWith(freshOrKept());
+});

@@ -1,0 +1,3 @@
+export function Fleet(_: any) {
+  return null;
+}

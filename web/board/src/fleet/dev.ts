@@ -1,0 +1,40 @@
+/** The controls of `./tessera dev`. They belong to that process: no server has any. */
+
+import { useMemo } from "react";
+import { usePolled } from "../shell/hooks.ts";
+import { jsonOf } from "../shell/http.ts";
+import { devControls, type Session } from "../shell/session.ts";
+
+export interface DevServer {
+  readonly name: string;
+  readonly process: "running" | "paused" | "killed";
+  readonly cutOff: boolean;
+}
+
+export type Fault = "kill" | "restart" | "pause" | "resume" | "cut-off" | "heal" | "wipe";
+
+export interface DevCluster {
+  readonly servers: readonly DevServer[];
+  readonly colleagues: boolean;
+  disturb(server: string, fault: Fault): Promise<unknown>;
+  setColleagues(on: boolean): Promise<unknown>;
+}
+
+/** Undefined on a real cluster. Asking also tells the pretend colleagues that a page is open. */
+export function useDevCluster({ admin, token }: Session): DevCluster | undefined {
+  const ask = useMemo(() => {
+    if (!admin || devControls === undefined) return undefined;
+    const headers = { authorization: `Bearer ${token}` };
+    return (path = "", method = "GET") =>
+      jsonOf<Pick<DevCluster, "servers" | "colleagues">>(
+        fetch(`${devControls}/dev${path}`, { method, headers }),
+      );
+  }, [admin, token]);
+  const { value } = usePolled(ask, 500);
+  if (ask === undefined || value === undefined) return undefined;
+  return {
+    ...value,
+    disturb: (server, fault) => ask(`/servers/${server}/${fault}`, "POST"),
+    setColleagues: (on) => ask(`/colleagues/${on ? "on" : "off"}`, "POST"),
+  };
+}

@@ -1,0 +1,109 @@
+import type { Applied } from "@tessera/client";
+import type { PlanOp } from "@tessera/client/berth-plan";
+import { useHistory } from "@tessera/client/react";
+import { History as HistoryIcon, X } from "lucide-react";
+import { memo, useCallback, useState } from "react";
+import { titleOf } from "../shell/directory.ts";
+import { useLatest, useThrottled } from "../shell/hooks.ts";
+import { Avatar, Blank, IconButton } from "../shell/widgets.tsx";
+import type { Desk } from "./desk.ts";
+import { callsNamedBy, type PlanBoard } from "./moves.ts";
+import { deedOf, nameOf } from "./words.ts";
+
+const USUAL_EDITS = 25;
+const MAX_EDITS = 200;
+const MAX_NAMES = 20_000;
+
+/** Who did what, newest first. */
+export function History({
+  board,
+  desk,
+  onClose,
+}: {
+  board: PlanBoard;
+  desk: Desk;
+  onClose(): void;
+}) {
+  const [count, setCount] = useState(USUAL_EDITS);
+  // Nobody reads a list that changes sixty times a second.
+  const edits = useThrottled(useHistory(board, count), 250);
+  const latest = useLatest(desk);
+  const show = useCallback(
+    (id: string) => {
+      const call = board.current().state.calls.get(id);
+      if (call === undefined) return;
+      latest.current.select(board, id);
+      latest.current.reveal(board.id, call);
+    },
+    [board, latest],
+  );
+  return (
+    <aside className="panel" aria-label="History">
+      <header>
+        <div>
+          <h2>History</h2>
+          <small>{titleOf(board.id)}</small>
+        </div>
+        <IconButton icon={X} label="Close the history" onClick={onClose} />
+      </header>
+      {edits.length === 0 ? (
+        <Blank icon={HistoryIcon} title="No edits to show" />
+      ) : (
+        <div className="history">
+          <Entries board={board} edits={edits} onShow={show} />
+          {edits.length === count && count < MAX_EDITS && (
+            <button type="button" className="button" onClick={() => setCount(MAX_EDITS)}>
+              Show earlier edits
+            </button>
+          )}
+        </div>
+      )}
+    </aside>
+  );
+}
+
+/** A cancellation gives only an id, so names are remembered from the plan and from bookings. */
+const namesByBoard = new WeakMap<PlanBoard, Map<string, string>>();
+
+function namesFor(
+  board: PlanBoard,
+  edits: readonly Applied<PlanOp>[],
+): ReadonlyMap<string, string> {
+  const names = namesByBoard.get(board) ?? new Map<string, string>();
+  namesByBoard.set(board, names);
+  if (names.size > MAX_NAMES) names.clear();
+  for (const op of edits.flatMap((edit) => edit.ops)) {
+    if (op.op === "book" && !names.has(op.call.id)) names.set(op.call.id, nameOf(op.call));
+  }
+  for (const call of board.current().state.calls.values()) names.set(call.id, nameOf(call));
+  return names;
+}
+
+interface EntriesProps {
+  readonly board: PlanBoard;
+  readonly edits: readonly Applied<PlanOp>[];
+  onShow(call: string): void;
+}
+
+const Entries = memo(function Entries({ board, edits, onShow }: EntriesProps) {
+  const names = namesFor(board, edits);
+  return (
+    <ol>
+      {edits.map(({ seq, subject, ops, with: others }) => {
+        const { verb, what, detail } = deedOf(ops, others, (id) => names.get(id) ?? `call ${id}`);
+        return (
+          <li key={seq}>
+            <button type="button" onClick={() => onShow(callsNamedBy(ops)[0] ?? "")}>
+              <Avatar subject={subject} />
+              <span>
+                <b>{subject}</b> {verb} <b>{what}</b>
+                <small>{detail}</small>
+              </span>
+              <code>{seq}</code>
+            </button>
+          </li>
+        );
+      })}
+    </ol>
+  );
+});

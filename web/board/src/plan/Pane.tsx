@@ -1,0 +1,151 @@
+import type { BoardStatus } from "@tessera/client";
+import { usePeers, useView } from "@tessera/client/react";
+import { Anchor, ChevronsUpDown, Lock, SearchX, ShieldCheck, Unplug, X } from "lucide-react";
+import { Chart } from "../chart/Chart.tsx";
+import { titleOf } from "../shell/directory.ts";
+import { Avatar, Blank, count, IconButton } from "../shell/widgets.tsx";
+import type { Desk } from "./desk.ts";
+import type { PlanBoard, PlanView } from "./moves.ts";
+
+interface Props {
+  readonly board: PlanBoard;
+  readonly desk: Desk;
+  readonly mayWrite: boolean;
+  readonly active: boolean;
+  onActivate(): void;
+  onSwitch(): void;
+  readonly onClose: (() => void) | undefined;
+}
+
+/** One board: who is here, how it is connected, and its chart. */
+export function Pane({ board, desk, mayWrite, active, onActivate, onSwitch, onClose }: Props) {
+  const shown = useView(board);
+  const { status, state: plan, seq } = shown;
+  const title = titleOf(board.id);
+  return (
+    <section
+      className="pane"
+      aria-label={title}
+      data-active={active}
+      data-status={status.kind}
+      onFocus={onActivate}
+    >
+      <header>
+        <button type="button" className="title" title="Switch to another board" onClick={onSwitch}>
+          <h2>{title}</h2>
+          <ChevronsUpDown size={15} />
+        </button>
+        <span className="facts">
+          {seq >= 0 &&
+            [
+              count(plan.berths.length, "berth"),
+              count(plan.cranes.length, "crane"),
+              count(plan.calls.size, "call"),
+            ].join(" · ")}
+        </span>
+        <Company board={board} />
+        {!mayWrite && (
+          <span className="pill">
+            <Lock size={12} /> View only
+          </span>
+        )}
+        <StatusPill status={status} />
+        {onClose && <IconButton icon={X} label={`Close ${title}`} onClick={onClose} />}
+      </header>
+      {status.kind === "stalled" && (
+        <Stalled reason={status.reason} waiting={shown.pending.length} />
+      )}
+      {status.kind === "failed" ? (
+        <Blank icon={SearchX} title="This board can’t be opened">
+          <p>{status.message}</p>
+          <button type="button" className="button" onClick={onSwitch}>
+            Find another
+          </button>
+        </Blank>
+      ) : seq < 0 ? (
+        <Blank icon={Anchor} title="Opening the plan…" />
+      ) : plan.berths.length === 0 ? (
+        <Blank icon={Anchor} title="This board has no berths yet">
+          <p>
+            An <code>equip</code> edit gives it berths and cranes.
+          </p>
+        </Blank>
+      ) : (
+        <Chart board={board} desk={desk} />
+      )}
+      {seq >= 0 && <Provenance shown={shown} />}
+    </section>
+  );
+}
+
+const MAX_AVATARS = 5;
+
+function Company({ board }: { board: PlanBoard }) {
+  const subjects = [...new Set(usePeers(board).map((peer) => peer.subject))].sort();
+  return (
+    <span className="company">
+      {subjects.slice(0, MAX_AVATARS).map((subject) => (
+        <Avatar key={subject} subject={subject} />
+      ))}
+      {subjects.length > MAX_AVATARS && <small>+{subjects.length - MAX_AVATARS}</small>}
+    </span>
+  );
+}
+
+const PILLS: Record<BoardStatus["kind"], [label: string, tone: string]> = {
+  connecting: ["Connecting", ""],
+  live: ["Live", "good"],
+  stalled: ["Read-only", "warn"],
+  diverged: ["Reloading", "warn"],
+  failed: ["Unavailable", "bad"],
+};
+
+function StatusPill({ status }: { status: BoardStatus }) {
+  const [label, tone] = PILLS[status.kind];
+  return (
+    <output className={`pill dot ${tone}`} aria-label="Connection">
+      {label}
+    </output>
+  );
+}
+
+function Stalled({ reason, waiting }: { reason: string; waiting: number }) {
+  return (
+    <p className="notice warn banner" role="status">
+      <Unplug size={16} />
+      <span>
+        <b>
+          {reason === "unreachable" ? "No server answers." : "Cut off from this board’s majority."}
+        </b>{" "}
+        The plan is read-only and may be out of date. It resumes by itself
+        {waiting > 0 ? `, and keeps your ${count(waiting, "pending edit")} until then.` : "."}
+      </span>
+    </p>
+  );
+}
+
+/** Which copy this is, and the proof that it is the servers'. */
+function Provenance({ shown: { server, seq, view, hash, status } }: { shown: PlanView }) {
+  return (
+    <footer>
+      <span>
+        {server ? "Through " : "No server"}
+        <b data-testid="server">{server?.name}</b>
+      </span>
+      <span>
+        Edit <b data-testid="seq">{seq.toLocaleString("en")}</b>
+      </span>
+      <span>
+        View <b>{view}</b>
+      </span>
+      {status.kind !== "diverged" && (
+        <span
+          className="proof"
+          title={`This browser computed the hash ${hash}, and the server has the same.`}
+        >
+          <ShieldCheck size={13} /> Copy verified <code data-testid="hash">{hash.slice(0, 8)}</code>
+        </span>
+      )}
+    </footer>
+  );
+}

@@ -1,0 +1,166 @@
+import { useUnanswered } from "@tessera/client/react";
+import {
+  CircleAlert,
+  Columns2,
+  History as HistoryIcon,
+  Plus,
+  Redo2,
+  Undo2,
+  X,
+  ZoomIn,
+  ZoomOut,
+} from "lucide-react";
+import { useState } from "react";
+import { Hatch } from "../chart/Backdrop.tsx";
+import { panned, timeAt, zoomed } from "../chart/geometry.ts";
+import { HOUR } from "../chart/time.ts";
+import { useShortcuts } from "../shell/hooks.ts";
+import { go, type Route } from "../shell/route.ts";
+import type { Session } from "../shell/session.ts";
+import { count, IconButton } from "../shell/widgets.tsx";
+import { useOpenBoards, useReadOnly } from "./boards.ts";
+import { CallForm } from "./CallForm.tsx";
+import { useDesk } from "./desk.ts";
+import { History } from "./History.tsx";
+import { newCall } from "./moves.ts";
+import { Pane } from "./Pane.tsx";
+
+interface Props {
+  readonly route: Route;
+  readonly session: Session;
+  /** Asks for a board to put in the first place, or the second. */
+  onSearch(place: number): void;
+}
+
+const ZOOM_STEP = 1.5;
+
+/** One or two boards, their tools, and the side panel. */
+export function Planner({ route, session, onSearch }: Props) {
+  const boards = useOpenBoards(route.boards);
+  const desk = useDesk(boards, session);
+  const unanswered = useUnanswered();
+  const [activeId, setActiveId] = useState<string>();
+  const [historyWanted, setHistoryWanted] = useState<boolean>();
+  const active = boards.find((board) => board.id === activeId) ?? boards[0];
+  const selected = boards.find((board) => board.id === desk.selection?.board);
+  const showsHistory = historyWanted ?? (route.boards.length === 1 && innerWidth >= 1280);
+  const readOnly = useReadOnly(active) || !session.mayWrite(active?.id ?? "");
+
+  const width = () => desk.surfaces.get(active?.id ?? "")?.width ?? 0;
+  const zoom = (factor: number) => desk.setView((view) => zoomed(view, factor, width() / 3));
+  const page = (direction: number) =>
+    desk.setView((view) => panned(view, direction * width() * 0.8));
+
+  function startBooking() {
+    const plan = active?.current().state;
+    if (!active || !plan?.berths.length) return;
+    const soon = Date.now() / 1000 + HOUR;
+    const inSight = soon > desk.view.start && soon < timeAt(desk.view, width());
+    desk.startBooking(active, newCall(plan, inSight ? soon : desk.view.start + HOUR));
+  }
+
+  function toggleHistory() {
+    setHistoryWanted(selected !== undefined || !showsHistory);
+    if (selected) desk.select(selected, undefined);
+  }
+
+  const [undo, redo] = readOnly ? [] : [desk.undo, desk.redo];
+  useShortcuts(({ key, ctrlKey, metaKey, shiftKey }) => {
+    const plain: Record<string, () => void> = {
+      n: startBooking,
+      t: desk.goToNow,
+      h: toggleHistory,
+      s: () => onSearch(1),
+      "+": () => zoom(ZOOM_STEP),
+      "=": () => zoom(ZOOM_STEP),
+      "-": () => zoom(1 / ZOOM_STEP),
+      pageup: () => page(-1),
+      pagedown: () => page(1),
+    };
+    const withControl: Partial<typeof plain> = { z: shiftKey ? redo : undo, y: redo };
+    const action = (ctrlKey || metaKey ? withControl : plain)[key.toLowerCase()];
+    action?.();
+    return action !== undefined;
+  });
+
+  return (
+    <main className="planner">
+      <div className="toolbar">
+        <button type="button" className="button primary" disabled={readOnly} onClick={startBooking}>
+          <Plus size={15} /> Book a call
+        </button>
+        <div className="group">
+          <IconButton icon={Undo2} label="Undo" disabled={!undo} onClick={undo} />
+          <IconButton icon={Redo2} label="Redo" disabled={!redo} onClick={redo} />
+        </div>
+        <div className="group">
+          <IconButton icon={ZoomOut} label="Zoom out" onClick={() => zoom(1 / ZOOM_STEP)} />
+          <IconButton icon={ZoomIn} label="Zoom in" onClick={() => zoom(ZOOM_STEP)} />
+          <button type="button" className="icon-button wide" onClick={desk.goToNow}>
+            Now
+          </button>
+        </div>
+        <output className={unanswered.length > 0 ? "saving waiting" : "saving"} aria-label="Saving">
+          {unanswered.length > 0
+            ? `${count(unanswered.length, "edit")} pending`
+            : "Nothing pending"}
+        </output>
+        {route.boards.length === 1 && (
+          <button type="button" className="button split" onClick={() => onSearch(1)}>
+            <Columns2 size={15} /> Side by side
+          </button>
+        )}
+        <button
+          type="button"
+          className="button"
+          aria-pressed={showsHistory && !selected}
+          onClick={toggleHistory}
+        >
+          <HistoryIcon size={15} /> History
+        </button>
+      </div>
+
+      <div className="panes">
+        <Hatch />
+        {boards.map((board, place) => (
+          <Pane
+            key={board.id}
+            board={board}
+            desk={desk}
+            mayWrite={session.mayWrite(board.id)}
+            active={boards.length > 1 && board === active}
+            onActivate={() => setActiveId(board.id)}
+            onSwitch={() => onSearch(place)}
+            onClose={
+              boards.length > 1
+                ? () => go({ ...route, boards: route.boards.toSpliced(place, 1) })
+                : undefined
+            }
+          />
+        ))}
+        {selected && desk.selection ? (
+          <CallForm
+            key={`${selected.id}/${desk.selection.id}`}
+            board={selected}
+            selection={desk.selection}
+            desk={desk}
+          />
+        ) : (
+          showsHistory &&
+          active && <History key={active.id} board={active} desk={desk} onClose={toggleHistory} />
+        )}
+      </div>
+
+      {desk.notice && (
+        <div className="callout toast" role="alert">
+          <CircleAlert size={16} />
+          <div>
+            <b>{desk.notice.title}</b>
+            <p>{desk.notice.detail}</p>
+          </div>
+          <IconButton icon={X} label="Dismiss" onClick={desk.dismissNotice} />
+        </div>
+      )}
+    </main>
+  );
+}

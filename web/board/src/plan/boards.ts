@@ -1,0 +1,33 @@
+import { berthPlan } from "@tessera/client/berth-plan";
+import { useClient } from "@tessera/client/react";
+import { useEffect, useState, useSyncExternalStore } from "react";
+import type { PlanBoard } from "./moves.ts";
+
+/** Live copies of these boards. One that stays open while its neighbour changes keeps its copy. */
+export function useOpenBoards(ids: readonly string[]): readonly PlanBoard[] {
+  const client = useClient();
+  const [open] = useState(() => new Map<string, PlanBoard>());
+  const [boards, setBoards] = useState<readonly PlanBoard[]>([]);
+  useEffect(() => {
+    for (const [id, board] of open) {
+      if (!ids.includes(id) && open.delete(id)) board.close();
+    }
+    for (const id of ids) if (!open.has(id)) open.set(id, client.open(id, berthPlan));
+    setBoards(ids.flatMap((id) => open.get(id) ?? []));
+  }, [client, open, ids]);
+  useEffect(
+    () => () => {
+      for (const board of open.values()) board.close();
+      open.clear();
+    },
+    [open],
+  );
+  return boards;
+}
+
+const never = () => () => {};
+
+/** Renders again when this changes, and not at every edit as `useView` would. */
+export function useReadOnly(board: PlanBoard | undefined): boolean {
+  return useSyncExternalStore(board?.subscribe ?? never, () => board?.current().readOnly ?? true);
+}

@@ -1,0 +1,170 @@
+/** What a planner has in hand, across the one or two boards that are open. */
+
+import type { Edit } from "@tessera/client";
+import { type Call, cancel, type PlanOp } from "@tessera/client/berth-plan";
+import { useClient, useOutcomes } from "@tessera/client/react";
+import { useCallback, useState } from "react";
+import { timeAt, type Viewport, xOf } from "../chart/geometry.ts";
+import type { Surface } from "../chart/gestures.ts";
+import { useFleeting } from "../shell/hooks.ts";
+import type { Session } from "../shell/session.ts";
+import { callsNamedBy, opsOf, type PlanBoard, type Proposal, partsOf } from "./moves.ts";
+import { culpritsOf, type Notice, type Rejection, troubleOf } from "./outcomes.ts";
+import { useUndo } from "./undo.ts";
+
+export interface Selection {
+  readonly board: string;
+  readonly id: string;
+  /** Set while the call is still to be booked. */
+  readonly draft?: Call;
+  /** The field to put the focus in. */
+  readonly focus?: "vessel" | "cranes" | undefined;
+}
+
+/** A proposal that is drawn on a chart, but not yet sent. */
+interface Sketch {
+  readonly board: string;
+  readonly from: string | undefined;
+  readonly call: Call;
+  readonly dragged: boolean;
+  readonly collides: { readonly call: string | undefined } | undefined;
+}
+
+export type Desk = ReturnType<typeof useDesk>;
+
+/** Now stands this far from the left edge. */
+const NOW_PX = 140;
+
+function aroundNow(pxPerHour: number): Viewport {
+  return { pxPerHour, start: timeAt({ pxPerHour, start: Date.now() / 1000 }, -NOW_PX) };
+}
+
+export function useDesk(boards: readonly PlanBoard[], session: Session) {
+  const client = useClient();
+  // Both boards show the same times, so that a ship's place reads straight across.
+  const [view, setView] = useState(() => aroundNow(11));
+  const [surfaces] = useState(() => new Map<string, Surface>());
+  const [selection, setSelection] = useState<Selection>();
+  const [sketch, setShownSketch] = useState<Sketch>();
+  const [rejection, setRejection] = useFleeting<Rejection>(9000);
+  const [notice, setNotice] = useFleeting<Notice>(9000);
+  const [confirmed = [], setConfirmed] = useFleeting<readonly Selection[]>(1600);
+  const undo = useUndo(
+    client,
+    boards.map((board) => board.id),
+  );
+
+  const canEdit = (board: PlanBoard) => session.mayWrite(board.id) && !board.current().readOnly;
+
+  /** Scrolls as little as brings the call into sight. */
+  function reveal(board: string, call: Call) {
+    const surface = surfaces.get(board);
+    if (surface === undefined) return;
+    const { frame, lanes, width } = surface;
+    setView((view) => {
+      const [left, right] = [xOf(view, call.start), xOf(view, call.end)];
+      return right > 60 && left < width - 60
+        ? view
+        : { ...view, start: timeAt(view, left - width / 3) };
+    });
+    const top = lanes.berthTop(call.berth);
+    if (
+      top < frame.scrollTop ||
+      top > frame.scrollTop + frame.clientHeight - 2 * lanes.berthHeight
+    ) {
+      frame.scrollTop = top;
+    }
+  }
+
+  useOutcomes((edit, outcome) => {
+    if (outcome.status === "confirmed") {
+      setConfirmed(
+        edit.parts.flatMap(({ board, ops }) =>
+          callsNamedBy(ops as PlanOp[]).map((id) => ({ board, id })),
+        ),
+      );
+      return;
+    }
+    const trouble = troubleOf(edit, outcome, boards);
+    if (!("anchor" in trouble)) return setNotice(trouble);
+    setRejection(trouble);
+    reveal(trouble.board, trouble.anchor);
+    const { home, wanted } = trouble;
+    if (home && selection?.board === wanted?.board && selection?.id === wanted?.call.id) {
+      setSelection({ board: home.board, id: home.call.id });
+    }
+  });
+
+  const setSketch = useCallback((proposal: Proposal | undefined, dragged = false) => {
+    if (proposal === undefined) return setShownSketch(undefined);
+    const { to, call, was } = proposal;
+    const op = opsOf(proposal).at(-1)?.op;
+    const conflict = op && to.check(op);
+    const collides = conflict && culpritsOf(conflict, call.id);
+    setShownSketch({ board: to.id, from: was?.board.id, call, dragged, collides });
+  }, []);
+
+  function sent(edit: Edit): Edit {
+    setRejection(undefined);
+    undo.record(edit);
+    return edit;
+  }
+
+  return {
+    boards,
+    surfaces,
+    view,
+    setView,
+    selection,
+    sketch,
+    setSketch,
+    rejection,
+    notice,
+    confirmed,
+    canEdit,
+    reveal,
+    undo: undo.undo,
+    redo: undo.redo,
+    dismissRejection: () => setRejection(undefined),
+    dismissNotice: () => setNotice(undefined),
+    goToNow: () => setView(aroundNow(view.pxPerHour)),
+    otherThan: (board: PlanBoard) => boards.find((each) => each !== board),
+
+    selectedOn(board: PlanBoard): Call | undefined {
+      return selection?.board === board.id
+        ? board.current().state.calls.get(selection.id)
+        : undefined;
+    },
+
+    select(board: PlanBoard, id: string | undefined, focus?: Selection["focus"]) {
+      setSelection(id === undefined ? undefined : { board: board.id, id, focus });
+    },
+
+    startBooking(board: PlanBoard, draft: Call) {
+      if (!canEdit(board)) return;
+      setSelection({ board: board.id, id: draft.id, draft, focus: "vessel" });
+      reveal(board.id, draft);
+    },
+
+    /** Undefined if the proposal changes nothing. Across two boards it is still one edit. */
+    submit(proposal: Proposal): Edit | undefined {
+      const { to, call, was } = proposal;
+      const parts = partsOf(proposal);
+      if (parts.length === 0) return undefined;
+      if (
+        was &&
+        was.board !== to &&
+        selection?.board === was.board.id &&
+        selection.id === was.call.id
+      ) {
+        setSelection({ board: to.id, id: call.id });
+      }
+      return sent(client.edit(...parts));
+    },
+
+    cancel(board: PlanBoard, call: Call) {
+      setSelection(undefined);
+      sent(board.edit(cancel(call)));
+    },
+  };
+}

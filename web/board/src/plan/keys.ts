@@ -1,0 +1,89 @@
+/** The keyboard on a chart. `shell/Help.tsx` lists the same keys. */
+
+import type { Call, Plan } from "@tessera/client/berth-plan";
+import type { KeyboardEvent } from "react";
+import { timeAt } from "../chart/geometry.ts";
+import { HOUR } from "../chart/time.ts";
+import type { Desk } from "./desk.ts";
+import { moved, movedAcross, type PlanBoard, type Proposal, resized } from "./moves.ts";
+
+const STEP = HOUR / 2;
+
+const ARROWS: Record<string, readonly [dx: number, dy: number]> = {
+  ArrowLeft: [-1, 0],
+  ArrowRight: [1, 0],
+  ArrowUp: [0, -1],
+  ArrowDown: [0, 1],
+};
+
+/** Says whether it took the key. */
+export function onChartKey(event: KeyboardEvent, board: PlanBoard, desk: Desk): boolean {
+  // AltGr, which many keyboards need for brackets, looks like Ctrl and Alt together.
+  if (event.metaKey || (event.ctrlKey && !event.altKey)) return false;
+  const plan = board.current().state;
+  const call = desk.selectedOn(board);
+  const arrow = ARROWS[event.key];
+  if (arrow && !event.shiftKey) {
+    const next = call
+      ? neighbour(plan, call, ...arrow)
+      : nearest(plan.calls.values(), timeAt(desk.view, 240));
+    if (next) {
+      desk.select(board, next.id);
+      desk.reveal(board.id, next);
+    }
+    return true;
+  }
+  if (event.key === "Escape") {
+    desk.dismissRejection();
+    desk.select(board, undefined);
+    return true;
+  }
+  if (call === undefined || !desk.canEdit(board)) return false;
+
+  if (event.key === "Enter") desk.select(board, call.id, "vessel");
+  else if (event.key === "c") desk.select(board, call.id, "cranes");
+  else if (event.key === "Delete" || event.key === "Backspace") desk.cancel(board, call);
+  else {
+    const proposal = proposalFor(event.key, board, call, desk);
+    if (proposal === undefined) return false;
+    desk.submit(proposal);
+    desk.reveal(proposal.to.id, proposal.call);
+    desk.surfaces.get(proposal.to.id)?.frame.focus();
+  }
+  return true;
+}
+
+function proposalFor(key: string, board: PlanBoard, call: Call, desk: Desk): Proposal | undefined {
+  const arrow = ARROWS[key];
+  if (arrow) {
+    const { berths } = board.current().state;
+    const berth = berths[berths.indexOf(call.berth) + arrow[1]] ?? call.berth;
+    return moved(board, call, board, berth, arrow[0] * STEP);
+  }
+  if (key === "[" || key === "]") return resized(board, call, "end", key === "[" ? -STEP : STEP);
+  if (key === "{" || key === "}") return resized(board, call, "start", key === "{" ? -STEP : STEP);
+  const other = desk.otherThan(board);
+  return key === "m" && other && desk.canEdit(other) ? movedAcross(board, call, other) : undefined;
+}
+
+const middleOf = (call: Call) => (call.start + call.end) / 2;
+
+function nearest(calls: Iterable<Call>, time: number): Call | undefined {
+  const distance = (call: Call) => Math.abs(middleOf(call) - time);
+  return [...calls].sort((a, b) => distance(a) - distance(b))[0];
+}
+
+/** Along the berth; or on the next berth that has any call, the nearest in time. */
+function neighbour(plan: Plan, from: Call, dx: number, dy: number): Call | undefined {
+  const at = (berth: string) => [...plan.calls.values()].filter((call) => call.berth === berth);
+  if (dx !== 0) {
+    return nearest(
+      at(from.berth).filter((call) => Math.sign(call.start - from.start) === dx),
+      middleOf(from),
+    );
+  }
+  const row = plan.berths.indexOf(from.berth);
+  const onward = dy > 0 ? plan.berths.slice(row + 1) : plan.berths.slice(0, row).reverse();
+  const berth = onward.find((each) => at(each).length > 0);
+  return berth === undefined ? undefined : nearest(at(berth), middleOf(from));
+}

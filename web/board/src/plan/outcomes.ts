@@ -1,0 +1,122 @@
+/** What to tell a planner when an edit has not gone through. */
+
+import type { Conflict, Edit, Outcome } from "@tessera/client";
+import type { Call, Plan, PlanOp } from "@tessera/client/berth-plan";
+import { moment } from "../chart/time.ts";
+import { callsNamedBy, type PlanBoard, wantedBy } from "./moves.ts";
+import { nameOf } from "./words.ts";
+
+export interface Notice {
+  readonly title: string;
+  readonly detail: string;
+}
+
+interface OnBoard {
+  readonly board: string;
+  readonly call: Call;
+}
+
+/** A notice with something on a chart to point at. */
+export interface Rejection extends Notice {
+  readonly edit: number;
+  readonly board: string;
+  /** The call that it hit, or else the edit's own. */
+  readonly anchor: Call;
+  readonly hit: Call | undefined;
+  readonly berth: string | undefined;
+  readonly crane: string | undefined;
+  /** Where the edit wanted its call, and where that call is instead. */
+  readonly wanted: OnBoard | undefined;
+  readonly home: OnBoard | undefined;
+}
+
+/** What a conflict names, leaving out the edit's own call. */
+export function culpritsOf({ hit }: Conflict, own: string | undefined) {
+  const named = (kind: string) =>
+    hit.find((thing) => thing.kind === kind && (kind !== "call" || thing.id !== own))?.id;
+  return { call: named("call"), berth: named("berth"), crane: named("crane") };
+}
+
+export function explain(conflict: Conflict, plan: Plan | undefined, own: Call | undefined): Notice {
+  const { call, berth, crane } = culpritsOf(conflict, own?.id);
+  const other = call === undefined ? undefined : plan?.calls.get(call);
+  const name = nameOf(own ?? other ?? { vessel: "That call" });
+  switch (conflict.reason) {
+    case "overlap":
+      return {
+        title: berth
+          ? `Berth ${berth} is taken`
+          : crane
+            ? `Crane ${crane} is taken`
+            : "That is taken",
+        detail: other
+          ? `${other.vessel ? `${other.vessel} has it` : `It is closed`} from ${moment(other.start)} to ${moment(other.end)}.`
+          : conflict.message,
+      };
+    case "changed":
+      return {
+        title: "Someone was quicker",
+        detail: `${name} has been changed meanwhile. Have a look, and try again.`,
+      };
+    case "missing":
+      return {
+        title: "That call is gone",
+        detail: "Someone has cancelled it or moved it to another board.",
+      };
+    case "held":
+      return {
+        title: "A move is under way",
+        detail: "Another planner’s move between boards holds this. Try again in a moment.",
+      };
+    case "aborted":
+      return {
+        title: "The other board did not answer",
+        detail: "Nothing was changed on either board. Try again in a moment.",
+      };
+    default:
+      return { title: "That edit was rejected", detail: conflict.message };
+  }
+}
+
+export function troubleOf(
+  edit: Edit,
+  outcome: Exclude<Outcome, { status: "confirmed" }>,
+  open: readonly PlanBoard[],
+): Notice | Rejection {
+  if (outcome.status === "failed")
+    return { title: "That edit was not saved", detail: outcome.message };
+  if (outcome.status === "unknown") {
+    return {
+      title: "That edit may or may not be saved",
+      detail: `The history will tell. ${outcome.message}`,
+    };
+  }
+  const planOf = (id: string) => open.find((board) => board.id === id)?.current().state;
+  let wanted: OnBoard | undefined;
+  let home: OnBoard | undefined;
+  for (const { board, ops } of edit.parts as readonly { board: string; ops: readonly PlanOp[] }[]) {
+    const plan = planOf(board);
+    const target = plan && wantedBy(ops, plan);
+    const source = plan?.calls.get(callsNamedBy(ops.filter((op) => op.op !== "book"))[0] ?? "");
+    wanted ??= target && { board, call: target };
+    home ??= source && { board, call: source };
+  }
+  const plan = planOf(outcome.board);
+  const own = [home, wanted].find((each) => each?.board === outcome.board)?.call;
+  const notice = explain(outcome, plan, own);
+  const { call, berth, crane } = culpritsOf(outcome, own?.id);
+  const hit = call === undefined ? undefined : plan?.calls.get(call);
+  const anchor = hit ?? own;
+  if (anchor === undefined) return notice;
+  return {
+    ...notice,
+    edit: edit.id,
+    board: outcome.board,
+    anchor,
+    hit,
+    berth,
+    crane: berth ? undefined : crane,
+    wanted,
+    home,
+  };
+}

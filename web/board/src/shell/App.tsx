@@ -1,0 +1,113 @@
+import { useConnection } from "@tessera/client/react";
+import { Anchor, Keyboard, LogOut, Search, SunMoon } from "lucide-react";
+import { useEffect, useState } from "react";
+import { useDevCluster } from "../fleet/dev.ts";
+import { Fleet } from "../fleet/Fleet.tsx";
+import { Planner } from "../plan/Planner.tsx";
+import { BoardSearch } from "./BoardSearch.tsx";
+import { titleOf, useBoardIds } from "./directory.ts";
+import { Help } from "./Help.tsx";
+import { useShortcuts } from "./hooks.ts";
+import logo from "./logo.svg";
+import { go, hrefOf, type Route, useRoute } from "./route.ts";
+import { SignIn } from "./SignIn.tsx";
+import { type Session, signOut } from "./session.ts";
+import { toggleTheme } from "./theme.ts";
+import { Avatar, Blank, IconButton } from "./widgets.tsx";
+
+const LAST_BOARD = "tessera.board";
+
+export function App({ session }: { session: Session }) {
+  const route = useRoute();
+  const { unauthorized } = useConnection();
+  const dev = useDevCluster(session);
+  /** Which of the two places the search will fill. */
+  const [searching, setSearching] = useState<number>();
+  const [helping, setHelping] = useState(false);
+  const onFleet = route.page === "fleet" && session.admin;
+  const [first] = route.boards;
+
+  useEffect(() => {
+    if (first) localStorage.setItem(LAST_BOARD, first);
+    document.title = `${onFleet ? "Fleet" : titleOf(first ?? "Plan")} · Tessera`;
+  }, [first, onFleet]);
+
+  useShortcuts(({ key, ctrlKey, metaKey }) => {
+    if (key === "/" || (key === "k" && (ctrlKey || metaKey))) setSearching(0);
+    else if (key === "?") setHelping(true);
+    else return false;
+    return true;
+  });
+
+  function place(board: string, index: number) {
+    const boards = [...route.boards];
+    boards[index] = board;
+    go({ ...route, boards });
+  }
+
+  if (unauthorized) return <SignIn problem={`That token was not accepted: ${unauthorized}`} />;
+  return (
+    <>
+      <header className="top">
+        <span className="brand">
+          <img src={logo} alt="" width={22} height={22} />
+          Tessera
+        </span>
+        <nav>
+          <a href={hrefOf({ ...route, page: "plan" })} aria-current={!onFleet}>
+            Berth plan
+          </a>
+          {session.admin && (
+            <a href={hrefOf({ ...route, page: "fleet" })} aria-current={onFleet}>
+              Fleet
+            </a>
+          )}
+        </nav>
+        <button type="button" className="finder" onClick={() => setSearching(0)}>
+          <Search size={15} />
+          <span>Find a board</span>
+          <kbd>/</kbd>
+        </button>
+        <div className="tools">
+          <IconButton icon={Keyboard} label="Shortcuts" onClick={() => setHelping(true)} />
+          <IconButton icon={SunMoon} label="Light or dark" onClick={toggleTheme} />
+          <IconButton icon={LogOut} label="Sign out" onClick={signOut} />
+          <Avatar subject={session.subject} />
+          <span className="who">{session.subject}</span>
+        </div>
+      </header>
+      {onFleet ? (
+        <Fleet route={route} dev={dev} onSearch={() => setSearching(0)} />
+      ) : first ? (
+        <Planner route={route} session={session} onSearch={setSearching} />
+      ) : (
+        <FirstBoard route={route} />
+      )}
+      {searching !== undefined && (
+        <BoardSearch
+          prompt={searching === 0 ? "Find a board" : "Find a board to open beside this one"}
+          except={onFleet ? undefined : route.boards[1 - searching]}
+          onPick={(board) => place(board, searching)}
+          onClose={() => setSearching(undefined)}
+        />
+      )}
+      {helping && <Help onClose={() => setHelping(false)} />}
+    </>
+  );
+}
+
+/** Opens the board that was open last, or else the first that there is. */
+function FirstBoard({ route }: { route: Route }) {
+  const { value: ids, problem } = useBoardIds();
+  useEffect(() => {
+    const board = ids?.find((id) => id === localStorage.getItem(LAST_BOARD)) ?? ids?.[0];
+    if (board) location.replace(hrefOf({ ...route, boards: [board] }));
+  }, [ids, route]);
+  return (
+    <main>
+      <Blank icon={Anchor} title={ids?.length === 0 ? "No boards yet" : "Looking for boards…"}>
+        <p>{ids?.length === 0 ? "Boards that you may read will appear here." : problem}</p>
+      </Blank>
+    </main>
+  );
+}

@@ -1,0 +1,106 @@
+/** Every state of the page, light and dark, into `screenshots/`: for looking at, not for comparing. */
+
+import { expect, type Page } from "@playwright/test";
+import { control, disturb, read, urlOf } from "../e2e/cluster.ts";
+import { test } from "../e2e/planner.ts";
+
+const NORTH = "rotterdam-north";
+const SOUTH = "rotterdam-south";
+
+async function shoot(page: Page, name: string): Promise<void> {
+  for (const colorScheme of ["light", "dark"] as const) {
+    await page.emulateMedia({ colorScheme });
+    await page.screenshot({ path: `screenshots/${name}-${colorScheme}.png` });
+  }
+}
+
+/** The nth ship that is yet to arrive at a berth. */
+async function due(board: string, berth: string, nth = 0): Promise<string> {
+  const calls = Object.values((await read(board)).state.calls)
+    .filter((call) => call.berth === berth && call.vessel && call.start > Date.now() / 1000)
+    .sort((a, b) => a.start - b.start);
+  return calls[nth]?.vessel ?? "";
+}
+
+test("planning", async ({ open }) => {
+  await control("colleagues/on");
+  const admin = await open("admin", [NORTH]);
+  const ada = await open("ada", [NORTH]);
+  const { page } = ada;
+  await ada.shift(await due(NORTH, "B3"), 1);
+  await expect(ada.history.getByRole("listitem").nth(5)).toBeVisible({ timeout: 60_000 });
+  await expect(page.locator(".peer-drag").first()).toBeVisible();
+  await page.waitForTimeout(800);
+  await shoot(page, "plan");
+  await control("colleagues/off");
+  await admin.page.close();
+
+  const ship = await due(NORTH, "B2");
+  await ada.select(ship);
+  await shoot(page, "selected");
+  await ada.form.getByLabel("QC7", { exact: true }).check();
+  await ada.form.getByLabel("QC1", { exact: true }).check();
+  await shoot(page, "crane-warning");
+  await ada.form.getByRole("button", { name: "Save" }).click();
+  await page.waitForTimeout(900);
+  await shoot(page, "crane-rejected");
+  await page.keyboard.press("Escape");
+
+  const [{ middle: from }, { middle: to }] = [
+    await ada.hull(ship),
+    await ada.hull(await due(NORTH, "B4", 1)),
+  ];
+  await ada.carry(from, { x: to.x + 70, y: to.y });
+  await shoot(page, "dragging");
+  await ada.drop();
+  await page.waitForTimeout(900);
+  await shoot(page, "rejected");
+  await page.keyboard.press("Escape");
+
+  await page.keyboard.press("n");
+  await page.keyboard.type("Hanse Albatross");
+  await shoot(page, "booking");
+  await page.keyboard.press("Escape");
+  for (const [key, name] of [
+    ["/", "search"],
+    ["?", "help"],
+  ] as const) {
+    await page.keyboard.press(key);
+    await page.waitForTimeout(400);
+    await shoot(page, name);
+    await page.keyboard.press("Escape");
+  }
+  for (let i = 0; i < 4; i++) await page.keyboard.press("-");
+  await shoot(page, "zoomed-out");
+  await page.setViewportSize({ width: 600, height: 800 });
+  await page.keyboard.press("h");
+  await shoot(page, "narrow");
+});
+
+test("side by side", async ({ open }) => {
+  const ada = await open("ada", [NORTH, SOUTH]);
+  const { middle } = await ada.hull(await due(NORTH, "B2"));
+  const other = await ada.hull(await due(SOUTH, "B3"), 1);
+  await ada.carry(middle, { x: other.middle.x + 120, y: other.middle.y });
+  await shoot(ada.page, "side-by-side");
+});
+
+test("dead ends", async ({ open }) => {
+  const { page } = await open("guest", [NORTH]);
+  await page.goto(`${urlOf("s1")}/#board=${NORTH}&board=atlantis`);
+  await expect(page.getByText("can’t be opened")).toBeVisible();
+  await shoot(page, "no-such-board");
+  await page.getByLabel("Sign out").click();
+  await expect(page.getByLabel("Token")).toBeVisible();
+  await shoot(page, "sign-in");
+});
+
+test("without a majority", async ({ open }) => {
+  const ada = await open("ada", [NORTH]);
+  const ship = await due(NORTH, "B1");
+  await disturb("pause", "s3", "s4", "s5");
+  await ada.shift(ship, 1);
+  await shoot(ada.page, "pending");
+  await expect(ada.pane().getByLabel("Connection")).toHaveText("Read-only");
+  await shoot(ada.page, "read-only");
+});
