@@ -1,5 +1,5 @@
 import type { Call, Plan } from "@tessera/client/berth-plan";
-import { memo, type ReactNode, useLayoutEffect, useRef } from "react";
+import { memo, type ReactNode, useLayoutEffect, useMemo, useRef, useState } from "react";
 import { craneList, nameOf, summaryOf } from "../plan/words.ts";
 import {
   type Box,
@@ -8,14 +8,16 @@ import {
   hullPath,
   type Lanes,
   timeAt,
-  type Viewport,
-} from "./geometry.ts";
+  type Viewport, xOf } from "./geometry.ts";
 import { hueOf } from "./hues.ts";
 import { fitName, fitParts } from "./text.ts";
-import { clock } from "./time.ts";
+import { clock, HOUR } from "./time.ts";
 
 /** With more in sight, nobody could read them, and they are drawn as a few paths instead. */
-const MAX_DETAILED_CALLS = 200;
+const MAX_DETAILED_CALLS = 240;
+
+/** The ships are laid out afresh only when the chart has scrolled this far. */
+const SHEET_PX = 8192;
 
 export type Mark = "selected" | "lifted" | "hit" | "confirmed" | "held";
 
@@ -38,23 +40,38 @@ interface Props {
 }
 
 export function Calls({ board, plan, view, lanes, width, marks, rebound }: Props) {
+  // Scrolling slides a sheet on which the ships lie still, so that it need not draw them again.
+  const { pxPerHour } = view;
+  const sheetSeconds = (SHEET_PX * HOUR) / pxPerHour;
+  const start = Math.floor(view.start / sheetSeconds) * sheetSeconds;
+  const sheet = useMemo(() => ({ start, pxPerHour }), [start, pxPerHour]);
+  const scrolled = Math.round(xOf(sheet, view.start));
+
   const until = timeAt(view, width);
   const inSight: Call[] = [];
   for (const call of plan.calls.values()) {
     if (call.end > view.start && call.start < until) inSight.push(call);
   }
-  const crowded = inSight.length > MAX_DETAILED_CALLS;
+  // With some slack, or a chart near the limit would flicker between its two looks.
+  const [crowded, setCrowded] = useState(false);
+  const limit = crowded ? 0.85 * MAX_DETAILED_CALLS : MAX_DETAILED_CALLS;
+  if (crowded !== inSight.length > limit) setCrowded(!crowded);
+
   const crowd: Call[] = [];
   const ships: ReactNode[] = [];
   for (const call of inSight) {
     const mark = marks.get(call.id);
     const back = rebound?.id === call.id ? rebound : undefined;
-    if (crowded && !mark && !back && call.version >= 0) crowd.push(call);
-    else ships.push(<Ship key={call.id} {...{ board, call, view, lanes, mark }} rebound={back} />);
+    if (crowded && !mark && !back && call.version >= 0) {
+      crowd.push(call);
+    } else {
+      const edge = call.start < view.start ? scrolled : 0;
+      ships.push(<Ship key={call.id} {...{ board, call, lanes, mark, edge }} view={sheet} rebound={back} />);
+    }
   }
   return (
-    <g role="listbox" aria-label="Calls">
-      {crowded && <Crowd calls={crowd} view={view} lanes={lanes} />}
+    <g role="listbox" aria-label="Calls" transform={`translate(${-scrolled})`}>
+      {crowded && <Crowd calls={crowd} view={sheet} lanes={lanes} />}
       {ships}
     </g>
   );
@@ -87,11 +104,13 @@ interface ShipProps {
   readonly view: Viewport;
   readonly lanes: Lanes;
   readonly mark: string | undefined;
+/** Where the chart's left edge cuts it, if it does. */
+readonly edge: number;
   readonly rebound: Rebound | undefined;
 }
 
 /** A call that no edit has touched is the same object, so it is not drawn again. */
-const Ship = memo(function Ship({ board, call, view, lanes, mark = "", rebound }: ShipProps) {
+const Ship = memo(function Ship({ board, call, view, lanes, mark = "", edge, rebound }: ShipProps) {
   const body = useRef<SVGGElement>(null);
   const [dx, dy] = [rebound?.dx, rebound?.dy];
   useLayoutEffect(() => {
@@ -117,16 +136,16 @@ const Ship = memo(function Ship({ board, call, view, lanes, mark = "", rebound }
         <rect key={crane} className="crane" rx={3} {...craneBox(view, lanes, call, crane)} />
       ))}
       <g ref={body}>
-        <Hull call={call} box={box} />
+        <Hull call={call} box={box} edge={edge} />
         {(pending || mark.includes("confirmed")) && <Badge box={box} pending={pending} />}
       </g>
     </g>
   );
 });
 
-export function Hull({ call, box }: { call: Call; box: Box }) {
+export function Hull({ call, box, edge = 0 }: { call: Call; box: Box; edge?: number }) {
   // The label stays in sight while the stern scrolls away.
-  const x = Math.max(box.x, 0) + (box.width > 70 ? 10 : 5);
+  const x = Math.max(box.x, edge) + (box.width > 70 ? 10 : 5);
   const room = box.x + box.width - x - Math.min(box.height * 0.3, box.width / 6);
   const middle = box.y + box.height / 2;
   const times = `${clock(call.start)}–${clock(call.end)}`;

@@ -20,7 +20,7 @@ export function panned(view: Viewport, px: number): Viewport {
 
 /** Keeps the time at `x` where it is. */
 export function zoomed(view: Viewport, factor: number, x: number): Viewport {
-  const pxPerHour = clamp(view.pxPerHour * factor, 0.25, 160);
+  const pxPerHour = clamp(view.pxPerHour * factor, 0.4, 160);
   return { pxPerHour, start: timeAt(view, x) - (x * HOUR) / pxPerHour };
 }
 
