@@ -2,6 +2,7 @@
 
 import { expect, type Page } from "@playwright/test";
 import { control, disturb, read, urlOf } from "../e2e/cluster.ts";
+import { largeFleet } from "../e2e/large-fleet.ts";
 import { test } from "../e2e/planner.ts";
 
 const NORTH = "rotterdam-north";
@@ -103,4 +104,28 @@ test("without a majority", async ({ open }) => {
   await shoot(ada.page, "pending");
   await expect(ada.pane().getByLabel("Connection")).toHaveText("Read-only");
   await shoot(ada.page, "read-only");
+});
+
+test("the fleet", async ({ open }) => {
+  await control("colleagues/on");
+  const { page } = await open("admin", [NORTH]);
+  await page.getByRole("link", { name: "Fleet" }).click();
+  await page.waitForTimeout(8000);
+  await page.getByLabel(`Kill ${await page.getByTestId("token-holder").innerText()}`).click();
+  await page.waitForTimeout(8000);
+  await shoot(page, "fleet");
+  await disturb("pause", "s3");
+  await disturb("cut-off", "s5");
+  await page.waitForTimeout(10_000);
+  await shoot(page, "fleet-in-trouble");
+  await control("colleagues/off");
+});
+
+test("800 servers", async ({ open }) => {
+  const { page } = await open("admin", [NORTH], { prepare: largeFleet });
+  await page.getByRole("link", { name: "Fleet" }).click();
+  await page.waitForTimeout(20_000);
+  await shoot(page, "fleet-800");
+  await page.getByRole("button", { name: "p99" }).click();
+  await shoot(page, "fleet-800-p99");
 });

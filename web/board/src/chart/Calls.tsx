@@ -8,7 +8,9 @@ import {
   hullPath,
   type Lanes,
   timeAt,
-  type Viewport, xOf } from "./geometry.ts";
+  type Viewport,
+  xOf,
+} from "./geometry.ts";
 import { hueOf } from "./hues.ts";
 import { fitName, fitParts } from "./text.ts";
 import { clock, HOUR } from "./time.ts";
@@ -66,7 +68,9 @@ export function Calls({ board, plan, view, lanes, width, marks, rebound }: Props
       crowd.push(call);
     } else {
       const edge = call.start < view.start ? scrolled : 0;
-      ships.push(<Ship key={call.id} {...{ board, call, lanes, mark, edge }} view={sheet} rebound={back} />);
+      ships.push(
+        <Ship key={call.id} {...{ board, call, lanes, mark, edge }} view={sheet} rebound={back} />,
+      );
     }
   }
   return (
@@ -104,8 +108,8 @@ interface ShipProps {
   readonly view: Viewport;
   readonly lanes: Lanes;
   readonly mark: string | undefined;
-/** Where the chart's left edge cuts it, if it does. */
-readonly edge: number;
+  /** Where the chart's left edge cuts it, if it does. */
+  readonly edge: number;
   readonly rebound: Rebound | undefined;
 }
 

@@ -1,3 +1,145 @@
-export function Fleet(_: any) {
-  return null;
+import { Server, Unplug } from "lucide-react";
+import { type ReactNode, useEffect, useState } from "react";
+import { usePolled } from "../shell/hooks.ts";
+import type { Route } from "../shell/route.ts";
+import { type Session, servers } from "../shell/session.ts";
+import { Blank, count } from "../shell/widgets.tsx";
+import { BoardCard } from "./BoardCard.tsx";
+import type { DevCluster } from "./dev.ts";
+import { type FleetStatus, Vantage } from "./reports.ts";
+import { Servers } from "./Servers.tsx";
+import { Changes, Troubles } from "./Troubles.tsx";
+import { extended, millis, type Row, rowsOf, type Sample, sum, whole } from "./trend.ts";
+
+interface Props {
+  readonly route: Route;
+  readonly session: Session;
+  readonly dev: DevCluster | undefined;
+  onSearch(): void;
+}
+
+/** The admins' page. */
+export function Fleet({ route, session, dev, onSearch }: Props) {
+  const [vantage] = useState(() => new Vantage(servers, session.token));
+  // Each report has every server look over all its replicas, so a real fleet is asked less often.
+  const pollMs = dev ? 500 : 3000;
+  const { value: status, problem } = usePolled(vantage.status, pollMs);
+  const [trend, setTrend] = useState<readonly Sample[]>([]);
+  useEffect(() => {
+    if (status) setTrend((before) => extended(before, status, Date.now()));
+  }, [status]);
+
+  if (status === undefined) {
+    return (
+      <main>
+        <Blank icon={Server} title="Asking the fleet…">
+          <p>{problem}</p>
+        </Blank>
+      </main>
+    );
+  }
+  const rows = rowsOf(status, trend);
+  const inMinority = 2 * status.silent.length >= status.servers.length;
+  return (
+    <main className="fleet">
+      {(problem || inMinority) && (
+        <p className="notice warn" role="status">
+          <Unplug size={16} />
+          {problem
+            ? `${problem} These figures are the last that were heard.`
+            : `This is what ${status.gatheredBy} sees, and it hears only a minority. Servers that it can’t reach may be well.`}
+        </p>
+      )}
+      <Figures status={status} rows={rows} trend={trend} />
+      <Servers rows={rows} dev={dev} />
+      <div className="column">
+        <BoardCard id={route.boards[0]} {...{ route, vantage, pollMs, onSearch }} />
+        <Troubles troubles={status.troubles} route={route} />
+        <Changes status={status} />
+      </div>
+    </main>
+  );
+}
+
+function Figures({
+  status,
+  rows,
+  trend,
+}: {
+  status: FleetStatus;
+  rows: readonly Row[];
+  trend: readonly Sample[];
+}) {
+  const missing = status.silent.length;
+  const troubled = new Set(status.troubles.map(({ board }) => board)).size;
+  const slowest = rows.reduce<Row | undefined>(
+    (worst, row) => ((row.p99 ?? 0) > (worst?.p99 ?? 0) ? row : worst),
+    undefined,
+  );
+  return (
+    <div className="figures">
+      <Figure
+        label="Servers up"
+        value={`${whole(rows.length - missing)} of ${whole(rows.length)}`}
+        tone={missing ? "warn" : "good"}
+      >
+        {missing ? `${whole(missing)} not answering` : "All answering"}
+      </Figure>
+      <Figure label="Boards" value={whole(status.boards)} tone={troubled ? "bad" : "good"}>
+        {troubled ? `${whole(troubled)} in trouble` : "All taking edits"}
+      </Figure>
+      <Figure
+        label="Edits a second"
+        value={whole(sum(rows.map(({ load }) => load ?? 0)))}
+        series={trend.map((each) => each.editsPerSecond)}
+      >
+        Confirmed
+      </Figure>
+      <Figure
+        label="Worst p99"
+        value={millis(slowest?.p99 ?? 0)}
+        series={trend.map((each) => each.worstP99Micros)}
+      >
+        {slowest ? `On ${slowest.name}` : "No edits of late"}
+      </Figure>
+      <Figure
+        label="View changes"
+        value={whole(sum(rows.map(({ views }) => views ?? 0)))}
+        series={trend.map((each) => sum(each.installed.values()))}
+      >
+        Last minute, on {count(rows.filter(({ views }) => views).length, "server")}
+      </Figure>
+    </div>
+  );
+}
+
+function Figure(props: {
+  label: string;
+  value: string;
+  tone?: string;
+  series?: readonly number[];
+  children: ReactNode;
+}) {
+  return (
+    <section className="card figure" aria-label={props.label}>
+      <h3>{props.label}</h3>
+      <b>{props.value}</b>
+      {props.series && props.series.length > 1 && <Sparkline series={props.series} />}
+      <small className={props.tone}>{props.children}</small>
+    </section>
+  );
+}
+
+/** From zero, so that its height can be believed. */
+function Sparkline({ series }: { series: readonly number[] }) {
+  const top = Math.max(1, ...series);
+  const line = series
+    .map((value, i) => `${(i / (series.length - 1)) * 100} ${31 - (value / top) * 28}`)
+    .join("L");
+  return (
+    <svg className="sparkline" viewBox="0 0 100 32" preserveAspectRatio="none" aria-hidden="true">
+      <path className="area" d={`M0 32L${line}L100 32z`} />
+      <path d={`M${line}`} />
+    </svg>
+  );
 }

@@ -77,7 +77,7 @@ export function App({ session }: { session: Session }) {
         </div>
       </header>
       {onFleet ? (
-        <Fleet route={route} dev={dev} onSearch={() => setSearching(0)} />
+        <Fleet route={route} session={session} dev={dev} onSearch={() => setSearching(0)} />
       ) : first ? (
         <Planner route={route} session={session} onSearch={setSearching} />
       ) : (

@@ -82,6 +82,7 @@ export interface Polled<T> {
 /** Asks again `ms` after each answer. `ask` must keep its identity, or the polling starts afresh. */
 export function usePolled<T>(ask: (() => Promise<T>) | undefined, ms: number): Polled<T> {
   const [polled, setPolled] = useState<Polled<T>>({});
+  const pause = useLatest(ms);
   useEffect(() => {
     if (ask === undefined) return;
     let wanted = true;
@@ -92,12 +93,12 @@ export function usePolled<T>(ask: (() => Promise<T>) | undefined, ms: number): P
           (value) => wanted && setPolled({ value }),
           (failure) => wanted && setPolled((last) => ({ ...last, problem: failure.message })),
         );
-        await new Promise((resolve) => setTimeout(resolve, ms));
+        await new Promise((resolve) => setTimeout(resolve, pause.current));
       }
     })();
     return () => {
       wanted = false;
     };
-  }, [ask, ms]);
+  }, [ask, pause]);
   return polled;
 }

@@ -1,0 +1,134 @@
+import { Check, ChevronsUpDown, CircleAlert, KeyRound } from "lucide-react";
+import { useMemo } from "react";
+import { titleOf } from "../shell/directory.ts";
+import { usePolled } from "../shell/hooks.ts";
+import { hrefOf, type Route } from "../shell/route.ts";
+import type { BoardReport, Vantage } from "./reports.ts";
+import { whole } from "./trend.ts";
+
+interface Props {
+  readonly id: string | undefined;
+  readonly route: Route;
+  readonly vantage: Vantage;
+  readonly pollMs: number;
+  onSearch(): void;
+}
+
+const STATUSES: Record<string, [label: string, tone: string]> = {
+  member: ["Member", "good"],
+  changing_view: ["Changing view", "warn"],
+  catching_up: ["Catching up", "warn"],
+  stalled: ["Stalled", "bad"],
+  diverged: ["Diverged", "bad"],
+};
+
+/** One board's group, as its replicas tell of it. */
+export function BoardCard({ id, route, vantage, pollMs, onSearch }: Props) {
+  const ask = useMemo(
+    () => (id === undefined ? undefined : () => vantage.board(id)),
+    [vantage, id],
+  );
+  const { value: report, problem } = usePolled(ask, pollMs);
+  return (
+    <section className="card group" aria-label="Board">
+      <header>
+        <button type="button" className="title" title="Look at another board" onClick={onSearch}>
+          <h2>{id === undefined ? "Look at a board" : titleOf(id)}</h2>
+          <ChevronsUpDown size={15} />
+        </button>
+        {id && <a href={hrefOf({ ...route, page: "plan" })}>Open the plan</a>}
+      </header>
+      {report ? (
+        <Replicas report={report} />
+      ) : (
+        <p className="quiet">
+          {problem ??
+            (id ? "Asking its replicas…" : "Choose one to see its view and its replicas.")}
+        </p>
+      )}
+    </section>
+  );
+}
+
+function Replicas({
+  report: { entry, view, sequencer, replicas, silent },
+}: {
+  report: BoardReport;
+}) {
+  const servers = [
+    ...new Set([...entry.roster, ...replicas.map(({ server }) => server), ...silent]),
+  ].sort();
+  const furthest = Math.max(0, ...replicas.map(({ seq }) => seq));
+  const members = replicas.filter(({ status }) => status === "member").length;
+  return (
+    <>
+      <dl>
+        <div>
+          <dt>View</dt>
+          <dd>{view || "–"}</dd>
+        </div>
+        <div>
+          <dt>Token holder</dt>
+          <dd data-testid="token-holder">{sequencer ?? "None"}</dd>
+        </div>
+        <div>
+          <dt>At work</dt>
+          <dd>
+            {members} of {entry.roster.length}
+          </dd>
+        </div>
+      </dl>
+      <table>
+        <thead>
+          <tr>
+            <th>Replica</th>
+            <th>State</th>
+            <th className="number">Seq</th>
+            <th>Hash</th>
+          </tr>
+        </thead>
+        <tbody>
+          {servers.map((server) => {
+            const replica = replicas.find((each) => each.server === server);
+            const [label, tone] = replica
+              ? (STATUSES[replica.status] ?? [replica.status, ""])
+              : [silent.includes(server) ? "Silent" : "No copy yet", ""];
+            // Only copies at one seq can be compared. On a busy board they are asked a few edits apart.
+            const twins = replicas.filter(
+              (other) => other !== replica && other.seq === replica?.seq,
+            );
+            const agrees = twins.every(({ hash }) => hash === replica?.hash);
+            return (
+              <tr key={server}>
+                <th scope="row">
+                  {server}{" "}
+                  {server === sequencer && (
+                    <KeyRound size={13} className="token" aria-label="holds the token" />
+                  )}
+                </th>
+                <td>
+                  <span className={`pill dot ${tone}`}>{label}</span>
+                </td>
+                <td className="number">
+                  {replica && replica.seq < furthest && (
+                    <small>−{whole(furthest - replica.seq)} </small>
+                  )}
+                  {replica ? whole(replica.seq) : "–"}
+                </td>
+                <td className="hash" title={replica?.hash}>
+                  <code>{replica?.hash.slice(0, 8) ?? "–"}</code>
+                  {twins.length > 0 &&
+                    (agrees ? (
+                      <Check size={14} className="good" aria-label="agrees" />
+                    ) : (
+                      <CircleAlert size={14} className="bad" aria-label="differs" />
+                    ))}
+                </td>
+              </tr>
+            );
+          })}
+        </tbody>
+      </table>
+    </>
+  );
+}

@@ -1,0 +1,74 @@
+import { CircleCheck } from "lucide-react";
+import { hrefOf, type Route } from "../shell/route.ts";
+import { count } from "../shell/widgets.tsx";
+import type { FleetStatus, Trouble } from "./reports.ts";
+import { whole } from "./trend.ts";
+
+const MAX_LISTED = 100;
+
+export function Troubles({ troubles, route }: { troubles: readonly Trouble[]; route: Route }) {
+  return (
+    <section className="card" aria-label="Boards in trouble">
+      <header>
+        <h2>Boards in trouble</h2>
+        {troubles.length > 0 && <span className="pill bad">{whole(troubles.length)}</span>}
+      </header>
+      {troubles.length === 0 ? (
+        <p className="quiet">
+          <CircleCheck size={16} className="good" /> None. Every board has its majority.
+        </p>
+      ) : (
+        <ul className="list">
+          {troubles.slice(0, MAX_LISTED).map(({ board, problem, waitingFor }) => (
+            <li key={`${board} ${problem}`}>
+              <span>
+                <a href={hrefOf({ ...route, boards: [board] })}>{board}</a>
+                {waitingFor.length > 0 && <small>waits for {waitingFor.join(", ")}</small>}
+              </span>
+              {problem === "in_doubt" ? (
+                <span className="pill warn">In doubt</span>
+              ) : (
+                <span className="pill bad">No majority</span>
+              )}
+            </li>
+          ))}
+          {troubles.length > MAX_LISTED && <li>and {whole(troubles.length - MAX_LISTED)} more</li>}
+        </ul>
+      )}
+    </section>
+  );
+}
+
+const DOINGS: Record<string, string> = {
+  drain: "Draining",
+  remove: "Removing",
+  replace: "Replacing",
+  resize: "Resizing",
+  delete: "Deleting",
+};
+
+export function Changes({ status: { changes, moving, repairPaused } }: { status: FleetStatus }) {
+  if (changes.length === 0 && moving === 0 && !repairPaused) return null;
+  return (
+    <section className="card" aria-label="Roster changes">
+      <header>
+        <h2>Roster changes</h2>
+        <small>{count(moving, "board")} moving now</small>
+      </header>
+      {repairPaused && (
+        <p className="notice warn">So many servers are down that none is replaced unasked.</p>
+      )}
+      <ul className="list">
+        {changes.slice(0, MAX_LISTED).map(({ kind, subject, replicasLeft }) => (
+          <li key={`${kind} ${subject}`}>
+            <span>
+              {DOINGS[kind] ?? kind} <b>{subject}</b>
+            </span>
+            <small>{count(replicasLeft, "replica")} to go</small>
+          </li>
+        ))}
+        {changes.length > MAX_LISTED && <li>and {whole(changes.length - MAX_LISTED)} more</li>}
+      </ul>
+    </section>
+  );
+}

@@ -1,0 +1,91 @@
+/** What the servers report of the fleet, as docs/api.md has it, and how to get a fair report. */
+
+import { jsonOf } from "../shell/http.ts";
+
+export interface FleetStatus {
+  readonly gatheredBy: string;
+  readonly boards: number;
+  readonly servers: readonly ServerStatus[];
+  readonly silent: readonly string[];
+  readonly troubles: readonly Trouble[];
+  readonly changes: readonly { kind: string; subject: string; replicasLeft: number }[];
+  readonly repairPaused: boolean;
+  readonly moving: number;
+}
+
+export interface ServerStatus {
+  readonly name: string;
+  readonly address: string;
+  readonly zone: string;
+  readonly state: "active" | "draining" | "drained" | "removing";
+  readonly health: "up" | "silent" | "down";
+  readonly replicas: number;
+  readonly vitals: {
+    tokens: number;
+    editsPerSecond: number;
+    p99Micros: number;
+    viewChanges: number;
+  } | null;
+}
+
+export interface Trouble {
+  readonly board: string;
+  readonly problem: "no_majority" | "in_doubt";
+  /** Servers, or for a board in doubt, other boards. */
+  readonly waitingFor: readonly string[];
+}
+
+export interface BoardReport {
+  readonly entry: { readonly roster: readonly string[] };
+  readonly view: number;
+  readonly sequencer: string | null;
+  readonly replicas: readonly { server: string; status: string; seq: number; hash: string }[];
+  readonly silent: readonly string[];
+}
+
+/** How long a server waits for the others, and how much longer the page waits for it. */
+const SURVEY_MS = 2000;
+const GRACE_MS = 1500;
+
+/**
+ * The server that the page looks at the fleet through. From a minority side the healthy majority
+ * looks dead, so a server that hears too few is traded for one that hears more, if there is one.
+ */
+export class Vantage {
+  readonly #urls: readonly string[];
+  readonly #token: string;
+  #url: string;
+
+  constructor(urls: readonly string[], token: string) {
+    this.#urls = urls;
+    this.#token = token;
+    this.#url = urls[0] as string;
+  }
+
+  readonly status = async (): Promise<FleetStatus> => {
+    const heard: { url: string; status: FleetStatus }[] = [];
+    const askFor = async (url: string) => {
+      const status = await this.#get<FleetStatus>(url, "/v1/status");
+      heard.push({ url, status });
+      if (2 * status.silent.length >= status.servers.length) throw new Error("a minority");
+    };
+    const others = this.#urls.filter((url) => url !== this.#url);
+    await askFor(this.#url)
+      .catch(() => Promise.any(others.map(askFor)))
+      .catch(() => {});
+    const [best] = heard.sort((a, b) => a.status.silent.length - b.status.silent.length);
+    if (best === undefined) throw new Error("No server answers.");
+    this.#url = best.url;
+    return best.status;
+  };
+
+  board(id: string): Promise<BoardReport> {
+    return this.#get(this.#url, `/v1/boards/${encodeURIComponent(id)}/replicas`);
+  }
+
+  #get<T>(url: string, path: string): Promise<T> {
+    const headers = { authorization: `Bearer ${this.#token}` };
+    const signal = AbortSignal.timeout(SURVEY_MS + GRACE_MS);
+    return jsonOf(fetch(`${url}${path}?timeoutMs=${SURVEY_MS}`, { headers, signal }));
+  }
+}
