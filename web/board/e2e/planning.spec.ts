@@ -60,13 +60,48 @@ test("a rejected ship slides back, and the page points at what it hit", async ({
   const ada = await open("ada", [board]);
   const before = await ada.hull("Aurora");
 
+  const slid = ada.ship("Aurora").evaluate(async (ship) => {
+    while (ship.getAnimations({ subtree: true }).length === 0)
+      await new Promise(requestAnimationFrame);
+  });
+
   await ada.carry(before.middle, (await ada.hull("Petrel")).middle);
   await ada.drop();
+
+  await slid;
 
   await expect(ada.alert).toContainText("Berth B2 is takenPetrel has it");
   await expect(ada.ship("Petrel")).toHaveClass(/\bhit\b/);
   await expect.poll(() => ada.hull("Aurora")).toEqual(before);
   await ada.expectLevel(board, 1);
+});
+
+test("a crowded plan can be scrolled, zoomed out, and still edited", async ({ open }) => {
+  const calls = Array.from({ length: 300 }, (_, i) => ({
+    id: `c${i}`,
+    vessel: `Trader ${i}`,
+    berth: `B${1 + (i % 3)}`,
+    start: hour(4 * i),
+    end: hour(4 * i + 10),
+  }));
+  const board = await createBoard("crowded", calls);
+  const ada = await open("ada", [board]);
+  const { mouse, keyboard } = ada.page;
+  const { middle } = await ada.hull("Trader 9");
+
+  await mouse.move(middle.x, middle.y);
+  await mouse.wheel(12 * PX_PER_HOUR, 0);
+  await expect.poll(async () => (await ada.hull("Trader 12")).middle.x).toBeCloseTo(middle.x, -1);
+  await keyboard.down("Control");
+  await mouse.wheel(0, 2000);
+  await keyboard.up("Control");
+  await expect(ada.pane().locator(".crowd")).toBeVisible();
+
+  // Zooming kept the ship that was under the pointer there.
+  await ada.carry(middle, { ...middle, x: middle.x - 200 });
+  await ada.drop();
+  await ada.expectLevel(board, 2);
+  expect((await read(board)).state.calls.c12?.end).toBeLessThan(hour(0));
 });
 
 test("dragging a ship across is one edit: both boards change, or neither", async ({ open }) => {

@@ -57,7 +57,11 @@ export function Pane({ board, desk, mayWrite, active, onActivate, onSwitch, onCl
       )}
       {status.kind === "failed" ? (
         <Blank icon={SearchX} title="This board can’t be opened">
-          <p>{status.message}</p>
+          <p>
+            {status.reason === "wrong_model"
+              ? "It is not a berth plan."
+              : `The servers say: ${status.message}.`}
+          </p>
           <button type="button" className="button" onClick={onSwitch}>
             Find another
           </button>
