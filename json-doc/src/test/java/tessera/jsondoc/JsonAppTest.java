@@ -113,6 +113,7 @@ class JsonAppTest {
     "replace, /l/1,   remove,  /l/0,   held",
     "add,     /l/-,   replace, /l/2,   held",
     "replace, /o/x,   remove,  /gone,  missing",
+    "test,    /l/1,   replace, /l/01,  missing",
   })
   void aHoldStopsOnlyWhatTouchesItsPlaces(
       String heldOp, String heldPath, String op, String path, String outcome) {
