@@ -25,7 +25,12 @@ export default defineConfig({
   },
   projects: [
     { name: "e2e", testDir: "e2e" },
-    { name: "screenshots", testDir: "tools", testMatch: "screenshots.ts" },
+    {
+      name: "screenshots",
+      testDir: "tools",
+      testMatch: "screenshots.ts",
+      use: { deviceScaleFactor: 1.5 },
+    },
     { name: "frames", testDir: "tools", testMatch: "frames.ts" },
   ],
 });

@@ -1,7 +1,7 @@
 /** Every state of the page, light and dark, into `screenshots/`: for looking at, not for comparing. */
 
 import { expect, type Page } from "@playwright/test";
-import { control, disturb, read, urlOf } from "../e2e/cluster.ts";
+import { control, disturb, read, SERVERS, urlOf } from "../e2e/cluster.ts";
 import { largeFleet } from "../e2e/large-fleet.ts";
 import { test } from "../e2e/planner.ts";
 
@@ -29,6 +29,8 @@ test("planning", async ({ open }) => {
   const ada = await open("ada", [NORTH]);
   const { page } = ada;
   await ada.shift(await due(NORTH, "B3"), 1);
+  await expect(page.locator(".confirmed")).toBeVisible();
+  await shoot(page, "confirmed");
   await expect(ada.history.getByRole("listitem").nth(5)).toBeVisible({ timeout: 60_000 });
   await expect(page.locator(".peer-drag").first()).toBeVisible();
   await page.waitForTimeout(800);
@@ -82,7 +84,7 @@ test("side by side", async ({ open }) => {
   const ada = await open("ada", [NORTH, SOUTH]);
   const { middle } = await ada.hull(await due(NORTH, "B2"));
   const other = await ada.hull(await due(SOUTH, "B3"), 1);
-  await ada.carry(middle, { x: other.middle.x + 120, y: other.middle.y });
+  await ada.carry(middle, { x: other.middle.x - other.width, y: other.middle.y });
   await shoot(ada.page, "side-by-side");
 });
 
@@ -118,6 +120,10 @@ test("the fleet", async ({ open }) => {
   await disturb("cut-off", "s5");
   await page.waitForTimeout(10_000);
   await shoot(page, "fleet-in-trouble");
+  await disturb("kill", ...SERVERS);
+  await page.reload();
+  await expect(page.getByLabel("Restart s1")).toBeVisible();
+  await shoot(page, "fleet-all-killed");
   await control("colleagues/off");
 });
 

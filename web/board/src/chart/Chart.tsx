@@ -39,6 +39,9 @@ export function Chart({ board, desk }: { board: PlanBoard; desk: Desk }) {
     surfaces.set(board.id, { board, lanes, width, frame: frame.current, water: water.current });
     return () => void surfaces.delete(board.id);
   }, [surfaces, board, lanes, width]);
+  useEffect(() => {
+    if (document.activeElement === document.body) frame.current?.focus();
+  }, []);
   const gestures = useGestures(board, desk, water);
 
   const selected = selection?.board === board.id ? selection.id : undefined;

@@ -3,7 +3,7 @@ import { useMemo } from "react";
 import { titleOf } from "../shell/directory.ts";
 import { usePolled } from "../shell/hooks.ts";
 import { hrefOf, type Route } from "../shell/route.ts";
-import type { BoardReport, Vantage } from "./reports.ts";
+import { type BoardReport, DIRECTORY, type Vantage } from "./reports.ts";
 import { whole } from "./trend.ts";
 
 interface Props {
@@ -36,7 +36,7 @@ export function BoardCard({ id, route, vantage, pollMs, onSearch }: Props) {
           <h2>{id === undefined ? "Look at a board" : titleOf(id)}</h2>
           <ChevronsUpDown size={15} />
         </button>
-        {id && <a href={hrefOf({ ...route, page: "plan" })}>Open the plan</a>}
+        {id && id !== DIRECTORY && <a href={hrefOf({ ...route, page: "plan" })}>Open the plan</a>}
       </header>
       {report ? (
         <Replicas report={report} />
@@ -84,7 +84,7 @@ function Replicas({
             <th>Replica</th>
             <th>State</th>
             <th className="number">Seq</th>
-            <th>Hash</th>
+            <th className="hash">Hash</th>
           </tr>
         </thead>
         <tbody>

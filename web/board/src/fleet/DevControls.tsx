@@ -75,13 +75,15 @@ export function DevGuide({ dev }: { dev: DevCluster }) {
       </h3>
       <ol>
         <li>
-          <b>Kill the token holder.</b> Another takes over in a new view, and the edits go on.
+          <b>Kill the token holder.</b> Another takes over in a new view, and the board’s seq goes
+          on rising.
         </li>
         <li>
           <b>Wipe a server.</b> It comes back empty, catches up, and has the same hash again.
         </li>
         <li>
-          <b>Pause three.</b> With no majority the plan turns read-only, and loses nothing.
+          <b>Pause three.</b> With no majority the plan turns read-only. Resume them, and nothing is
+          lost.
         </li>
       </ol>
     </div>

@@ -6,10 +6,20 @@ import { type Session, servers } from "../shell/session.ts";
 import { Blank, count } from "../shell/widgets.tsx";
 import { BoardCard } from "./BoardCard.tsx";
 import type { DevCluster } from "./dev.ts";
-import { type FleetStatus, Vantage } from "./reports.ts";
+import { answering, DIRECTORY, type FleetStatus, isMinority, Vantage } from "./reports.ts";
 import { Servers } from "./Servers.tsx";
 import { Changes, Troubles } from "./Troubles.tsx";
-import { extended, millis, type Row, rowsOf, type Sample, sum, whole } from "./trend.ts";
+import {
+  extended,
+  millis,
+  type Row,
+  rate,
+  rowsOf,
+  type Sample,
+  sum,
+  unheardOf,
+  whole,
+} from "./trend.ts";
 
 interface Props {
   readonly route: Route;
@@ -30,7 +40,13 @@ export function Fleet({ route, session, dev, onSearch }: Props) {
   }, [status]);
 
   if (status === undefined) {
-    return (
+    // With every server killed, the buttons that start them again must still be there.
+    return problem && dev ? (
+      <main className="fleet">
+        <Servers rows={dev.servers.map(({ name }) => unheardOf(name))} dev={dev} />
+        <Caveat>{problem}</Caveat>
+      </main>
+    ) : (
       <main>
         <Blank icon={Server} title="Asking the fleet…">
           <p>{problem}</p>
@@ -39,25 +55,32 @@ export function Fleet({ route, session, dev, onSearch }: Props) {
     );
   }
   const rows = rowsOf(status, trend);
-  const inMinority = 2 * status.silent.length >= status.servers.length;
   return (
     <main className="fleet">
-      {(problem || inMinority) && (
-        <p className="notice warn" role="status">
-          <Unplug size={16} />
-          {problem
-            ? `${problem} These figures are the last that were heard.`
-            : `This is what ${status.gatheredBy} sees, and it hears only a minority. Servers that it can’t reach may be well.`}
-        </p>
-      )}
       <Figures status={status} rows={rows} trend={trend} />
       <Servers rows={rows} dev={dev} />
       <div className="column">
+        {problem && <Caveat>{problem} These figures are the last that were heard.</Caveat>}
+        {!problem && isMinority(status) && (
+          <Caveat>
+            This is what {status.gatheredBy} sees, and it hears only a minority. Servers that it
+            can’t reach may be well.
+          </Caveat>
+        )}
         <BoardCard id={route.boards[0]} {...{ route, vantage, pollMs, onSearch }} />
         <Troubles troubles={status.troubles} route={route} />
         <Changes status={status} />
       </div>
     </main>
+  );
+}
+
+function Caveat({ children }: { children: ReactNode }) {
+  return (
+    <p className="notice warn" role="status">
+      <Unplug size={16} />
+      <span>{children}</span>
+    </p>
   );
 }
 
@@ -71,7 +94,9 @@ function Figures({
   trend: readonly Sample[];
 }) {
   const missing = status.silent.length;
-  const troubled = new Set(status.troubles.map(({ board }) => board)).size;
+  const troubled = new Set(
+    status.troubles.map(({ board }) => board).filter((id) => id !== DIRECTORY),
+  ).size;
   const slowest = rows.reduce<Row | undefined>(
     (worst, row) => ((row.p99 ?? 0) > (worst?.p99 ?? 0) ? row : worst),
     undefined,
@@ -80,7 +105,7 @@ function Figures({
     <div className="figures">
       <Figure
         label="Servers up"
-        value={`${whole(rows.length - missing)} of ${whole(rows.length)}`}
+        value={`${whole(answering(status))} of ${whole(rows.length)}`}
         tone={missing ? "warn" : "good"}
       >
         {missing ? `${whole(missing)} not answering` : "All answering"}
@@ -90,7 +115,7 @@ function Figures({
       </Figure>
       <Figure
         label="Edits a second"
-        value={whole(sum(rows.map(({ load }) => load ?? 0)))}
+        value={rate(sum(rows.map(({ load }) => load ?? 0)), slowest?.p99)}
         series={trend.map((each) => each.editsPerSecond)}
       >
         Confirmed

@@ -4,7 +4,7 @@ import { count } from "../shell/widgets.tsx";
 import { DevButtons, DevGuide } from "./DevControls.tsx";
 import type { DevCluster, DevServer } from "./dev.ts";
 import { ServerMap } from "./ServerMap.tsx";
-import { METRICS, type Metric, millis, type Row, whole } from "./trend.ts";
+import { METRICS, type Metric, millis, type Row, rate, whole } from "./trend.ts";
 
 /** A larger fleet gets a map, and its table shows only those that most need a look. */
 const MAX_ROWS = 12;
@@ -99,8 +99,10 @@ export function Servers({ rows, dev }: { rows: readonly Row[]; dev: DevCluster |
                   <td className="number">{whole(row.replicas)}</td>
                   <td className="number">{row.vitals ? whole(row.vitals.tokens) : "–"}</td>
                   <td className="number">
-                    {row.load === undefined ? "–" : whole(row.load)}
-                    {!dev && <meter value={row.load ?? 0} max={busiest} aria-hidden="true" />}
+                    {row.load === undefined ? "–" : rate(row.load, row.p99)}
+                    {!dev && row.load !== undefined && (
+                      <meter value={row.load} max={busiest} aria-hidden="true" />
+                    )}
                   </td>
                   <td className="number">{millis(row.p99 ?? 0)}</td>
                   <td className="number">{row.views === undefined ? "–" : whole(row.views)}</td>

@@ -43,6 +43,12 @@ export interface BoardReport {
   readonly silent: readonly string[];
 }
 
+/** The board that lists all the others. */
+export const DIRECTORY = ".directory";
+
+export const answering = (status: FleetStatus) => status.servers.length - status.silent.length;
+export const isMinority = (status: FleetStatus) => 2 * answering(status) <= status.servers.length;
+
 /** How long a server waits for the others, and how much longer the page waits for it. */
 const SURVEY_MS = 2000;
 const GRACE_MS = 1500;
@@ -67,13 +73,13 @@ export class Vantage {
     const askFor = async (url: string) => {
       const status = await this.#get<FleetStatus>(url, "/v1/status");
       heard.push({ url, status });
-      if (2 * status.silent.length >= status.servers.length) throw new Error("a minority");
+      if (isMinority(status)) throw new Error("a minority");
     };
     const others = this.#urls.filter((url) => url !== this.#url);
     await askFor(this.#url)
       .catch(() => Promise.any(others.map(askFor)))
       .catch(() => {});
-    const [best] = heard.sort((a, b) => a.status.silent.length - b.status.silent.length);
+    const [best] = heard.sort((a, b) => answering(b.status) - answering(a.status));
     if (best === undefined) throw new Error("No server answers.");
     this.#url = best.url;
     return best.status;

@@ -42,10 +42,10 @@ export const sum = (numbers: Iterable<number>) => [...numbers].reduce((a, b) => 
 
 /** A server with the figures that the page shows. They are undefined if it did not answer. */
 export interface Row extends ServerStatus {
-  readonly load: number | undefined;
-  readonly p99: number | undefined;
+  readonly load?: number | undefined;
+  readonly p99?: number | undefined;
   /** In the last minute. */
-  readonly views: number | undefined;
+  readonly views?: number | undefined;
 }
 
 export function rowsOf(status: FleetStatus, trend: readonly Sample[]): Row[] {
@@ -60,7 +60,23 @@ export function rowsOf(status: FleetStatus, trend: readonly Sample[]): Row[] {
   }));
 }
 
+export function unheardOf(name: string): Row {
+  return {
+    name,
+    address: "",
+    zone: "",
+    state: "active",
+    health: "silent",
+    replicas: 0,
+    vitals: null,
+  };
+}
+
 export const whole = (n: number) => n.toLocaleString("en");
+
+/** The servers round the rate, but a wait shows that there were edits. */
+export const rate = (perSecond: number, p99Micros = 0) =>
+  perSecond === 0 && p99Micros > 0 ? "< 1" : whole(perSecond);
 
 /** Zero means that there was no edit to time. */
 export const millis = (micros: number) =>
