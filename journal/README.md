@@ -15,6 +15,7 @@ Figures are of the code as it was when they were taken.
 - [views-in-the-order](views-in-the-order.md): views as entries, and where the code left the first design.
 - [view-change-model](view-change-model.md): what a search of the view change with Spin taught.
 - [roster-model](roster-model.md): a minority of which roster, and other answers from Spin.
+- [sick-groups](sick-groups.md): taking memory back from groups that deliver nothing.
 - [standstills](standstills.md): ways to stop for good without breaking a promise, and those that are left.
 - [witnesses](witnesses.md): keeping a wrong state from getting a second vote.
 - [flush-storms](flush-storms.md): view changes that fed on themselves when processors were short.

@@ -35,12 +35,35 @@ invariant. It now asks for a fresh snapshot. Our first two stories tampered with
 saw no crash: an acknowledgement shows it the mismatch before it delivers. Since a mirror can be
 wrong, a replica that holds edits is no longer erased on its word.
 
+## Sieges
+
+Faults that stay are now part of the campaign (`Siege`). One seed in six ends by dealing up to four of
+them under load. A board with a *hub*, a fit server with sound wires to enough fit others for a quorum
+rule, must then confirm each probe within 10 s. Our first version asked this only where the whole majority
+reached each other, and its full disks seldom ran out in time: 1,200 sieges found nothing. With hubs, and
+with disks written to until they are full, 8 of 2,500 failed, in two ways.
+
+**A starved sequencer kept the token** (six). It reached a bare majority, with a full disk in it. We had
+thought that this takes five replicas; four will do. A standing now says whether its replica is *starved*:
+it reaches a majority, but it or they lack room. Members miss a sequencer that has been so for
+half a second, if a server that they reach is not. Starved candidates rank last and get no token, or it
+would go straight home again. Passing the token on would not do, since the members that are needed may
+have been dropped from the view. Nor would a new mood: when all disks are full, reads must go on.
+
+**A member that had to fetch set the pace** (two). The sequencer was 200 ms away, and a member that the
+majority needed got one batch a round trip, less than the traffic. Pieces now double, up to 15 batches. A
+tail of 20 batches over a 100 ms path took 1.9 s, and now takes under 0.7 s.
+
+The same arithmetic kept a distant joiner out of a busy board: by the end of its snapshot it was more than
+the longest tail behind, and was given another. A transfer now takes one snapshot, and then entries for
+as long as the donor's log has them.
+
+After these, 5,000 sieges passed.
+
 ## What is left
 
-- Messages of groups that have lost their majority stay in memory until it returns. Enough large
-  ones overdraw the server's budget, and then its healthy boards refuse edits too.
-- A sequencer that reaches a bare majority, one of them with a full disk, keeps the token and
-  confirms nothing, even if the members that it cannot reach would make a majority with room. It
-  takes five replicas, a partial partition and a full disk, and ends when either does.
+- A transfer must end before the donor's log has gone round its whole disk budget, and moves at most
+  480 KiB a round trip.
+- A sequencer that is slow, but not slow enough to be suspected, keeps the token.
 - Candidates are ranked by trust and view, not by position. A distant one that lags fetches up to
-  the cut at one batch a round trip while everyone is wedged.
+  the cut while everyone is wedged.

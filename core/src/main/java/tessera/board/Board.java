@@ -254,6 +254,12 @@ public final class Board implements Application {
   }
 
   @Override
+  public void onGivenUp() {
+    creating = false;
+    abandon("the board stood still while the edit was under way");
+  }
+
+  @Override
   public long digest() {
     return digest(seq(), hash());
   }

@@ -29,6 +29,12 @@ public interface Application {
    */
   void restore(byte[] snapshot);
 
+  /**
+   * Every ticket still open is void, as after a restore: the group has stood still, and the server
+   * needs the memory. A message that had left may yet be delivered, without a ticket.
+   */
+  void onGivenUp();
+
   /** A cheap summary of the state, which members compare at equal positions all the time. */
   long digest();
 

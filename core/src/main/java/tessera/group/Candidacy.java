@@ -22,11 +22,13 @@ final class Candidacy {
   private static final int MAX_DOUBLINGS = 6;
 
   /**
-   * The more it is trusted and the more it holds, the less it must fetch before it can lead. The
-   * coordinator starts with the token, so one that flaps stands back.
+   * One that is starved would only be replaced again. Of the others, the more it is trusted and the
+   * more it holds, the less it must fetch before it can lead. The coordinator starts with the
+   * token, so one that flaps stands back.
    */
   private static final Comparator<Peer> BEST_FIRST =
-      Comparator.<Peer, Trust>comparing(peer -> peer.standing().witness().trust())
+      Comparator.<Peer, Boolean>comparing(peer -> peer.standing().reach() != Reach.STARVED)
+          .thenComparing(peer -> peer.standing().witness().trust())
           .thenComparingLong(peer -> peer.standing().lastView())
           .thenComparing(Peer::isSteady)
           .reversed()

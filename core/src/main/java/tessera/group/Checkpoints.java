@@ -67,6 +67,9 @@ final class Checkpoints {
 
   /** Called between any two deliveries, since a busy replica is vouched for only that long. */
   void takeIfDue() {
+    if (transcript.hasStowedAfter(0)) {
+      return;
+    }
     if (draft != null && audit.hasUpheld(draft)) {
       log(draft);
     } else if (isDue() && audit.isVouchedFor()) {
@@ -93,7 +96,9 @@ final class Checkpoints {
 
   /** The log wants its old segments back, and asks again and again until it has them. */
   void onWantedByLog() {
-    if (audit.isVouchedFor()) {
+    if (transcript.hasStowedAfter(0)) {
+      transcript.carryForward();
+    } else if (audit.isVouchedFor()) {
       log(snapshot());
     } else if (isWanted || !site.log().hasRoom()) {
       transcript.carryForward();
@@ -133,7 +138,9 @@ final class Checkpoints {
   private boolean isDue() {
     long dueBytes =
         Math.max(site.settings().checkpointBytes(), LOGGED_BYTES_PER_CHECKPOINT_BYTE * lastBytes);
-    return (isWanted || bytesSinceLast >= dueBytes) && site.log().hasRoom();
+    return (isWanted || bytesSinceLast >= dueBytes)
+        && site.log().hasRoom()
+        && !transcript.hasStowedAfter(0);
   }
 
   /** An earlier draft is of no use any more: only the latest call is judged. */

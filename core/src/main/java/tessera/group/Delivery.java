@@ -75,11 +75,8 @@ final class Delivery {
     }
     checkpoints.onLogged(snapshot);
     transcript.install(snapshot);
-    if (!outbox.isEmpty()) {
-      outbox.giveUp();
-      // Members hold copies that may never be ordered, until they log a later one of this sender's.
-      outbox.add(Multicast.Audience.NOBODY, new byte[0]);
-    }
+    // A snapshot hides which of the messages it holds, and sending one again could double it.
+    outbox.startAfresh();
     site.counters().snapshotsInstalled.increment();
     restore(snapshot);
     return true;

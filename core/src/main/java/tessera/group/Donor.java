@@ -33,7 +33,7 @@ final class Donor {
       transcript.read(
           fetch.after() + 1,
           through,
-          settings.batchBytes(),
+          settings.batchBytes() * Math.min(fetch.batches(), TransferMessage.Fetch.MAX_BATCHES),
           entries -> {
             boolean more = fetch.after() + entries.size() < through;
             if (entries.isEmpty() && more) {

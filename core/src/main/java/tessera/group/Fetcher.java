@@ -127,9 +127,10 @@ final class Fetcher {
 
   private void request(Transfer current, long after, boolean needsSnapshot) {
     current.deadlineNanos = waker.nowNanos() + SILENCE_NANOS;
-    Need need =
-        needsSnapshot ? Need.SNAPSHOT : delivery.isDisputed() ? Need.ENTRIES : Need.ANYTHING;
-    current.donor.request(new TransferMessage.Fetch(++lastId, after, current.view, need));
+    boolean needsEntries = current.hasHadSnapshot || delivery.isDisputed();
+    Need need = needsSnapshot ? Need.SNAPSHOT : needsEntries ? Need.ENTRIES : Need.ANYTHING;
+    current.donor.request(
+        new TransferMessage.Fetch(++lastId, after, current.view, need, current.batches));
     waker.wake();
   }
 
@@ -153,6 +154,8 @@ final class Fetcher {
       }
     }
     if (tail.more()) {
+      // One batch a round trip may be less than the traffic, and the group may need this member.
+      current.batches = Math.min(2 * current.batches, TransferMessage.Fetch.MAX_BATCHES);
       requestAfterSync(current, position);
     } else {
       end();
@@ -178,7 +181,10 @@ final class Fetcher {
 
   private void onSnapshot(Transfer current, Snapshot snapshot) {
     Point end = snapshot.prefix().end();
-    if (end.position() < transcript.deliveredPosition()) {
+    boolean isTooOld =
+        end.position() < transcript.deliveredPosition()
+            || (delivery.needsSnapshot() && transcript.hasStowedAfter(end.position()));
+    if (isTooOld) {
       fail();
       return;
     }
@@ -190,6 +196,7 @@ final class Fetcher {
       fail();
       return;
     }
+    current.hasHadSnapshot = true;
     requestAfterSync(current, end.position());
   }
 
@@ -213,6 +220,8 @@ final class Fetcher {
     final @Nullable Member incarnation;
     final List<byte[]> chunks = new ArrayList<>();
     long deadlineNanos;
+    int batches = 1;
+    boolean hasHadSnapshot;
 
     Transfer(Peer donor, long view) {
       this.donor = donor;

@@ -68,8 +68,8 @@ public interface Group {
 
   /**
    * Multicasts a message of up to 512 KiB. It is delivered at most once, after this replica's
-   * earlier ones, and is sent again in each new view until it is. Callers that can turn work away
-   * look at {@link #status} and {@link #hasRoom} first.
+   * earlier ones, and is sent again in each new view until it is or is given up. Callers that can
+   * turn work away look at {@link #status} and {@link #hasRoom} first.
    *
    * @return a ticket, by which the message is known when it is delivered here
    */

@@ -14,6 +14,7 @@ final class GroupCounters {
   final Counter snapshotsInstalled;
   final Counter snapshotsRefused;
   final Counter entriesFetched;
+  final Counter entriesStowed;
   final Counter tokensPassed;
   final Counter retired;
   final Counter auditsCalled;
@@ -35,6 +36,9 @@ final class GroupCounters {
         metrics.counter("snapshots_refused_total", "Snapshots that did not match their digest.");
     entriesFetched =
         metrics.counter("tail_entries_fetched_total", "Entries fetched from a peer's log.");
+    entriesStowed =
+        metrics.counter(
+            "entries_stowed_total", "Undelivered entries left to the disk, to free memory.");
     tokensPassed =
         metrics.counter("tokens_passed_total", "Ordering tokens handed on within a view.");
     retired = metrics.counter("replicas_retired_total", "Replicas erased on leaving a roster.");

@@ -39,7 +39,8 @@ sealed interface GroupMessage
               in.number(),
               in.number(),
               in.number(),
-              in.choice(TransferMessage.Fetch.Need.values()));
+              in.choice(TransferMessage.Fetch.Need.values()),
+              in.int31());
       case TransferMessage.Tail.TAG ->
           new TransferMessage.Tail(in.number(), in.list(Entry::read), in.number(), in.flag());
       case TransferMessage.Chunk.TAG ->

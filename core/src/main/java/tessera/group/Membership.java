@@ -132,6 +132,7 @@ final class Membership implements Phase.Next {
             phase.mood(),
             phase instanceof Working working ? working.start() : null,
             logged.view().number(),
-            new QuorumRule.Witness(credentials.trust(), logged.hasMessages())));
+            new QuorumRule.Witness(credentials.trust(), logged.hasMessages()),
+            Reach.of(peers)));
   }
 }

@@ -22,7 +22,12 @@ final class MemoryBudget {
     return used;
   }
 
-  /** From here on, what the log can give back is let go. */
+  /** From here on, groups that stand still give back what they hold. */
+  boolean isTight() {
+    return used > limit / 4;
+  }
+
+  /** From here on, what the log can give back is let go, and senders get a small window. */
   boolean isSpent() {
     return used > limit;
   }

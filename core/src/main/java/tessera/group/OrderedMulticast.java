@@ -56,7 +56,8 @@ final class OrderedMulticast {
   }
 
   /**
-   * Logs whatever can be logged, and finds out what is safe. Returns how much it ordered itself.
+   * Logs whatever can be logged, and finds out what is safe. Returns how much load it ordered
+   * itself.
    */
   long beforeDelivery() {
     invariant(transcript.lastView() == seats.viewNumber(), "a member's log ends in its view");
@@ -66,14 +67,13 @@ final class OrderedMulticast {
     }
     followToken();
     sequencer.dropStaleOffers();
-    long before = transcript.last();
+    long ordered = 0;
     if (hasRoom && sequencer.holdsToken()) {
       while (sender.hasUnsent(seats.own())) {
         sequencer.onOffer(seats.own(), sender.take(seats.own()));
       }
-      sequencer.orderOffers();
+      ordered = sequencer.orderOffers();
     }
-    long ordered = transcript.last() - before;
     noticeNewMessages();
     assembler.shed();
     if (hasRoom) {
@@ -148,7 +148,8 @@ final class OrderedMulticast {
     sequencer.passToken(taker);
   }
 
-  void close() {
+  /** Drops the messages and the order that wait for each other. Repair makes up for them. */
+  void shed() {
     assembler.clear();
   }
 

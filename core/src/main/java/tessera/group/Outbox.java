@@ -2,6 +2,7 @@ package tessera.group;
 
 import static tessera.base.Invariants.invariant;
 
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** A replica's own messages, from when they are multicast until it delivers them. */
@@ -10,6 +11,9 @@ final class Outbox {
   static final int MAX_MESSAGES = 4096;
 
   static final int MAX_BYTES = 4 << 20;
+
+  /** The window while the budget is spent, which leaves the rest of it to groups that keep up. */
+  private static final int SCARCE_BYTES = 16 << 10;
 
   private final Ring<Multicast> messages;
   private final MemoryBudget memory;
@@ -31,7 +35,14 @@ final class Outbox {
   }
 
   boolean hasRoom() {
-    return messages.size() < MAX_MESSAGES && bytes < MAX_BYTES && !memory.isOverdrawn();
+    return messages.size() < MAX_MESSAGES
+        && bytes < (memory.isSpent() ? SCARCE_BYTES : MAX_BYTES)
+        && !memory.isOverdrawn();
+  }
+
+  boolean hasAnyFor(Multicast.Audience audience) {
+    return LongStream.rangeClosed(firstSeq(), lastSeq())
+        .anyMatch(seq -> messages.get(seq).audience() == audience);
   }
 
   boolean isEmpty() {
@@ -60,7 +71,15 @@ final class Outbox {
     return true;
   }
 
-  /** A snapshot hides which of the messages it holds, and sending one again could double it. */
+  /** Gives up the messages. Those that have left may still be delivered. */
+  void startAfresh() {
+    if (!isEmpty()) {
+      giveUp();
+      // Members hold copies that may never be ordered, until they log a later one of this sender's.
+      add(Multicast.Audience.NOBODY, new byte[0]);
+    }
+  }
+
   void giveUp() {
     while (!isEmpty()) {
       account(-messages.removeFirst().weight());

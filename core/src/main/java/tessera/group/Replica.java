@@ -48,6 +48,7 @@ final class Replica implements Group {
   private final Fetcher fetcher;
   private final Membership membership;
   private final Availability availability;
+  private final Standstill standstill;
   private Status status = Status.CATCHING_UP;
   private boolean isDissolved;
 
@@ -65,7 +66,7 @@ final class Replica implements Group {
     this.waker = landlord.waker(this::step);
     this.credentials = new Credentials(ledger, earlier);
     this.peers = new Peers(credentials.roster(), site.self(), new Contacts());
-    this.transcript = new Transcript(ledger, site.memory(), site.counters().suffixesDropped);
+    this.transcript = new Transcript(ledger, site.memory(), site.counters());
     this.succession = new Succession(peers, credentials, transcript, waker);
     this.outbox = new Outbox(earlier.lastSerial() + 1, site.memory(), waker);
     this.application = landlord.open(this);
@@ -75,19 +76,11 @@ final class Replica implements Group {
     this.donor = new Donor(transcript, checkpoints, site.settings());
     this.fetcher =
         new Fetcher(earlier.lastSerial(), transcript, credentials, delivery, site, waker);
-    this.membership =
-        new Membership(
-            new Holdings(
-                peers,
-                credentials,
-                succession,
-                transcript,
-                outbox,
-                barriers,
-                audit,
-                fetcher,
-                waker),
-            site);
+    var holdings =
+        new Holdings(
+            peers, credentials, succession, transcript, outbox, barriers, audit, fetcher, waker);
+    this.membership = new Membership(holdings, site);
+    this.standstill = new Standstill(holdings, application, site);
     this.availability = new Availability(peers, audit, waker);
 
     delivery.recover();
@@ -192,6 +185,7 @@ final class Replica implements Group {
     if (waker.isDisturbed() || barriers.latest() != 0) {
       report(availability.assess(working.isDelivering()));
     }
+    spareMemory(working);
   }
 
   private void fullStep() {
@@ -211,6 +205,13 @@ final class Replica implements Group {
     majorityHasRoom = peers.isMajority(Peer::hasRoom);
     report(availability.assess(working != null && working.isDelivering()));
     routine = status == Status.MEMBER && working != null && working.isRoutine() ? working : null;
+    spareMemory(working);
+  }
+
+  private void spareMemory(@Nullable Working working) {
+    if (standstill.step(status == Status.STALLED) && working != null) {
+      working.shed();
+    }
   }
 
   private void afterDelivery(@Nullable Working working) {

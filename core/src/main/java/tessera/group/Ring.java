@@ -40,6 +40,13 @@ final class Ring<T> {
     return (T) requireNonNull(items[slot(number)]);
   }
 
+  /** Returns the item that it replaces. */
+  T set(long number, T item) {
+    T replaced = get(number);
+    items[slot(number)] = item;
+    return replaced;
+  }
+
   void add(T item) {
     if (size == items.length) {
       resize(2 * size);

@@ -46,7 +46,9 @@ final class Sequencer {
     }
   }
 
-  void orderOffers() {
+  /** Returns how many were the application's. An audit's few do not make a group busy. */
+  long orderOffers() {
+    long load = 0;
     for (Offer offer = offers.poll(); offer != null; offer = offers.poll()) {
       invariant(
           holdsToken() && offer.data().tokenPosition() == transcript.tokenPosition(),
@@ -54,8 +56,10 @@ final class Sequencer {
       for (Multicast message : offer.data().messages()) {
         order(
             new Entry.Message(transcript.last() + 1, seats.viewNumber(), offer.sender(), message));
+        load += message.audience() == Multicast.Audience.APPLICATION ? 1 : 0;
       }
     }
+    return load;
   }
 
   void passToken(int taker) {
@@ -99,8 +103,10 @@ final class Sequencer {
     return Math.max(announced[seat] + 1, transcript.firstInMemory());
   }
 
+  /** A member that has no message for a reference fetches it, so a stowed one needs no more. */
   private ViewMessage.Slot slotOf(Entry entry) {
-    return entry instanceof Entry.Message message && message.sender() != seats.own()
+    return entry instanceof Entry.Message message
+            && (message.sender() != seats.own() || transcript.isStowed(entry.position()))
         ? new ViewMessage.Reference(message.sender(), message.multicast().seq())
         : new ViewMessage.Whole(entry);
   }

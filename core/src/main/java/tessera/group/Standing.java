@@ -19,7 +19,8 @@ record Standing(
     Mood mood,
     Entry.@Nullable ViewStart workingIn,
     long lastView,
-    QuorumRule.Witness witness)
+    QuorumRule.Witness witness,
+    Reach reach)
     implements GroupMessage {
   static final int TAG = 0;
 
@@ -58,6 +59,7 @@ record Standing(
   }
 
   private static final Mood[] MOODS = Mood.values();
+  private static final Reach[] REACHES = Reach.values();
 
   static Standing read(Decoder in) {
     return new Standing(
@@ -66,7 +68,8 @@ record Standing(
         in.choice(MOODS),
         in.flag() && Entry.read(in) instanceof Entry.ViewStart start ? start : null,
         in.number(),
-        QuorumRule.Witness.read(in));
+        QuorumRule.Witness.read(in),
+        in.choice(REACHES));
   }
 
   /** What is assumed of a replica that has not spoken yet. */
@@ -82,7 +85,13 @@ record Standing(
   private static Standing blank(
       Configuration configuration, long promise, Mood mood, long lastView) {
     return new Standing(
-        configuration, promise, mood, null, lastView, new QuorumRule.Witness(Trust.NONE, true));
+        configuration,
+        promise,
+        mood,
+        null,
+        lastView,
+        new QuorumRule.Witness(Trust.NONE, true),
+        Reach.NO_MAJORITY);
   }
 
   Roster roster() {
@@ -102,5 +111,6 @@ record Standing(
       workingIn.write(out);
     }
     witness.write(out.number(lastView));
+    out.choice(reach);
   }
 }

@@ -96,6 +96,7 @@ final class Token implements Balancer.Burden {
         && seats.votes(seat)
         && peer.isAlive()
         && peer.hasRoom()
+        && peer.standing().reach() == Reach.ENOUGH
         && peer.standing().mood() == Standing.Mood.CONTENT
         && !holdings.succession().isLeaving(peer);
   }

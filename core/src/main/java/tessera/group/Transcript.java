@@ -17,6 +17,7 @@ import tessera.log.Ledger;
 /**
  * One replica's copy of its group's order. All of it is in the log. The entries that are not yet
  * delivered are in memory too, and so are delivered ones for as long as a member may need them.
+ * When memory is tight, undelivered ones may leave their payloads to the log ({@link Stowage}).
  *
  * <pre>
  *   on disk only | kept to send again | safe | logged, may yet be dropped
@@ -28,15 +29,17 @@ final class Transcript {
   private final MemoryBudget memory;
   private final Counter suffixesDropped;
   private final Ring<Entry> entries = new Ring<>(1);
+  private final Stowage stowage;
   private final Frontier delivered = new Frontier();
   private final Frontier logged = new Frontier();
   private long safePosition;
   private long retainedAfter = Long.MAX_VALUE;
 
-  Transcript(Ledger ledger, MemoryBudget memory, Counter suffixesDropped) {
+  Transcript(Ledger ledger, MemoryBudget memory, GroupCounters counters) {
     this.ledger = ledger;
     this.memory = memory;
-    this.suffixesDropped = suffixesDropped;
+    this.suffixesDropped = counters.suffixesDropped;
+    this.stowage = new Stowage(entries, ledger, memory, counters.entriesStowed);
   }
 
   Prefix delivered() {
@@ -132,7 +135,27 @@ final class Transcript {
   }
 
   boolean hasSafeEntry() {
-    return delivered.position() < safePosition;
+    return delivered.position() < safePosition && !stowage.has(delivered.position() + 1);
+  }
+
+  void stow() {
+    stowage.stowAfter(delivered.position());
+  }
+
+  /** Reads back the next stowed entries, if they are safe, and then wakes the replica. */
+  void unstow(int maxBytes, Waker waker) {
+    if (stowage.has(delivered.position() + 1)) {
+      stowage.readBack(safePosition, maxBytes, waker::wake);
+    }
+  }
+
+  boolean isStowed(long position) {
+    return stowage.has(position);
+  }
+
+  /** If so, no checkpoint can be logged at the position: it is followed by all later entries. */
+  boolean hasStowedAfter(long position) {
+    return stowage.hasAnyAfter(position);
   }
 
   /** Counts the next safe entry as delivered. */
@@ -178,7 +201,7 @@ final class Transcript {
 
   /** Gives a run of entries that begins at {@code from}, or none if that one cannot be read. */
   void read(long from, long through, int maxBytes, Consumer<List<Entry>> done) {
-    if (from < entries.first()) {
+    if (from < entries.first() || (from <= through && hasStowedAfter(from - 1))) {
       ledger.read(
           from,
           maxBytes,
@@ -242,9 +265,13 @@ final class Transcript {
           deliver.run();
           release(Long.MAX_VALUE);
         });
+    if (memory.isTight()) {
+      stow();
+    }
   }
 
   void erase() {
+    stowage.onDroppedFrom(0);
     clearMemory();
     ledger.erase();
   }
@@ -259,6 +286,7 @@ final class Transcript {
   private void dropFrom(long position) {
     invariant(position > safePosition, "a safe entry is never dropped");
     suffixesDropped.increment();
+    stowage.onDroppedFrom(position);
     while (entries.last() >= position) {
       memory.add(-entries.removeLast().weight());
     }
@@ -274,6 +302,8 @@ final class Transcript {
     // contradict what was delivered, and can never be safe.
     boolean continuesIt = holds(prefix.end());
     delivered.moveTo(prefix);
+    invariant(!continuesIt || !hasStowedAfter(prefix.position()), "what stays is in memory");
+    stowage.onDroppedFrom(0);
     if (continuesIt) {
       release(prefix.position());
     } else {

@@ -15,26 +15,33 @@ sealed interface TransferMessage extends GroupMessage {
    * Asks for what comes after a position.
    *
    * @param view the view whose order is wanted, safe or not; or {@link #DELIVERED}
+   * @param batches how large a piece of the tail is wanted
    */
-  record Fetch(long id, long after, long view, Need need) implements TransferMessage {
+  record Fetch(long id, long after, long view, Need need, int batches) implements TransferMessage {
     /** What will serve the asker. */
     enum Need {
       /** Whichever is cheaper. */
       ANYTHING,
       /** Its own state, which is at that position, is wrong. */
       SNAPSHOT,
-      /** Its state may be wrong, and a snapshot would cover that up before it is judged. */
+      /**
+       * It has just had a snapshot, and by the end of another would be as far behind again. Or its
+       * state is in dispute, and with a copy of the donor's it could not tell whether it was wrong.
+       */
       ENTRIES
     }
 
     static final int TAG = 10;
+
+    /** With the longest message on top, a piece of this many still fits a link. */
+    static final int MAX_BATCHES = 15;
 
     /** Asks only for what is delivered, and so belongs to every view to come. */
     static final long DELIVERED = 0;
 
     @Override
     public void write(Encoder out) {
-      out.number(TAG).number(id).number(after).number(view).choice(need);
+      out.number(TAG).number(id).number(after).number(view).choice(need).number(batches);
     }
   }
 

@@ -17,6 +17,9 @@ final class Working implements Phase {
   /** How long a new view is left alone by changes that can wait. */
   private static final long SETTLE_NANOS = MILLISECONDS.toNanos(250);
 
+  /** Long enough for news of a disk to reach everyone, and for the token to leave a full one. */
+  private static final long STARVATION_NANOS = MILLISECONDS.toNanos(500);
+
   private final Entry.ViewStart start;
   private final Seats seats;
   private final Holdings holdings;
@@ -28,6 +31,7 @@ final class Working implements Phase {
   private final Balancer.Tally tally;
   private final long settledNanos;
   private long changeNanos = Clock.NEVER;
+  private long starvedSinceNanos = Clock.NEVER;
   private boolean isRoutine;
 
   Working(Entry.ViewStart start, Holdings holdings, Candidacy candidacy, Site site) {
@@ -91,6 +95,10 @@ final class Working implements Phase {
     multicast.afterDelivery();
   }
 
+  void shed() {
+    multicast.shed();
+  }
+
   long stablePosition() {
     return multicast.stablePosition();
   }
@@ -111,6 +119,10 @@ final class Working implements Phase {
               peers.othersAlive(peer -> peer.standing().workingView() == start.viewNumber()),
               start.viewNumber());
     }
+    starvedSinceNanos =
+        isStarvedNeedlessly()
+            ? Math.min(starvedSinceNanos, holdings.waker().nowNanos())
+            : Clock.NEVER;
     Standing.Mood mood = mood();
     if (mood.isSeeking()) {
       return candidacy.due().map(next::coordinate).orElse(this);
@@ -148,9 +160,9 @@ final class Working implements Phase {
             ? seats.isMajority(present)
             : seats.canInstall(present);
     if (sequencer == seats.own()) {
-      return hasMajority ? Standing.Mood.SEQUENCING : Standing.Mood.SEEKING;
+      return hasMajority && !hasStarvedTooLong() ? Standing.Mood.SEQUENCING : Standing.Mood.SEEKING;
     }
-    if (isTokenStranded(sequencer)) {
+    if (isTokenStranded(sequencer) || hasStarvedTooLong()) {
       return Standing.Mood.SEEKING;
     }
     // A sequencer that answers is still missed if it says that it has no majority.
@@ -163,7 +175,7 @@ final class Working implements Phase {
 
   @Override
   public void close() {
-    multicast.close();
+    shed();
   }
 
   /** A taker whose disk has filled since the pass cannot log it, and so cannot pass it on. */
@@ -172,6 +184,19 @@ final class Working implements Phase {
     return passPosition > start.position()
         && !seats.peer(taker).hasRoom()
         && multicast.syncedBy(taker) < passPosition;
+  }
+
+  /** A starved sequencer still serves reads, so it is left alone unless another could do better. */
+  private boolean isStarvedNeedlessly() {
+    return seats.peer(holdings.transcript().sequencer()).standing().reach() == Reach.STARVED
+        && !peers
+            .alive(peer -> peer.isOnRoster() && peer.standing().reach() == Reach.ENOUGH)
+            .isEmpty();
+  }
+
+  private boolean hasStarvedTooLong() {
+    return starvedSinceNanos != Clock.NEVER
+        && holdings.waker().isPast(starvedSinceNanos + STARVATION_NANOS);
   }
 
   private boolean isPresent(Peer peer) {

@@ -1,8 +1,8 @@
 package tessera.log;
 
-/** The server cannot start on this log. The message tells the operator why. */
+/** The server cannot start, or go on, with this log. The message tells the operator why. */
 public final class UnreadableLogException extends RuntimeException {
-  UnreadableLogException(String message) {
+  public UnreadableLogException(String message) {
     super(message);
   }
 }

@@ -23,7 +23,7 @@ final class GroupMessageTest {
   private static final List<GroupMessage> ONE_OF_EACH =
       List.of(
           new Standing.Query(),
-          new Standing(CHANGE, 11, Standing.Mood.CONTENT, START, 9, WITNESS),
+          new Standing(CHANGE, 11, Standing.Mood.CONTENT, START, 9, WITNESS, Reach.STARVED),
           new ChangeMessage.Propose(12),
           new ChangeMessage.Report(12, new Point(9, 400), true, WITNESS, 3),
           new ChangeMessage.Recheck(12, 2),
@@ -38,7 +38,7 @@ final class GroupMessageTest {
           new ViewMessage.Progress(9, 305, 304, 303, -1),
           new ViewMessage.HowFar(9, 6),
           new ViewMessage.ThisFar(9, 6, 305),
-          new TransferMessage.Fetch(3, 200, 9, TransferMessage.Fetch.Need.ENTRIES),
+          new TransferMessage.Fetch(3, 200, 9, TransferMessage.Fetch.Need.ENTRIES, 4),
           new TransferMessage.Tail(
               3, List.of(START, new Entry.Message(301, 9, 1, MULTICAST)), 299, true),
           new TransferMessage.Chunk(3, new byte[] {4}, false),

@@ -114,6 +114,46 @@ class StandstillTest {
     assertThat(fleet.server(E).count(RarePath.REPLICAS_REBUILT)).isOne();
   }
 
+  @Test
+  void aSequencerWhoseBareMajorityHasAFullDiskGivesWayAndDoesNotGetTheTokenBack() {
+    SimulatedBoard board = beginWithDReachingOnlyEAndAFullF();
+
+    assertThat(confirmsWithin(Duration.ofSeconds(2), board, E)).isTrue();
+
+    fleet.runFor(Duration.ofSeconds(20));
+    long views = fleet.count(RarePath.VIEWS_PROPOSED);
+    fleet.runFor(Duration.ofSeconds(20));
+    assertThat(fleet.count(RarePath.VIEWS_PROPOSED)).isEqualTo(views);
+    assertThat(confirmsWithin(Duration.ofMillis(50), board, E)).isTrue();
+  }
+
+  @Test
+  void aSequencerThatLacksRoomIsLeftAloneIfNobodyCouldDoBetter() {
+    SimulatedBoard board = beginWithDReachingOnlyEAndAFullF();
+    fleet.crash(B, C);
+    View view = board.on(D).view();
+
+    fleet.runFor(Duration.ofSeconds(10));
+
+    assertThat(board.on(D).view()).isEqualTo(view);
+    fleet.runUntil(fleet.planner("ines").via(D).read(board)::isFinal);
+  }
+
+  private SimulatedBoard beginWithDReachingOnlyEAndAFullF() {
+    SimulatedBoard board = fleet.createBoard("north", D, E, F, B, C);
+    fill(fleet.createBoard("filler", A, B, F), F);
+    fleet.network().cut(D, B);
+    fleet.network().cut(D, C);
+    return board;
+  }
+
+  private boolean confirmsWithin(Duration time, SimulatedBoard board, ServerId via) {
+    Submission edit =
+        fleet.planner("ines").via(via).withTimeout(time).withAttempts(1).submit(board);
+    fleet.runUntil(edit::isAnswered);
+    return edit.isConfirmed();
+  }
+
   /** Takes away the server's free space, and uses up its spare segments through another board. */
   private void fill(SimulatedBoard filler, ServerId server) {
     fleet.server(server).fillDisk(true);

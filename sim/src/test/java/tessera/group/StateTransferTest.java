@@ -1,5 +1,6 @@
 package tessera.group;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.Ops.annotate;
@@ -12,6 +13,8 @@ import static tessera.sim.world.RarePath.SNAPSHOTS_INSTALLED;
 import static tessera.sim.world.RarePath.TAIL_ENTRIES_FETCHED;
 import static tessera.sim.world.RarePath.VIEWS_PROPOSED;
 
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import tessera.base.ServerId;
 
@@ -88,6 +91,45 @@ final class StateTransferTest extends Story {
   }
 
   @Test
+  void aDistantJoinerCatchesUpThoughALongTailGrowsWhileItsSnapshotIsOnItsWay() {
+    begin(THREE.withSmallSettings());
+    confirmManyVia(D, 30);
+    fleet.wipe(F);
+    for (ServerId donor : List.of(D, E)) {
+      network.delay(donor, F, ofMillis(150).toNanos());
+    }
+    fleet.restart(F);
+
+    keepBusy(ofSeconds(6));
+    assertThat(board.hasView(D, E, F)).isTrue();
+
+    long snapshots = count(F, SNAPSHOTS_INSTALLED);
+    long seq = board.seq();
+    keepBusy(ofSeconds(1));
+    assertThat(board.on(F).seq()).isGreaterThan(seq);
+    assertThat(count(F, SNAPSHOTS_INSTALLED)).isEqualTo(snapshots);
+    recover();
+  }
+
+  @Test
+  void aTailOfTwentyBatchesTakesAFewRoundTripsAndNotTwenty() {
+    begin(THREE.withSmallSettings());
+    fleet.crash(F);
+    for (int edit = 0; edit < 20; edit++) {
+      confirmVia(D, book("aurora", "B1", 0, 10), annotate("aurora", 400), cancel("aurora"));
+    }
+    network.delay(D, F, ofMillis(100).toNanos());
+    network.delay(E, F, ofMillis(100).toNanos());
+    fleet.restart(F);
+    runUntilNext(F, TAIL_ENTRIES_FETCHED);
+
+    assertThat(timeOf(() -> fleet.runUntil(() -> board.on(F).seq() == board.seq())))
+        .isLessThan(ofMillis(700));
+    assertThat(count(F, SNAPSHOTS_INSTALLED)).isZero();
+    recover();
+  }
+
+  @Test
   void aJoinerIsServedByAFollowerAndEntersOnlyWhenItIsLevel() {
     beginWithASnapshotOnItsWayToF();
     assertThat(board.on(F).status()).isEqualTo(Group.Status.CATCHING_UP);
@@ -126,6 +168,14 @@ final class StateTransferTest extends Story {
     assertThat(board.on(F).seq()).isEqualTo(board.seq());
     assertThat(fleet.server(E).metric("group_unstable_bytes")).isZero();
     recover();
+  }
+
+  /** In 150 ms this makes more entries than the longest tail, and more bytes than a batch. */
+  private void keepBusy(Duration time) {
+    for (long millis = 0; millis < time.toMillis(); millis += 5) {
+      fleet.planner("crew").settling().via(D).submit(board);
+      fleet.runFor(ofMillis(5));
+    }
   }
 
   /** Leaves the member paused, and further behind than its link's window reaches. */

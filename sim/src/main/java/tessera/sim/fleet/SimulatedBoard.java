@@ -199,7 +199,7 @@ public final class SimulatedBoard {
     return replicas().stream().anyMatch(ObservedReplica::isTampered);
   }
 
-  String describeReplicas() {
+  public String describeReplicas() {
     var lines = new StringBuilder("its roster is " + roster());
     for (ObservedReplica replica : replicas()) {
       Group local = replica.group();

@@ -26,6 +26,8 @@ public record Run(
     long simulatedNanos,
     SortedMap<String, Long> counts,
     @Nullable Throwable failure) {
+  private static final int SIEGES_ONE_IN = 6;
+
   /** With {@code traceLines}, everything that happens is told to it. */
   public static Run of(long seed, @Nullable Consumer<String> traceLines) {
     var world = new World(seed, traceLines);
@@ -88,6 +90,9 @@ public record Run(
     if (swarm.blackout()) {
       fleet.restart(fleet.serverIds().toArray(ServerId[]::new));
       fleet.settle(workload::complaint);
+    }
+    if (dice.oneIn(SIEGES_ONE_IN)) {
+      new Siege(fleet, swarm, dice).lay();
     }
   }
 

@@ -85,6 +85,10 @@ final class Workload {
     }
   }
 
+  boolean mayMove() {
+    return !stopped && swarm.hasMoves();
+  }
+
   Moves moves() {
     return moves;
   }

@@ -16,6 +16,7 @@ import tessera.group.Application;
 import tessera.group.Group;
 import tessera.group.GroupId;
 import tessera.group.Host;
+import tessera.log.UnreadableLogException;
 import tessera.node.Node;
 import tessera.node.NodeConfig;
 import tessera.runtime.Clock;
@@ -151,6 +152,10 @@ final class Life {
     } catch (Violation violation) {
       throw violation;
     } catch (RuntimeException | AssertionError e) {
+      if (e instanceof UnreadableLogException && server.metric("log_read_failures_total") > 0) {
+        restartAsASupervisorWould();
+        return;
+      }
       throw new AssertionError("server " + server.id() + " stopped: " + e, e);
     }
     replicas.values().forEach(replica -> replica.onTurnEnded(disk.isIdle()));
@@ -161,6 +166,16 @@ final class Life {
     drain(outbox);
     world.tell(observer -> observer.onTurnEnded(server.id()));
     wakeAt(datagrams.isEmpty() ? Math.max(timerNanos, busyUntilNanos) : busyUntilNanos);
+  }
+
+  private void restartAsASupervisorWould() {
+    ended = true;
+    world.after(
+        0,
+        () -> {
+          server.crash();
+          server.start();
+        });
   }
 
   private static void drain(List<Runnable> actions) {

@@ -149,6 +149,11 @@ public final class ObservedReplica implements Application {
   }
 
   @Override
+  public void onGivenUp() {
+    board.onGivenUp();
+  }
+
+  @Override
   public long digest() {
     return board.digest();
   }
