@@ -50,11 +50,8 @@ public final class Decoder {
 
   public long fixed64() {
     require(Long.BYTES);
-    long value = 0;
-    for (int shift = 0; shift < Long.SIZE; shift += Byte.SIZE) {
-      value |= (buffer[offset++] & 0xffL) << shift;
-    }
-    return value;
+    offset += Long.BYTES;
+    return (long) Encoder.FIXED64.get(buffer, offset - Long.BYTES);
   }
 
   public boolean flag() {

@@ -2,6 +2,9 @@ package tessera.base;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.function.BiConsumer;
@@ -12,6 +15,9 @@ import java.util.function.BiConsumer;
  * end.
  */
 public final class Encoder {
+  static final VarHandle FIXED64 =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
   private byte[] buffer;
   private int size;
 
@@ -26,20 +32,22 @@ public final class Encoder {
   /** Seven bits to a byte, so small numbers are short. A negative one takes ten bytes. */
   public Encoder number(long value) {
     reserve(10);
+    byte[] bytes = buffer;
+    int at = size;
     while ((value & ~0x7fL) != 0) {
-      buffer[size++] = (byte) (value | 0x80);
+      bytes[at++] = (byte) (value | 0x80);
       value >>>= 7;
     }
-    buffer[size++] = (byte) value;
+    bytes[at] = (byte) value;
+    size = at + 1;
     return this;
   }
 
   /** For values that are never small, such as hashes. */
   public Encoder fixed64(long value) {
     reserve(Long.BYTES);
-    for (int shift = 0; shift < Long.SIZE; shift += Byte.SIZE) {
-      buffer[size++] = (byte) (value >>> shift);
-    }
+    FIXED64.set(buffer, size, value);
+    size += Long.BYTES;
     return this;
   }
 
@@ -74,6 +82,11 @@ public final class Encoder {
 
   public int size() {
     return size;
+  }
+
+  /** Starts again, in the same buffer. */
+  public void clear() {
+    size = 0;
   }
 
   public byte[] toBytes() {

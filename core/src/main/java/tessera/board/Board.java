@@ -35,7 +35,7 @@ import tessera.guard.AppFailure;
  */
 public final class Board implements Application {
   private static final Logger LOG = LoggerFactory.getLogger(Board.class);
-  private static final int SNAPSHOT_FORMAT = 1;
+  private static final int SNAPSHOT_FORMAT = 2;
 
   private final Group group;
   private final Shared shared;
@@ -44,6 +44,7 @@ public final class Board implements Application {
   private final Tickets tickets;
   private final Reads reads;
   private final Steps steps;
+  private final FloorTrail trail;
   private final Edits edits;
   private final Vigil vigil;
   private final Watchers watchers;
@@ -55,6 +56,10 @@ public final class Board implements Application {
   private boolean creating;
   private boolean closed;
 
+  // This board's shares of two gauges, which would stall the server if they asked every board.
+  private int countedOutcomes;
+  private int countedOpen;
+
   Board(Group group, Shared shared, Consumer<Board> listener) {
     this.group = group;
     this.shared = shared;
@@ -63,7 +68,8 @@ public final class Board implements Application {
     this.tickets = new Tickets(group);
     this.reads = new Reads(this, history, shared.counters());
     this.steps = new Steps(this, tickets, reads, shared.apps());
-    this.edits = new Edits(this, tickets, steps, shared);
+    this.trail = new FloorTrail(shared.clock());
+    this.edits = new Edits(this, tickets, steps, trail, shared);
     this.vigil = new Vigil(this, steps, shared);
     this.watchers = new Watchers(this, history, shared.clock(), shared.counters());
   }
@@ -171,7 +177,7 @@ public final class Board implements Application {
       onCreate(create);
     } else if (machine != null) {
       Answer answer = machine.deliver(message, position);
-      edits.onAdvanced(machine);
+      onAdvanced(machine);
       if (answer instanceof Answer.Rejected) {
         shared.counters().rejected().increment();
       }
@@ -219,6 +225,7 @@ public final class Board implements Application {
     if (machine != null) {
       machine.write(out);
     }
+    history.write(out);
     return out.toBytes();
   }
 
@@ -231,12 +238,13 @@ public final class Board implements Application {
         in.flag()
             ? Machine.read(Content.read(in, shared.apps(), new Recorder()), in, steps::onTurn)
             : null;
+    history.restore(in);
     creating = false;
     if (hadPast) {
       // The notes lead to messages that the group has dropped, and may tell of a diverged past.
       history.erase();
     } else {
-      history.onStartedAt(seq(), hash());
+      history.onStarted();
     }
     watchers.onStateReplaced();
     steps.abandon("this replica fell behind its group");
@@ -246,7 +254,7 @@ public final class Board implements Application {
       tickets.abandon("this replica fell behind its group");
     }
     if (machine != null) {
-      edits.onAdvanced(machine);
+      onAdvanced(machine);
       shared.counters().holdsRestored().add(machine.claims().pending().count());
       onClaimsChanged();
     }
@@ -297,6 +305,8 @@ public final class Board implements Application {
 
   void close() {
     closed = true;
+    shared.counters().remembered().add(-countedOutcomes);
+    shared.counters().multiBoardOpen().add(-countedOpen);
     watchers.close();
     history.erase();
     vigil.close();
@@ -339,7 +349,7 @@ public final class Board implements Application {
   }
 
   int openMultiBoardEntries() {
-    return machine == null ? 0 : machine.claims().all().size() + machine.decisions().size();
+    return machine == null ? 0 : machine.claims().size() + machine.decisions().size();
   }
 
   boolean canTakeEdits() {
@@ -356,7 +366,15 @@ public final class Board implements Application {
     watchers.onVigil(isLingering);
   }
 
+  private void onAdvanced(Machine advanced) {
+    trail.onFloor(advanced.outcomes().floorMillis());
+    shared.counters().remembered().add(rememberedEntries() - countedOutcomes);
+    countedOutcomes = rememberedEntries();
+  }
+
   private void onClaimsChanged() {
+    shared.counters().multiBoardOpen().add(openMultiBoardEntries() - countedOpen);
+    countedOpen = openMultiBoardEntries();
     vigil.onClaimsChanged();
     reads.reconsider();
   }

@@ -34,14 +34,6 @@ public final class Boards {
             new FloorClock(liveness, clock),
             courier,
             Counters.in(metrics));
-    metrics.gauge(
-        "multi_board_open",
-        "Holds, receipts and commits of multi-board edits that are not finished.",
-        () -> byId.values().stream().mapToLong(Board::openMultiBoardEntries).sum());
-    metrics.gauge(
-        "remembered_outcomes",
-        "Outcomes and clients that this server's replicas remember, to apply edits once.",
-        () -> byId.values().stream().mapToLong(Board::rememberedEntries).sum());
   }
 
   /** Makes the application of a replica that has just come to be. */

@@ -53,6 +53,14 @@ final class Claims {
     return clock;
   }
 
+  boolean isEmpty() {
+    return byVote.isEmpty();
+  }
+
+  int size() {
+    return byVote.size();
+  }
+
   /** Oldest first. */
   Collection<Claim> all() {
     return byVote.values();

@@ -4,34 +4,47 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.AnswerCodec;
+import tessera.api.EditId;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 
 /**
  * What one board remembers of one client: how far it has settled, and the outcomes of its later
- * edits. They lie in arrays, sorted by {@code n}. A client counts upwards, so they come at or near
- * the end and go from the front.
+ * edits. They are the rows of one array, sorted by {@code n}. A client counts upwards, so they come
+ * at or near the end and go from the front; one that settles as it goes reuses two rows for ever,
+ * and leaves the collector nothing to do.
  */
 final class ClientOutcomes {
-  private static final int MIN_CAPACITY = 2;
+  private static final int MIN_ROWS = 2;
 
-  private final ClientId id;
+  // The columns.
+  private static final int N = 0;
+  private static final int SEQ = 1;
+  private static final int EXPIRY = 2;
+  private static final int WIDTH = 3;
+
+  private final String name;
   private long settled;
   private long expiryMillis;
+  private long[] rows = new long[MIN_ROWS * WIDTH];
 
-  private long[] ns = new long[MIN_CAPACITY];
-  private long[] seqs = new long[MIN_CAPACITY];
-  private long[] expiries = new long[MIN_CAPACITY];
-  private @Nullable Answer[] others = new Answer[MIN_CAPACITY];
+  /** By row, the encoded answers that are more than a {@code seq}. Null until there is one. */
+  private byte @Nullable [] @Nullable [] others;
+
   private int start;
   private int end;
 
-  ClientOutcomes(ClientId id) {
-    this.id = id;
+  ClientOutcomes(String name) {
+    this.name = name;
   }
 
-  ClientId id() {
-    return id;
+  /** A client's name is private to its subject, so nobody can settle another's edits. */
+  static String nameIn(EditId edit) {
+    return edit.subject().length() + ":" + edit.subject() + edit.client();
+  }
+
+  String name() {
+    return name;
   }
 
   long settled() {
@@ -51,37 +64,29 @@ final class ClientOutcomes {
   }
 
   @Nullable Outcome find(long n) {
-    int index = Arrays.binarySearch(ns, start, end, n);
-    return index < 0 ? null : new Outcome(seqs[index], others[index]);
+    int row = firstRowFrom(n);
+    if (!holds(row, n)) {
+      return null;
+    }
+    byte[] other = otherAt(row);
+    return other == null
+        ? Outcome.appliedAt(get(row, SEQ))
+        : Outcome.of(AnswerCodec.read(new Decoder(other)));
   }
 
   /** Adds the outcome of an edit that has none. */
   void add(long n, Outcome outcome, long expiresMillis) {
-    if (end == ns.length) {
-      resize();
-    }
-    int index = -Arrays.binarySearch(ns, start, end, n) - 1;
-    if (index < end) {
-      System.arraycopy(ns, index, ns, index + 1, end - index);
-      System.arraycopy(seqs, index, seqs, index + 1, end - index);
-      System.arraycopy(expiries, index, expiries, index + 1, end - index);
-      System.arraycopy(others, index, others, index + 1, end - index);
-    }
-    end++;
-    ns[index] = n;
-    seqs[index] = outcome.seq();
-    expiries[index] = expiresMillis;
-    others[index] = outcome.other();
-    expiryMillis = Math.max(expiryMillis, expiresMillis);
+    Answer other = outcome.other();
+    add(n, outcome.seq(), other == null ? null : encode(other), expiresMillis);
   }
 
   /**
    * Makes whatever stands for this edit, its outcome or the settled mark, last at least so long.
    */
   void keep(long n, long expiresMillis) {
-    int index = Arrays.binarySearch(ns, start, end, n);
-    if (index >= 0) {
-      expiries[index] = Math.max(expiries[index], expiresMillis);
+    int row = firstRowFrom(n);
+    if (holds(row, n)) {
+      rows[row * WIDTH + EXPIRY] = Math.max(get(row, EXPIRY), expiresMillis);
     }
     expiryMillis = Math.max(expiryMillis, expiresMillis);
   }
@@ -89,44 +94,115 @@ final class ClientOutcomes {
   /** Raises the settled mark, and forgets the first outcomes while they are settled or expired. */
   void trim(long settledNow, long horizonMillis) {
     settled = Math.max(settled, settledNow);
-    while (start < end && (ns[start] <= settled || expiries[start] < horizonMillis)) {
-      others[start++] = null;
+    while (start < end && (get(start, N) <= settled || get(start, EXPIRY) < horizonMillis)) {
+      setOther(start++, null);
     }
-    if (ns.length > 8 * Math.max(MIN_CAPACITY, size())) {
+    if (capacity() > 8 * Math.max(MIN_ROWS, size())) {
       resize();
     }
   }
 
+  private void add(long n, long seq, byte @Nullable [] other, long expiresMillis) {
+    if (end == capacity()) {
+      makeRoom();
+    }
+    int row = firstRowFrom(n);
+    moveRows(row, row + 1);
+    rows[row * WIDTH + N] = n;
+    rows[row * WIDTH + SEQ] = seq;
+    rows[row * WIDTH + EXPIRY] = expiresMillis;
+    setOther(row, other);
+    expiryMillis = Math.max(expiryMillis, expiresMillis);
+  }
+
+  private int firstRowFrom(long n) {
+    int low = start;
+    int high = end;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (get(middle, N) < n) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  private boolean holds(int row, long n) {
+    return row < end && get(row, N) == n;
+  }
+
+  private long get(int row, int column) {
+    return rows[row * WIDTH + column];
+  }
+
+  private byte @Nullable [] otherAt(int row) {
+    return others == null ? null : others[row];
+  }
+
+  private void setOther(int row, byte @Nullable [] other) {
+    if (others == null && other != null) {
+      others = new byte[capacity()][];
+    }
+    if (others != null) {
+      others[row] = other;
+    }
+  }
+
+  private int capacity() {
+    return rows.length / WIDTH;
+  }
+
+  private void makeRoom() {
+    if (start < size()) {
+      resize();
+    } else {
+      moveRows(start, 0);
+      start = 0;
+    }
+  }
+
+  /** Moves a row and all those after it. */
+  private void moveRows(int from, int to) {
+    System.arraycopy(rows, from * WIDTH, rows, to * WIDTH, (end - from) * WIDTH);
+    if (others != null) {
+      System.arraycopy(others, from, others, to, end - from);
+    }
+    end += to - from;
+  }
+
   private void resize() {
-    int limit = start + Math.max(MIN_CAPACITY, 2 * size());
-    ns = Arrays.copyOfRange(ns, start, limit);
-    seqs = Arrays.copyOfRange(seqs, start, limit);
-    expiries = Arrays.copyOfRange(expiries, start, limit);
-    others = Arrays.copyOfRange(others, start, limit);
+    int limit = start + Math.max(MIN_ROWS, 2 * size());
+    rows = Arrays.copyOfRange(rows, start * WIDTH, limit * WIDTH);
+    others = others == null ? null : Arrays.copyOfRange(others, start, limit);
     end -= start;
     start = 0;
   }
 
+  private static byte[] encode(Answer answer) {
+    var out = new Encoder();
+    AnswerCodec.write(answer, out);
+    return out.toBytes();
+  }
+
   /** Each outcome is written as its difference from the one before, mostly in four bytes. */
   void write(Encoder out) {
-    id.write(out);
-    out.number(settled).number(expiryMillis).number(size());
-    for (int i = start; i < end; i++) {
-      out.number(difference(ns, i)).number(difference(seqs, i)).number(difference(expiries, i));
-      Answer other = others[i];
+    out.string(name).number(settled).number(expiryMillis).number(size());
+    for (int row = start; row < end; row++) {
+      for (int column = 0; column < WIDTH; column++) {
+        out.number(get(row, column) - (row == start ? 0 : get(row - 1, column)));
+      }
+      byte[] other = otherAt(row);
       out.flag(other != null);
       if (other != null) {
-        AnswerCodec.write(other, out);
+        out.bytes(other);
       }
     }
   }
 
-  private long difference(long[] column, int index) {
-    return index == start ? column[index] : column[index] - column[index - 1];
-  }
-
   static ClientOutcomes read(Decoder in) {
-    var client = new ClientOutcomes(ClientId.read(in));
+    var client = new ClientOutcomes(in.string());
     client.settled = in.number();
     client.expiryMillis = in.number();
     long n = 0;
@@ -136,7 +212,7 @@ final class ClientOutcomes {
       n += in.number();
       seq += in.number();
       expiresMillis += in.number();
-      client.add(n, new Outcome(seq, in.flag() ? AnswerCodec.read(in) : null), expiresMillis);
+      client.add(n, seq, in.flag() ? in.bytes() : null, expiresMillis);
     }
     return client;
   }

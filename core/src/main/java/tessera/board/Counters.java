@@ -18,7 +18,9 @@ record Counters(
     Counter holdsRestored,
     Counter fencesAbandoned,
     Counter readsBehindHolds,
-    Counter doubts) {
+    Counter doubts,
+    Counter multiBoardOpen,
+    Counter remembered) {
   static Counters in(Metrics metrics) {
     return new Counters(
         metrics.counter("edits_applied_total", "Edits that this server's replicas applied."),
@@ -40,6 +42,12 @@ record Counters(
         metrics.counter("fences_abandoned_total", "Reads of several boards whose reader vanished."),
         metrics.counter("reads_behind_holds_total", "Default reads that had to wait for a hold."),
         metrics.counter(
-            "doubts_total", "Times that a replica came to be in doubt about a multi-board edit."));
+            "doubts_total", "Times that a replica came to be in doubt about a multi-board edit."),
+        metrics.counter(
+            "multi_board_open",
+            "Holds, receipts and commits of multi-board edits that are not finished."),
+        metrics.counter(
+            "remembered_outcomes",
+            "Outcomes and clients that this server's replicas remember, to apply edits once."));
   }
 }

@@ -20,17 +20,12 @@ final class Edits {
   private final Shared shared;
   private final FloorTrail trail;
 
-  Edits(Board board, Tickets tickets, Steps steps, Shared shared) {
+  Edits(Board board, Tickets tickets, Steps steps, FloorTrail trail, Shared shared) {
     this.board = board;
     this.tickets = tickets;
     this.steps = steps;
     this.shared = shared;
-    this.trail = new FloorTrail(shared.clock());
-  }
-
-  /** The board has delivered a message, or was restored. */
-  void onAdvanced(Machine machine) {
-    trail.onFloor(machine.outcomes().floorMillis());
+    this.trail = trail;
   }
 
   /** The first of the edit's parts is this board's. */

@@ -17,14 +17,15 @@ final class FloorTrail {
   private final long[] floorByMinute = new long[WHOLE_MINUTES + 2];
   private final Clock clock;
   private long minute;
+  private long floorMillis;
 
   FloorTrail(Clock clock) {
     this.clock = clock;
   }
 
-  void onFloor(long floorMillis) {
+  void onFloor(long reachedMillis) {
     catchUp();
-    floorByMinute[slot(minute)] = floorMillis;
+    floorMillis = reachedMillis;
   }
 
   /** A floor that the board had reached at least nine minutes ago; 0 if none is known. */
@@ -35,9 +36,9 @@ final class FloorTrail {
 
   private void catchUp() {
     long now = NANOSECONDS.toMinutes(clock.nanos());
-    long floorMillis = floorByMinute[slot(minute)];
+
     for (long passed = Math.max(minute, now - floorByMinute.length); passed < now; passed++) {
-      floorByMinute[slot(passed + 1)] = floorMillis;
+      floorByMinute[slot(passed)] = floorMillis;
     }
     minute = now;
   }

@@ -2,22 +2,35 @@ package tessera.board;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.zip.CRC32C;
 import tessera.api.Event;
-import tessera.app.StateHash;
+import tessera.base.Decoder;
+import tessera.base.Encoder;
 import tessera.group.Group;
 import tessera.log.Ledger;
 import tessera.log.Log;
 
 /**
- * One replica's applied edits, for as long as its disk has room for them. The group has logged each
- * edit already, so the history adds only a {@link Note}, at the index of the edit's {@code seq}.
- * Either may be gone, and then so is the edit.
+ * The applied edits of one replica, for as long as its disk has room. The group has logged each
+ * edit already, so the history adds only a {@link Note}. Either may be gone, and then so is the
+ * edit.
+ *
+ * <p>Notes go to the log a <em>sheet</em> at a time. The open sheet is the same on every replica,
+ * and is part of the board's snapshot, so a restart loses none of it.
  */
 final class History {
+  /** The record at index 1 holds the notes of edits 1 to 16, and so on. */
+  static final int NOTES_PER_SHEET = 16;
+
   private final Group group;
   private final Log log;
   private final Counters counters;
-  private Ledger notes;
+  private Ledger sheets;
+
+  // Replicated.
+  private final Encoder openSheet = new Encoder(0);
+  private long fullSheets;
+  private long lastSheetChecksum;
 
   /** Counts erasures, so that a read that straddles one can be discarded. */
   private int generation;
@@ -26,53 +39,76 @@ final class History {
     this.group = group;
     this.log = log;
     this.counters = counters;
-    this.notes = log.ledger(Log.Shelf.HISTORY, group.id().number());
+    this.sheets = log.ledger(Log.Shelf.HISTORY, group.id().number());
   }
 
-  /** Recovery delivers edits again, whose notes are mostly there. */
   void onApplied(long seq, Note note) {
-    long last = notes.lastIndex();
-    if (seq > last) {
-      notes.append(seq, note.toBytes());
-    } else if (seq == last) {
-      verifyLast(note.hash());
+    note.write(openSheet);
+    if (seq % NOTES_PER_SHEET == 0) {
+      fullSheets = seq / NOTES_PER_SHEET;
+      shelve(openSheet.toBytes());
+      openSheet.clear();
     }
   }
 
-  /** The replica starts from a snapshot, which notes from before the restart may lead up to. */
-  void onStartedAt(long seq, StateHash hash) {
-    if (notes.lastIndex() < seq) {
+  /** Recovery delivers edits again, whose sheets are mostly there. */
+  private void shelve(byte[] sheet) {
+    lastSheetChecksum = checksumOf(sheet);
+    long last = sheets.lastIndex();
+    if (fullSheets > last) {
+      sheets.append(fullSheets, sheet);
+    } else if (fullSheets == last) {
+      verifyLast();
+    }
+  }
+
+  void write(Encoder out) {
+    out.number(fullSheets).number(lastSheetChecksum).bytes(openSheet.toBytes());
+  }
+
+  void restore(Decoder in) {
+    fullSheets = in.number();
+    lastSheetChecksum = in.number();
+    openSheet.clear();
+    Note.readAll(in.bytes()).forEach(note -> note.write(openSheet));
+  }
+
+  /** The replica starts from a snapshot, which sheets from before the restart may lead up to. */
+  void onStarted() {
+    if (sheets.lastIndex() < fullSheets) {
       erase();
-    } else if (notes.lastIndex() == seq) {
-      verifyLast(hash);
+    } else if (sheets.lastIndex() == fullSheets) {
+      verifyLast();
     }
   }
 
   /**
-   * The life that wrote the notes may have diverged, and ended before it could erase them. Its last
-   * note then disagrees with the state that this life has reached.
+   * The life that wrote the sheets may have diverged, and ended before it could erase them. Its
+   * last sheet then differs from this life's.
    */
-  private void verifyLast(StateHash hash) {
+  private void verifyLast() {
     if (isEmpty()) {
       return;
     }
     int asked = generation;
-    notes.read(
-        notes.lastIndex(),
+    long expected = lastSheetChecksum;
+    sheets.read(
+        sheets.lastIndex(),
         1,
         records -> {
-          boolean agrees = !records.isEmpty() && Note.read(records.get(0)).hash().equals(hash);
+          boolean agrees = !records.isEmpty() && checksumOf(records.get(0)) == expected;
           if (asked == generation && !agrees) {
             erase();
           }
         });
   }
 
+  /** Erases what is on the disk. */
   void erase() {
     generation++;
-    if (notes.lastIndex() > 0) {
-      notes.erase();
-      notes = log.ledger(Log.Shelf.HISTORY, group.id().number());
+    if (sheets.lastIndex() > 0) {
+      sheets.erase();
+      sheets = log.ledger(Log.Shelf.HISTORY, group.id().number());
     }
   }
 
@@ -91,10 +127,17 @@ final class History {
             done.accept(List.of());
           }
         };
-    new HistoryPage(group, notes, board, after, count, checked).read();
+    var open = new HistoryPage.Sheet(fullSheets + 1, openSheet.toBytes());
+    new HistoryPage(group, sheets, open, board, after, count, checked).read();
   }
 
   private boolean isEmpty() {
-    return notes.firstIndex() > notes.lastIndex();
+    return sheets.firstIndex() > sheets.lastIndex();
+  }
+
+  private static long checksumOf(byte[] sheet) {
+    var crc = new CRC32C();
+    crc.update(sheet);
+    return crc.getValue();
   }
 }

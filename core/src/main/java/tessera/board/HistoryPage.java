@@ -1,5 +1,7 @@
 package tessera.board;
 
+import static tessera.board.History.NOTES_PER_SHEET;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -17,8 +19,12 @@ final class HistoryPage {
 
   static final int MAX_READS_IN_FLIGHT = 64;
 
+  /** The sheet that was open when the read began. */
+  record Sheet(long index, byte[] notes) {}
+
   private final Group group;
   private final Ledger ledger;
+  private final Sheet open;
   private final String board;
   private final long after;
   private final int wanted;
@@ -33,12 +39,14 @@ final class HistoryPage {
   HistoryPage(
       Group group,
       Ledger ledger,
+      Sheet open,
       String board,
       long after,
       long count,
       Consumer<List<Event.Edit>> done) {
     this.group = group;
     this.ledger = ledger;
+    this.open = open;
     this.board = board;
     this.after = after;
     this.wanted = (int) Math.min(count, MAX_EDITS);
@@ -46,16 +54,28 @@ final class HistoryPage {
   }
 
   void read() {
-    ledger.read(after + 1 + notes.size(), (wanted - notes.size()) * Note.MAX_BYTES, this::onNotes);
+    long index = (after + notes.size()) / NOTES_PER_SHEET + 1;
+    if (index == open.index()) {
+      take(open.notes());
+      readMessages();
+    } else {
+      ledger.read(index, (wanted - notes.size()) * Note.MAX_BYTES, this::onSheets);
+    }
   }
 
-  private void onNotes(List<byte[]> records) {
-    for (int i = 0; i < records.size() && !isFull(); i++) {
-      Note note = Note.read(records.get(i));
-      notes.add(note);
-      bytes += note.messageBytes();
+  private void take(byte[] sheet) {
+    List<Note> all = Note.readAll(sheet);
+    for (int i = (int) ((after + notes.size()) % NOTES_PER_SHEET);
+        i < all.size() && !isFull();
+        i++) {
+      notes.add(all.get(i));
+      bytes += all.get(i).messageBytes();
     }
-    if (records.isEmpty() || isFull()) {
+  }
+
+  private void onSheets(List<byte[]> sheets) {
+    sheets.forEach(this::take);
+    if (sheets.isEmpty() || isFull()) {
       readMessages();
     } else {
       read();

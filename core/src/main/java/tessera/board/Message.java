@@ -16,14 +16,16 @@ sealed interface Message {
     CREATE,
     EDIT,
     DECIDE,
-    STEP
+    STEP;
+
+    private static final Kind[] ALL = values();
   }
 
   byte[] toBytes();
 
   static Message read(byte[] bytes) {
     var in = new Decoder(bytes);
-    return switch (in.choice(Kind.values())) {
+    return switch (in.choice(Kind.ALL)) {
       case CREATE -> new Create(in.string(), in.string(), in.bytes());
       case EDIT -> Edit.read(in);
       case DECIDE ->

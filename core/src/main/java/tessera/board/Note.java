@@ -1,5 +1,7 @@
 package tessera.board;
 
+import java.util.ArrayList;
+import java.util.List;
 import tessera.api.EditId;
 import tessera.api.Event;
 import tessera.app.StateHash;
@@ -17,15 +19,19 @@ record Note(long position, int messageBytes, long view, StateHash hash) {
   /** No encoded note is longer. */
   static final int MAX_BYTES = 41;
 
-  static Note read(byte[] record) {
-    var in = new Decoder(record);
-    return new Note(
-        in.number(), in.int31(), in.number(), new StateHash(in.fixed64(), in.fixed64()));
+  /** Reads a run of notes. */
+  static List<Note> readAll(byte[] sheet) {
+    var notes = new ArrayList<Note>();
+    for (var in = new Decoder(sheet); in.remaining() > 0; ) {
+      notes.add(
+          new Note(
+              in.number(), in.int31(), in.number(), new StateHash(in.fixed64(), in.fixed64())));
+    }
+    return notes;
   }
 
-  byte[] toBytes() {
-    var out = new Encoder(MAX_BYTES).number(position).number(messageBytes).number(view);
-    return out.fixed64(hash.high()).fixed64(hash.low()).toBytes();
+  void write(Encoder out) {
+    out.number(position).number(messageBytes).number(view).fixed64(hash.high()).fixed64(hash.low());
   }
 
   Event.Edit toEvent(String board, long seq, Part part) {

@@ -1,9 +1,5 @@
 package tessera.board;
 
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.EditId;
@@ -36,20 +32,16 @@ final class Outcomes {
   /** An outcome's expiry lies further than this above the floor at which it was remembered. */
   private static final long LIFETIME_MILLIS = 2 * RESEND_WINDOW_MILLIS;
 
-  /** Expiries are rounded up to this, so that a busy client seldom moves in {@link #byExpiry}. */
+  /** Expiries are rounded up to this, so that a snapshot finds most of them equal. */
   private static final long EXPIRY_STEP_MILLIS = 10_000;
 
-  private static final Comparator<ClientOutcomes> SOONEST_FIRST =
-      Comparator.comparingLong(ClientOutcomes::expiryMillis).thenComparing(ClientOutcomes::id);
-
-  private final Map<ClientId, ClientOutcomes> byId = new HashMap<>();
-  private final TreeSet<ClientOutcomes> byExpiry = new TreeSet<>(SOONEST_FIRST);
+  private final Clients clients = new Clients();
   private long floorMillis;
   private long agedFloorMillis;
   private int outcomes;
 
   @Nullable Outcome find(EditId id) {
-    ClientOutcomes client = byId.get(ClientId.of(id));
+    ClientOutcomes client = clients.find(id);
     return client == null ? null : client.find(id.n());
   }
 
@@ -59,13 +51,11 @@ final class Outcomes {
    * strength of that.
    */
   @Nullable Answer recall(EditId id, long atMillis, String board) {
-    ClientOutcomes client = byId.get(ClientId.of(id));
+    ClientOutcomes client = clients.find(id);
     if (client != null) {
       Outcome outcome = client.find(id.n());
       if (outcome != null || id.n() <= client.settled()) {
-        byExpiry.remove(client);
         client.keep(id.n(), atMillis);
-        byExpiry.add(client);
         return outcome != null ? outcome.toAnswer(board) : settled(id);
       }
     }
@@ -83,7 +73,7 @@ final class Outcomes {
   }
 
   boolean isSettled(EditId id) {
-    ClientOutcomes client = byId.get(ClientId.of(id));
+    ClientOutcomes client = clients.find(id);
     return client != null && id.n() <= client.settled();
   }
 
@@ -101,7 +91,7 @@ final class Outcomes {
   }
 
   int entries() {
-    return outcomes + byId.size();
+    return outcomes + clients.size();
   }
 
   /**
@@ -112,7 +102,7 @@ final class Outcomes {
     if (entries() < MAX_ENTRIES) {
       return true;
     }
-    long soonestMillis = byExpiry.first().expiryMillis();
+    long soonestMillis = clients.soonestExpiryMillis();
     return soonestMillis < floors.nextMillis()
         && (soonestMillis >= floorMillis || soonestMillis < floors.agedMillis() + LIFETIME_MILLIS);
   }
@@ -120,27 +110,18 @@ final class Outcomes {
   void raiseFloors(Floors floors) {
     floorMillis = Math.max(floorMillis, floors.nextMillis());
     agedFloorMillis = Math.max(agedFloorMillis, floors.agedMillis());
-    while (!byExpiry.isEmpty() && byExpiry.first().expiryMillis() < horizonMillis()) {
-      ClientOutcomes client = byExpiry.first();
-      byExpiry.remove(client);
-      byId.remove(client.id());
-      outcomes -= client.size();
-    }
+    outcomes -= clients.forgetBelow(horizonMillis());
   }
 
   void remember(EditId id, long atMillis, long settled, Outcome outcome) {
-    ClientOutcomes client = byId.computeIfAbsent(ClientId.of(id), ClientOutcomes::new);
-    long expiryMillis = expiryOf(atMillis);
-    boolean moves = expiryMillis > client.expiryMillis();
-    if (moves) {
-      byExpiry.remove(client);
-    }
+    ClientOutcomes known = clients.find(id);
+    ClientOutcomes client = known != null ? known : new ClientOutcomes(ClientOutcomes.nameIn(id));
     outcomes -= client.size();
-    client.add(id.n(), outcome, expiryMillis);
+    client.add(id.n(), outcome, expiryOf(atMillis));
     client.trim(settled, horizonMillis());
     outcomes += client.size();
-    if (moves) {
-      byExpiry.add(client);
+    if (known == null) {
+      clients.add(client);
     }
   }
 
@@ -163,7 +144,7 @@ final class Outcomes {
   }
 
   void write(Encoder out) {
-    out.number(floorMillis).number(agedFloorMillis).list(byExpiry, ClientOutcomes::write);
+    out.number(floorMillis).number(agedFloorMillis).list(clients.all(), ClientOutcomes::write);
   }
 
   static Outcomes read(Decoder in) {
@@ -171,8 +152,7 @@ final class Outcomes {
     table.floorMillis = in.number();
     table.agedFloorMillis = in.number();
     for (ClientOutcomes client : in.list(ClientOutcomes::read)) {
-      table.byId.put(client.id(), client);
-      table.byExpiry.add(client);
+      table.clients.add(client);
       table.outcomes += client.size();
     }
     return table;

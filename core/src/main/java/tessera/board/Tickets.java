@@ -1,8 +1,9 @@
 package tessera.board;
 
-import java.util.LinkedHashMap;
+import static tessera.base.Invariants.invariant;
+
+import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import tessera.api.Answer;
 import tessera.group.Group;
@@ -20,10 +21,12 @@ final class Tickets {
    *
    * @param again whether it was multicast before, under a ticket that is void
    */
-  private record InFlight(Message message, Consumer<Answer> answer, boolean again) {}
+  private record InFlight(long ticket, Message message, Consumer<Answer> answer, boolean again) {}
 
   private final Group group;
-  private Map<Long, InFlight> byTicket = new LinkedHashMap<>();
+
+  /** In the order of their tickets, which is that of their delivery. */
+  private final ArrayDeque<InFlight> inFlight = new ArrayDeque<>(1);
 
   Tickets(Group group) {
     this.group = group;
@@ -34,18 +37,19 @@ final class Tickets {
   }
 
   boolean isFull() {
-    return byTicket.size() >= MAX_IN_FLIGHT;
+    return inFlight.size() >= MAX_IN_FLIGHT;
   }
 
   void multicast(Message message, Consumer<Answer> answer) {
-    multicast(new InFlight(message, answer, false));
+    multicast(message, answer, false);
   }
 
   void onDelivered(long ticket, Answer answer) {
-    InFlight waiting = byTicket.remove(ticket);
-    if (waiting == null) {
-      return;
+    if (inFlight.isEmpty() || ticket < inFlight.element().ticket()) {
+      return; // It was abandoned.
     }
+    InFlight waiting = inFlight.remove();
+    invariant(waiting.ticket() == ticket, "a replica's messages are delivered in the order sent");
     // "Invalid" promises that this attempt had no effect, but its first copy may have had one.
     boolean inDoubt = waiting.again() && answer instanceof Answer.Invalid;
     waiting.answer().accept(inDoubt ? new Answer.Unknown("its outcome is forgotten") : answer);
@@ -61,7 +65,7 @@ final class Tickets {
       if (outcome != null) {
         waiting.answer().accept(outcome);
       } else {
-        multicast(new InFlight(waiting.message(), waiting.answer(), true));
+        multicast(waiting.message(), waiting.answer(), true);
       }
     }
   }
@@ -71,14 +75,14 @@ final class Tickets {
     takeAll().forEach(waiting -> waiting.answer().accept(new Answer.Unknown(why)));
   }
 
-  private void multicast(InFlight waiting) {
-    byTicket.put(group.multicast(waiting.message().toBytes()), waiting);
+  private void multicast(Message message, Consumer<Answer> answer, boolean again) {
+    inFlight.add(new InFlight(group.multicast(message.toBytes()), message, answer, again));
   }
 
-  /** An answer's callback may multicast again, so the table is swapped before any is given. */
+  /** An answer's callback may multicast again, so the queue is emptied before any is given. */
   private List<InFlight> takeAll() {
-    var all = List.copyOf(byTicket.values());
-    byTicket = new LinkedHashMap<>();
+    var all = List.copyOf(inFlight);
+    inFlight.clear();
     return all;
   }
 }

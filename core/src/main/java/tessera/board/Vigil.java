@@ -53,8 +53,11 @@ final class Vigil {
   /** A claim may have come or gone. */
   void onClaimsChanged() {
     isInDoubt = isInDoubt && hasDoubtfulClaim();
-    if (!timer.isSet() && !board.machine().claims().all().isEmpty()) {
-      timer.setAfter(TICK_NANOS);
+    if (!board.machine().claims().isEmpty()) {
+      timer.setWithin(TICK_NANOS);
+    } else if (timer.isSet()) {
+      timer.cancel();
+      board.onVigil(false);
     }
   }
 

@@ -37,6 +37,7 @@ public final class Directory implements State {
   private final Map<String, BoardEntry> boards = new TreeMap<>();
 
   // All that follows is derived from the above.
+  private final Map<String, BoardEntry> boardsByName = new HashMap<>();
   private final Map<GroupId, BoardEntry> boardsByGroup = new HashMap<>();
   private final Placement placement = new Placement();
   private StateHash entriesHash = StateHash.ZERO;
@@ -72,7 +73,7 @@ public final class Directory implements State {
   }
 
   public @Nullable BoardEntry board(String name) {
-    return boards.get(name);
+    return boardsByName.get(name);
   }
 
   public @Nullable BoardEntry boardOf(GroupId group) {
@@ -230,6 +231,7 @@ public final class Directory implements State {
       boardsByGroup.remove(old.group());
       count(old, -1);
     }
+    boardsByName.put(board.name(), board);
     boardsByGroup.put(board.group(), board);
     count(board, 1);
     entriesHash = entriesHash.minus(Json.hash(old)).plus(Json.hash(board));

@@ -1,7 +1,8 @@
 package tessera.log;
 
 import java.util.ArrayDeque;
-import java.util.Collection;
+import java.util.ArrayList;
+import java.util.List;
 import tessera.base.Counter;
 import tessera.base.Metrics;
 import tessera.runtime.Clock;
@@ -12,12 +13,15 @@ import tessera.runtime.Clock;
  * a time, so that edits never wait behind thousands of checkpoints.
  */
 final class Reclaimer {
-  private static final int MAX_MOVES_PER_STEP = 8;
+  /** Every ledger's index forgets a freed segment by the time that so many more are freed. */
+  static final int SWEEP_SEGMENTS = 64;
+
+  private static final int MAX_MOVES_PER_STEP = 2;
 
   private final Segments segments;
   private final Writer writer;
   private final Pins pins;
-  private final Collection<StoredLedger> ledgers;
+
   private final LogSettings settings;
   private final Clock clock;
   private final Clock.Timer timer;
@@ -29,24 +33,29 @@ final class Reclaimer {
 
   private long nextRoundNanos;
 
+  private final List<StoredLedger> ledgers = new ArrayList<>();
+
   Reclaimer(
       Segments segments,
       Writer writer,
       Pins pins,
-      Collection<StoredLedger> ledgers,
       LogSettings settings,
       Clock clock,
       Metrics metrics) {
     this.segments = segments;
     this.writer = writer;
     this.pins = pins;
-    this.ledgers = ledgers;
+
     this.settings = settings;
     this.clock = clock;
     this.timer = clock.timer(this::step);
     this.reclaimed = metrics.counter("log_segments_reclaimed_total", "Segments deleted.");
     this.moves =
         metrics.counter("log_ledgers_moved_total", "Times a ledger was asked to free a segment.");
+  }
+
+  void onOpened(StoredLedger ledger) {
+    ledgers.add(ledger);
   }
 
   /** Something has changed that may call for reclaiming, or allow it. */
@@ -69,10 +78,10 @@ final class Reclaimer {
   }
 
   private void free(long oldest) {
-    for (StoredLedger ledger : ledgers) {
-      ledger.dropOldest(oldest);
-    }
     segments.deleteOldest();
+    for (int i = (int) (oldest % SWEEP_SEGMENTS); i < ledgers.size(); i += SWEEP_SEGMENTS) {
+      ledgers.get(i).forgetReclaimed();
+    }
     reclaimed.increment();
     round.clear();
     nextRoundNanos = 0;

@@ -1,22 +1,30 @@
 package tessera.log;
 
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The places of one ledger's consecutive records. Later records lie later in the log. */
+/**
+ * The places of one ledger's consecutive records. Later records lie later in the log.
+ *
+ * <p>They are kept in small chunks. One array would be copied at each growth, by us and then by the
+ * collector, and a server's indexes come to a hundred megabytes.
+ */
 final class RecordIndex {
+  private static final int CHUNK = 32;
   private static final long[] NONE = {};
 
-  /** The place of each record's first frame, from {@code head} on. */
-  private long[] firstPlaces = NONE;
+  /** The place of each record's first frame. Record {@code i} is in slot {@code i % CHUNK}. */
+  private final List<long[]> chunks = new ArrayList<>();
+
+  private long[] lastChunk = NONE;
 
   /** All the places of the rare record that has several. */
   private @Nullable TreeMap<Long, long[]> split;
 
-  private int head;
-  private int size;
   private long first;
+  private int size;
 
   boolean isEmpty() {
     return size == 0;
@@ -36,7 +44,7 @@ final class RecordIndex {
 
   long[] placesOf(long index) {
     long[] places = split == null ? null : split.get(index);
-    return places != null ? places : new long[] {firstPlaces[head + (int) (index - first)]};
+    return places != null ? places : new long[] {firstPlaceOf(index)};
   }
 
   void put(long index, long[] places) {
@@ -44,10 +52,12 @@ final class RecordIndex {
     if (size == 0) {
       first = index;
     }
-    if (head + size == firstPlaces.length) {
-      resize();
+    if (size == 0 || slotOf(index) == 0) {
+      lastChunk = new long[CHUNK];
+      chunks.add(lastChunk);
     }
-    firstPlaces[head + size++] = places[0];
+    lastChunk[slotOf(index)] = places[0];
+    size++;
     if (places.length > 1) {
       if (split == null) {
         split = new TreeMap<>();
@@ -62,38 +72,48 @@ final class RecordIndex {
       clear();
     } else if (index < last()) {
       size = (int) (index - first + 1);
+      lastChunk = chunks.get(chunkOf(index));
+      chunks.subList(chunkOf(index) + 1, chunks.size()).clear();
       if (split != null) {
         split.tailMap(index, false).clear();
       }
     }
   }
 
-  /** Drops the records that start in the log's oldest segment. */
-  void dropOldest(long segment) {
-    while (size > 0 && Position.segment(Place.position(firstPlaces[head], segment)) == segment) {
-      head++;
-      first++;
-      size--;
+  /** Drops the records that start before the segment. None starts before {@code oldest}. */
+  void dropBefore(long segment, long oldest) {
+    long kept = first;
+    while (has(kept) && Position.segment(Place.position(firstPlaceOf(kept), oldest)) < segment) {
+      kept++;
     }
-    if (size == 0) {
+    if (!has(kept)) {
       clear();
-    } else if (head > size) {
-      resize();
-    }
-    if (split != null) {
-      split.headMap(first).clear();
+    } else if (kept > first) {
+      chunks.subList(0, chunkOf(kept)).clear();
+      size -= (int) (kept - first);
+      first = kept;
+      if (split != null) {
+        split.headMap(first).clear();
+      }
     }
   }
 
   void clear() {
-    firstPlaces = NONE;
+    chunks.clear();
+    lastChunk = NONE;
     split = null;
-    head = 0;
     size = 0;
   }
 
-  private void resize() {
-    firstPlaces = Arrays.copyOfRange(firstPlaces, head, head + size + size / 4 + 4);
-    head = 0;
+  private long firstPlaceOf(long index) {
+    return chunks.get(chunkOf(index))[slotOf(index)];
+  }
+
+  private int chunkOf(long index) {
+    return (int) (index / CHUNK - first / CHUNK);
+  }
+
+  private static int slotOf(long index) {
+    return (int) (index % CHUNK);
   }
 }

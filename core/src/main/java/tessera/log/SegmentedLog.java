@@ -35,7 +35,7 @@ public final class SegmentedLog implements Log {
             clock,
             metrics);
     reader = new Reader(disk, segments, writer, tail.salt(), metrics);
-    reclaimer = new Reclaimer(segments, writer, pins, ledgers.values(), settings, clock, metrics);
+    reclaimer = new Reclaimer(segments, writer, pins, settings, clock, metrics);
     metrics.gauge("log_segments", "Segments on disk, spare ones included.", segments::count);
     metrics.gauge("log_backlog_bytes", "Bytes that wait to be synced.", writer::backlogBytes);
     metrics.gauge("log_disk_full", "1 while the disk is full.", () -> segments.isFull() ? 1 : 0);
@@ -57,9 +57,7 @@ public final class SegmentedLog implements Log {
 
   private void start(List<Recovered> recovered) {
     for (Recovered found : recovered) {
-      var ledger = new StoredLedger(found.key(), found.contents(), writer, reader, pins);
-      ledgers.put(found.key(), ledger);
-      ledger.updatePin();
+      open(found.key(), found.contents()).updatePin();
     }
     writer.start(pins.oldestSegment());
     for (Recovered found : recovered) {
@@ -86,10 +84,13 @@ public final class SegmentedLog implements Log {
 
   private StoredLedger ledger(long key) {
     StoredLedger ledger = ledgers.get(key);
-    if (ledger == null) {
-      ledger = new StoredLedger(key, new Contents(), writer, reader, pins);
-      ledgers.put(key, ledger);
-    }
+    return ledger != null ? ledger : open(key, new Contents());
+  }
+
+  private StoredLedger open(long key, Contents contents) {
+    var ledger = new StoredLedger(key, contents, writer, reader, pins, segments);
+    ledgers.put(key, ledger);
+    reclaimer.onOpened(ledger);
     return ledger;
   }
 

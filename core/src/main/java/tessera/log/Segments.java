@@ -39,7 +39,9 @@ final class Segments {
 
   /** The log has grown into this segment, whether it exists yet or not. */
   void onReached(long segment) {
-    invariant(segment - oldest < Place.MAX_SEGMENTS - 1, "the index can tell all segments apart");
+    invariant(
+        segment - oldest < Place.MAX_SEGMENTS - Reclaimer.SWEEP_SEGMENTS - 1,
+        "the index can tell all segments apart");
     reached = segment;
     createSpare();
   }

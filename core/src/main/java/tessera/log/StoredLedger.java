@@ -28,15 +28,22 @@ final class StoredLedger implements Ledger {
   private final Writer writer;
   private final Reader reader;
   private final Pins pins;
+  private final Segments segments;
   private @Nullable Runnable checkpointer;
   private long partsWritten;
 
-  StoredLedger(long key, Contents contents, Writer writer, Reader reader, Pins pins) {
+  /** The log's oldest when the index last forgot what was reclaimed. */
+  private long oldestSegment;
+
+  StoredLedger(
+      long key, Contents contents, Writer writer, Reader reader, Pins pins, Segments segments) {
     this.key = key;
     this.contents = contents;
     this.writer = writer;
     this.reader = reader;
     this.pins = pins;
+    this.segments = segments;
+    this.oldestSegment = segments.oldest();
   }
 
   @Override
@@ -60,11 +67,15 @@ final class StoredLedger implements Ledger {
 
   @Override
   public long firstIndex() {
+    forgetReclaimed();
     return contents.records().isEmpty() ? lastIndex() + 1 : contents.records().first();
   }
 
   @Override
   public long lastIndex() {
+    if (isHistory()) {
+      forgetReclaimed(); // Any other ledger's last index is pinned.
+    }
     return contents.records().isEmpty() ? contents.checkpointIndex() : contents.records().last();
   }
 
@@ -160,6 +171,7 @@ final class StoredLedger implements Ledger {
   }
 
   private List<long[]> placesFrom(long index, int maxBytes) {
+    forgetReclaimed();
     var wanted = new ArrayList<long[]>();
     long bytes = 0;
     while (contents.records().has(index) && (wanted.isEmpty() || bytes < maxBytes)) {
@@ -198,11 +210,18 @@ final class StoredLedger implements Ledger {
     }
   }
 
-  void dropOldest(long segment) {
-    contents.records().dropOldest(segment);
+  /**
+   * Brings the index up to date. It is done when needed, as a segment holds thousands of ledgers.
+   */
+  void forgetReclaimed() {
+    if (oldestSegment < segments.oldest()) {
+      contents.records().dropBefore(segments.oldest(), oldestSegment);
+      oldestSegment = segments.oldest();
+    }
   }
 
   boolean isBlank() {
+    forgetReclaimed();
     return state() == null
         && !wasDamaged()
         && contents.checkpoint() == null

@@ -13,6 +13,8 @@ import tessera.api.Request;
 import tessera.group.Group.Status;
 
 class HistoryTest {
+  private static final int SHEET = History.NOTES_PER_SHEET;
+
   private final ScriptedReplica replica = ScriptedReplica.created();
 
   @Test
@@ -64,14 +66,13 @@ class HistoryTest {
 
   @Test
   void anEditIsGoneWithItsNoteOrWithItsMessage() {
-    replica.applyEdits(6, "1");
-
+    replica.applyEdits(SHEET + 6, "1");
     replica.notes.records.remove(1L);
     replica.logged.remove(replica.position() - 1);
 
-    assertThat(history(0)).isEqualTo("gone");
-    assertThat(history(1)).isEqualTo("edits 2 to 4");
-    assertThat(history(4)).isEqualTo("gone");
+    assertThat(history(SHEET - 1)).isEqualTo("gone");
+    assertThat(history(SHEET)).isEqualTo("edits 17 to 20");
+    assertThat(history(SHEET + 4)).isEqualTo("gone");
   }
 
   @Test
@@ -79,15 +80,15 @@ class HistoryTest {
     replica.applyEdits(3, "1");
     byte[] checkpoint = replica.board.snapshot();
     long position = replica.position();
-    replica.applyEdits(3, "1");
-    replica.notes.records.remove(6L);
+    replica.applyEdits(3 * SHEET, "1");
+    replica.notes.records.remove(3L);
 
     replica.restart();
     replica.board.restore(checkpoint);
     replica.redeliverAfter(position);
 
-    assertThat(history(0)).isEqualTo("edits 1 to 6");
-    assertThat(replica.notes.appends).isEqualTo(7);
+    assertThat(history(0)).isEqualTo("edits 1 to 51");
+    assertThat(replica.notes.appends).isEqualTo(4);
   }
 
   @Test
@@ -95,7 +96,7 @@ class HistoryTest {
     var peer = ScriptedReplica.created();
     peer.applyEdits(1, "1");
     peer.applyEdits(2, "-7");
-    replica.applyEdits(3, "7");
+    replica.applyEdits(2 * SHEET, "7");
 
     replica.become(Status.DIVERGED);
     replica.installSnapshotOf(peer);
@@ -112,13 +113,37 @@ class HistoryTest {
     byte[] checkpoint = replica.board.snapshot();
     long position = replica.position();
     replica.board.state().apply("1000".getBytes(UTF_8), 0);
-    replica.applyEdits(3, "1");
+    replica.applyEdits(SHEET + 3, "1");
 
     replica.restart();
     replica.board.restore(checkpoint);
     replica.redeliverAfter(position);
 
     assertThat(history(0)).isEqualTo("gone");
+  }
+
+  @Test
+  void aRestartLosesNoNoteOfTheOpenSheet() {
+    replica.applyEdits(SHEET + 3, "1");
+    byte[] checkpoint = replica.board.snapshot();
+
+    replica.restart();
+    replica.board.restore(checkpoint);
+
+    assertThat(history(0)).isEqualTo("edits 1 to 19");
+  }
+
+  @Test
+  void sheetsThatDoNotLeadUpToAPeersSnapshotAreErased() {
+    var peer = ScriptedReplica.created();
+    peer.applyEdits(SHEET + 1, "1");
+    replica.applyEdits(SHEET + 1, "7");
+
+    replica.restart();
+    replica.installSnapshotOf(peer);
+    replica.settle();
+
+    assertThat(replica.notes.records).isEmpty();
   }
 
   private String history(long after) {
