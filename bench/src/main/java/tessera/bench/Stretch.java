@@ -83,9 +83,15 @@ final class Stretch {
   private Map<Tally.Count, Long> spent() {
     Duration cpu = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
     return Map.of(
-        Tally.Count.GENERATOR_CPU_MILLIS, cpu.toMillis(),
-        Tally.Count.EXTRA_CONNECTIONS, load.counters().connections(),
-        Tally.Count.RESENDS, load.counters().resends(),
-        Tally.Count.RETRIES, load.counters().retries());
+        Tally.Count.GENERATOR_CPU_MILLIS,
+        cpu.toMillis(),
+        Tally.Count.GENERATOR_STARVED_MILLIS,
+        ProcessMeter.starvedMillis(Load.THREAD_NAME),
+        Tally.Count.EXTRA_CONNECTIONS,
+        load.counters().connections(),
+        Tally.Count.RESENDS,
+        load.counters().resends(),
+        Tally.Count.RETRIES,
+        load.counters().retries());
   }
 }

@@ -41,6 +41,8 @@ import tessera.client.TesseraException;
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class Load implements AutoCloseable {
+  public static final String THREAD_NAME = "driver";
+
   private static final int BOARDS_AT_ONCE = 128;
   private static final int FOUNDINGS_AT_ONCE = 512;
   private static final int CONNECTIONS_AT_ONCE = 128;
@@ -72,7 +74,7 @@ public final class Load implements AutoCloseable {
     this.loops =
         new MultiThreadIoEventLoopGroup(
             threads,
-            new DefaultThreadFactory("driver", true),
+            new DefaultThreadFactory(THREAD_NAME, true),
             epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     this.client =
         TesseraClient.builder(urls, () -> token)

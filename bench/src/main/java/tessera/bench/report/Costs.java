@@ -21,6 +21,7 @@ final class Costs {
     Double cpuMicros = report.serverCpuMicrosPerEdit();
     double applied = report.appliedPerSecond();
     int seconds = report.setup().seconds("seconds");
+    long threads = report.tally().count(Tally.Count.GENERATOR_THREADS);
     if (usage != null && cpuMicros != null) {
       ToDoubleFunction<String> rate =
           name -> usage.perSecond().getOrDefault("tessera_" + name + "_total", 0.0);
@@ -57,9 +58,10 @@ final class Costs {
     costs.put(
         "generator",
         format(
-            "%.1f cores, %d threads%s",
+            "%.1f cores, %d threads, starved %.0f%%%s",
             report.tally().count(Tally.Count.GENERATOR_CPU_MILLIS) / 1e3 / seconds,
-            report.tally().count(Tally.Count.GENERATOR_THREADS),
+            threads,
+            report.tally().count(Tally.Count.GENERATOR_STARVED_MILLIS) / 10.0 / seconds / threads,
             processes == null ? "" : format("; machine %.1f busy", processes.busyCores())));
     return costs;
   }

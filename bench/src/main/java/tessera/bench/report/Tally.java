@@ -31,7 +31,8 @@ public final class Tally {
     BOARDS_CHECKED,
     REPLICAS_CHECKED,
     GENERATOR_THREADS,
-    GENERATOR_CPU_MILLIS
+    GENERATOR_CPU_MILLIS,
+    GENERATOR_STARVED_MILLIS
   }
 
   public Waits waits(Kind kind) {

@@ -60,7 +60,19 @@ public final class ProcessMeter {
         peakResidentBytes(), byKind, pauses(), (busySeconds() - startBusySeconds) / seconds);
   }
 
-  static String kindOf(String thread) {
+  /** How long this process's threads of one kind have been ready to run, with no core to run on. */
+  public static long starvedMillis(String kind) {
+    return list(Path.of("/proc/self/task")).stream()
+            .filter(
+                thread ->
+                    lines(thread.resolve("comm")).stream().anyMatch(name -> name.startsWith(kind)))
+            .flatMap(thread -> lines(thread.resolve("schedstat")).stream())
+            .mapToLong(line -> Long.parseLong(line.split(" ", -1)[1]))
+            .sum()
+        / 1_000_000;
+  }
+
+  private static String kindOf(String thread) {
     if (COLLECTOR.matcher(thread).lookingAt()) {
       return "gc";
     }

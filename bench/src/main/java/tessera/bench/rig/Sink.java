@@ -30,8 +30,9 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * A stand-in for a cluster, against which the generator's own cost and lateness are measured. It
- * numbers each board's edits, confirms them at once and tells the watchers. It keeps no state, and
- * understands requests only as the Java client spells them.
+ * numbers each board's edits, confirms them at once and tells the watchers. It keeps no state, so
+ * if it stalls for long enough that clients fail over, their checks find it wrong. It understands
+ * requests only as the Java client spells them.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A connection that fails is the client's to notice.
 public final class Sink {
