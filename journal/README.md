@@ -42,6 +42,8 @@ Figures are of the code as it was when they were taken.
 - [server-threads](server-threads.md): a server's threads, and what a client may cost.
 - [launcher](launcher.md): builds named by their content.
 - [client-and-bench](client-and-bench.md): one user's edits in order, and offering the peak load.
+- [generator-speed](generator-speed.md): what an edit costs the load generator, and why it was late.
+- [faults-from-outside](faults-from-outside.md): how the failures of scale are made and judged.
 - [optimistic-rebase](optimistic-rebase.md): showing an edit at once, in a copy that is still provably the servers'.
 - [presence](presence.md): cursors across servers, with no agreement and no state.
 

@@ -1,5 +1,6 @@
 package tessera.bench;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -278,24 +279,21 @@ final class Run {
     }
     Map<String, Head> heads = load.checkFinalStates();
     extras.count(Tally.Count.BOARDS_CHECKED, heads.size());
-    for (Map.Entry<String, URI> server : servers.entrySet()) {
-      Replica.allOn(admin, server.getValue())
-          .forEach(
-              (board, replica) -> {
-                var own = new Head(replica.seq(), replica.hash());
-                var head = heads.get(board);
-                if (head != null && !head.admits(own)) {
-                  extras.addWrong(
-                      board
-                          + ": it ends at "
-                          + head
-                          + ", but on "
-                          + server.getKey()
-                          + " at "
-                          + own);
-                }
-                extras.count(Tally.Count.REPLICAS_CHECKED, own.equals(head) ? 1 : 0);
-              });
+    servers.keySet().parallelStream().forEach(server -> checkReplicas(server, heads));
+  }
+
+  private void checkReplicas(String server, Map<String, Head> heads) {
+    Map<String, Replica> replicas = Replica.allOn(admin, requireNonNull(servers.get(server)));
+    synchronized (extras) {
+      replicas.forEach(
+          (board, replica) -> {
+            var own = new Head(replica.seq(), replica.hash());
+            var head = heads.get(board);
+            if (head != null && !head.admits(own)) {
+              extras.addWrong(board + ": it ends at " + head + ", but on " + server + " at " + own);
+            }
+            extras.count(Tally.Count.REPLICAS_CHECKED, own.equals(head) ? 1 : 0);
+          });
     }
   }
 

@@ -58,7 +58,7 @@ public final class Musts {
         .toList();
   }
 
-  /** What the ratios are taken against. A calm that is not calm makes them easy to meet. */
+  /** What the ratios are taken against. */
   static Optional<String> calmLine(Report report) {
     return Optional.of(new Musts(report))
         .filter(musts -> musts.first.atSecond() > 1)
@@ -102,6 +102,12 @@ public final class Musts {
     return report.between(0, first.atSecond() - 1);
   }
 
+  /** Not a number if the cluster was struggling already: any fault would look harmless then. */
+  private double calmP99(Function<Second, Waits> whose) {
+    double p99 = whose.apply(calm()).millisAt(99);
+    return p99 < report.setup().number("limitMillis") ? p99 : Double.NaN;
+  }
+
   /** A wiped server is a burden only once it is back, and until it is whole. */
   private double timesCalm(Function<Second, Waits> whose) {
     int from = first.atSecond();
@@ -110,12 +116,12 @@ public final class Musts {
       from = to;
       to = (int) Math.min(end, from + Math.ceil(after(Observed.Aftermath::wholeAgainSeconds)));
     }
-    return whose.apply(report.between(from, to)).millisAt(99) / whose.apply(calm()).millisAt(99);
+    return whose.apply(report.between(from, to)).millisAt(99) / calmP99(whose);
   }
 
   private boolean isCalm(int second) {
     return report.between(second, second + 1).waits().millisAt(99)
-        <= BACK_TIMES * calm().waits().millisAt(99);
+        <= BACK_TIMES * calmP99(Second::waits);
   }
 
   /** No server has more than twice its share, in whole tokens. */

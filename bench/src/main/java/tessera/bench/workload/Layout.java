@@ -69,7 +69,7 @@ public record Layout(List<BoardPlan> boards, int connections) {
     for (int i = 0; i <= count; i++) {
       var roster = new ArrayList<>(List.of(home));
       for (int j = 0; j < followers; j++) {
-        roster.add(others.get((i * followers + j) % others.size()));
+        roster.add(others.get((i + j) % others.size()));
       }
       double rate = workload.number(i < count ? "crowdRate" : "crowdGiantRate") * scale;
       String id = run + "-crowd" + i;

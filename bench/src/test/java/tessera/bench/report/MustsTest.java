@@ -90,6 +90,24 @@ final class MustsTest {
         .doesNotContain("NaN");
   }
 
+  @Test
+  void aRatioToACalmThatWasNotCalmIsMissed() throws IOException {
+    assertThat(Musts.of(run("loss-5", second -> 80)))
+        .filteredOn(finding -> finding.must() == Must.P99_TIMES)
+        .singleElement()
+        .matches(finding -> !finding.held());
+  }
+
+  @Test
+  void aLadderIsJudgedRungByRung() throws IOException {
+    Report run = run("ladder", second -> second == 15 || second >= 30 ? 60 : 2);
+
+    assertThat(Ladder.rungs(run).stream().limit(4).map(rung -> rung.p99() < 50))
+        .containsExactly(true, false, true, false);
+    assertFinding(run, Must.HIGHEST_RATE, 1, false);
+    assertThat(Ladder.plot(Map.of("one", run))).contains("<path").doesNotContain("NaN");
+  }
+
   private void metric(String name, String server, IntUnaryOperator bySecond) {
     for (int second = 0; second < 60; second++) {
       series.put(name, server, second, bySecond.applyAsInt(second));
