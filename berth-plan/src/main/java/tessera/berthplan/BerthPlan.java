@@ -1,12 +1,7 @@
 package tessera.berthplan;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.app.Hold;
 import tessera.app.HoldAttempt;
@@ -16,25 +11,22 @@ import tessera.app.StateHash;
 
 /** A lawful plan, with its indexes, its hash and its size. Only a {@link Draft} changes it. */
 final class BerthPlan implements State {
-  private final Equipment berths = new Equipment(Kind.BERTH);
-  private final Equipment cranes = new Equipment(Kind.CRANE);
+  private final Calls calls = new Calls();
+  private final Equipment berths = new Equipment(Kind.BERTH, calls);
+  private final Equipment cranes = new Equipment(Kind.CRANE, calls);
+  private int jsonBytes = PlanJson.EMPTY_BYTES;
 
-  /** Sorted, so that equal plans are written as equal bytes. */
-  private final SortedIndex<Booking> byId = new SortedIndex<>();
-
-  private StateHash callsHash = StateHash.ZERO;
-  private Size size = Size.EMPTY;
-  private final Holds holds = new Holds();
-
-  /** What a plan can be too full of, apart from equipment. */
-  record Size(int calls, int bytes) {
-    static final Size EMPTY = new Size(0, PlanJson.EMPTY_BYTES);
-  }
+  /** Null while there are none, so that they die young and cost other edits nothing. */
+  private @Nullable Holds holds;
 
   @Override
   public Optional<Rejection> apply(byte[] opsJson, long seq) {
+    return apply(Parser.ops(opsJson), seq);
+  }
+
+  Optional<Rejection> apply(List<Op> ops, long seq) {
     var draft = new Draft(this);
-    Optional<Rejection> rejection = judge(Parser.ops(opsJson), seq, draft);
+    Optional<Rejection> rejection = judge(ops, seq, draft);
     if (rejection.isEmpty()) {
       draft.commit();
     }
@@ -43,26 +35,37 @@ final class BerthPlan implements State {
 
   @Override
   public HoldAttempt hold(byte[] opsJson) {
-    List<Op> ops = Parser.ops(opsJson);
+    // The operations point into the array, and outlive this call.
+    List<Op> ops = Parser.ops(opsJson.clone());
     var draft = new Draft(this);
     // The part's seq is not known yet, so room is held for the longest that a version can be.
     Optional<Rejection> rejection = judge(ops, Limits.MAX_INTEGER, draft);
-    return rejection.isPresent() ? rejection.get() : new HeldPart(ops, Footprint.of(ops, draft));
+    if (rejection.isPresent()) {
+      return rejection.get();
+    }
+    if (holds == null) {
+      holds = new Holds();
+    }
+    return new HeldPart(ops, Footprint.of(ops, draft), holds);
   }
 
   private Optional<Rejection> judge(List<Op> ops, long seq, Draft draft) {
-    Optional<Rejection> own = draft.run(ops, seq).or(draft::check);
-    return holds.isEmpty() ? own : holds.collision(Footprint.of(ops, draft), this).or(() -> own);
+    Optional<Rejection> own = draft.judge(ops, seq);
+    return holds == null ? own : holds.collision(Footprint.of(ops, draft), this).or(() -> own);
   }
 
   @Override
   public StateHash hash() {
-    return callsHash.plus(berths.hash()).plus(cranes.hash());
+    return calls.hash().plus(berths.hash()).plus(cranes.hash());
   }
 
   @Override
   public byte[] toJson() {
-    return PlanJson.write(berths, cranes, byId, size.bytes());
+    return PlanJson.write(berths.inOrder(), cranes.inOrder(), calls.inOrderOfId(), jsonBytes);
+  }
+
+  Calls calls() {
+    return calls;
   }
 
   Equipment berths() {
@@ -73,76 +76,45 @@ final class BerthPlan implements State {
     return cranes;
   }
 
-  Size size() {
-    return size;
+  /** As {@link PlanJson} counts them. */
+  int jsonBytes() {
+    return jsonBytes;
   }
 
-  void setSize(Size size) {
-    this.size = size;
-  }
-
-  @Nullable Call find(String id) {
-    byte[] utf8 = id.getBytes(UTF_8);
-    Booking booking = byId.first(placeOf(utf8));
-    return booking != null && booking.compareId(utf8) == 0 ? booking.toCall() : null;
-  }
-
-  void add(Call call) {
-    var booking = new Booking(call, berths, cranes);
-    byId.insert(placeOf(call.id().getBytes(UTF_8)), booking);
-    booking.resources().forEach(resource -> resource.hold(booking));
-    callsHash = callsHash.plus(PartHash.of(call));
-  }
-
-  void remove(Call call) {
-    Predicate<Booking> place = placeOf(call.id().getBytes(UTF_8));
-    Booking booking = Objects.requireNonNull(byId.first(place));
-    byId.remove(place);
-    booking.resources().forEach(resource -> resource.release(booking));
-    callsHash = callsHash.minus(PartHash.of(call));
-  }
-
-  /** The work done so far, in bookings looked at. Every way to a booking leads through an index. */
-  long visits() {
-    return byId.visits()
-        + Stream.of(berths, cranes)
-            .flatMap(equipment -> equipment.inOrder().stream())
-            .mapToLong(Resource::visits)
-            .sum();
-  }
-
-  private static Predicate<Booking> placeOf(byte[] id) {
-    return booking -> booking.compareId(id) >= 0;
+  void growBy(int bytes) {
+    jsonBytes += bytes;
   }
 
   private final class HeldPart implements Hold {
     private final List<Op> ops;
     private final Footprint footprint;
+    private final Holds among;
 
-    HeldPart(List<Op> ops, Footprint footprint) {
+    HeldPart(List<Op> ops, Footprint footprint, Holds among) {
       this.ops = ops;
       this.footprint = footprint;
-      holds.add(footprint);
+      this.among = among;
+      among.add(footprint);
     }
 
     @Override
     public void apply(long seq) {
       release();
       var draft = new Draft(BerthPlan.this);
-      draft
-          .run(ops, seq)
-          .or(draft::check)
-          .ifPresent(
-              rejection -> {
-                throw new IllegalStateException(
-                    "a held part does not apply: " + rejection.message());
-              });
+      Optional<Rejection> rejection = draft.judge(ops, seq);
+      if (rejection.isPresent()) {
+        throw new IllegalStateException("a held part does not apply: " + rejection.get().message());
+      }
       draft.commit();
     }
 
     @Override
     public void release() {
-      holds.remove(footprint);
+      if (among.count() == 1) {
+        holds = null;
+      } else {
+        among.remove(footprint);
+      }
     }
   }
 }

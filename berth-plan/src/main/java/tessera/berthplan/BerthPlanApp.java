@@ -3,8 +3,10 @@ package tessera.berthplan;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
+import java.util.List;
 import tessera.app.App;
 import tessera.app.BadInputException;
+import tessera.app.Rejection;
 import tessera.app.State;
 
 /** The app named {@code berth-plan}. */
@@ -31,18 +33,25 @@ public final class BerthPlanApp implements App {
     Parser.ops(opsJson);
   }
 
+  /** Call by call, which spares a draft from keeping timelines of its own. */
   private static State build(Parser.Contents contents) {
     var plan = new BerthPlan();
-    var draft = new Draft(plan);
-    draft
-        .fill(contents.equipment(), contents.calls())
-        .or(draft::check)
-        .ifPresent(
-            rejection -> {
-              throw new BadInputException(
-                  "not a lawful plan (" + rejection.reason() + "): " + rejection.message());
-            });
-    draft.commit();
+    plan.calls().reserveFor(contents.calls());
+    boolean isLawful =
+        plan.apply(List.of(contents.equipment()), 0).isEmpty()
+            && contents.calls().stream()
+                .allMatch(call -> plan.apply(List.of(new Op.Book(call)), call.version()).isEmpty());
+    if (!isLawful) {
+      throw explain(contents);
+    }
     return plan;
+  }
+
+  /** Of several faults, this names the one that an edit with all the contents would be told. */
+  private static BadInputException explain(Parser.Contents contents) {
+    var draft = new Draft(new BerthPlan());
+    Rejection rejection = draft.judge(contents.equipment(), contents.calls()).orElseThrow();
+    return new BadInputException(
+        "not a lawful plan (" + rejection.reason() + "): " + rejection.message());
   }
 }

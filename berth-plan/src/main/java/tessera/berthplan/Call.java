@@ -8,20 +8,34 @@ import java.util.List;
  * @param version the {@code seq} of the edit that last wrote it
  */
 record Call(
-    String id,
-    String vessel,
-    String berth,
-    List<String> cranes,
+    Text id,
+    Text vessel,
+    Text berth,
+    List<Text> cranes,
     long start,
     long end,
-    String note,
+    Text note,
     long version) {
   Call withVersion(long seq) {
     return new Call(id, vessel, berth, cranes, start, end, note, seq);
   }
 
+  /** Whether their windows overlap. */
+  boolean meets(Call other) {
+    return start < other.end && other.start < end;
+  }
+
+  /** The length of all its strings. */
+  int textBytes() {
+    int bytes = id.length() + vessel.length() + berth.length() + note.length();
+    for (Text crane : cranes) {
+      bytes += crane.length();
+    }
+    return bytes;
+  }
+
   /** The names of what it holds of one kind. */
-  List<String> needs(Kind kind) {
+  List<Text> needs(Kind kind) {
     return kind == Kind.BERTH ? List.of(berth) : cranes;
   }
 }

@@ -1,14 +1,14 @@
 package tessera.berthplan;
 
+import static tessera.berthplan.Arena.NONE;
+
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.Function;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tessera.app.Rejection;
 
@@ -24,10 +24,12 @@ import tessera.app.Rejection;
 final class Draft {
   /** One call that the edit names, as the plan has it and as the draft does; null if absent. */
   private static final class Change {
+    int slot;
     final @Nullable Call before;
     @Nullable Call after;
 
-    Change(@Nullable Call before) {
+    Change(int slot, @Nullable Call before) {
+      this.slot = slot;
       this.before = before;
       this.after = before;
     }
@@ -36,7 +38,11 @@ final class Draft {
   private final BerthPlan plan;
   private final EquipmentDraft berths;
   private final EquipmentDraft cranes;
-  private final Map<String, Change> changes = new LinkedHashMap<>();
+  private final Map<Text, Change> changes = new LinkedHashMap<>(2);
+
+  /** The slots of the plan's calls that the edit names. */
+  private final BitSet superseded = new BitSet(256);
+
   private int grownCalls;
   private int grownCallBytes;
   private Growth peak = Growth.NONE;
@@ -47,22 +53,33 @@ final class Draft {
     this.cranes = new EquipmentDraft(plan.cranes());
   }
 
-  Optional<Rejection> run(List<Op> ops, long seq) {
-    return firstOf(ops, op -> run(op, seq).or(this::checkRoom));
+  /** Runs the operations, and checks the result. */
+  Optional<Rejection> judge(List<Op> ops, long seq) {
+    for (Op op : ops) {
+      Optional<Rejection> rejection = run(op, seq).or(this::checkRoom);
+      if (rejection.isPresent()) {
+        return rejection;
+      }
+    }
+    return check();
   }
 
-  /** Adds equipment, and calls that keep the versions that they have. */
-  Optional<Rejection> fill(Op.Equip equipment, List<Call> calls) {
-    return equip(equipment).or(() -> firstOf(calls, call -> book(call).or(this::checkRoom)));
+  /** The same for a whole plan's equipment and calls, which keep the versions that they have. */
+  Optional<Rejection> judge(Op.Equip equipment, List<Call> calls) {
+    Optional<Rejection> rejection = equip(equipment);
+    for (Call call : calls) {
+      rejection = rejection.or(() -> book(call)).or(this::checkRoom);
+    }
+    return rejection.or(this::check);
   }
 
   private Optional<Rejection> run(Op op, long seq) {
     if (op instanceof Op.Book book) {
       return book(book.call().withVersion(seq));
     } else if (op instanceof Op.Amend amend) {
-      return rewrite(amend.id(), amend.ifVersion(), call -> amend.set().over(call, seq));
+      return rewrite(amend.id(), amend.ifVersion(), amend.set(), seq);
     } else if (op instanceof Op.Cancel cancel) {
-      return rewrite(cancel.id(), cancel.ifVersion(), call -> null);
+      return rewrite(cancel.id(), cancel.ifVersion(), null, seq);
     }
     return equip((Op.Equip) op);
   }
@@ -76,8 +93,9 @@ final class Draft {
     return Optional.empty();
   }
 
+  /** Without fields to set, it cancels. */
   private Optional<Rejection> rewrite(
-      String id, OptionalLong ifVersion, Function<Call, @Nullable Call> how) {
+      Text id, OptionalLong ifVersion, Op.@Nullable Fields set, long seq) {
     Change change = changeOf(id);
     Call current = change.after;
     if (current == null) {
@@ -91,7 +109,7 @@ final class Draft {
         return Rejections.changed(id, change.before.version(), ifVersion.getAsLong());
       }
     }
-    write(change, how.apply(current));
+    write(change, set == null ? null : set.over(current, seq));
     return Optional.empty();
   }
 
@@ -101,8 +119,17 @@ final class Draft {
         .or(() -> cranes.change(equip.addCranes(), equip.removeCranes()));
   }
 
-  private Change changeOf(String id) {
-    return changes.computeIfAbsent(id, unused -> new Change(plan.find(id)));
+  private Change changeOf(Text id) {
+    return changes.computeIfAbsent(id, this::lookUp);
+  }
+
+  private Change lookUp(Text id) {
+    int slot = plan.calls().find(id);
+    if (slot == NONE) {
+      return new Change(NONE, null);
+    }
+    superseded.set(slot);
+    return new Change(slot, plan.calls().get(slot));
   }
 
   private void write(Change change, @Nullable Call call) {
@@ -117,59 +144,62 @@ final class Draft {
     }
   }
 
-  private BerthPlan.Size size() {
-    return new BerthPlan.Size(
-        plan.size().calls() + grownCalls,
-        plan.size().bytes() + grownCallBytes + berths.grownBytes() + cranes.grownBytes());
+  private int grownBytes() {
+    return grownCallBytes + berths.grownBytes() + cranes.grownBytes();
   }
 
   private Optional<Rejection> checkRoom() {
-    BerthPlan.Size size = size();
-    peak =
-        peak.max(
-            new Growth(
-                grownCalls,
-                size.bytes() - plan.size().bytes(),
-                berths.grownCount(),
-                cranes.grownCount()));
-    if (size.calls() > Limits.MAX_CALLS) {
+    peak = peak.max(new Growth(grownCalls, grownBytes(), berths.grownCount(), cranes.grownCount()));
+    if (plan.calls().size() + grownCalls > Limits.MAX_CALLS) {
       return Rejections.full(Limits.MAX_CALLS, "calls");
     }
-    return size.bytes() > Limits.MAX_PLAN_BYTES
+    return plan.jsonBytes() + grownBytes() > Limits.MAX_PLAN_BYTES
         ? Rejections.full(Limits.MAX_PLAN_BYTES, "bytes of JSON")
         : Optional.empty();
   }
 
-  /** Judges the result, once every operation has run. */
-  Optional<Rejection> check() {
+  private Optional<Rejection> check() {
     List<Call> written = written();
-    Predicate<Booking> superseded = booking -> changes.containsKey(booking.id());
-    return firstOf(written, Draft::checkWindow)
-        .or(() -> firstOf(written, berths::checkEquipped))
-        .or(() -> firstOf(written, cranes::checkEquipped))
-        .or(() -> berths.checkRemovals(superseded))
-        .or(() -> cranes.checkRemovals(superseded))
-        .or(() -> firstOf(written, call -> berths.claim(call, superseded)))
-        .or(() -> firstOf(written, call -> cranes.claim(call, superseded)));
+    for (Call call : written) {
+      if (call.start() >= call.end()) {
+        return Rejections.badWindow(call);
+      }
+    }
+    Calls calls = plan.calls();
+    return berths
+        .checkEquipped(written)
+        .or(() -> cranes.checkEquipped(written))
+        .or(() -> berths.checkRemovals(calls, superseded))
+        .or(() -> cranes.checkRemovals(calls, superseded))
+        .or(() -> berths.checkOverlaps(written, calls, superseded))
+        .or(() -> cranes.checkOverlaps(written, calls, superseded));
   }
 
-  private static Optional<Rejection> checkWindow(Call call) {
-    return call.start() < call.end() ? Optional.empty() : Rejections.badWindow(call);
-  }
-
-  /**
-   * Makes the plan what the checked draft is. All old calls go first, so that none is in the way.
-   */
+  /** Makes the plan what the draft is, in steps that leave every timeline sorted. */
   void commit() {
     for (Change change : changes.values()) {
       if (change.before != null) {
-        plan.remove(change.before);
+        plan.berths().release(change.slot, change.before, change.after);
+        plan.cranes().release(change.slot, change.before, change.after);
+        if (change.after == null) {
+          plan.calls().remove(change.slot);
+        }
       }
     }
     berths.commit();
     cranes.commit();
-    written().forEach(plan::add);
-    plan.setSize(size());
+    for (Change change : changes.values()) {
+      if (change.after != null) {
+        change.slot = plan.calls().put(change.slot, change.after);
+      }
+    }
+    for (Change change : changes.values()) {
+      if (change.after != null) {
+        plan.berths().hold(change.slot, change.before, change.after);
+        plan.cranes().hold(change.slot, change.before, change.after);
+      }
+    }
+    plan.growBy(grownBytes());
   }
 
   Growth peak() {
@@ -178,7 +208,13 @@ final class Draft {
 
   /** The calls that the edit names, as the plan has them. */
   List<Call> replaced() {
-    return changes.values().stream().map(change -> change.before).filter(Objects::nonNull).toList();
+    var calls = new ArrayList<Call>(changes.size());
+    for (Change change : changes.values()) {
+      if (change.before != null) {
+        calls.add(change.before);
+      }
+    }
+    return calls;
   }
 
   /** The calls that the edit names, as it leaves them. */
@@ -190,16 +226,5 @@ final class Draft {
       }
     }
     return calls;
-  }
-
-  private static <T> Optional<Rejection> firstOf(
-      List<T> items, Function<T, Optional<Rejection>> judge) {
-    for (T item : items) {
-      Optional<Rejection> rejection = judge.apply(item);
-      if (rejection.isPresent()) {
-        return rejection;
-      }
-    }
-    return Optional.empty();
   }
 }

@@ -1,9 +1,7 @@
 package tessera.berthplan;
 
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 
 /**
  * All that an edit's outcome depends on.
@@ -15,11 +13,12 @@ import java.util.Set;
  * @param peak the most that the plan has grown after any one operation
  */
 record Footprint(
-    Set<String> ids, Set<Piece> equipped, List<Call> before, List<Call> after, Growth peak) {
+    List<Text> ids, List<Piece> equipped, List<Call> before, List<Call> after, Growth peak) {
   /** One berth or crane. */
-  record Piece(Kind kind, String name) {
+  record Piece(Kind kind, Text name) {
     static List<Piece> neededBy(Call call) {
-      var pieces = new ArrayList<>(List.of(new Piece(Kind.BERTH, call.berth())));
+      var pieces = new ArrayList<Piece>(1 + call.cranes().size());
+      pieces.add(new Piece(Kind.BERTH, call.berth()));
       call.cranes().forEach(crane -> pieces.add(new Piece(Kind.CRANE, crane)));
       return pieces;
     }
@@ -32,15 +31,11 @@ record Footprint(
 
   /** Names count even in operations that never ran, since "held" outranks what stopped them. */
   static Footprint of(List<Op> ops, Draft draft) {
-    var ids = new LinkedHashSet<String>();
-    var equipped = new LinkedHashSet<Piece>();
+    var ids = new ArrayList<Text>(ops.size());
+    var equipped = new ArrayList<Piece>();
     for (Op op : ops) {
-      if (op instanceof Op.Book book) {
-        ids.add(book.call().id());
-      } else if (op instanceof Op.Amend amend) {
-        ids.add(amend.id());
-      } else if (op instanceof Op.Cancel cancel) {
-        ids.add(cancel.id());
+      if (op instanceof Op.OnCall onCall) {
+        ids.add(onCall.id());
       } else if (op instanceof Op.Equip equip) {
         addAll(equipped, Kind.BERTH, equip.addBerths(), equip.removeBerths());
         addAll(equipped, Kind.CRANE, equip.addCranes(), equip.removeCranes());
@@ -49,8 +44,7 @@ record Footprint(
     return new Footprint(ids, equipped, draft.replaced(), draft.written(), draft.peak());
   }
 
-  private static void addAll(
-      Set<Piece> pieces, Kind kind, List<String> added, List<String> removed) {
+  private static void addAll(List<Piece> pieces, Kind kind, List<Text> added, List<Text> removed) {
     added.forEach(name -> pieces.add(new Piece(kind, name)));
     removed.forEach(name -> pieces.add(new Piece(kind, name)));
   }

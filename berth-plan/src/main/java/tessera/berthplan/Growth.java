@@ -21,8 +21,8 @@ record Growth(int calls, int bytes, int berths, int cranes) {
   }
 
   boolean fits(BerthPlan plan) {
-    return plan.size().calls() + calls <= Limits.MAX_CALLS
-        && plan.size().bytes() + bytes <= Limits.MAX_PLAN_BYTES
+    return plan.calls().size() + calls <= Limits.MAX_CALLS
+        && plan.jsonBytes() + bytes <= Limits.MAX_PLAN_BYTES
         && plan.berths().size() + berths <= Limits.MAX_EQUIPMENT
         && plan.cranes().size() + cranes <= Limits.MAX_EQUIPMENT;
   }

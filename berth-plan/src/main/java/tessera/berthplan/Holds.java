@@ -20,14 +20,14 @@ import tessera.app.Rejection;
  * tries again, where "overlap" might name a ship that another board already shows as its own.
  */
 final class Holds {
-  private final Set<String> ids = new HashSet<>();
+  private final Set<Text> ids = new HashSet<>();
   private final Set<Footprint.Piece> equipped = new HashSet<>();
   private final Map<Footprint.Piece, List<Call>> windows = new HashMap<>();
   private Growth reserved = Growth.NONE;
   private int count;
 
-  boolean isEmpty() {
-    return count == 0;
+  int count() {
+    return count;
   }
 
   void add(Footprint part) {
@@ -57,7 +57,7 @@ final class Holds {
   }
 
   Optional<Rejection> collision(Footprint edit, BerthPlan plan) {
-    for (String id : edit.ids()) {
+    for (Text id : edit.ids()) {
       if (ids.contains(id)) {
         return Rejections.held("call '" + id + "'");
       }
@@ -81,8 +81,12 @@ final class Holds {
   }
 
   private boolean isTaken(Footprint.Piece piece, Call call) {
-    return windows.getOrDefault(piece, List.of()).stream()
-        .anyMatch(held -> held.start() < call.end() && call.start() < held.end());
+    for (Call held : windows.getOrDefault(piece, List.of())) {
+      if (held.meets(call)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static void forEachWindow(Footprint part, BiConsumer<Footprint.Piece, Call> action) {

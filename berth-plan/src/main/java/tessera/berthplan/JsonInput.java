@@ -1,121 +1,46 @@
 package tessera.berthplan;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tessera.app.BadInputException;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
-import tools.jackson.core.ObjectReadContext;
-import tools.jackson.core.StreamReadFeature;
-import tools.jackson.core.json.JsonFactory;
 
-/** A cursor over JSON that takes only what it is asked for, and says where it found otherwise. */
-final class JsonInput {
-  // Jackson's table of names is randomly seeded, so its overflow would fail on one replica alone.
-  private static final JsonFactory FACTORY =
-      JsonFactory.builder()
-          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-          .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
-          .build();
-
-  private static final int MAX_MESSAGE_CHARS = 400;
-
-  private final JsonParser parser;
-  private final String root;
-
-  private JsonInput(JsonParser parser, String root) {
-    this.parser = parser;
-    this.root = root;
-  }
-
+/** A cursor over JSON that takes only what it is asked for. No object may repeat a name. */
+sealed interface JsonInput permits PlainInput, JacksonInput {
   /** Reads one whole document, which messages call {@code root}. */
   static <T> T read(byte[] json, String root, Function<JsonInput, T> reader) {
-    try (JsonParser parser = FACTORY.createParser(ObjectReadContext.empty(), json)) {
-      parser.nextToken();
-      T value = reader.apply(new JsonInput(parser, root));
-      if (parser.nextToken() != null) {
-        throw bad(root + " must be one JSON value, with nothing after it");
-      }
-      return value;
-    } catch (JacksonException e) {
-      throw bad(root + " is not valid JSON: " + e.getOriginalMessage());
+    try {
+      return PlainInput.read(json, reader);
+    } catch (BadInputException notPlain) {
+      return JacksonInput.read(json, root, reader);
     }
   }
 
-  void beginObject() {
-    expect(JsonToken.START_OBJECT, "must be an object");
-  }
+  void beginObject();
 
   /** Moves to the next field's value and returns its name, or null at the end of the object. */
-  @Nullable String nextField() {
-    String name = parser.nextName();
-    if (name != null) {
-      parser.nextToken();
-    }
-    return name;
-  }
+  @Nullable String nextField();
 
-  <T> List<T> list(Function<JsonInput, T> item) {
-    expect(JsonToken.START_ARRAY, "must be a list");
-    var items = new ArrayList<T>();
-    while (parser.nextToken() != JsonToken.END_ARRAY) {
-      items.add(item.apply(this));
-    }
-    return items;
-  }
+  /** The same, for an object whose names are data. */
+  @Nullable Text nextKey();
 
-  long integer() {
-    expect(JsonToken.VALUE_NUMBER_INT, "must be a whole number, without a point or an exponent");
-    if (parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER
-        || parser.getLongValue() > Limits.MAX_INTEGER
-        || parser.getLongValue() < -Limits.MAX_INTEGER) {
-      throw error("must lie within " + Limits.MAX_INTEGER + " of zero");
-    }
-    return parser.getLongValue();
-  }
+  <T> List<T> list(Function<JsonInput, T> item);
 
-  String text(int maxBytes) {
-    expect(JsonToken.VALUE_STRING, "must be a string");
-    String text = parser.getString();
-    byte[] utf8 = text.getBytes(UTF_8);
-    if (utf8.length > maxBytes) {
-      throw error("takes " + utf8.length + " bytes; shorten it to " + maxBytes);
-    }
-    // Half a surrogate pair has no UTF-8, so it would not come back from a snapshot.
-    if (!new String(utf8, UTF_8).equals(text)) {
-      throw error("holds half of a surrogate pair; send valid Unicode");
-    }
-    return text;
-  }
+  long integer();
 
-  String name() {
-    String name = text(Limits.MAX_NAME_BYTES);
-    if (name.isEmpty()) {
+  Text text(int maxBytes);
+
+  default Text name() {
+    Text name = text(Limits.MAX_NAME_BYTES);
+    if (name.length() == 0) {
       throw error("must not be empty");
     }
     return name;
   }
 
+  /** A name that ought to be one of the language's own, such as {@code book}. */
+  String word();
+
   /** Blames the value that the cursor is at, or has just passed. */
-  BadInputException error(String complaint) {
-    return bad(root + parser.streamReadContext().pathAsPointer() + " " + complaint);
-  }
-
-  private void expect(JsonToken token, String complaint) {
-    if (parser.currentToken() != token) {
-      throw error(complaint);
-    }
-  }
-
-  private static BadInputException bad(String message) {
-    return new BadInputException(
-        message.length() <= MAX_MESSAGE_CHARS
-            ? message
-            : message.substring(0, MAX_MESSAGE_CHARS) + "...");
-  }
+  BadInputException error(String complaint);
 }

@@ -8,29 +8,36 @@ import org.jspecify.annotations.Nullable;
 
 /** One operation of an edit. */
 sealed interface Op {
-  record Book(Call call) implements Op {}
+  /** An operation on one call. */
+  sealed interface OnCall extends Op {
+    Text id();
+  }
 
-  record Amend(String id, OptionalLong ifVersion, Fields set) implements Op {}
+  record Book(Call call) implements OnCall {
+    @Override
+    public Text id() {
+      return call.id();
+    }
+  }
 
-  record Cancel(String id, OptionalLong ifVersion) implements Op {}
+  record Amend(Text id, OptionalLong ifVersion, Fields set) implements OnCall {}
+
+  record Cancel(Text id, OptionalLong ifVersion) implements OnCall {}
 
   /** Its four lists take effect in this order. */
   record Equip(
-      List<String> addBerths,
-      List<String> removeBerths,
-      List<String> addCranes,
-      List<String> removeCranes)
+      List<Text> addBerths, List<Text> removeBerths, List<Text> addCranes, List<Text> removeCranes)
       implements Op {}
 
   /** The fields of a call that were given. */
   record Fields(
-      @Nullable String id,
-      @Nullable String vessel,
-      @Nullable String berth,
-      @Nullable List<String> cranes,
+      @Nullable Text id,
+      @Nullable Text vessel,
+      @Nullable Text berth,
+      @Nullable List<Text> cranes,
       @Nullable Long start,
       @Nullable Long end,
-      @Nullable String note,
+      @Nullable Text note,
       @Nullable Long version) {
     Call over(Call call, long seq) {
       return new Call(

@@ -25,25 +25,24 @@ final class Parser {
   private Parser() {}
 
   static List<Op> ops(byte[] json) {
-    return JsonInput.read(
-        json,
-        "ops",
-        in -> {
-          List<Op> ops = in.list(Parser::op);
-          if (ops.isEmpty()) {
-            throw in.error("must hold at least one operation");
-          }
-          return ops;
-        });
+    return JsonInput.read(json, "ops", Parser::ops);
+  }
+
+  static List<Op> ops(JsonInput in) {
+    List<Op> ops = in.list(Parser::op);
+    if (ops.isEmpty()) {
+      throw in.error("must hold at least one operation");
+    }
+    return ops;
   }
 
   static Contents plan(byte[] json, String root, boolean keepVersions) {
     return JsonInput.read(json, root, in -> plan(in, keepVersions));
   }
 
-  private static Contents plan(JsonInput in, boolean keepVersions) {
-    List<String> berths = List.of();
-    List<String> cranes = List.of();
+  static Contents plan(JsonInput in, boolean keepVersions) {
+    List<Text> berths = List.of();
+    List<Text> cranes = List.of();
     List<Call> calls = List.of();
     in.beginObject();
     for (String field = in.nextField(); field != null; field = in.nextField()) {
@@ -60,7 +59,7 @@ final class Parser {
   private static List<Call> callsById(JsonInput in, boolean keepVersions) {
     var calls = new ArrayList<Call>();
     in.beginObject();
-    for (String id = in.nextField(); id != null; id = in.nextField()) {
+    for (Text id = in.nextKey(); id != null; id = in.nextKey()) {
       Call call = call(in);
       if (!call.id().equals(id)) {
         throw in.error("must have its key as its id");
@@ -75,20 +74,20 @@ final class Parser {
    */
   private static Op op(JsonInput in) {
     String op = null;
-    String id = null;
+    Text id = null;
     Call call = null;
     Op.Fields set = null;
     OptionalLong ifVersion = OptionalLong.empty();
-    List<String> addBerths = List.of();
-    List<String> removeBerths = List.of();
-    List<String> addCranes = List.of();
-    List<String> removeCranes = List.of();
-    var given = new ArrayList<String>();
+    List<Text> addBerths = List.of();
+    List<Text> removeBerths = List.of();
+    List<Text> addCranes = List.of();
+    List<Text> removeCranes = List.of();
+    var given = new ArrayList<String>(AMEND.size());
     in.beginObject();
     for (String field = in.nextField(); field != null; field = in.nextField()) {
       given.add(field);
       switch (field) {
-        case "op" -> op = in.name();
+        case "op" -> op = in.word();
         case "id" -> id = in.name();
         case "call" -> call = call(in);
         case "set" -> set = amendment(in);
@@ -126,12 +125,12 @@ final class Parser {
     Op.Fields given = fields(in);
     return new Call(
         required(in, "id", given.id()),
-        requireNonNullElse(given.vessel(), ""),
+        requireNonNullElse(given.vessel(), Text.EMPTY),
         required(in, "berth", given.berth()),
         requireNonNullElse(given.cranes(), List.of()),
         required(in, "start", given.start()),
         required(in, "end", given.end()),
-        requireNonNullElse(given.note(), ""),
+        requireNonNullElse(given.note(), Text.EMPTY),
         requireNonNullElse(given.version(), 0L));
   }
 
@@ -144,13 +143,13 @@ final class Parser {
   }
 
   private static Op.Fields fields(JsonInput in) {
-    String id = null;
-    String vessel = null;
-    String berth = null;
-    List<String> cranes = null;
+    Text id = null;
+    Text vessel = null;
+    Text berth = null;
+    List<Text> cranes = null;
     Long start = null;
     Long end = null;
-    String note = null;
+    Text note = null;
     Long version = null;
     in.beginObject();
     for (String field = in.nextField(); field != null; field = in.nextField()) {
@@ -170,12 +169,20 @@ final class Parser {
     return new Op.Fields(id, vessel, berth, cranes, start, end, note, version);
   }
 
-  private static List<String> distinctNames(JsonInput in) {
-    List<String> names = in.list(JsonInput::name);
-    if (names.size() > 1 && new HashSet<>(names).size() < names.size()) {
+  private static List<Text> distinctNames(JsonInput in) {
+    List<Text> names = in.list(JsonInput::name);
+    if (hasRepeats(names)) {
       throw in.error("names a crane twice; name each once");
     }
     return names;
+  }
+
+  private static boolean hasRepeats(List<Text> names) {
+    return switch (names.size()) {
+      case 0, 1 -> false;
+      case 2 -> names.get(0).equals(names.get(1));
+      default -> new HashSet<>(names).size() < names.size();
+    };
   }
 
   private static void allowOnly(JsonInput in, List<String> allowed, List<String> given) {

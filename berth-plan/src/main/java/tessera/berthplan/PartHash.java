@@ -1,8 +1,5 @@
 package tessera.berthplan;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.dynatrace.hash4j.hashing.HashStream128;
 import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hasher128;
 import com.dynatrace.hash4j.hashing.Hashing;
@@ -27,35 +24,45 @@ import tessera.app.StateHash;
 final class PartHash {
   private static final Hasher128 XXH3 = Hashing.xxh3_128();
 
-  private final HashStream128 stream = XXH3.hashStream();
+  private static final Text CALL = Text.of("call");
 
-  private PartHash() {}
+  private final byte[] encoded;
+  private int length;
 
-  static StateHash of(Kind kind, String previous, String name) {
-    return new PartHash().string(kind.toString()).string(previous).string(name).finish();
+  private PartHash(int fields, int textBytes) {
+    encoded = new byte[fields * Long.BYTES + textBytes];
+  }
+
+  static StateHash of(Kind kind, Text previous, Text name) {
+    Text noun = Text.of(kind.toString());
+    var part = new PartHash(3, noun.length() + previous.length() + name.length());
+    return part.string(noun).string(previous).string(name).finish();
   }
 
   static StateHash of(Call call) {
-    var part = new PartHash().string("call").string(call.id()).string(call.vessel());
+    var part = new PartHash(9 + call.cranes().size(), CALL.length() + call.textBytes());
+    part.string(CALL).string(call.id()).string(call.vessel());
     part.string(call.berth()).number(call.cranes().size());
-    call.cranes().forEach(part::string);
+    for (Text crane : call.cranes()) {
+      part.string(crane);
+    }
     part.number(call.start()).number(call.end()).string(call.note()).number(call.version());
     return part.finish();
   }
 
   private PartHash number(long value) {
-    stream.putLong(value);
+    length = Bytes.putLong(encoded, length, value);
     return this;
   }
 
-  private PartHash string(String value) {
-    byte[] utf8 = value.getBytes(UTF_8);
-    stream.putLong(utf8.length).putBytes(utf8);
+  private PartHash string(Text value) {
+    number(value.length());
+    length = value.copyTo(encoded, length);
     return this;
   }
 
   private StateHash finish() {
-    HashValue128 value = stream.get();
+    HashValue128 value = XXH3.hashBytesTo128Bits(encoded, 0, length);
     return new StateHash(value.getMostSignificantBits(), value.getLeastSignificantBits());
   }
 }

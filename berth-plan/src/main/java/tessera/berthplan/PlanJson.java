@@ -1,11 +1,8 @@
 package tessera.berthplan;
 
-import java.io.ByteArrayOutputStream;
 import java.util.List;
-import tools.jackson.core.JsonGenerator;
-import tools.jackson.core.ObjectWriteContext;
-import tools.jackson.core.json.JsonFactory;
-import tools.jackson.core.json.JsonWriteFeature;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Writes a plan as compact JSON, and says what each part adds to its size without writing it. Every
@@ -15,80 +12,119 @@ final class PlanJson {
   static final int EMPTY_BYTES = "{'berths':[],'cranes':[],'calls':{}}".length();
 
   private static final int CALL_FRAME_BYTES =
-      ":{'id':,'vessel':,'berth':,'cranes':[],'start':,'end':,'note':,'version':},".length();
+      "'':{'id':'','vessel':'','berth':'','cranes':[],'start':,'end':,'note':'','version':},"
+          .length();
 
-  private static final JsonFactory FACTORY =
-      JsonFactory.builder().enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8).build();
+  private static final Text BERTHS = syntax("{'berths':[");
+  private static final Text CRANES = syntax("],'cranes':[");
+  private static final Text CALLS = syntax("],'calls':{");
+  private static final Text CALL_ID = syntax(":{'id':");
+  private static final Text CALL_VESSEL = syntax(",'vessel':");
+  private static final Text CALL_BERTH = syntax(",'berth':");
+  private static final Text CALL_CRANES = syntax(",'cranes':[");
+  private static final Text CALL_START = syntax("],'start':");
+  private static final Text CALL_END = syntax(",'end':");
+  private static final Text CALL_NOTE = syntax(",'note':");
+  private static final Text CALL_VERSION = syntax(",'version':");
 
-  private PlanJson() {}
+  private static final long[] POWERS_OF_TEN =
+      LongStream.iterate(1, power -> 10 * power).limit(19).toArray();
 
-  static byte[] write(Equipment berths, Equipment cranes, SortedIndex<Booking> calls, int bytes) {
-    var buffer = new ByteArrayOutputStream(bytes);
-    try (JsonGenerator out = FACTORY.createGenerator(ObjectWriteContext.empty(), buffer)) {
-      out.writeStartObject();
-      writeNames(out, "berths", berths.inOrder().stream().map(Resource::name).toList());
-      writeNames(out, "cranes", cranes.inOrder().stream().map(Resource::name).toList());
-      out.writeObjectPropertyStart("calls");
-      calls.forEach(booking -> writeCall(out, booking.toCall()));
-      out.writeEndObject();
-      out.writeEndObject();
+  private final byte[] json;
+  private int at;
+
+  private PlanJson(int bytes) {
+    json = new byte[bytes];
+  }
+
+  static byte[] write(List<Text> berths, List<Text> cranes, List<Call> calls, int countedBytes) {
+    long spareCommas = Stream.of(berths, cranes, calls).filter(list -> !list.isEmpty()).count();
+    var out = new PlanJson(countedBytes - (int) spareCommas);
+    out.put(BERTHS).names(berths).put(CRANES).names(cranes).put(CALLS);
+    for (int i = 0; i < calls.size(); i++) {
+      out.commaBefore(i).call(calls.get(i));
     }
-    return buffer.toByteArray();
+    out.put('}').put('}');
+    if (out.at != out.json.length) {
+      throw new IllegalStateException("a plan's JSON has the size that was counted");
+    }
+    return out.json;
   }
 
-  private static void writeCall(JsonGenerator out, Call call) {
-    out.writeObjectPropertyStart(call.id());
-    out.writeStringProperty("id", call.id());
-    out.writeStringProperty("vessel", call.vessel());
-    out.writeStringProperty("berth", call.berth());
-    writeNames(out, "cranes", call.cranes());
-    out.writeNumberProperty("start", call.start());
-    out.writeNumberProperty("end", call.end());
-    out.writeStringProperty("note", call.note());
-    out.writeNumberProperty("version", call.version());
-    out.writeEndObject();
-  }
-
-  private static void writeNames(JsonGenerator out, String field, List<String> names) {
-    out.writeArrayPropertyStart(field);
-    names.forEach(out::writeString);
-    out.writeEndArray();
-  }
-
-  static int bytesOfEquipment(String name) {
-    return bytesOf(name) + 1;
+  static int bytesOfEquipment(Text name) {
+    return JsonStrings.bytesOf(name) + "'',".length();
   }
 
   static int bytesOf(Call call) {
-    int bytes = CALL_FRAME_BYTES + 2 * bytesOf(call.id()) + Math.max(0, call.cranes().size() - 1);
-    for (String crane : call.cranes()) {
-      bytes += bytesOf(crane);
+    int bytes = CALL_FRAME_BYTES + 2 * JsonStrings.bytesOf(call.id());
+    for (Text crane : call.cranes()) {
+      bytes += bytesOfEquipment(crane);
     }
-    bytes += bytesOf(call.vessel()) + bytesOf(call.berth()) + bytesOf(call.note());
+    bytes -= call.cranes().isEmpty() ? 0 : ",".length();
+    bytes += JsonStrings.bytesOf(call.vessel()) + JsonStrings.bytesOf(call.berth());
+    bytes += JsonStrings.bytesOf(call.note());
     return bytes + bytesOf(call.start()) + bytesOf(call.end()) + bytesOf(call.version());
   }
 
   private static int bytesOf(long number) {
-    return Long.toString(number).length();
+    long magnitude = Math.abs(number) | 1;
+    // 1233 / 4096 is log 2, so this is the number of digits or one less.
+    int digits = (Long.SIZE - Long.numberOfLeadingZeros(magnitude)) * 1233 / 4096;
+    return digits + (magnitude < POWERS_OF_TEN[digits] ? 0 : 1) + (number < 0 ? 1 : 0);
   }
 
-  private static int bytesOf(String text) {
-    int bytes = "''".length();
-    for (int i = 0; i < text.length(); i++) {
-      bytes += bytesOf(text.charAt(i));
+  private void call(Call call) {
+    string(call.id()).put(CALL_ID).string(call.id());
+    put(CALL_VESSEL).string(call.vessel());
+    put(CALL_BERTH).string(call.berth());
+    put(CALL_CRANES).names(call.cranes());
+    put(CALL_START).number(call.start());
+    put(CALL_END).number(call.end());
+    put(CALL_NOTE).string(call.note());
+    put(CALL_VERSION).number(call.version());
+    put('}');
+  }
+
+  private PlanJson names(List<Text> names) {
+    for (int i = 0; i < names.size(); i++) {
+      commaBefore(i).string(names.get(i));
     }
-    return bytes;
+    return this;
   }
 
-  private static int bytesOf(char c) {
-    return switch (c) {
-      case '"', '\\', '\b', '\f', '\n', '\r', '\t' -> 2;
-      default -> {
-        if (c < 0x80) {
-          yield c < ' ' ? 6 : 1;
-        }
-        yield c < 0x800 || Character.isSurrogate(c) ? 2 : 3;
-      }
-    };
+  private PlanJson commaBefore(int index) {
+    return index == 0 ? this : put(',');
+  }
+
+  private PlanJson string(Text text) {
+    put('"');
+    at = JsonStrings.write(text, json, at);
+    return put('"');
+  }
+
+  private void number(long number) {
+    int end = at + bytesOf(number);
+    if (number < 0) {
+      put('-');
+    }
+    long rest = Math.abs(number);
+    for (int i = end - 1; i >= at; i--, rest /= 10) {
+      json[i] = (byte) ('0' + rest % 10);
+    }
+    at = end;
+  }
+
+  private PlanJson put(Text syntax) {
+    at = syntax.copyTo(json, at);
+    return this;
+  }
+
+  private PlanJson put(char syntax) {
+    json[at++] = (byte) syntax;
+    return this;
+  }
+
+  private static Text syntax(String singleQuoted) {
+    return Text.of(singleQuoted.replace('\'', '"'));
   }
 }

@@ -7,19 +7,19 @@ import tessera.app.Rejection;
 final class Rejections {
   private Rejections() {}
 
-  static Optional<Rejection> exists(Object kind, String name) {
+  static Optional<Rejection> exists(Object kind, Text name) {
     return of("exists", kind + " '" + name + "' is on the board already");
   }
 
-  static Optional<Rejection> missing(Object kind, String name) {
+  static Optional<Rejection> missing(Object kind, Text name) {
     return of("missing", kind + " '" + name + "' is not on the board");
   }
 
-  static Optional<Rejection> changed(String id, long version, long ifVersion) {
+  static Optional<Rejection> changed(Text id, long version, long ifVersion) {
     return of("changed", "call '" + id + "' is at version " + version + ", not " + ifVersion);
   }
 
-  static Optional<Rejection> hadNoVersion(String id) {
+  static Optional<Rejection> hadNoVersion(Text id) {
     return of("changed", "call '" + id + "' had no version before this edit");
   }
 
@@ -37,13 +37,13 @@ final class Rejections {
         "call '" + call.id() + "' must start before it ends: " + window(call.start(), call.end()));
   }
 
-  static Optional<Rejection> unequipped(String id, Kind kind, String name) {
+  static Optional<Rejection> unequipped(Text id, Kind kind, Text name) {
     return of(
         "unequipped",
         "call '" + id + "' needs " + kind + " '" + name + "', which the board would lack");
   }
 
-  static Optional<Rejection> overlap(Call call, Kind kind, String name, Call other) {
+  static Optional<Rejection> overlap(Call call, Kind kind, Text name, Call other) {
     String both = "calls '" + call.id() + "' and '" + other.id() + "'";
     String when = window(Math.max(call.start(), other.start()), Math.min(call.end(), other.end()));
     return of("overlap", both + " would both hold " + kind + " '" + name + "' over " + when);

@@ -7,6 +7,11 @@
  * tessera.berthplan.BerthPlan}. An edit costs a logarithm of the plan's size for each call and
  * piece of equipment that it names; {@link tessera.berthplan.PartHash} defines the hash.
  *
+ * <p>A server has thousands of plans, nearly all out of its caches. So a plan is a few arrays that
+ * are changed in place: {@link tessera.berthplan.Calls} and {@link tessera.berthplan.Equipment}
+ * each pack their data into a {@link tessera.berthplan.Table}. The objects that an edit makes die
+ * with it.
+ *
  * <p>One thread at a time uses a plan. The app itself may be shared.
  */
 @NullMarked

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
-import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import net.jqwik.api.Arbitraries;
@@ -63,7 +62,7 @@ class BerthPlanPropertiesTest {
       assertThat(JSON.readTree(plan.toJson()).equals(model.state())).isTrue();
       assertThat(restored.apply(ops, seq + 1)).isEqualTo(rejection);
       assertThat(restored.toJson()).isEqualTo(plan.toJson());
-      assertThat(plan.size().bytes() - plan.toJson().length).isBetween(0, 3);
+      assertThat(plan.jsonBytes() - plan.toJson().length).isBetween(0, 3);
       JsonNode sameHash = statesByHash.computeIfAbsent(plan.hash(), unused -> model.state());
       assertThat(sameHash.equals(model.state())).isTrue();
       seq += reason.isEmpty() ? 1 : 0;
@@ -152,27 +151,6 @@ class BerthPlanPropertiesTest {
     assertThat(plan.apply(other, 1).map(Rejection::reason)).contains(Rejection.HELD);
     hold.apply(1);
     assertThat(plan.apply(other, 2).map(Rejection::reason)).contains("full");
-  }
-
-  @Property(tries = 20)
-  void anIndexBehavesAsATreeSetWhileItGrowsAndShrinks(@ForAll long seed) {
-    var random = new Random(seed);
-    var index = new SortedIndex<Integer>();
-    var model = new TreeSet<Integer>();
-
-    for (int step = 0; step < 12_000; step++) {
-      int key = random.nextInt(1_000);
-      boolean growing = step / 3_000 % 2 == 0;
-      assertThat(index.first(item -> item >= key)).isEqualTo(model.ceiling(key));
-      if (growing && model.add(key)) {
-        index.insert(item -> item >= key, key);
-      } else if (!growing && model.remove(key)) {
-        index.remove(item -> item >= key);
-      }
-    }
-
-    index.forEach(item -> assertThat(item).isEqualTo(model.pollFirst()));
-    assertThat(model).isEmpty();
   }
 
   /** Few names and short times, so that edits collide often. */

@@ -164,7 +164,7 @@ class BerthPlanTest {
     edit(many(calls, i -> book("c" + i, "B1", 10L * i, 10L * i + 5)));
     edit(many(calls, i -> amend("c" + i, "'cranes':['C1']")));
     int middle = 10 * (calls / 2);
-    long before = plan.visits();
+    long before = plan.calls().visits();
 
     assertThat(edit(book("new", "B1", middle + 5, middle + 8))).isEqualTo(APPLIED);
     assertThat(edit(amend("new", "'cranes':['C1']"))).isEqualTo(APPLIED);
@@ -172,7 +172,7 @@ class BerthPlanTest {
     assertThat(edit("{'op':'equip','removeCranes':['C1']}")).isEqualTo("unequipped");
     assertThat(edit(cancel("new"))).isEqualTo(APPLIED);
     assertThat(plan.hash()).isNotNull();
-    return plan.visits() - before;
+    return plan.calls().visits() - before;
   }
 
   @ParameterizedTest
