@@ -6,7 +6,6 @@ import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
-import java.lang.ref.Reference;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.NullUnmarked;
@@ -66,16 +65,14 @@ public class BerthPlanBenchmark {
 
     void open(Tape boards) {
       tape = boards;
-      List<byte[]> firstCalls = tape.firstCalls();
       long used = usedAfterFullCollection();
-      plans = new State[firstCalls.size()];
+      plans = new State[tape.boards()];
       for (int board = 0; board < plans.length; board++) {
         plans[board] = APP.create(Operations.equipment().getBytes(UTF_8));
-        apply(plans[board], firstCalls.get(board), 1);
+        apply(plans[board], tape.firstCalls(board), 1);
       }
-      long bytes = (usedAfterFullCollection() - used) / firstCalls.size();
+      long bytes = (usedAfterFullCollection() - used) / plans.length;
       System.out.printf("%d bytes a board%n", bytes);
-      Reference.reachabilityFence(firstCalls);
     }
 
     abstract void record();

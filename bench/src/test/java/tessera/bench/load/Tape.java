@@ -5,9 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 
 /**
  * Edits of the peak's shapes and shares, recorded ahead and outside the heap, so that a benchmark
@@ -44,18 +42,17 @@ final class Tape {
     Arrays.parallelPrefix(cumulativeRates, Double::sum);
   }
 
-  /** Each board's first edit. */
-  List<byte[]> firstCalls() {
-    return IntStream.range(0, quays.length)
-        .mapToObj(
-            board -> {
-              var bookings = new ArrayList<Change>();
-              while (quays[board].surplus() < 0) {
-                bookings.add(booking(quays[board]));
-              }
-              return applied(board, Change.all(bookings));
-            })
-        .toList();
+  int boards() {
+    return quays.length;
+  }
+
+  /** A board's first edit. */
+  byte[] firstCalls(int board) {
+    var bookings = new ArrayList<Change>();
+    while (quays[board].surplus() < 0) {
+      bookings.add(booking(quays[board]));
+    }
+    return applied(board, Change.all(bookings));
   }
 
   /** Of 100 edits 5 are moves, so of 105 parts 10 are held: a cancellation or a booking each. */
