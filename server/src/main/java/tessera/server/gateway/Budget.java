@@ -1,6 +1,7 @@
 package tessera.server.gateway;
 
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Memory that all connections share for one purpose. Each may always use a little, so that greedy
@@ -11,7 +12,9 @@ final class Budget {
 
   private final long maxBytesEach;
   private final long maxBytesInAll;
-  private final AtomicLong total = new AtomicLong();
+
+  /** Written for every message by every thread, and read only for connections that hold much. */
+  private final LongAdder total = new LongAdder();
 
   Budget(long maxBytesEach, long maxBytesInAll) {
     this.maxBytesEach = maxBytesEach;
@@ -19,12 +22,12 @@ final class Budget {
   }
 
   long usedBytes() {
-    return total.get();
+    return total.sum();
   }
 
   /** For a connection that holds nothing yet. */
   boolean hasRoomFor(long bytes) {
-    return bytes < GUARANTEED_BYTES || total.get() < maxBytesInAll / 2;
+    return bytes < GUARANTEED_BYTES || total.sum() < maxBytesInAll / 2;
   }
 
   Account newAccount() {
@@ -46,12 +49,12 @@ final class Budget {
 
     private boolean isUnder(long each, long inAll) {
       long bytes = used.get();
-      return bytes < GUARANTEED_BYTES || (bytes < each && total.get() < inAll);
+      return bytes < GUARANTEED_BYTES || (bytes < each && total.sum() < inAll);
     }
 
     void charge(long bytes) {
       used.addAndGet(bytes);
-      total.addAndGet(bytes);
+      total.add(bytes);
     }
 
     void release(long bytes) {

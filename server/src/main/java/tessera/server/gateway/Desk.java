@@ -6,7 +6,9 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
+import tessera.api.Event;
 import tessera.api.Reply;
 import tessera.api.Request;
 import tessera.api.Service;
@@ -26,6 +28,13 @@ final class Desk {
 
   /** Owned by the service's thread. */
   private List<Runnable> batch = new ArrayList<>();
+
+  /**
+   * Owned by the loop, for the length of a batch. An event's watchers are told one after another.
+   */
+  private @Nullable Encoded latest;
+
+  private record Encoded(Event event, byte[] json) {}
 
   Desk(ServiceThread thread, Executor loop, Shared shared) {
     this.thread = thread;
@@ -86,12 +95,22 @@ final class Desk {
         () -> {
           try {
             deliveries.forEach(Runnable::run);
+            latest = null;
           } catch (RuntimeException | Error e) {
             // Netty would log it and carry on, and the batch's other watchers would see a gap.
             Thread self = Thread.currentThread();
             self.getUncaughtExceptionHandler().uncaughtException(self, e);
           }
         });
+  }
+
+  /** On the loop. An event is encoded once for all of this loop's watchers. */
+  @SuppressWarnings("ReferenceEquality")
+  byte[] encode(Event event) {
+    if (latest == null || latest.event() != event) {
+      latest = new Encoded(event, JsonWriter.object(json -> Wire.event(json, event)));
+    }
+    return latest.json();
   }
 
   Reply overloaded(String message) {

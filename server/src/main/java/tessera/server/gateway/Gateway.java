@@ -45,7 +45,9 @@ public final class Gateway implements AutoCloseable {
     this.thread = thread;
     loops =
         new MultiThreadIoEventLoopGroup(
-            threads, new DefaultThreadFactory("gateway", true), Transport.ioHandlers());
+            threads,
+            new DefaultThreadFactory("gateway", true),
+            Transport.ioHandlers(thread::isBusy));
     ChannelFactory<ServerChannel> listeners = Transport::listener;
     ChannelFuture bind =
         new ServerBootstrap()
@@ -64,7 +66,9 @@ public final class Gateway implements AutoCloseable {
                 })
             .bind(address)
             .awaitUninterruptibly();
-    Transport.requireBound(bind, "TCP", address);
+    if (!bind.isSuccess()) {
+      throw Transport.cannotListen("TCP", address, bind.cause());
+    }
     listener = bind.channel();
     thread.execute(() -> shared.report(thread.metrics()));
   }

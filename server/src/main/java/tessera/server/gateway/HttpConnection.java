@@ -35,7 +35,6 @@ import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Supplier;
@@ -171,7 +170,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     } else if (isUpgrade(request.head)) {
       upgrade(context, request.head);
     } else {
-      var body = ByteBuffer.wrap(request.body.toByteArray());
+      byte[] body = request.body.toByteArray();
       routes.serve(request.head, body, response -> respond(context, request, response));
     }
   }

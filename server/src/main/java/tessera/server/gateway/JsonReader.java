@@ -1,25 +1,10 @@
 package tessera.server.gateway;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import io.netty.buffer.ByteBufUtil;
-import java.nio.ByteBuffer;
-import java.nio.CharBuffer;
-import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Request;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
-import tools.jackson.core.ObjectReadContext;
-import tools.jackson.core.StreamReadConstraints;
-import tools.jackson.core.TokenStreamFactory;
-import tools.jackson.core.exc.StreamConstraintsException;
-import tools.jackson.core.json.JsonFactory;
-import tools.jackson.core.util.JsonRecyclerPools;
 
 /**
  * Reads clients' JSON into {@link Message}s in one pass and without a tree. An application's part
@@ -28,57 +13,30 @@ import tools.jackson.core.util.JsonRecyclerPools;
 final class JsonReader {
   static final int MAX_DEPTH = 64;
 
-  /** So deep that the parser gives up, where {@link #MAX_DEPTH} spoils only one message. */
-  private static final int HOPELESS_DEPTH = 1 << 17;
-
-  private static final JsonFactory JSON =
-      JsonFactory.builder()
-          // Boards' ids are property names, and thousands of them would churn the symbol table.
-          .disable(TokenStreamFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
-          .recyclerPool(JsonRecyclerPools.threadLocalPool())
-          .streamReadConstraints(
-              StreamReadConstraints.builder().maxNestingDepth(HOPELESS_DEPTH).build())
-          .build();
-
-  private final CharBuffer text;
-  private final JsonParser parser;
+  private final JsonScanner json;
   private Message message = new Message();
 
-  private JsonReader(CharBuffer text) {
-    this.text = text;
-    this.parser = JSON.createParser(ObjectReadContext.empty(), text.array(), 0, text.length());
+  private JsonReader(byte[] utf8) {
+    json = new JsonScanner(utf8);
   }
 
   /** Reads an HTTP body, which is one object. */
-  static Message readBody(ByteBuffer utf8) {
+  static Message readBody(byte[] utf8) {
     List<Message> messages = new ArrayList<>();
-    read(utf8, false, messages::add);
+    new JsonReader(utf8).readAll(false, messages::add);
     messages.forEach(Message::requireSound);
     return messages.get(0);
   }
 
   /** Reads a frame: an object, or an array of them. Broken syntax ends it with a flawed message. */
-  static void readFrame(ByteBuffer utf8, Consumer<Message> messages) {
-    read(utf8, true, messages);
-  }
-
-  private static void read(ByteBuffer utf8, boolean many, Consumer<Message> messages) {
-    CharBuffer text;
-    try {
-      text = UTF_8.newDecoder().decode(utf8);
-    } catch (CharacterCodingException e) {
-      var flawed = new Message();
-      flawed.flaw(Denial.malformed("JSON must be encoded in UTF-8"));
-      messages.accept(flawed);
-      return;
-    }
-    new JsonReader(text).readAll(many, messages);
+  static void readFrame(byte[] utf8, Consumer<Message> messages) {
+    new JsonReader(utf8).readAll(true, messages);
   }
 
   private void readAll(boolean many, Consumer<Message> messages) {
-    try (parser) {
-      if (parser.nextToken() == JsonToken.START_ARRAY && many) {
-        while (parser.nextToken() != JsonToken.END_ARRAY) {
+    try {
+      if (many && json.peek() == '[') {
+        for (boolean more = json.enter(); more; more = json.hasMore(']')) {
           readMessage();
           messages.accept(message);
           message = new Message();
@@ -90,17 +48,14 @@ final class JsonReader {
         readMessage();
         expectEnd();
       }
-    } catch (StreamConstraintsException e) {
-      flaw("the JSON is nested too deeply, or has too long a name or number");
-    } catch (JacksonException e) {
-      String what = e.getOriginalMessage().split(" \\(start marker|\n", 2)[0];
-      flaw("this is not JSON, near character " + offset() + ": " + what);
+    } catch (Denial brokenSyntax) {
+      message.flaw(brokenSyntax);
     }
     messages.accept(message);
   }
 
   private boolean expectEnd() {
-    boolean atEnd = parser.nextToken() == null;
+    boolean atEnd = json.peek() == JsonScanner.END;
     if (!atEnd) {
       flaw("send one JSON value, with nothing after it");
     }
@@ -108,19 +63,24 @@ final class JsonReader {
   }
 
   private void readMessage() {
-    if (parser.currentToken() != JsonToken.START_OBJECT) {
+    if (json.peek() != '{') {
+      if (json.peek() != JsonScanner.END) {
+        skip();
+      }
       flaw("a request must be a JSON object");
-      skip();
       return;
     }
-    int start = offset() - 1;
-    for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+    int start = json.offset();
+    for (boolean more = json.enter(); more; more = json.hasMore('}')) {
+      String name = json.name();
       // Elsewhere null means "left out", but it is a document like any other.
-      if (parser.nextToken() != JsonToken.VALUE_NULL || name.equals("init")) {
+      if (json.peek() == 'n' && !name.equals("init")) {
+        skip();
+      } else {
         readField(name);
       }
     }
-    message.bytes = ByteBufUtil.utf8Bytes(text, start, offset());
+    message.bytes = json.offset() - start;
     if (message.bytes > Message.MAX_BYTES) {
       message.flaw(Denial.tooLarge());
     }
@@ -148,7 +108,7 @@ final class JsonReader {
       case "servers" -> message.servers = strings(name, "an array of names");
       case "init" -> message.initJson = raw();
       case "boards" -> {
-        if (parser.currentToken() == JsonToken.START_OBJECT) {
+        if (json.peek() == '{') {
           message.parts = parts();
         } else {
           message.boards = strings(name, "an object (to edit) or an array of ids (to read)");
@@ -160,46 +120,48 @@ final class JsonReader {
 
   private List<Request.Part> parts() {
     List<Request.Part> parts = new ArrayList<>(1);
-    for (String board = parser.nextName(); board != null; board = parser.nextName()) {
-      if (parser.nextToken() != JsonToken.START_ARRAY) {
+    for (boolean more = json.enter(); more; more = json.hasMore('}')) {
+      String board = json.name();
+      boolean isArray = json.peek() == '[';
+      parts.add(new Request.Part(board, raw()));
+      if (!isArray) {
         flaw("the operations for " + Denial.quote(board) + " must be an array");
       }
-      parts.add(new Request.Part(board, raw()));
     }
     return parts;
   }
 
   private @Nullable String string(String name) {
-    return expect(parser.currentToken() == JsonToken.VALUE_STRING, name, "a string")
-        ? parser.getString()
-        : null;
+    return expect(json.peek() == '"', name, "a string") ? json.string() : null;
   }
 
   private @Nullable String number(String name) {
-    return expect(parser.currentToken().isNumeric(), name, "a number") ? parser.getString() : null;
+    return expect(json.isAtNumber(), name, "a number") ? json.number() : null;
   }
 
   private boolean flag(String name) {
-    return expect(parser.currentToken().isBoolean(), name, "true or false")
-        && parser.getBooleanValue();
+    int first = json.peek();
+    if (expect(first == 't' || first == 'f', name, "true or false")) {
+      skip();
+    }
+    return first == 't';
   }
 
   private long count(String name) {
-    boolean isCount =
-        parser.currentToken() == JsonToken.VALUE_NUMBER_INT
-            && parser.getNumberType() != JsonParser.NumberType.BIG_INTEGER
-            && parser.getLongValue() >= 0;
-    return expect(isCount, name, "a whole number, 0 or more")
-        ? parser.getLongValue()
-        : Message.ABSENT;
+    String kind = "a whole number, 0 or more";
+    long count = expect(json.isAtNumber(), name, kind) ? json.count() : Message.ABSENT;
+    if (count < 0) {
+      mistyped(name, kind);
+    }
+    return count;
   }
 
   private List<String> strings(String name, String kind) {
     List<String> strings = new ArrayList<>();
-    if (expect(parser.currentToken() == JsonToken.START_ARRAY, name, kind)) {
-      while (parser.nextToken() != JsonToken.END_ARRAY) {
-        if (expect(parser.currentToken() == JsonToken.VALUE_STRING, name, kind)) {
-          strings.add(parser.getString());
+    if (expect(json.peek() == '[', name, kind)) {
+      for (boolean more = json.enter(); more; more = json.hasMore(']')) {
+        if (expect(json.peek() == '"', name, kind)) {
+          strings.add(json.string());
         }
       }
     }
@@ -208,51 +170,27 @@ final class JsonReader {
 
   private boolean expect(boolean holds, String name, String kind) {
     if (!holds) {
-      flaw("\"" + name + "\" must be " + kind);
       skip();
+      mistyped(name, kind);
     }
     return holds;
   }
 
-  /** The current value's own text, less the white space between its tokens. */
   private byte[] raw() {
-    int start = (int) parser.currentTokenLocation().getCharOffset();
+    json.peek();
+    int start = json.offset();
     skip();
-    parser.finishToken();
-    int end = offset();
-    char[] chars = text.array();
-    var compact = new StringBuilder(end - start);
-    boolean quoted = false;
-    for (int i = start; i < end; i++) {
-      char c = chars[i];
-      if (quoted || c > ' ') {
-        compact.append(c);
-      }
-      if (c == '\\') {
-        compact.append(chars[++i]);
-      } else if (c == '"') {
-        quoted = !quoted;
-      }
-    }
-    return compact.toString().getBytes(UTF_8);
+    return json.compactSince(start);
   }
 
   private void skip() {
-    int depth = 0;
-    for (JsonToken token = parser.currentToken(); token != null; token = parser.nextToken()) {
-      if (token.isStructStart() && ++depth == MAX_DEPTH + 1) {
-        flaw("the JSON is nested too deeply: at most " + MAX_DEPTH + " levels");
-      } else if (token.isStructEnd()) {
-        depth--;
-      }
-      if (depth == 0) {
-        return;
-      }
+    if (json.skipValue() > MAX_DEPTH) {
+      flaw("the JSON is nested too deeply: at most " + MAX_DEPTH + " levels");
     }
   }
 
-  private int offset() {
-    return (int) parser.currentLocation().getCharOffset();
+  private void mistyped(String name, String kind) {
+    flaw("\"" + name + "\" must be " + kind);
   }
 
   private void flaw(String advice) {

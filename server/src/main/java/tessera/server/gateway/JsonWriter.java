@@ -3,22 +3,31 @@ package tessera.server.gateway;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import tessera.base.ServerId;
 import tools.jackson.core.io.JsonStringEncoder;
 
 /**
- * Writes JSON straight into a socket's buffer. Unlike Jackson's generator it takes a board's state
- * and an edit's operations as the UTF-8 that they already are.
+ * Writes JSON as UTF-8. Unlike Jackson's generator it takes a board's state and an edit's
+ * operations as the bytes that they already are.
  */
 final class JsonWriter {
-  private final ByteBuf out;
+  private static final int INITIAL_BYTES = 512;
+
+  private byte[] out = new byte[INITIAL_BYTES];
+  private int size;
   private boolean needsComma;
 
-  JsonWriter(ByteBuf out) {
-    this.out = out;
+  private JsonWriter() {}
+
+  /** One object, with the fields that {@code fields} writes. */
+  static byte[] object(Consumer<JsonWriter> fields) {
+    var json = new JsonWriter();
+    fields.accept(json.beginObject());
+    json.endObject();
+    return Arrays.copyOf(json.out, json.size);
   }
 
   JsonWriter beginObject() {
@@ -39,7 +48,7 @@ final class JsonWriter {
 
   JsonWriter name(String name) {
     string(name);
-    out.writeByte(':');
+    put(':');
     needsComma = false;
     return this;
   }
@@ -60,58 +69,77 @@ final class JsonWriter {
 
   JsonWriter rawField(String name, byte[] json) {
     name(name).beforeValue();
-    out.writeBytes(json);
+    put(json);
     return this;
   }
 
   /** A value that is already JSON, in ASCII. */
   JsonWriter literal(String json) {
     beforeValue();
-    out.writeCharSequence(json, US_ASCII);
+    put(json.getBytes(US_ASCII));
     return this;
   }
 
   JsonWriter string(String text) {
     beforeValue();
-    out.writeByte('"');
-    ByteBufUtil.writeUtf8(out, needsEscapes(text) ? escaped(text) : text);
-    out.writeByte('"');
+    put('"');
+    if (!putIfPlain(text)) {
+      var escaped = new StringBuilder();
+      JsonStringEncoder.getInstance().quoteAsString(text, escaped);
+      put(escaped.toString().getBytes(UTF_8));
+    }
+    put('"');
     return this;
   }
 
-  private static boolean needsEscapes(String text) {
-    for (int i = 0; i < text.length(); i++) {
+  /** Nearly every string is ASCII that needs no escapes. */
+  private boolean putIfPlain(String text) {
+    int length = text.length();
+    makeRoom(length);
+    for (int i = 0; i < length; i++) {
       char c = text.charAt(i);
-      if (c < ' ' || c == '"' || c == '\\' || Character.isSurrogate(c)) {
-        return true;
+      if (c < ' ' || c > '~' || c == '"' || c == '\\') {
+        return false;
       }
+      out[size + i] = (byte) c;
     }
-    return false;
+    size += length;
+    return true;
   }
 
-  private static CharSequence escaped(String text) {
-    // The round trip replaces half a surrogate pair, with which Netty would swallow what follows.
-    var escaped = new StringBuilder();
-    JsonStringEncoder.getInstance().quoteAsString(new String(text.getBytes(UTF_8), UTF_8), escaped);
-    return escaped;
+  private void put(char ascii) {
+    makeRoom(1);
+    out[size++] = (byte) ascii;
+  }
+
+  private void put(byte[] bytes) {
+    makeRoom(bytes.length);
+    System.arraycopy(bytes, 0, out, size, bytes.length);
+    size += bytes.length;
+  }
+
+  private void makeRoom(int bytes) {
+    if (bytes > out.length - size) {
+      out = Arrays.copyOf(out, Math.max(size + bytes + INITIAL_BYTES, size + size / 2));
+    }
   }
 
   private JsonWriter open(char bracket) {
     beforeValue();
-    out.writeByte(bracket);
+    put(bracket);
     needsComma = false;
     return this;
   }
 
   private JsonWriter close(char bracket) {
-    out.writeByte(bracket);
+    put(bracket);
     needsComma = true;
     return this;
   }
 
   private void beforeValue() {
     if (needsComma) {
-      out.writeByte(',');
+      put(',');
     }
     needsComma = true;
   }

@@ -6,9 +6,19 @@ import java.util.regex.Pattern;
 public final class Names {
   public static final Pattern PATTERN = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
 
+  private static final int MAX_CHARS = 64;
+
   private Names() {}
 
+  /** As {@link #PATTERN} says, which would be too slow for every edit. */
   public static boolean isValid(String name) {
-    return PATTERN.matcher(name).matches();
+    for (int i = 0; i < name.length(); i++) {
+      char c = name.charAt(i);
+      boolean alphanumeric = c < 0x80 && Character.isLetterOrDigit(c);
+      if (!alphanumeric && (i == 0 || (c != '.' && c != '_' && c != '-'))) {
+        return false;
+      }
+    }
+    return !name.isEmpty() && name.length() <= MAX_CHARS;
   }
 }

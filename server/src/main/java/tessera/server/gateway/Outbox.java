@@ -2,39 +2,51 @@ package tessera.server.gateway;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
-import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 
 /**
  * What a WebSocket has yet to send. Messages that are added together leave as one frame and one
- * system call. They are encoded only when the socket has room, so the backlog of a slow watcher
- * shares its events with every other watcher's.
+ * system call, which costs far more than everything else that is done for them. They are copied
+ * only when the socket has room, so a slow watcher's backlog shares its events with the others'.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 final class Outbox {
   /** A frame takes no more messages beyond this. One message may be any size. */
   private static final int FRAME_BYTES = 64 << 10;
 
+  private static final int FINAL_TEXT_FRAME = 0x81;
+  private static final int MAX_HEADER_BYTES = 10;
+
+  /** How long an event may wait for company on a busy server. */
+  private static final int PATIENCE_MILLIS = Integer.getInteger("x.patience", 4);
+
   /** How long a client has to come back and read why it was closed. */
   private static final int LINGER_SECONDS = 120;
 
-  private record Letter(long bytes, Consumer<JsonWriter> fields) {}
+  private record Letter(long charge, byte[] json) {}
 
   private final Channel channel;
+  private final ChannelHandlerContext nearestToSocket;
   private final Budget.Account account;
   private final Queue<Letter> letters = new ArrayDeque<>();
-  private boolean flushScheduled;
+
+  /** For what the channel has taken, and may still hold. */
+  private long writtenCharge;
+
+  private boolean flushingSoon;
+  private boolean flushingLater;
   private boolean closed;
 
   Outbox(Channel channel, Budget.Account account) {
     this.channel = channel;
+    this.nearestToSocket = channel.pipeline().firstContext();
     this.account = account;
   }
 
@@ -42,56 +54,80 @@ final class Outbox {
     return closed;
   }
 
-  /** Takes a message whose {@code bytes} the account was charged, and releases them when sent. */
-  void add(long bytes, Consumer<JsonWriter> fields) {
+  /** Takes a message for which the account was charged, and releases that when it is sent. */
+  void add(long charge, byte[] json) {
     if (closed) {
-      account.release(bytes);
-      return;
+      account.release(charge);
+    } else {
+      letters.add(new Letter(charge, json));
     }
-    letters.add(new Letter(bytes, fields));
-    flushSoon();
   }
 
   /** After the task in hand, which may have more to add. */
   void flushSoon() {
-    if (!flushScheduled) {
-      flushScheduled = true;
+    if (!flushingSoon) {
+      flushingSoon = true;
       channel.eventLoop().execute(this::flush);
     }
   }
 
-  private void flush() {
-    flushScheduled = false;
-    while (!letters.isEmpty() && channel.isWritable()) {
-      writeFrame();
+  /** Within a few milliseconds, or with whatever is flushed before then. */
+  void flushLater() {
+    if (!flushingSoon && !flushingLater) {
+      flushingLater = true;
+      channel.eventLoop().schedule(this::onPatienceEnded, PATIENCE_MILLIS, TimeUnit.MILLISECONDS);
     }
-    channel.flush();
   }
 
-  private void writeFrame() {
+  private void onPatienceEnded() {
+    flushingLater = false;
+    flush();
+  }
+
+  private void flush() {
+    flushingSoon = false;
+    while (!letters.isEmpty() && channel.isWritable()) {
+      nearestToSocket.writeAndFlush(nextFrame(), channel.voidPromise());
+    }
+    // A channel that is writable holds next to nothing. When it becomes so, we are flushed again.
+    if (writtenCharge > 0 && channel.isWritable()) {
+      account.release(writtenCharge);
+      writtenCharge = 0;
+    }
+  }
+
+  private ByteBuf nextFrame() {
     int count = 0;
-    long bytes = 0;
+    int bytes = 0;
     for (Letter letter : letters) {
-      if (count > 0 && bytes + letter.bytes() > FRAME_BYTES) {
+      if (count > 0 && bytes + letter.json().length > FRAME_BYTES) {
         break;
       }
       count++;
-      bytes += letter.bytes();
+      bytes += letter.json().length;
     }
-    ByteBuf frame = channel.alloc().buffer((int) bytes);
-    var json = new JsonWriter(frame);
-    if (count > 1) {
-      json.beginArray();
-    }
+    boolean isArray = count > 1;
+    ByteBuf frame = emptyFrame(isArray ? bytes + count + 1 : bytes);
     for (int i = 0; i < count; i++) {
-      letters.remove().fields().accept(json.beginObject());
-      json.endObject();
+      if (isArray) {
+        frame.writeByte(i == 0 ? '[' : ',');
+      }
+      Letter letter = letters.remove();
+      frame.writeBytes(letter.json());
+      writtenCharge += letter.charge();
     }
-    if (count > 1) {
-      json.endArray();
+    return isArray ? frame.writeByte(']') : frame;
+  }
+
+  /** RFC 6455, section 5.2. Netty's encoder would take a second buffer, and copy into it. */
+  private ByteBuf emptyFrame(int bytes) {
+    ByteBuf frame = channel.alloc().ioBuffer(MAX_HEADER_BYTES + bytes).writeByte(FINAL_TEXT_FRAME);
+    if (bytes < 126) {
+      return frame.writeByte(bytes);
     }
-    long sent = bytes;
-    channel.write(new TextWebSocketFrame(frame)).addListener(done -> account.release(sent));
+    return bytes <= 0xffff
+        ? frame.writeByte(126).writeShort(bytes)
+        : frame.writeByte(127).writeLong(bytes);
   }
 
   /** Sends what the socket has room for, then the reason, and nothing more. */
@@ -100,7 +136,7 @@ final class Outbox {
       return;
     }
     flush();
-    discard();
+    dropLetters();
     // Only our half: closing both with requests unread would reset the connection, and could take
     // the reason with it.
     channel
@@ -111,9 +147,16 @@ final class Outbox {
     channel.closeFuture().addListener(done -> linger.cancel(false));
   }
 
+  /** The channel has closed. */
   void discard() {
+    dropLetters();
+    account.release(writtenCharge);
+    writtenCharge = 0;
+  }
+
+  private void dropLetters() {
     closed = true;
-    letters.forEach(letter -> account.release(letter.bytes()));
+    letters.forEach(letter -> account.release(letter.charge()));
     letters.clear();
   }
 }

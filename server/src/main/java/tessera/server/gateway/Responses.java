@@ -42,10 +42,8 @@ final class Responses {
   }
 
   private static FullHttpResponse json(HttpResponseStatus status, Consumer<JsonWriter> fields) {
-    ByteBuf body = ByteBufAllocator.DEFAULT.buffer();
-    var json = new JsonWriter(body);
-    fields.accept(json.beginObject());
-    json.endObject();
+    byte[] json = JsonWriter.object(fields);
+    ByteBuf body = ByteBufAllocator.DEFAULT.buffer(json.length + 1).writeBytes(json);
     return response(status, "application/json", body.writeByte('\n'));
   }
 

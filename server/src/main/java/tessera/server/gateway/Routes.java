@@ -11,7 +11,6 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.QueryStringDecoder;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -86,7 +85,7 @@ final class Routes {
   }
 
   /** Tells {@code respond} exactly once, perhaps before it returns. */
-  void serve(HttpRequest head, ByteBuffer body, Consumer<FullHttpResponse> respond) {
+  void serve(HttpRequest head, byte[] body, Consumer<FullHttpResponse> respond) {
     try {
       route(head, body, respond);
     } catch (Denial denial) {
@@ -94,7 +93,7 @@ final class Routes {
     }
   }
 
-  private void route(HttpRequest head, ByteBuffer body, Consumer<FullHttpResponse> respond) {
+  private void route(HttpRequest head, byte[] body, Consumer<FullHttpResponse> respond) {
     var uri = new QueryStringDecoder(head.uri());
     String path;
     Map<String, List<String>> query;
@@ -147,14 +146,14 @@ final class Routes {
     private final HttpRequest head;
     private final @Nullable String board;
     private final Map<String, List<String>> query;
-    private final ByteBuffer body;
+    private final byte[] body;
     private final Consumer<FullHttpResponse> respond;
 
     Exchange(
         HttpRequest head,
         @Nullable String board,
         Map<String, List<String>> query,
-        ByteBuffer body,
+        byte[] body,
         Consumer<FullHttpResponse> respond) {
       this.head = head;
       this.board = board;

@@ -3,6 +3,7 @@ package tessera.server.gateway;
 import io.netty.channel.Channel;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Event;
@@ -60,7 +61,8 @@ final class Sender {
   private void send(Consumer<JsonWriter> fields) {
     if (unsent.hasRoom()) {
       unsent.charge(Wire.ENVELOPE_BYTES);
-      outbox.add(Wire.ENVELOPE_BYTES, fields);
+      outbox.add(Wire.ENVELOPE_BYTES, JsonWriter.object(fields));
+      outbox.flushSoon();
     } else {
       tooSlow();
     }
@@ -69,32 +71,49 @@ final class Sender {
   void postAnswer(String ref, Reply reply) {
     Reply sent =
         reply.answer() instanceof Answer.Found && !hasRoomForBoard() ? backlogged() : reply;
-    post(Wire.bytes(sent.answer()), () -> true, json -> Wire.reply(head(json, ref), sent));
+    long charge = Wire.bytes(sent.answer());
+    if (tryCharge(charge)) {
+      desk.post(
+          () -> {
+            outbox.add(charge, JsonWriter.object(json -> Wire.reply(head(json, ref), sent)));
+            outbox.flushSoon();
+          });
+    }
   }
 
-  /** The loop asks {@code wanted} when the event gets there. */
   void postEvent(Event event, BooleanSupplier wanted) {
-    post(Wire.bytes(event), wanted, json -> Wire.event(json, event));
+    post(Wire.bytes(event), wanted, () -> desk.encode(event));
   }
 
-  void post(long bytes, BooleanSupplier wanted, Consumer<JsonWriter> fields) {
-    if (overflowed) {
+  /** For what nobody is waiting for. The loop asks {@code wanted} when it gets there. */
+  void post(long charge, BooleanSupplier wanted, Supplier<byte[]> json) {
+    if (tryCharge(charge)) {
+      desk.post(() -> deliver(charge, wanted, json));
+    }
+  }
+
+  private void deliver(long charge, BooleanSupplier wanted, Supplier<byte[]> json) {
+    if (!wanted.getAsBoolean()) {
+      unsent.release(charge);
       return;
     }
-    if (!unsent.hasRoom()) {
+    outbox.add(charge, json.get());
+    if (desk.thread().isBusy()) {
+      outbox.flushLater();
+    } else {
+      outbox.flushSoon();
+    }
+  }
+
+  private boolean tryCharge(long charge) {
+    if (!overflowed && !unsent.hasRoom()) {
       overflowed = true;
       desk.post(this::tooSlow);
-      return;
     }
-    unsent.charge(bytes);
-    desk.post(
-        () -> {
-          if (wanted.getAsBoolean()) {
-            outbox.add(bytes, fields);
-          } else {
-            unsent.release(bytes);
-          }
-        });
+    if (!overflowed) {
+      unsent.charge(charge);
+    }
+    return !overflowed;
   }
 
   private void tooSlow() {

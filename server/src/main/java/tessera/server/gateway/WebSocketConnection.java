@@ -1,5 +1,6 @@
 package tessera.server.gateway;
 
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -64,7 +65,7 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
   @Override
   protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
     if (frame instanceof TextWebSocketFrame) {
-      JsonReader.readFrame(frame.content().nioBuffer(), this::onMessage);
+      JsonReader.readFrame(ByteBufUtil.getBytes(frame.content()), this::onMessage);
     } else if (frame instanceof PingWebSocketFrame && channel.isWritable()) {
       channel.writeAndFlush(new PongWebSocketFrame(frame.content().retain()));
     } else if (frame instanceof CloseWebSocketFrame) {

@@ -2,13 +2,13 @@ package tessera.server.runtime;
 
 import static java.util.Objects.requireNonNull;
 
-import io.netty.channel.ManualIoEventLoop;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jctools.queues.MpscArrayQueue;
 import org.jspecify.annotations.Nullable;
@@ -18,12 +18,13 @@ import tessera.node.Node;
 import tessera.runtime.Network;
 
 /**
- * The one thread that owns a {@link Node}, and is also its socket's event loop, so that a datagram
- * is never handed from thread to thread.
+ * The one thread that owns a {@link Node}. It reads the peers' socket itself, so that an arriving
+ * datagram is never handed from thread to thread.
  *
  * <p>It works in turns: tell the time, feed in what has arrived, let the node finish, and send.
- * Nothing waits to fill a batch. Under load a turn takes longer, so more arrives for the next one,
- * and batches grow by themselves. With nothing to do it sleeps until the node's next timer.
+ * With nothing to do it sleeps until something arrives or the node's next timer is due. Under load
+ * it keeps to a {@link Beat} instead, and beyond that turns get longer and batches grow by
+ * themselves.
  */
 public final class ProtocolThread implements ServiceThread {
   private static final int MAX_WAITING_CALLS = 1 << 15;
@@ -33,6 +34,7 @@ public final class ProtocolThread implements ServiceThread {
 
   private static final long MAX_CALL_NANOS_PER_TURN = TimeUnit.MILLISECONDS.toNanos(5);
   private static final int MAX_TASKS_PER_TURN = 4096;
+  private static final int MAX_DATAGRAMS_PER_TURN = 256;
   private static final int MAX_DATAGRAMS_AFTER_PAUSE = 1 << 14;
   private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long MAX_SLEEP_NANOS = TimeUnit.MINUTES.toNanos(1);
@@ -40,21 +42,16 @@ public final class ProtocolThread implements ServiceThread {
   private final Queue<Consumer<Service>> calls = new MpscArrayQueue<>(MAX_WAITING_CALLS);
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final List<Runnable> afterTurn = new ArrayList<>();
-  private final ManualIoEventLoop loop;
+  private final Traffic traffic = new Traffic();
+  private final Beat beat = new Beat();
+  private final AtomicBoolean asleep = new AtomicBoolean();
   private final UdpSocket socket;
   private volatile @Nullable Metrics metrics;
 
   /** Binds the peers' socket, and makes the calling thread the protocol's. */
   public ProtocolThread(InetSocketAddress address) {
     Thread.currentThread().setName("protocol");
-    loop =
-        new ManualIoEventLoop(Thread.currentThread(), Transport.ioHandlers()) {
-          @Override
-          protected boolean canBlock() {
-            return calls.isEmpty() && tasks.isEmpty();
-          }
-        };
-    socket = new UdpSocket(address, loop, this::execute);
+    socket = new UdpSocket(address, this::execute);
   }
 
   public Network network() {
@@ -70,40 +67,30 @@ public final class ProtocolThread implements ServiceThread {
     while (true) {
       long lastTurnNanos = nanos;
       nanos = System.nanoTime() - startNanos;
-      if (nanos - lastTurnNanos > PAUSE_NANOS) {
-        emptySocket();
-      }
-      long sleepNanos = turn(node, nanos) - (System.nanoTime() - startNanos);
-      if (sleepNanos > 0) {
-        loop.run(Math.min(sleepNanos, MAX_SLEEP_NANOS));
+      // The process may have been stopped since it last read the socket. Its timers would then find
+      // every peer silent, though their heartbeats are waiting in the kernel.
+      boolean paused = nanos - lastTurnNanos > PAUSE_NANOS;
+      long dueNanos =
+          turn(node, nanos, paused ? MAX_DATAGRAMS_AFTER_PAUSE : MAX_DATAGRAMS_PER_TURN);
+      if (traffic.isHeavy()) {
+        beat.await();
       } else {
-        loop.runNow();
+        sleep(dueNanos - (System.nanoTime() - startNanos));
       }
     }
   }
 
-  /**
-   * The process may have been stopped after it last read the socket. Its timers would then find
-   * every peer silent, though their heartbeats are waiting in the kernel.
-   */
-  private void emptySocket() {
-    int before;
-    do {
-      before = socket.arrived();
-      loop.runNow();
-    } while (socket.arrived() > before && socket.arrived() < MAX_DATAGRAMS_AFTER_PAUSE);
-  }
-
   /** Returns when the next turn is due. */
-  private long turn(Node node, long nanos) {
+  private long turn(Node node, long nanos, int maxDatagrams) {
     node.advance(nanos, System.currentTimeMillis());
-    socket.drainTo(node::onDatagram);
+    int datagrams = socket.receive(maxDatagrams, node::onDatagram);
     runTasks();
-    runCalls(node.service());
+    int requests = runCalls(node.service());
     long dueNanos = node.endTurn();
     socket.flush();
     afterTurn.forEach(Runnable::run);
     afterTurn.clear();
+    traffic.count(datagrams + requests, nanos);
     return dueNanos;
   }
 
@@ -114,15 +101,38 @@ public final class ProtocolThread implements ServiceThread {
     }
   }
 
-  private void runCalls(Service service) {
+  private int runCalls(Service service) {
     long endNanos = System.nanoTime() + MAX_CALL_NANOS_PER_TURN;
+    int count = 0;
     Consumer<Service> call;
-    for (int i = 0; i < MAX_CALLS_PER_TURN && (call = calls.poll()) != null; i++) {
+    while (count < MAX_CALLS_PER_TURN && (call = calls.poll()) != null) {
       call.accept(service);
+      count++;
       if (System.nanoTime() - endNanos > 0) {
-        return;
+        break;
       }
     }
+    return count;
+  }
+
+  /** Says so before it looks at the queues, so whoever adds to one after that will wake it. */
+  private void sleep(long nanos) {
+    asleep.set(true);
+    if (nanos > 0 && calls.isEmpty() && tasks.isEmpty()) {
+      socket.await(Math.min(nanos, MAX_SLEEP_NANOS));
+    }
+    asleep.set(false);
+  }
+
+  private void wake() {
+    if (asleep.get() && asleep.getAndSet(false)) {
+      socket.wake();
+    }
+  }
+
+  @Override
+  public boolean isBusy() {
+    return traffic.isHeavy();
   }
 
   @Override
@@ -133,14 +143,14 @@ public final class ProtocolThread implements ServiceThread {
   @Override
   public boolean offer(Consumer<Service> call) {
     boolean taken = calls.offer(call);
-    loop.wakeup();
+    wake();
     return taken;
   }
 
   @Override
   public void execute(Runnable task) {
     tasks.add(task);
-    loop.wakeup();
+    wake();
   }
 
   @Override

@@ -9,6 +9,9 @@ public interface ServiceThread {
   /** False while the server is still reading its log. */
   boolean hasStarted();
 
+  /** Whether so much is arriving that it pays to let work gather for a moment. From any thread. */
+  boolean isBusy();
+
   /** Runs a client's call in a coming turn, or returns false if too many are waiting. */
   boolean offer(Consumer<Service> call);
 

@@ -44,6 +44,7 @@ final class FakeServer implements Service, ServiceThread, AutoCloseable {
   volatile long lastTimeoutMillis;
   volatile boolean started = true;
   volatile boolean full;
+  volatile boolean busy;
   volatile long queueMillis;
   volatile boolean ready = true;
 
@@ -166,6 +167,11 @@ final class FakeServer implements Service, ServiceThread, AutoCloseable {
   @Override
   public boolean hasStarted() {
     return started;
+  }
+
+  @Override
+  public boolean isBusy() {
+    return busy;
   }
 
   @Override
