@@ -184,9 +184,8 @@ final class JsonReader {
   }
 
   private void skip() {
-    if (json.skipValue() > MAX_DEPTH) {
-      flaw("the JSON is nested too deeply: at most " + MAX_DEPTH + " levels");
-    }
+    json.skipValue(
+        MAX_DEPTH, () -> flaw("the JSON is nested too deeply: at most " + MAX_DEPTH + " levels"));
   }
 
   private void mistyped(String name, String kind) {

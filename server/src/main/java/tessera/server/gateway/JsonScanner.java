@@ -101,16 +101,17 @@ final class JsonScanner {
     return signed && count > 0 ? -1 : count;
   }
 
-  /** Steps over a value, and gives how deeply it nests. Without recursion, so any depth is safe. */
-  int skipValue() {
+  /** Steps over a value. Without recursion, so that it can go on past {@code maxDepth}. */
+  void skipValue(int maxDepth, Runnable onTooDeep) {
     var isObject = new BitSet();
     int depth = 0;
-    int deepest = 0;
     while (true) {
       int first = peek();
       boolean entered = false;
       if (first == '{' || first == '[') {
-        deepest = Math.max(deepest, depth + 1);
+        if (depth == maxDepth) {
+          onTooDeep.run();
+        }
         entered = enter();
       } else {
         skipScalar(first);
@@ -123,7 +124,7 @@ final class JsonScanner {
         }
       }
       if (depth == 0) {
-        return deepest;
+        return;
       } else if (isObject.get(depth)) {
         skipName();
       }
