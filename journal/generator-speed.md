@@ -39,6 +39,8 @@ used 8.0 and 7.9 s of CPU, and then 6.7 and 6.9, so ZGC stays. We never got a cl
 against the new: at 25,000/s both filled their thread, while the machine was noisy.
 
 **Not shown.** The whole peak with little lateness, or anything above it. With the machine full, eight
-threads kept up 150,000/s for a while on about 4.5 cores, but 80 to 500 ms late at p99. That is why a report now
-says how long the generator's threads were starved of a core. At 32 µs, 500,000/s would take 16 cores:
+threads and the sink got through about 140,000/s, twice: on 4.5 and 5.7 cores, and 435 and 665 ms late at p99.
+Both runs ended early, when the sink stalled and applied resends again. A report now says how long the
+generator's threads were starved of a core: a third of the time, in the second run.
+At 32 µs, 500,000/s would take 16 cores:
 that needs a second load machine, or fewer connections.
