@@ -37,6 +37,10 @@ final class Arena {
     return offsets[slot] + HEADER_BYTES;
   }
 
+  int prefetch() {
+    return Prefetch.of(offsets, slotCount) + Prefetch.of(bytes, top);
+  }
+
   /** Those in use, as their blocks lie in memory. */
   int[] slots() {
     IntStream.Builder inUse = IntStream.builder();

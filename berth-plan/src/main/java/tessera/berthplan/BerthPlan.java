@@ -9,22 +9,32 @@ import tessera.app.Rejection;
 import tessera.app.State;
 import tessera.app.StateHash;
 
-/** A lawful plan, with its indexes, its hash and its size. Only a {@link Draft} changes it. */
+/**
+ * A lawful plan, with its indexes, its hash and its size. A {@link Draft} changes it, or a {@link
+ * Shortcut}.
+ */
 final class BerthPlan implements State {
   private final Calls calls = new Calls();
   private final Equipment berths = new Equipment(Kind.BERTH, calls);
   private final Equipment cranes = new Equipment(Kind.CRANE, calls);
   private int jsonBytes = PlanJson.EMPTY_BYTES;
 
+  @SuppressWarnings("UnusedVariable") // See Prefetch.
+  private int prefetched;
+
   /** Null while there are none, so that they die young and cost other edits nothing. */
   private @Nullable Holds holds;
 
   @Override
   public Optional<Rejection> apply(byte[] opsJson, long seq) {
+    prefetch();
     return apply(Parser.ops(opsJson), seq);
   }
 
   Optional<Rejection> apply(List<Op> ops, long seq) {
+    if (holds == null && takeShortcut(ops, seq)) {
+      return Optional.empty();
+    }
     var draft = new Draft(this);
     Optional<Rejection> rejection = judge(ops, seq, draft);
     if (rejection.isEmpty()) {
@@ -35,6 +45,7 @@ final class BerthPlan implements State {
 
   @Override
   public HoldAttempt hold(byte[] opsJson) {
+    prefetch();
     // The operations point into the array, and outlive this call.
     List<Op> ops = Parser.ops(opsJson.clone());
     var draft = new Draft(this);
@@ -47,6 +58,14 @@ final class BerthPlan implements State {
       holds = new Holds();
     }
     return new HeldPart(ops, Footprint.of(ops, draft), holds);
+  }
+
+  private void prefetch() {
+    prefetched = calls.prefetch() + berths.prefetch() + cranes.prefetch();
+  }
+
+  private boolean takeShortcut(List<Op> ops, long seq) {
+    return ops.size() == 1 && ops.get(0) instanceof Op.OnCall op && Shortcut.apply(this, op, seq);
   }
 
   private Optional<Rejection> judge(List<Op> ops, long seq, Draft draft) {
@@ -85,6 +104,16 @@ final class BerthPlan implements State {
     jsonBytes += bytes;
   }
 
+  void release(int slot, Call before, @Nullable Call after) {
+    berths.release(slot, before, after);
+    cranes.release(slot, before, after);
+  }
+
+  void occupy(int slot, @Nullable Call before, Call after) {
+    berths.hold(slot, before, after);
+    cranes.hold(slot, before, after);
+  }
+
   private final class HeldPart implements Hold {
     private final List<Op> ops;
     private final Footprint footprint;
@@ -100,6 +129,9 @@ final class BerthPlan implements State {
     @Override
     public void apply(long seq) {
       release();
+      if (takeShortcut(ops, seq)) {
+        return;
+      }
       var draft = new Draft(BerthPlan.this);
       Optional<Rejection> rejection = draft.judge(ops, seq);
       if (rejection.isPresent()) {

@@ -33,7 +33,7 @@ public final class BerthPlanApp implements App {
     Parser.ops(opsJson);
   }
 
-  /** Call by call, which spares a draft from keeping timelines of its own. */
+  /** Call by call, each by the {@link Shortcut}. */
   private static State build(Parser.Contents contents) {
     var plan = new BerthPlan();
     plan.calls().reserveFor(contents.calls());

@@ -34,8 +34,13 @@ record Call(
     return bytes;
   }
 
-  /** The names of what it holds of one kind. */
-  List<Text> needs(Kind kind) {
-    return kind == Kind.BERTH ? List.of(berth) : cranes;
+  /** How many pieces of one kind it holds. */
+  int needs(Kind kind) {
+    return kind == Kind.BERTH ? 1 : cranes.size();
+  }
+
+  /** The name of one of those. */
+  Text piece(Kind kind, int i) {
+    return kind == Kind.BERTH ? berth : cranes.get(i);
   }
 }

@@ -42,6 +42,10 @@ final class Calls {
     return visits;
   }
 
+  int prefetch() {
+    return table.prefetch() + Prefetch.of(windows, 2 * size());
+  }
+
   /** The call's slot, or {@link Arena#NONE}. */
   int find(Text id) {
     return table.find(id);

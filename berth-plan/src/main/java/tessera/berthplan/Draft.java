@@ -179,8 +179,7 @@ final class Draft {
   void commit() {
     for (Change change : changes.values()) {
       if (change.before != null) {
-        plan.berths().release(change.slot, change.before, change.after);
-        plan.cranes().release(change.slot, change.before, change.after);
+        plan.release(change.slot, change.before, change.after);
         if (change.after == null) {
           plan.calls().remove(change.slot);
         }
@@ -195,8 +194,7 @@ final class Draft {
     }
     for (Change change : changes.values()) {
       if (change.after != null) {
-        plan.berths().hold(change.slot, change.before, change.after);
-        plan.cranes().hold(change.slot, change.before, change.after);
+        plan.occupy(change.slot, change.before, change.after);
       }
     }
     plan.growBy(grownBytes());

@@ -5,6 +5,7 @@ import static tessera.berthplan.Arena.NONE;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import tessera.app.StateHash;
 
@@ -50,6 +51,10 @@ final class Equipment {
     return new StateHash(hashHigh, hashLow);
   }
 
+  int prefetch() {
+    return pieces.prefetch();
+  }
+
   boolean has(Text name) {
     return pieces.find(name) != NONE;
   }
@@ -66,14 +71,27 @@ final class Equipment {
   /** The slot of the earliest call, not among those ignored, that holds it in the window. */
   int firstHolder(Text name, long start, long end, BitSet ignored) {
     int piece = pieces.find(name);
-    if (piece == NONE) {
-      return NONE;
+    return piece == NONE ? NONE : firstHolder(piece, start, end, ignored::get);
+  }
+
+  /** Whether all that a call needs is here, and is free but for the call in that slot. */
+  boolean canServe(Call call, int slot) {
+    for (int i = 0; i < call.needs(kind); i++) {
+      int piece = pieces.find(call.piece(kind, i));
+      if (piece == NONE
+          || firstHolder(piece, call.start(), call.end(), other -> other == slot) != NONE) {
+        return false;
+      }
     }
+    return true;
+  }
+
+  private int firstHolder(int piece, long start, long end, IntPredicate ignored) {
     int value = pieces.valueAt(piece);
     int limit = endOfTimeline(value);
     for (int at = firstEndingAfter(value, start); at < limit; at += ENTRY_BYTES) {
       int call = Bytes.getShort(pieces.bytes(), at);
-      if (!ignored.get(call)) {
+      if (!ignored.test(call)) {
         return calls.startOf(call) < end ? call : NONE;
       }
       if (calls.endOf(call) >= end) {
@@ -85,20 +103,18 @@ final class Equipment {
 
   /** Takes a call off the timelines where its new self will not have its place. */
   void release(int slot, Call before, @Nullable Call after) {
-    List<Text> names = before.needs(kind);
-    for (int i = 0; i < names.size(); i++) {
+    for (int i = 0; i < before.needs(kind); i++) {
       if (!keepsPlace(before, after, i)) {
-        release(names.get(i), slot);
+        release(before.piece(kind, i), slot);
       }
     }
   }
 
   /** Enters a call on the timelines where its old self has not left it a place. */
   void hold(int slot, @Nullable Call before, Call after) {
-    List<Text> names = after.needs(kind);
-    for (int i = 0; i < names.size(); i++) {
+    for (int i = 0; i < after.needs(kind); i++) {
       if (!keepsPlace(before, after, i)) {
-        hold(names.get(i), slot);
+        hold(after.piece(kind, i), slot);
       }
     }
   }
@@ -108,12 +124,11 @@ final class Equipment {
    * meet their old ones cannot have passed each other, so most amendments change no timeline.
    */
   private boolean keepsPlace(@Nullable Call before, @Nullable Call after, int i) {
-    if (before == null || after == null || !before.meets(after)) {
-      return false;
-    }
-    List<Text> old = before.needs(kind);
-    List<Text> fresh = after.needs(kind);
-    return i < old.size() && i < fresh.size() && old.get(i).equals(fresh.get(i));
+    return before != null
+        && after != null
+        && before.meets(after)
+        && i < Math.min(before.needs(kind), after.needs(kind))
+        && before.piece(kind, i).equals(after.piece(kind, i));
   }
 
   private void hold(Text name, int call) {

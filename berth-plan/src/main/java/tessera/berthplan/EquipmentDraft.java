@@ -65,7 +65,8 @@ final class EquipmentDraft {
 
   Optional<Rejection> checkEquipped(List<Call> written) {
     for (Call call : written) {
-      for (Text name : call.needs(equipment.kind())) {
+      for (int i = 0; i < call.needs(equipment.kind()); i++) {
+        Text name = call.piece(equipment.kind(), i);
         if (!has(name)) {
           return Rejections.unequipped(call.id(), equipment.kind(), name);
         }
@@ -95,7 +96,8 @@ final class EquipmentDraft {
   Optional<Rejection> checkOverlaps(List<Call> written, Calls calls, BitSet superseded) {
     Claims claims = written.size() > 1 ? new Claims() : null;
     for (Call call : written) {
-      for (Text name : call.needs(equipment.kind())) {
+      for (int i = 0; i < call.needs(equipment.kind()); i++) {
+        Text name = call.piece(equipment.kind(), i);
         Call rival = claims == null ? null : claims.claim(name, call);
         if (rival != null) {
           return Rejections.overlap(call, equipment.kind(), name, rival);

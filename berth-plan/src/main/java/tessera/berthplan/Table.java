@@ -40,6 +40,10 @@ final class Table {
     return at + 1 + bytes()[at];
   }
 
+  int prefetch() {
+    return Prefetch.of(cells, cells.length) + arena.prefetch();
+  }
+
   /** The name's slot, or {@link Arena#NONE}. */
   int find(Text name) {
     int tag = tagOf(name.hashCode());

@@ -4,7 +4,8 @@
  *
  * <p>An edit is parsed into {@link tessera.berthplan.Op}s, which run against a {@link
  * tessera.berthplan.Draft}. Only a draft that passes every check touches the {@link
- * tessera.berthplan.BerthPlan}. An edit costs a logarithm of the plan's size for each call and
+ * tessera.berthplan.BerthPlan}; a lawful edit of one call takes the {@link
+ * tessera.berthplan.Shortcut}. An edit looks at a logarithm of the plan's calls for each call and
  * piece of equipment that it names; {@link tessera.berthplan.PartHash} defines the hash.
  *
  * <p>A server has thousands of plans, nearly all out of its caches. So a plan is a few arrays that

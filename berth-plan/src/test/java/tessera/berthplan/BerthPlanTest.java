@@ -146,6 +146,8 @@ class BerthPlanTest {
     }
 
     assertThat(plan.toJson().length).isBetween((16 << 20) - 4_300, 16 << 20);
+    assertThat(edit(book("c" + i, "B1", i, i + 1).replace("}}", "," + longNote + "}}")))
+        .isEqualTo("full");
     assertThat(edit(amend("short", longNote), book("b", "B2", 1, 2), amend("b", longNote)))
         .isEqualTo("full");
     assertThat(edit(cancel("c0"), amend("short", longNote))).isEqualTo(APPLIED);
