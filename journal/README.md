@@ -28,6 +28,7 @@ Figures are of the code as it was when they were taken.
 - [exactly-once](exactly-once.md): when a board may forget an outcome.
 - [history](history.md): a note per applied edit, for history and watches.
 - [berth-plan](berth-plan.md): a draft laid over compact indexes.
+- [berth-plan-speed](berth-plan-speed.md): flat arrays changed in place, and quick paths that never say no.
 - [json-app](json-app.md): a hash that an edit can afford, and holds as locks on paths.
 - [apps-that-throw](apps-that-throw.md): undoing a user's half-made edit, and never mixing two versions.
 - [multi-board](multi-board.md): who drives an edit on several boards, and who remembers what.

@@ -1,5 +1,8 @@
 # The berth plan: a draft over compact indexes
 
+The storage and the costs here are of the first version; [berth-plan-speed](berth-plan-speed.md) has
+what replaced them. The rules and the hash stand.
+
 **The problem.** An edit is judged only after its last operation, must change nothing if rejected,
 and must not cost a scan. A server holds 10,000 plans of up to 200 calls within 1 GiB.
 
