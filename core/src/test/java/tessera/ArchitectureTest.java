@@ -123,6 +123,8 @@ class ArchitectureTest {
     "directory, base group app api",
     "presence,  base runtime link api",
     "routing,   base runtime link liveness group api board",
+    "cluster,   base runtime link liveness log group app api board directory routing",
+    "fleet,     base runtime liveness group guard app api board directory routing cluster",
   })
   void aLayerUsesOnlyWhatIsListedForIt(String layer, String allowed) {
     String[] packages =

@@ -5,7 +5,21 @@ import java.util.Map;
 import tessera.app.Rejection;
 
 /** How a {@link Request} ended. */
-public sealed interface Answer {
+public sealed interface Answer
+    permits Answer.Confirmed,
+        Answer.Rejected,
+        Answer.Refused,
+        Answer.Unknown,
+        Answer.Invalid,
+        Answer.Found,
+        Answer.Cut,
+        Answer.Voted,
+        Answer.Verdict,
+        Answer.Reached,
+        Answer.Edits,
+        Answer.Created,
+        Answer.Watching,
+        Report {
   /** Final: durable, and applied at these sequence numbers. */
   record Confirmed(Map<String, Long> seqs) implements Answer {}
 
@@ -51,8 +65,14 @@ public sealed interface Answer {
       GONE,
       /** A local watch was asked of a server that is not on the roster. */
       NOT_A_REPLICA,
+
       /** A user's app threw when it was asked for the state. */
-      APP_FAILED
+      APP_FAILED,
+      NO_SUCH_SERVER,
+      /**
+       * A command does not fit the fleet as it stands; the message says what would have to change.
+       */
+      NOT_POSSIBLE
     }
   }
 

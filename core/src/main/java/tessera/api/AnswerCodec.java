@@ -22,7 +22,8 @@ public final class AnswerCodec {
     WATCHING,
     CUT,
     VOTED,
-    VERDICT
+    VERDICT,
+    REPORT
   }
 
   private AnswerCodec() {}
@@ -53,6 +54,8 @@ public final class AnswerCodec {
       out.choice(Kind.CREATED).flag(created.fresh());
     } else if (answer instanceof Answer.Cut cut) {
       out.choice(Kind.CUT).list(cut.boards(), EventCodec::writeSnapshot);
+    } else if (answer instanceof Report report) {
+      out.choice(Kind.REPORT).bytes(FleetJson.write(report));
     } else if (answer instanceof Answer.Voted voted) {
       out.choice(Kind.VOTED).number(voted.timestamp());
     } else if (answer instanceof Answer.Verdict verdict) {
@@ -79,6 +82,7 @@ public final class AnswerCodec {
       case CUT -> new Answer.Cut(in.list(EventCodec::readSnapshot));
       case VOTED -> new Answer.Voted(in.number());
       case VERDICT -> new Answer.Verdict(in.number());
+      case REPORT -> FleetJson.readReport(in.bytes());
     };
   }
 

@@ -40,6 +40,12 @@ public sealed interface Event {
   /** This server has lost touch with the board's majority. */
   record Stalled(String board, String reason) implements Event {}
 
+  /**
+   * The watch's last event: the board was deleted, or the replica of a local watch has moved to
+   * another server.
+   */
+  record Ended(String board) implements Event {}
+
   /** It is in touch again. */
   record Live(String board) implements Event {}
 }

@@ -15,7 +15,8 @@ public final class EventCodec {
     VIEW,
     STALLED,
     LIVE,
-    PENDING
+    PENDING,
+    ENDED
   }
 
   private EventCodec() {}
@@ -30,6 +31,8 @@ public final class EventCodec {
       out.list(view.members(), ServerId::write);
     } else if (event instanceof Event.Stalled stalled) {
       out.choice(Kind.STALLED).string(stalled.board()).string(stalled.reason());
+    } else if (event instanceof Event.Ended) {
+      out.choice(Kind.ENDED).string(event.board());
     } else if (event instanceof Event.Pending pending) {
       out.choice(Kind.PENDING)
           .string(pending.board())
@@ -46,6 +49,7 @@ public final class EventCodec {
       case EDIT -> readEdit(in);
       case VIEW -> new Event.View(in.string(), in.number(), in.number(), in.list(ServerId::read));
       case STALLED -> new Event.Stalled(in.string(), in.string());
+      case ENDED -> new Event.Ended(in.string());
       case LIVE -> new Event.Live(in.string());
       case PENDING -> new Event.Pending(in.string(), in.list(EventCodec::readHeld));
     };

@@ -13,6 +13,7 @@ public sealed interface Request
         Request.History,
         Request.CreateBoard,
         Request.FoundCluster,
+        Command,
         Step {
   /** One board's share of an edit. */
   record Part(String board, byte[] opsJson) {}

@@ -17,7 +17,8 @@ public final class RequestCodec {
     CREATE_BOARD,
     FOUND_CLUSTER,
     READ_CUT,
-    STEP
+    STEP,
+    COMMAND
   }
 
   private RequestCodec() {}
@@ -40,6 +41,8 @@ public final class RequestCodec {
       out.list(create.servers(), ServerId::write).bytes(create.initJson());
     } else if (request instanceof Request.ReadCut cut) {
       out.choice(Kind.READ_CUT).list(cut.boards(), (board, to) -> to.string(board));
+    } else if (request instanceof Command command) {
+      out.choice(Kind.COMMAND).bytes(FleetJson.write(command));
     } else if (request instanceof Step step) {
       step.write(out.choice(Kind.STEP));
     } else {
@@ -72,6 +75,7 @@ public final class RequestCodec {
       case FOUND_CLUSTER -> new Request.FoundCluster();
       case READ_CUT -> new Request.ReadCut(in.list(Decoder::string));
       case STEP -> Step.read(in);
+      case COMMAND -> FleetJson.readCommand(in.bytes());
     };
   }
 

@@ -11,6 +11,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.api.Answer;
 import tessera.api.Event;
+import tessera.api.Legacy;
 import tessera.api.Request;
 import tessera.api.Service;
 import tessera.api.Step;
@@ -54,6 +55,7 @@ public final class Board implements Application {
   private long view;
 
   private boolean creating;
+  private boolean sealing;
   private boolean closed;
 
   // This board's shares of two gauges, which would stall the server if they asked every board.
@@ -115,12 +117,40 @@ public final class Board implements Application {
     return vigil.isInDoubt();
   }
 
+  /** The boards whose word it is in doubt for want of. */
+  public List<String> doubts() {
+    return isInDoubt()
+        ? machine()
+            .claims()
+            .pending()
+            .filter(claim -> !claim.isCommitted())
+            .map(Claim::decider)
+            .filter(Objects::nonNull)
+            .map(Claim.Decider::board)
+            .distinct()
+            .toList()
+        : List.of();
+  }
+
   /** Multicasts the board's first message, unless it is created or one is on its way. */
-  public void create(String name, String app, byte[] initJson) {
+  public void create(String name, String app, byte[] initJson, Legacy legacy) {
     if (machine == null && !creating && !closed) {
       creating = true;
-      group.multicast(new Message.Create(name, app, initJson).toBytes());
+      group.multicast(new Message.Create(name, app, initJson, legacy).toBytes());
     }
+  }
+
+  /** Multicasts the message after which no replica takes an edit, unless one is on its way. */
+  public void seal() {
+    if (!isSealed() && !sealing) {
+      sealing = true;
+      steps.multicast(new Message.Seal(), unused -> sealing = false);
+    }
+  }
+
+  /** Null until the board is sealed and its multi-board edits have ended. Then it may be erased. */
+  public @Nullable Legacy legacy() {
+    return machine == null ? null : machine.legacy();
   }
 
   /**
@@ -145,7 +175,7 @@ public final class Board implements Application {
   }
 
   public void read(Request.Read read, Consumer<Answer> answer) {
-    if (canAnswer()) {
+    if (canAnswer() && !isSealed()) {
       reads.read(read, answer);
     } else {
       answer.accept(refusal());
@@ -154,7 +184,7 @@ public final class Board implements Application {
 
   /** Pages are bounded in bytes, so only an empty one says that there is no more. */
   public void history(Request.History request, Consumer<Answer> answer) {
-    if (canAnswer()) {
+    if (canAnswer() && !isSealed()) {
       reads.history(request, answer);
     } else {
       answer.accept(refusal());
@@ -200,6 +230,7 @@ public final class Board implements Application {
       var content =
           new Content(create.name(), app, app.create(create.initJson()), 0, new Recorder());
       machine = new Machine(content, new Outcomes(), steps::onTurn);
+      machine.inherit(create.legacy());
     } catch (RuntimeException e) {
       shared.counters().appFailures().increment();
       LOG.error("app {} could not make board {}", app.name(), create.name(), e);
@@ -327,8 +358,13 @@ public final class Board implements Application {
     return group.status() == Group.Status.STALLED;
   }
 
+  /** A sealed board serves no reads: another may have its name by now. */
+  boolean isSealed() {
+    return machine != null && machine.claims().isSealed();
+  }
+
   Answer refusal() {
-    return closed ? Refusals.closed() : Refusals.unfit(group);
+    return closed ? Refusals.closed() : isSealed() ? Refusals.sealed() : Refusals.unfit(group);
   }
 
   /** The board as it stands, unless its app fails to write it. */

@@ -52,7 +52,7 @@ public final class Boards {
     return Collections.unmodifiableCollection(byId.values());
   }
 
-  /** Erases a dissolved group's history, silences its watches, and answers its requests. */
+  /** Erases a dissolved group's history, ends its watches, and answers its requests. */
   public void close(GroupId id) {
     Board board = byId.remove(id);
     if (board != null) {

@@ -41,6 +41,7 @@ final class Claims {
   private final TreeSet<Claim> waiting = new TreeSet<>(Claim.IN_TURN);
   private long clock;
   private int openBytes;
+  private boolean isSealed;
 
   /** The listener is told of each claim whose turn came, before the next is applied. */
   Claims(Content content, Consumer<Claim> onTurn) {
@@ -53,12 +54,26 @@ final class Claims {
     return clock;
   }
 
+
   boolean isEmpty() {
     return byVote.isEmpty();
   }
 
   int size() {
     return byVote.size();
+}
+  void startAt(long inheritedClock) {
+    clock = inheritedClock;
+  }
+
+  /** From now on the board votes no. */
+  void seal() {
+    isSealed = true;
+  }
+
+  boolean isSealed() {
+    return isSealed;
+
   }
 
   /** Oldest first. */
@@ -99,6 +114,9 @@ final class Claims {
       return content.toAnswer(
           new Rejection(Rejection.HELD, "another attempt at this edit is under way"));
     }
+    if (isSealed) {
+      return Refusals.aborted(content.name(), "board " + content.name() + " is being deleted");
+    }
     if (byVote.size() >= MAX_OPEN || openBytes + part.opsJson().length > MAX_OPEN_BYTES) {
       return Refusals.aborted(content.name(), "too many multi-board edits are under way");
     }
@@ -112,6 +130,9 @@ final class Claims {
     Claim earlier = byId.get(id);
     if (earlier != null) {
       return new Answer.Voted(earlier.vote());
+    }
+    if (isSealed) {
+      return Refusals.sealed();
     }
     return byVote.size() >= MAX_OPEN
         ? Refusals.overloaded("too many multi-board edits and reads are under way")
@@ -142,11 +163,12 @@ final class Claims {
   }
 
   void write(Encoder out) {
-    out.number(clock).list(byVote.values(), Claim::write);
+    out.number(clock).flag(isSealed).list(byVote.values(), Claim::write);
   }
 
   void read(Decoder in) {
     clock = in.number();
+    isSealed = in.flag();
     in.list(from -> Claim.read(from, content)).forEach(this::add);
   }
 

@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.EditId;
+import tessera.api.Legacy;
 import tessera.api.Step;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
@@ -16,6 +17,7 @@ final class Machine {
   private final Claims claims;
   private final Decisions decisions;
   private final Consumer<Claim> onTurn;
+  private long latestDecidedAtMillis;
 
   /** The listener is told of each claim whose turn came, while the state is as that left it. */
   Machine(Content content, Outcomes outcomes, Consumer<Claim> onTurn) {
@@ -42,6 +44,19 @@ final class Machine {
     return decisions;
   }
 
+  void inherit(Legacy legacy) {
+    claims.startAt(legacy.clock());
+    outcomes.raiseFloors(new Floors(legacy.floorMillis(), 0, 0));
+    latestDecidedAtMillis = legacy.floorMillis() - 1;
+  }
+
+  /** Null until the board is sealed, and no other board needs anything more of it. */
+  @Nullable Legacy legacy() {
+    return claims.isSealed() && claims.all().isEmpty() && decisions.size() == 0
+        ? new Legacy(claims.clock(), latestDecidedAtMillis + 1)
+        : null;
+  }
+
   /** The edit's final answer, if this replica has come to it. */
   @Nullable Answer outcomeOf(EditId id) {
     Outcome outcome = outcomes.find(id);
@@ -55,9 +70,19 @@ final class Machine {
       if (earlier instanceof Answer.Verdict) {
         return new Answer.Unknown("a multi-board edit of this name is under way");
       }
+      if (earlier == null && claims.isSealed()) {
+        return Refusals.sealed();
+      }
       return earlier != null ? earlier : apply(edit, position);
     }
+    if (message instanceof Message.Seal) {
+      claims.seal();
+      return new Answer.Reached(content.seq());
+    }
     if (message instanceof Message.Decide decide) {
+      if (!claims.isSealed()) {
+        latestDecidedAtMillis = Math.max(latestDecidedAtMillis, decide.own().atMillis());
+      }
       Answer earlier = judgedBefore(decide.own());
       return earlier != null ? earlier : decisions.decide(decide, position);
     }
@@ -69,12 +94,14 @@ final class Machine {
     outcomes.write(out);
     claims.write(out);
     decisions.write(out);
+    out.number(latestDecidedAtMillis);
   }
 
   static Machine read(Content content, Decoder in, Consumer<Claim> onTurn) {
     var machine = new Machine(content, Outcomes.read(in), onTurn);
     machine.claims.read(in);
     machine.decisions.read(in);
+    machine.latestDecidedAtMillis = in.number();
     return machine;
   }
 

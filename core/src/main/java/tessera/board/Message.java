@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.AnswerCodec;
 import tessera.api.EditId;
+import tessera.api.Legacy;
 import tessera.api.Step;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
@@ -16,17 +17,21 @@ sealed interface Message {
     CREATE,
     EDIT,
     DECIDE,
-    STEP;
+STEP, SEAL;
 
     private static final Kind[] ALL = values();
+
   }
 
   byte[] toBytes();
 
   static Message read(byte[] bytes) {
     var in = new Decoder(bytes);
-    return switch (in.choice(Kind.ALL)) {
-      case CREATE -> new Create(in.string(), in.string(), in.bytes());
+return switch (in.choice(Kind.ALL)) {
+      case CREATE ->
+          new Create(in.string(), in.string(), in.bytes(), new Legacy(in.number(), in.number()));
+      case SEAL -> new Seal();
+
       case EDIT -> Edit.read(in);
       case DECIDE ->
           new Decide(
@@ -38,10 +43,19 @@ sealed interface Message {
   }
 
   /** Makes the board. Only the first to be delivered counts. */
-  record Create(String name, String app, byte[] initJson) implements Message {
+  record Create(String name, String app, byte[] initJson, Legacy legacy) implements Message {
     @Override
     public byte[] toBytes() {
-      return new Encoder().choice(Kind.CREATE).string(name).string(app).bytes(initJson).toBytes();
+      Encoder out = new Encoder().choice(Kind.CREATE).string(name).string(app).bytes(initJson);
+      return out.number(legacy.clock()).number(legacy.floorMillis()).toBytes();
+    }
+  }
+
+  /** Begins the board's deletion. It takes nothing new after this, and finishes what it has. */
+  record Seal() implements Message {
+    @Override
+    public byte[] toBytes() {
+      return new Encoder().choice(Kind.SEAL).toBytes();
     }
   }
 

@@ -88,7 +88,7 @@ final class Reads {
   }
 
   private @Nullable Answer whyNotCurrent() {
-    if (!board.canTakeEdits()) {
+    if (!board.canTakeEdits() || board.isSealed()) {
       return board.refusal();
     }
     return board.isInDoubt() ? Refusals.inDoubt(board.name()) : null;

@@ -59,6 +59,10 @@ final class Refusals {
     return objection.reason().equals(Rejection.HELD) ? 2 : objection.isWorthRetrying() ? 0 : 1;
   }
 
+  static Answer sealed() {
+    return catchingUp("is being deleted", LATER_MILLIS);
+  }
+
   static Answer closed() {
     return catchingUp("has been dissolved", SOON_MILLIS);
   }

@@ -10,7 +10,7 @@ import tessera.group.Group;
 
 /**
  * The messages that this replica has multicast for somebody, from then until their answer. Such an
- * answer is never "refused", as that promises that the attempt has no effect.
+ * answer is "refused" only if the board's order says so, as that promises that it has no effect.
  */
 final class Tickets {
   /** Beyond this many in flight on one board, new work is refused. */
@@ -48,10 +48,14 @@ final class Tickets {
     if (inFlight.isEmpty() || ticket < inFlight.element().ticket()) {
       return; // It was abandoned.
     }
+
     InFlight waiting = inFlight.remove();
     invariant(waiting.ticket() == ticket, "a replica's messages are delivered in the order sent");
-    // "Invalid" promises that this attempt had no effect, but its first copy may have had one.
-    boolean inDoubt = waiting.again() && answer instanceof Answer.Invalid;
+    
+    // These promise that this attempt had no effect, but its first copy may have had one.
+    boolean inDoubt =
+        waiting.again() && (answer instanceof Answer.Invalid || answer instanceof Answer.Refused);
+
     waiting.answer().accept(inDoubt ? new Answer.Unknown("its outcome is forgotten") : answer);
   }
 

@@ -120,7 +120,15 @@ final class Vigil {
             claim.vote(),
             claim.seq(),
             isOverdue ? 0 : decider.view());
-    shared.courier().send(remind, REMINDER_NANOS, given -> follow(claim, given));
+    shared.courier().send(remind, REMINDER_NANOS, given -> follow(claim, asVerdict(given)));
+  }
+
+  /** A decider is deleted only once all that it committed has been applied everywhere. */
+  private static Answer asVerdict(Answer given) {
+    return given instanceof Answer.Invalid invalid
+            && invalid.reason() == Answer.Invalid.Reason.NO_SUCH_BOARD
+        ? Answer.Verdict.RELEASE
+        : given;
   }
 
   private void follow(Claim claim, Answer given) {

@@ -89,6 +89,14 @@ final class Watcher {
     phase = Simple.ENDED;
   }
 
+  /** The replica is gone. */
+  void close() {
+    if (phase != Simple.ENDED) {
+      end();
+      events.accept(new Event.Ended(board.name()));
+    }
+  }
+
   void onStateReplaced() {
     needsSnapshot = true;
     if (isRunning()) {

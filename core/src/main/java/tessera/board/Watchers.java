@@ -74,7 +74,8 @@ final class Watchers {
   }
 
   void close() {
-    all.forEach(Watcher::end);
+    List<Watcher> last = all;
     all = List.of();
+    last.forEach(Watcher::close);
   }
 }

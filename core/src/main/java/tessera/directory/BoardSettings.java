@@ -24,7 +24,7 @@ public record BoardSettings(
         HexFormat.of().formatHex(digest.toByteArray()));
   }
 
-  public int majority() {
-    return replicas / 2 + 1;
+  BoardSettings withReplicas(int count) {
+    return new BoardSettings(app, count, affinity, pinned, initDigest);
   }
 }

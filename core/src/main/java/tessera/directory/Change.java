@@ -2,6 +2,8 @@ package tessera.directory;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import tessera.api.Legacy;
+import tessera.base.Member;
 import tessera.base.ServerId;
 import tessera.group.GroupId;
 import tessera.group.Roster;
@@ -36,6 +38,30 @@ public sealed interface Change {
 
   /** Opens a board to edits: its first message is safe in this group. */
   record MarkFounded(String board, GroupId group) implements Change {}
+
+  /** Gives a board another number of replicas. */
+  record Resize(String board, int replicas, List<ServerId> down) implements Change {}
+
+  /** Asks a board's members to close it. */
+  record Delete(String board, List<ServerId> down) implements Change {}
+
+  /** Drops a board that is closed, and has finished its last multi-board edit. */
+  record Forget(GroupId group, Legacy legacy) implements Change {}
+
+  /** Drains a server, removes it, or takes it back. */
+  record Assign(ServerId server, Seat.Duty duty, List<ServerId> down) implements Change {}
+
+  /** A neighbour's word that an incarnation is gone, or that incarnation's own that it is not. */
+  record Testify(Member member, boolean isDown) implements Change {}
+
+  /** Records rosters that groups have installed. */
+  record Report(List<Installed> rosters) implements Change {
+    /** One group's latest roster. */
+    public record Installed(GroupId group, Roster roster) {}
+  }
+
+  /** Gives those of these boards that need one a new target. */
+  record Review(List<GroupId> groups, Mandate mandate) implements Change {}
 
   static Change fromJson(byte[] json) {
     return Json.read(json, Change.class);

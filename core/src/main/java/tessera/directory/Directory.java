@@ -1,47 +1,67 @@
 package tessera.directory;
 
-import static java.util.Objects.requireNonNull;
-
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import tessera.api.Legacy;
 import tessera.app.HoldAttempt;
 import tessera.app.Rejection;
 import tessera.app.State;
 import tessera.app.StateHash;
-import tessera.base.Member;
 import tessera.base.ServerId;
 import tessera.group.GroupId;
 import tessera.group.Roster;
 
-/** The directory's state. No change costs more with more boards than a lookup in a tree does. */
+/**
+ * The directory's state: its tables, their hash, and what is derived from them. {@link ServerRules}
+ * and {@link BoardRules} say how they may change.
+ */
 public final class Directory implements State {
-  static final int MAX_SERVERS = 4096;
-  static final int MAX_BOARDS = 500_000;
-
-  /** Bounds the {@code init}s that wait here for their boards to be founded. */
-  static final int MAX_FOUNDING_CHARS = 16 << 20;
+  /** So many deleted boards are remembered, the latest by group number. */
+  static final int MAX_GRAVES = 65_536;
 
   /** The part of the state that is neither a server nor a board. */
-  record Header(long cluster, Roster seeds, int nextGroup) {}
+  record Header(long cluster, int nextGroup) {}
 
-  record Document(Header header, List<ServerEntry> servers, List<BoardEntry> boards) {}
+  /** What is left of a deleted board. */
+  record Grave(String name, GroupId group, Legacy legacy) {}
 
-  private Header header = new Header(0, new Roster(List.of()), DirectoryApp.GROUP.number() + 1);
-  private final Map<ServerId, ServerEntry> servers = new TreeMap<>();
-  private final Map<String, BoardEntry> boards = new TreeMap<>();
+  record Document(Header header, List<Seat> seats, List<BoardEntry> boards, List<Grave> graves) {}
+
+  /** Hears of each entry as it is written, which may be in the middle of a change. */
+  interface Observer {
+    default void onSeat(Seat seat) {}
+
+    default void onBoard(@Nullable BoardEntry before, @Nullable BoardEntry after) {}
+  }
+
+  private Header header = new Header(0, DirectoryApp.GROUP.number());
+  private final TreeMap<ServerId, Seat> seats = new TreeMap<>();
+  private final TreeMap<String, BoardEntry> boards = new TreeMap<>();
+  private final TreeMap<Integer, Grave> graves = new TreeMap<>();
 
   // All that follows is derived from the above.
+
   private final Map<String, BoardEntry> boardsByName = new HashMap<>();
+
+  private final Map<Integer, Seat> seatsByNumber = new HashMap<>();
+  private final BitSet numbersTaken = new BitSet();
+
   private final Map<GroupId, BoardEntry> boardsByGroup = new HashMap<>();
-  private final Placement placement = new Placement();
+  private final Map<String, Grave> latestGraves = new HashMap<>();
+  private final Loads loads = new Loads();
+  private final Placement placement = new Placement(loads);
+  private final Reshaping reshaping = new Reshaping(loads, placement);
   private StateHash entriesHash = StateHash.ZERO;
   private long foundingChars;
+  private Observer observer = new Observer() {};
 
   Directory() {}
 
@@ -49,8 +69,9 @@ public final class Directory implements State {
     Document document = Json.read(json, Document.class);
     var directory = new Directory();
     directory.header = document.header();
-    document.servers().forEach(directory::put);
+    document.seats().forEach(directory::put);
     document.boards().forEach(directory::put);
+    document.graves().forEach(directory::put);
     return directory;
   }
 
@@ -60,16 +81,43 @@ public final class Directory implements State {
   }
 
   /** The directory's own roster; empty until the cluster is founded. */
-  public Roster seeds() {
-    return header.seeds();
+  public Roster roster() {
+    BoardEntry own = boardOf(DirectoryApp.GROUP);
+    return own == null ? new Roster(List.of()) : own.roster();
   }
 
-  public @Nullable ServerEntry server(ServerId id) {
-    return servers.get(id);
+  public @Nullable Seat seat(ServerId id) {
+    return seats.get(id);
   }
 
-  public Collection<ServerEntry> servers() {
-    return Collections.unmodifiableCollection(servers.values());
+  public @Nullable Seat seatNumbered(int number) {
+    return seatsByNumber.get(number);
+  }
+
+  /** Every server on record by name, the removed ones too. */
+  public Collection<Seat> seats() {
+    return Collections.unmodifiableCollection(seats.values());
+  }
+
+  /** How many rosters a server is on. */
+  public int replicasOn(ServerId server) {
+    Loads.Load load = loads.of(server);
+    return load.replicas - load.arriving + load.departing;
+  }
+
+  /** How many servers it shares a board with, or is about to. */
+  public int neighboursOf(ServerId server) {
+    return loads.of(server).shared.size();
+  }
+
+  /**
+   * Whether over a quarter of the servers that hold anything are down. That is likelier a zone or a
+   * switch than so many dead machines, and rebuilding it all would bury the rest.
+   */
+  public boolean hasOutage() {
+    List<Seat> holders = seats().stream().filter(seat -> replicasOn(seat.id()) > 0).toList();
+    long down = holders.stream().filter(Seat::isDown).count();
+    return down > 1 && down * 4 > holders.size();
   }
 
   public @Nullable BoardEntry board(String name) {
@@ -80,8 +128,13 @@ public final class Directory implements State {
     return boardsByGroup.get(group);
   }
 
+  /** Every board by name, the directory's own among them. */
   public Collection<BoardEntry> boards() {
     return Collections.unmodifiableCollection(boards.values());
+  }
+
+  public Collection<BoardEntry> boardsAfter(String name) {
+    return Collections.unmodifiableCollection(boards.tailMap(name, false).values());
   }
 
   /** Every group with a lower number has been given to a board. */
@@ -89,28 +142,41 @@ public final class Directory implements State {
     return header.nextGroup();
   }
 
-  /** Whether the group was given up. Numbers are not reused, so an old copy may say so too. */
+  /**
+   * Whether the group was given up or deleted. Numbers are not reused, so an old copy may say so
+   * too.
+   */
   public boolean isOrphan(GroupId group) {
-    return !group.equals(DirectoryApp.GROUP)
-        && group.number() < nextGroup()
-        && boardOf(group) == null;
+    return group.number() < nextGroup() && boardOf(group) == null;
+  }
+
+  public boolean wasDeleted(GroupId group) {
+    return graves.containsKey(group.number());
+  }
+
+  /** Whether a {@link Change.Review} under this mandate would change the board's target. */
+  public boolean wantsReview(BoardEntry board, Mandate mandate) {
+    return reshaping.targetFor(board, mandate) != null;
+  }
+
+  /**
+   * The board's roster one step nearer to its target, or null if it is there. A newcomer comes
+   * before a leaver goes, so the board never has fewer copies than it should, nor two too many.
+   */
+  public @Nullable Roster nextRoster(BoardEntry board) {
+    Roster roster = board.roster();
+    if (!board.newcomers().isEmpty() && roster.size() <= board.target().size()) {
+      return roster.with(board.newcomers().get(0));
+    }
+    return board.leavers().stream()
+        .max(Comparator.comparing(server -> loads.of(server).isDown))
+        .map(roster::without)
+        .orElse(null);
   }
 
   /** Says why the servers on record cannot hold such a board, if they cannot. */
   public Optional<String> obstacleTo(BoardSettings settings) {
-    for (ServerId server : settings.pinned()) {
-      if (!servers.containsKey(server)) {
-        return Optional.of("no server named " + server + " has joined the cluster");
-      }
-    }
-    if (servers.size() < settings.replicas()) {
-      return Optional.of(
-          settings.replicas()
-              + " replicas need as many servers, and "
-              + servers.size()
-              + " have joined the cluster: start more, or ask for fewer");
-    }
-    return Optional.empty();
+    return boardRules().obstacleTo(settings);
   }
 
   @Override
@@ -124,13 +190,13 @@ public final class Directory implements State {
     } else if (cluster() == 0) {
       return Objection.UNFOUNDED.because("the cluster is not founded: run tessera init");
     } else if (change instanceof Change.Register register) {
-      return register(register);
-    } else if (change instanceof Change.CreateBoard create) {
-      return createBoard(create);
-    } else if (change instanceof Change.Refound refound) {
-      return refound(refound);
+      return new ServerRules(this, loads).register(register);
+    } else if (change instanceof Change.Assign assign) {
+      return new ServerRules(this, loads).assign(assign);
+    } else if (change instanceof Change.Testify testify) {
+      return new ServerRules(this, loads).testify(testify);
     }
-    return markFounded((Change.MarkFounded) change);
+    return boardRules().apply(change);
   }
 
   /** Clients cannot name the directory, so it is part of no multi-board edit. */
@@ -147,100 +213,114 @@ public final class Directory implements State {
   @Override
   public byte[] toJson() {
     return Json.write(
-        new Document(header, List.copyOf(servers.values()), List.copyOf(boards.values())));
+        new Document(
+            header, List.copyOf(seats()), List.copyOf(boards()), List.copyOf(graves.values())));
+  }
+
+  void setObserver(Observer observer) {
+    this.observer = observer;
+  }
+
+  GroupId takeGroup() {
+    header = new Header(cluster(), nextGroup() + 1);
+    return new GroupId(nextGroup() - 1);
+  }
+
+  int freeNumber() {
+    return numbersTaken.nextClearBit(0);
+  }
+
+  long foundingChars() {
+    return foundingChars;
+  }
+
+  Legacy legacyOf(String name) {
+    Grave grave = latestGraves.get(name);
+    return grave == null ? Legacy.NONE : grave.legacy();
+  }
+
+  void put(Seat seat) {
+    Seat old = seats.put(seat.id(), seat);
+    if (old != null && old.number() != Seat.NONE) {
+      seatsByNumber.remove(old.number());
+      numbersTaken.clear(old.number());
+    }
+    if (seat.number() != Seat.NONE) {
+      seatsByNumber.put(seat.number(), seat);
+      numbersTaken.set(seat.number());
+    }
+    loads.seat(seat);
+    rehash(old, seat);
+    observer.onSeat(seat);
+  }
+
+  /** Drops a server that is removed and holds nothing. */
+  void remove(Seat seat) {
+    rehash(seats.remove(seat.id()), null);
+  }
+
+  void put(BoardEntry board) {
+    replace(boards.put(board.name(), board), board);
+  }
+
+  void remove(BoardEntry board) {
+    replace(boards.remove(board.name()), null);
+  }
+
+  void put(Grave grave) {
+    graves.put(grave.group().number(), grave);
+    latestGraves.put(grave.name(), grave);
+    rehash(null, grave);
+    if (graves.size() > MAX_GRAVES) {
+      Grave oldest = graves.pollFirstEntry().getValue();
+      latestGraves.remove(oldest.name(), oldest);
+      rehash(oldest, null);
+    }
   }
 
   private Optional<Rejection> foundCluster(Change.FoundCluster found) {
     if (cluster() != 0) {
       return Objection.STALE.because("the cluster is founded");
     }
-    header = new Header(found.cluster(), found.seeds(), nextGroup());
+    header = new Header(found.cluster(), nextGroup());
+    int size = found.seeds().size();
+    var settings = new BoardSettings(DirectoryApp.NAME, size, "", List.of(), "");
+    put(
+        new BoardEntry(
+            DirectoryApp.NAME, settings, takeGroup(), found.seeds(), size, List.of(), null, false));
     return Optional.empty();
   }
 
-  private Optional<Rejection> register(Change.Register register) {
-    ServerEntry old = server(register.server().id());
-    if (register.replaces() != (old == null ? 0 : old.member().incarnation())) {
-      return Objection.STALE.because("another incarnation has registered since");
-    }
-    if (old == null && servers.size() >= MAX_SERVERS) {
-      return Objection.FULL.because("a cluster has at most " + MAX_SERVERS + " servers");
-    }
-    put(register.server());
-    return Optional.empty();
+  private BoardRules boardRules() {
+    return new BoardRules(this, loads, placement, reshaping);
   }
 
-  private Optional<Rejection> createBoard(Change.CreateBoard create) {
-    BoardEntry old = board(create.board());
+  private void replace(@Nullable BoardEntry old, @Nullable BoardEntry board) {
     if (old != null) {
-      return old.settings().equals(create.settings())
-          ? Objection.STALE.because("the board exists")
-          : Objection.CONFLICT.because("the board exists with other settings");
-    }
-    Optional<String> obstacle = obstacleTo(create.settings());
-    if (obstacle.isPresent()) {
-      return Objection.UNPLACEABLE.because(obstacle.get());
-    }
-    if (boards.size() >= MAX_BOARDS) {
-      return Objection.FULL.because("a cluster has at most " + MAX_BOARDS + " boards");
-    }
-    if (foundingChars + create.initJson().length() > MAX_FOUNDING_CHARS) {
-      return Objection.BUSY.because("too many boards are being founded");
-    }
-    place(create.board(), create.settings(), create.initJson(), create.down());
-    return Optional.empty();
-  }
-
-  private Optional<Rejection> refound(Change.Refound refound) {
-    BoardEntry old = board(refound.board());
-    if (old == null || old.founding() == null || !old.group().equals(refound.group())) {
-      return Objection.STALE.because("that founding is over");
-    }
-    place(old.name(), old.settings(), old.founding().initJson(), refound.down());
-    return Optional.empty();
-  }
-
-  private Optional<Rejection> markFounded(Change.MarkFounded mark) {
-    BoardEntry old = board(mark.board());
-    if (old == null || old.founding() == null || !old.group().equals(mark.group())) {
-      return Objection.STALE.because("that founding is over");
-    }
-    put(new BoardEntry(old.name(), old.settings(), old.group(), old.roster(), null));
-    return Optional.empty();
-  }
-
-  private void place(String name, BoardSettings settings, String initJson, List<ServerId> down) {
-    Roster roster = placement.choose(settings, servers.values(), down);
-    List<ServerId> up = roster.servers().stream().filter(id -> !down.contains(id)).toList();
-    List<Member> founders =
-        (up.size() >= roster.majority() ? up : roster.servers())
-            .stream().map(id -> requireNonNull(server(id)).member()).toList();
-    var group = new GroupId(nextGroup());
-    header = new Header(cluster(), seeds(), group.number() + 1);
-    put(new BoardEntry(name, settings, group, roster, new BoardEntry.Founding(founders, initJson)));
-  }
-
-  private void put(ServerEntry server) {
-    ServerEntry old = servers.put(server.id(), server);
-    entriesHash = entriesHash.minus(Json.hash(old)).plus(Json.hash(server));
-  }
-
-  private void put(BoardEntry board) {
-    BoardEntry old = boards.put(board.name(), board);
-    if (old != null) {
+      boardsByName.remove(old.name());
       boardsByGroup.remove(old.group());
+      placement.remove(old);
       count(old, -1);
     }
-    boardsByName.put(board.name(), board);
-    boardsByGroup.put(board.group(), board);
-    count(board, 1);
-    entriesHash = entriesHash.minus(Json.hash(old)).plus(Json.hash(board));
+if (board != null) {
+      boardsByName.put(board.name(), board);
+      boardsByGroup.put(board.group(), board);
+      placement.add(board);
+      count(board, 1);
+    }
+    rehash(old, board);
+    observer.onBoard(old, board);
+
   }
 
   private void count(BoardEntry board, int sign) {
-    placement.count(board.roster(), sign);
+    loads.count(board, sign);
     if (board.founding() != null) {
       foundingChars += (long) sign * board.founding().initJson().length();
     }
+  }
+
+  private void rehash(@Nullable Object old, @Nullable Object entry) {
+    entriesHash = entriesHash.minus(Json.hash(old)).plus(Json.hash(entry));
   }
 }

@@ -1,6 +1,7 @@
 package tessera.directory;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonValue;
 import org.jspecify.annotations.Nullable;
 import tessera.app.BadInputException;
@@ -26,6 +27,8 @@ final class Json {
       JsonMapper.builder()
           .addMixIn(ServerId.class, AsName.class)
           .addMixIn(GroupId.class, AsNumber.class)
+          .changeDefaultVisibility(
+              checker -> checker.withIsGetterVisibility(JsonAutoDetect.Visibility.NONE))
           .build();
 
   private Json() {}

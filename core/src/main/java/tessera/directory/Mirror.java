@@ -1,15 +1,16 @@
 package tessera.directory;
 
-import static java.util.Objects.requireNonNull;
 import static tessera.base.Invariants.invariant;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tessera.api.Event;
 
 /**
- * One server's copy of the directory, kept by watching it. It starts empty at every start, and is a
- * state that the directory was in: what it shows is so, but what it lacks may exist.
+ * One server's copy of the directory, kept by watching it. It is a state that the directory was in,
+ * and may be old.
  *
  * <p>The exception is a replica that has diverged, which may feed it a wrong edit or snapshot just
  * before the audit finds out. That shows when an edit does not fit. The mirror cannot tell whether
@@ -18,19 +19,46 @@ import tessera.api.Event;
 public final class Mirror {
   /** Hears of changes once the mirror shows them. */
   public interface Listener {
-    /** The cluster was founded or a server registered, or a snapshot may have said so. */
-    default void onFleetChanged() {}
+    default void onSeatChanged(Seat seat) {}
 
     default void onBoardChanged(BoardEntry board) {}
 
-    /** The mirror has moved to a later {@link #seq}. */
-    default void onAdvanced() {}
+    /** The entry's group has been deleted or given up. Another may bear its name already. */
+    default void onBoardGone(BoardEntry board) {}
+
+    /**
+     * The mirror has taken this edit, or with any other event has jumped, and has told what
+     * changed.
+     */
+    default void onAdvanced(Event event) {}
 
     /** The present watch is of no more use: the mirror {@link #needsSnapshot}. */
     default void onDisagreement() {}
   }
 
   private final List<Listener> listeners = new ArrayList<>();
+
+  /** What the edit in hand has changed. It is told only once the edit has proved to fit. */
+  private final List<Consumer<Listener>> news = new ArrayList<>();
+
+  private final Directory.Observer collector =
+      new Directory.Observer() {
+        @Override
+        public void onSeat(Seat seat) {
+          news.add(listener -> listener.onSeatChanged(seat));
+        }
+
+        @Override
+        public void onBoard(@Nullable BoardEntry before, @Nullable BoardEntry after) {
+          if (before != null && (after == null || !after.group().equals(before.group()))) {
+            news.add(listener -> listener.onBoardGone(before));
+          }
+          if (after != null) {
+            news.add(listener -> listener.onBoardChanged(after));
+          }
+        }
+      };
+
   private Directory directory = new Directory();
   private long seq;
   private boolean needsSnapshot;
@@ -53,6 +81,23 @@ public final class Mirror {
     return needsSnapshot;
   }
 
+  public Event.Snapshot toSnapshot() {
+    return new Event.Snapshot(
+        DirectoryApp.NAME, seq, directory.hash(), 0, directory.toJson(), List.of());
+  }
+
+  /**
+   * Starts from events that were kept on disk. Listeners hear only of how things stand at the end.
+   */
+  public void restore(List<Event> events) {
+    var quiet = new Mirror();
+    events.forEach(quiet::onEvent);
+    if (quiet.seq > 0 && !quiet.needsSnapshot) {
+      adopt(quiet.directory);
+      advance(quiet.seq, new Event.Live(DirectoryApp.NAME));
+    }
+  }
+
   /** Takes the next event of a watch on the directory. */
   public void onEvent(Event event) {
     if (event instanceof Event.Snapshot snapshot) {
@@ -68,48 +113,55 @@ public final class Mirror {
       disagree();
       return;
     }
-    // The edit that did not fit may have changed a board without a word to the listeners.
-    Directory old = needsSnapshot ? new Directory() : directory;
+    adopt(Directory.fromJson(snapshot.stateJson()));
+    advance(snapshot.seq(), snapshot);
+  }
+
+  private void adopt(Directory next) {
+    // The edit that did not fit may have changed an entry without a word to the listeners.
+    boolean tellsAll = needsSnapshot;
+    Directory old = directory;
     needsSnapshot = false;
-    directory = Directory.fromJson(snapshot.stateJson());
-    seq = snapshot.seq();
-    listeners.forEach(Listener::onFleetChanged);
-    for (BoardEntry board : directory.boards()) {
-      if (!board.equals(old.board(board.name()))) {
-        announce(board.name());
+    directory = next;
+    for (Seat seat : directory.seats()) {
+      if (tellsAll || !seat.equals(old.seat(seat.id()))) {
+        collector.onSeat(seat);
       }
     }
-    listeners.forEach(Listener::onAdvanced);
+    for (BoardEntry board : old.boards()) {
+      if (directory.boardOf(board.group()) == null) {
+        collector.onBoard(board, null);
+      }
+    }
+    for (BoardEntry board : directory.boards()) {
+      if (tellsAll || !board.equals(old.board(board.name()))) {
+        collector.onBoard(null, board);
+      }
+    }
   }
 
   private void onEdit(Event.Edit edit) {
     invariant(edit.seq() == seq + 1, "the mirror sees every edit once");
-    Change change = Change.fromJson(edit.opsJson());
-    boolean applied = directory.apply(change).isEmpty();
-    if (!applied || !directory.hash().equals(edit.hash())) {
-      disagree();
-      return;
-    }
-    seq = edit.seq();
-    if (change instanceof Change.CreateBoard create) {
-      announce(create.board());
-    } else if (change instanceof Change.Refound refound) {
-      announce(refound.board());
-    } else if (change instanceof Change.MarkFounded mark) {
-      announce(mark.board());
+    directory.setObserver(collector);
+    if (directory.apply(edit.opsJson(), edit.seq()).isEmpty()
+        && directory.hash().equals(edit.hash())) {
+      advance(edit.seq(), edit);
     } else {
-      listeners.forEach(Listener::onFleetChanged);
+      disagree();
     }
-    listeners.forEach(Listener::onAdvanced);
+  }
+
+  private void advance(long to, Event event) {
+    seq = to;
+    var told = List.copyOf(news);
+    news.clear();
+    told.forEach(listeners::forEach);
+    listeners.forEach(listener -> listener.onAdvanced(event));
   }
 
   private void disagree() {
+    news.clear();
     needsSnapshot = true;
     listeners.forEach(Listener::onDisagreement);
-  }
-
-  private void announce(String name) {
-    BoardEntry board = requireNonNull(directory.board(name));
-    listeners.forEach(listener -> listener.onBoardChanged(board));
   }
 }

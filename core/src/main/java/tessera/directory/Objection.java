@@ -15,6 +15,12 @@ public enum Objection {
   UNPLACEABLE,
   /** Too many boards are being founded at the moment. */
   BUSY,
+  /** It names no server on record. */
+  NO_SUCH_SERVER,
+  /** It names no board on record. */
+  NO_SUCH_BOARD,
+  /** It needs a board's majority, and too many of that board's servers are down. */
+  NO_MAJORITY,
   /** The directory holds as much as it may. */
   FULL;
 

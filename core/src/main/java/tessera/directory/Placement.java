@@ -1,69 +1,126 @@
 package tessera.directory;
 
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Collections;
+import static java.util.Objects.requireNonNull;
+
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tessera.base.ServerId;
+import tessera.directory.Loads.Cell;
+import tessera.directory.Loads.Load;
 import tessera.group.Roster;
 
 /**
- * Chooses rosters: servers that are up, in as many zones as there are, the least loaded first.
+ * Chooses a new board's roster: in its affinity's cell or else the lightest, on servers that are
+ * up, in as many zones as there are, the least loaded first.
  *
  * <p>It runs inside the directory's state machine, so a burst of new boards is spread by the true
  * load. Servers that each chose from their mirror would all pick the same idle server.
  */
 final class Placement {
-  private static final class Load {
-    int replicas;
+  static final int MAX_NEIGHBOURS = 48;
 
-    /** Rosters that this server leads, and whose ordering token it therefore holds at rest. */
-    int homes;
+  /** New boards and spreading stop here, so that there is always room to repair and to drain. */
+  static final int EASY_NEIGHBOURS = 40;
+
+  /** So that no choice costs more in a larger fleet. */
+  private static final int MAX_CELLS_TRIED = 8;
+
+  /** How much heavier than the lightest a cell may get for the sake of an affinity. */
+  private static final double AFFINITY_SHARE = 1.25;
+
+  private static final int AFFINITY_REPLICAS = 20;
+
+  private final Loads loads;
+
+  /** Each affinity's boards by group number. The latest says where the affinity is at home. */
+  private final Map<String, TreeMap<Integer, BoardEntry>> byAffinity = new HashMap<>();
+
+  Placement(Loads loads) {
+    this.loads = loads;
   }
 
-  private final Map<ServerId, Load> loads = new HashMap<>();
-
-  /** Adds a roster to the servers' loads, or with a {@code sign} of -1 takes it off. */
-  void count(Roster roster, int sign) {
-    for (ServerId server : roster.servers()) {
-      loadOf(server).replicas += sign;
+  void add(BoardEntry board) {
+    if (!board.settings().affinity().isEmpty()) {
+      byAffinity
+          .computeIfAbsent(board.settings().affinity(), unused -> new TreeMap<>())
+          .put(board.group().number(), board);
     }
-    loadOf(roster.server(0)).homes += sign;
   }
 
-  /** Chooses from {@code servers}, which are enough. A pinned roster keeps the order given. */
-  Roster choose(BoardSettings settings, Collection<ServerEntry> servers, List<ServerId> down) {
+  void remove(BoardEntry board) {
+    byAffinity.computeIfPresent(
+        board.settings().affinity(),
+        (unused, boards) -> {
+          boards.remove(board.group().number());
+          return boards.isEmpty() ? null : boards;
+        });
+  }
+
+  /** Chooses among the active servers, which are enough. A pinned roster keeps the order given. */
+  Roster choose(BoardSettings settings, List<ServerId> down) {
     if (!settings.pinned().isEmpty()) {
       return new Roster(settings.pinned());
     }
-    Set<ServerId> avoided = new HashSet<>(down);
-    var replicasByZone = new HashMap<String, Integer>();
-    Comparator<ServerEntry> fittest =
-        Comparator.<ServerEntry, Boolean>comparing(server -> avoided.contains(server.id()))
-            .thenComparingInt(server -> replicasByZone.getOrDefault(server.zone(), 0))
-            .thenComparingInt(server -> loadOf(server.id()).replicas)
-            .thenComparingInt(server -> loadOf(server.id()).homes);
-
-    var candidates = new ArrayList<>(servers);
-    var chosen = new ArrayList<ServerId>();
-    while (chosen.size() < settings.replicas()) {
-      ServerEntry next = Collections.min(candidates, fittest);
-      candidates.remove(next);
-      replicasByZone.merge(next.zone(), 1, Integer::sum);
-      chosen.add(next.id());
+    Predicate<Load> isUp = load -> !load.isDown && !down.contains(load.id);
+    List<Cell> cells = cellsFor(settings.affinity());
+    Draft best = null;
+    for (Cell cell : cells) {
+      Draft draft =
+          new Draft(List.of(), List.of(), EASY_NEIGHBOURS).fill(settings.replicas(), cell, isUp);
+      if (draft.size() == settings.replicas() && draft.isWithinLimit()) {
+        best = draft;
+        break;
+      } else if (best == null || draft.size() > best.size()) {
+        best = draft.size() == settings.replicas() ? draft : fillUp(draft, settings, cell);
+      }
     }
-    chosen.sort(
-        Comparator.<ServerId, Boolean>comparing(avoided::contains)
-            .thenComparingInt(server -> loadOf(server).homes));
-    return new Roster(chosen);
+    return new Roster(
+        requireNonNull(best).chosen().stream()
+            .sorted(
+                Comparator.<Load, Boolean>comparing(load -> !isUp.test(load))
+                    .thenComparingInt(load -> load.homes))
+            .map(load -> load.id)
+            .toList());
   }
 
-  private Load loadOf(ServerId server) {
-    return loads.computeIfAbsent(server, unused -> new Load());
+  private static Draft fillUp(Draft draft, BoardSettings settings, Cell cell) {
+    return draft.fill(settings.replicas(), cell, unused -> true);
+  }
+
+  /** The cells worth trying for a board, the best first. */
+  List<Cell> cellsFor(String affinity) {
+    Cell near = cellOf(affinity);
+    boolean hasRoom =
+        near != null
+            && near.replicasPerServer()
+                <= lightest().replicasPerServer() * AFFINITY_SHARE + AFFINITY_REPLICAS;
+    return Stream.concat(
+            Stream.ofNullable(hasRoom ? near : null),
+            loads.lightestFirst().stream().limit(MAX_CELLS_TRIED))
+        .toList();
+  }
+
+  @Nullable Cell cellOf(String affinity) {
+    TreeMap<Integer, BoardEntry> boards = byAffinity.get(affinity);
+    return boards == null ? null : loads.of(boards.lastEntry().getValue().intended().get(0)).cell;
+  }
+
+  /** Whether a board would be better off in the lightest cell. Affinities get more leeway. */
+  boolean isOverloaded(Cell cell, BoardEntry board) {
+    double least = lightest().replicasPerServer();
+    return cell.replicasPerServer()
+        > (board.settings().affinity().isEmpty()
+            ? least * 1.1 + 2
+            : least * AFFINITY_SHARE + AFFINITY_REPLICAS + 2);
+  }
+
+  Cell lightest() {
+    return loads.lightestFirst().iterator().next();
   }
 }

@@ -2,8 +2,6 @@ package tessera.directory;
 
 import java.util.List;
 import tessera.base.Address;
-import tessera.base.Decoder;
-import tessera.base.Encoder;
 import tessera.base.Member;
 import tessera.base.ServerId;
 
@@ -15,17 +13,6 @@ import tessera.base.ServerId;
 public record ServerEntry(Member member, Address address, String zone, List<String> apps) {
   public ServerEntry(Member member, Address address, String zone) {
     this(member, address, zone, List.of());
-  }
-
-  /** For the address book on disk, which has no use for {@link #apps}. */
-  public static ServerEntry read(Decoder in) {
-    return new ServerEntry(Member.read(in), Address.read(in), in.string());
-  }
-
-  public void write(Encoder out) {
-    member.write(out);
-    address.write(out);
-    out.string(zone);
   }
 
   public ServerId id() {

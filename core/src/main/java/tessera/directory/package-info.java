@@ -1,9 +1,12 @@
 /**
- * The fleet's directory: its servers, and each board's intended roster.
+ * The fleet's directory: its servers, each board's roster, and where that should go next.
  *
- * <p>The directory is an ordinary application on an ordinary board, in group 0 on the seeds. Every
- * server keeps a {@link tessera.directory.Mirror} of it, which may be old but never goes back. It
- * holds the intent only: no edit and no failover waits for it.
+ * <p>The directory is an ordinary application on an ordinary board, in group 0, at first on the
+ * seeds. Every server keeps a {@link tessera.directory.Mirror} of it, which may be old but never
+ * goes back. It holds the intent only: no edit and no failover waits for it.
+ *
+ * <p>Every choice of servers is made here, inside the state machine: {@code Seating} divides them
+ * into cells, {@code Placement} gives a new board its roster, and {@code Reshaping} its next one.
  *
  * <p>Nothing here sends or waits. The server's one thread owns everything.
  */

@@ -1,5 +1,6 @@
 package tessera.link;
 
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Address;
@@ -97,6 +98,22 @@ public final class DatagramLinks implements Links {
     if (!peer.equals(endpoint.self.server())) {
       peers.linkTo(peer).learn(address);
     }
+  }
+
+  /** As {@link #learn}, but on demand: a server has no link to most of a large fleet. */
+  public void useAddressBook(Function<ServerId, @Nullable Address> book) {
+    peers.useAddressBook(book);
+  }
+
+  /** The address book's entry for a peer may have changed. */
+  public void lookUpAgain(ServerId peer) {
+    peers.lookUp(peer);
+  }
+
+  /** Whether the server that answered at a greeted address belonged to any cluster. */
+  public boolean isFounded(Address address) {
+    Seeds.Occupant occupant = seeds.occupantOf(address);
+    return occupant != null && occupant.cluster() != 0;
   }
 
   /** Keeps trying to open a session with whoever is there. */

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Address;
@@ -23,6 +24,7 @@ final class Peers {
   private final long firstChallenge;
   private final Clock clock;
   private final BiConsumer<Link, Address> sayHello;
+  private Function<ServerId, @Nullable Address> addressBook = unused -> null;
 
   Peers(long firstChallenge, Clock clock, BiConsumer<Link, Address> sayHello) {
     this.firstChallenge = firstChallenge;
@@ -35,8 +37,27 @@ final class Peers {
     return firstChallenge;
   }
 
+  void useAddressBook(Function<ServerId, @Nullable Address> book) {
+    addressBook = book;
+  }
+
   Link linkTo(ServerId peer) {
-    return byName.computeIfAbsent(peer, unused -> new Link(firstChallenge, clock, ready, sayHello));
+    Link link = byName.get(peer);
+    if (link == null) {
+      link = new Link(firstChallenge, clock, ready, sayHello);
+      byName.put(peer, link);
+      lookUp(peer);
+    }
+    return link;
+  }
+
+  /** Has the link to a peer, if there is one, learn what the address book says. */
+  void lookUp(ServerId peer) {
+    Link link = byName.get(peer);
+    Address address = link == null ? null : addressBook.apply(peer);
+    if (link != null && address != null) {
+      link.learn(address);
+    }
   }
 
   @Nullable Link find(ServerId peer) {

@@ -1,69 +1,82 @@
 package tessera.node;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import tessera.api.Service;
 import tessera.base.Member;
 import tessera.base.ServerId;
 import tessera.board.Board;
 import tessera.board.Boards;
+import tessera.cluster.Enrolment;
 import tessera.directory.BoardEntry;
 import tessera.directory.Directory;
 import tessera.directory.DirectoryApp;
 import tessera.directory.Mirror;
-import tessera.directory.ServerEntry;
+import tessera.directory.Seat;
 import tessera.group.Group;
 import tessera.group.GroupId;
-import tessera.group.Roster;
 import tessera.routing.Neighbours;
 import tessera.routing.Route;
 import tessera.routing.Router;
 
 /** Describes the cluster as this server sees it, asking nobody. */
-final class Inspector {
+final class Inspector implements Mirror.Listener {
   private final ServerId self;
-  private final Identity identity;
   private final Enrolment enrolment;
   private final Mirror mirror;
   private final Boards boards;
   private final Router router;
   private final Neighbours neighbours;
 
+  /** The founded groups that the mirror says this server holds, and is to go on holding. */
+  private final Set<GroupId> held = new LinkedHashSet<>();
+
   Inspector(
       ServerId self,
-      Identity identity,
       Enrolment enrolment,
       Mirror mirror,
       Boards boards,
       Router router,
       Neighbours neighbours) {
     this.self = self;
-    this.identity = identity;
+
     this.enrolment = enrolment;
     this.mirror = mirror;
     this.boards = boards;
     this.router = router;
     this.neighbours = neighbours;
+    mirror.addListener(this);
+  }
+
+  @Override
+  public void onBoardChanged(BoardEntry board) {
+    if (board.founding() == null
+        && board.roster().contains(self)
+        && !board.leavers().contains(self)) {
+      held.add(board.group());
+    } else {
+      held.remove(board.group());
+    }
+  }
+
+  @Override
+  public void onBoardGone(BoardEntry board) {
+    held.remove(board.group());
   }
 
   boolean isReady() {
-    Directory directory = mirror.directory();
     return enrolment.hasJoined()
-        && isCaughtUpIn(DirectoryApp.GROUP, directory.seeds())
-        && directory.boards().stream()
-            .allMatch(
-                board -> board.founding() != null || isCaughtUpIn(board.group(), board.roster()));
+        && !enrolment.isRemoved()
+        && held.stream().allMatch(this::isCaughtUpIn);
   }
 
-  private boolean isCaughtUpIn(GroupId group, Roster roster) {
-    if (roster.rankOf(self) < 0) {
-      return true;
-    }
+  private boolean isCaughtUpIn(GroupId group) {
     Board replica = boards.get(group);
     return replica != null
         && replica.isCreated()
@@ -72,9 +85,10 @@ final class Inspector {
   }
 
   List<Service.ServerInfo> servers() {
-    Collection<ServerEntry> known =
-        mirror.directory().cluster() == 0 ? identity.servers() : mirror.directory().servers();
-    return known.stream()
+    Directory directory = mirror.directory();
+    return directory.seats().stream()
+        .filter(seat -> seat.duty() != Seat.Duty.REMOVED || directory.replicasOn(seat.id()) > 0)
+        .map(Seat::server)
         .map(
             server ->
                 new Service.ServerInfo(
@@ -92,7 +106,10 @@ final class Inspector {
   Map<String, List<ServerId>> placement() {
     var rosters = new TreeMap<String, List<ServerId>>();
     for (Board replica : boards.all()) {
-      if (isClients(replica) && replica.seq() > 0) {
+      if (isClients(replica)
+          && replica.seq() > 0
+          && replica.group().roster().contains(self)
+          && !mirror.directory().wasDeleted(replica.group().id())) {
         rosters.put(
             replica.name(),
             sequencerFirst(
@@ -100,7 +117,7 @@ final class Inspector {
       }
     }
     for (BoardEntry board : mirror.directory().boards()) {
-      if (board.founding() == null) {
+      if (board.founding() == null && !board.isDirectory()) {
         rosters.computeIfAbsent(
             board.name(), name -> sequencerFirst(new Route(name, board.group(), board.roster())));
       }
@@ -124,7 +141,8 @@ final class Inspector {
       BoardEntry board = mirror.directory().boardOf(group.id());
       // A replica that is still empty does not know its own name.
       String name = board != null ? board.name() : replica.name();
-      if ((board != null || isClients(replica)) && !mirror.directory().isOrphan(group.id())) {
+      if ((board != null ? !board.isDirectory() : isClients(replica))
+          && !mirror.directory().isOrphan(group.id())) {
         replicas.add(
             new Service.ReplicaInfo(
                 name,

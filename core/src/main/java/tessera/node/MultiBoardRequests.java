@@ -11,28 +11,23 @@ import tessera.base.Member;
 import tessera.board.Apps;
 import tessera.board.Courier;
 import tessera.routing.Deadlines;
-import tessera.routing.Router;
 
 /** Where a client's request that names several boards enters the cluster. */
 final class MultiBoardRequests {
   private final Member self;
   private final Resolver resolver;
-  private final Router router;
+
   private final Courier courier;
   private final Apps apps;
   private final Deadlines deadlines;
   private long reads;
 
   MultiBoardRequests(
-      Member self,
-      Resolver resolver,
-      Router router,
-      Courier courier,
-      Apps apps,
-      Deadlines deadlines) {
+      Member self, Resolver resolver, Courier courier, Apps apps, Deadlines deadlines) {
+
     this.self = self;
     this.resolver = resolver;
-    this.router = router;
+
     this.courier = courier;
     this.apps = apps;
     this.deadlines = deadlines;
@@ -69,7 +64,7 @@ final class MultiBoardRequests {
         deadlineNanos,
         route -> {
           if (index == 0) {
-            router.submit(route, edit, deadlineNanos, reply);
+            resolver.submit(route, edit, deadlineNanos, reply);
             return;
           }
           Answer invalid = apps.validate(resolver.appOf(route), part.opsJson());

@@ -1,11 +1,16 @@
 package tessera.node;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
+import tessera.api.Command;
+import tessera.api.Event;
+import tessera.api.Request;
 import tessera.api.Service;
 import tessera.api.Step;
 import tessera.app.App;
@@ -16,9 +21,29 @@ import tessera.base.ServerId;
 import tessera.board.Apps;
 import tessera.board.Boards;
 import tessera.board.Courier;
+import tessera.cluster.ClusterCreation;
+import tessera.cluster.DirectoryClient;
+import tessera.cluster.Downstream;
+import tessera.cluster.Enrolment;
+import tessera.cluster.Founder;
+import tessera.cluster.Identity;
+import tessera.cluster.MirrorStore;
+import tessera.cluster.Seeds;
+import tessera.cluster.Upstream;
 import tessera.directory.DirectoryApp;
 import tessera.directory.Mirror;
 import tessera.directory.ServerEntry;
+import tessera.fleet.AppVersions;
+import tessera.fleet.BoardCreations;
+import tessera.fleet.Checkup;
+import tessera.fleet.Commands;
+import tessera.fleet.Foundings;
+import tessera.fleet.Planner;
+import tessera.fleet.Pulse;
+import tessera.fleet.Sentry;
+import tessera.fleet.Steward;
+import tessera.fleet.Surveys;
+import tessera.fleet.Tenants;
 import tessera.group.Groups;
 import tessera.group.Host;
 import tessera.link.DatagramLinks;
@@ -26,6 +51,7 @@ import tessera.liveness.DiskHealth;
 import tessera.liveness.FailureDetector;
 import tessera.log.SegmentedLog;
 import tessera.presence.Rooms;
+import tessera.routing.Concierge;
 import tessera.routing.Deadlines;
 import tessera.routing.Neighbours;
 import tessera.routing.Router;
@@ -53,6 +79,9 @@ public final class Node {
   private final SegmentedLog log;
   private final DatagramLinks links;
   private final Groups groups;
+  private final Founder founder;
+  private final Downstream downstream;
+  private final Commands commands;
   private final Courier courier;
   private final Service service;
   private boolean stopped;
@@ -101,31 +130,43 @@ public final class Node {
 
     var deadlines = new Deadlines(clock);
     var neighbours = new Neighbours(liveness, clock);
-    var seeds = new Seeds(config, links, identity);
-    var founder = new Founder(name, identity, seeds, groups, boards);
-    var router =
-        new Router(
-            name, links, liveness, neighbours, boards, founder::tryFounding, deadlines, metrics);
-
     var mirror = new Mirror();
-    var directory =
-        new DirectoryClient(self, seeds, router, mirror, liveness, deadlines, clock, metrics);
     var versions = new AppVersions(config.apps(), mirror, this::stop);
     var entry = new ServerEntry(self, config.advertised(), config.zone(), versions.loaded());
+    var seeds = new Seeds(entry, config.seeds(), links);
+    var router =
+        new Router(name, links, liveness, neighbours, boards, new FrontDesk(), deadlines, metrics);
+
+    var upstream = new Upstream(name, seeds, router, mirror, clock, metrics);
+    var directory = new DirectoryClient(self, upstream, router, mirror, liveness, deadlines, clock);
+
     var enrolment =
         new Enrolment(entry, identity, seeds, links, mirror, directory, clock, this::stop);
+    this.founder = new Founder(name, identity, seeds, groups, boards);
+    this.downstream = new Downstream(mirror, clock, metrics);
+
+    var sentry = new Sentry(self, mirror, directory, liveness, clock, random);
     var foundings =
-        new Foundings(self, mirror, directory, groups, boards, neighbours, clock, metrics);
-    var resolver = new Resolver(mirror, directory, boards);
-    this.courier = new Couriers(resolver, router, clock);
+        new Foundings(self, mirror, directory, groups, boards, neighbours, sentry, clock, metrics);
+    var steward = new Steward(name, mirror, directory, boards, clock);
+    var tenants = new Tenants(mirror, groups, boards, steward, clock);
+    var pulse = new Pulse(clock);
+    var checkup = new Checkup(name, boards, pulse, metrics);
+    var surveys = new Surveys(name, checkup, router, deadlines);
+    this.commands = new Commands(name, mirror, directory, sentry, surveys, checkup, deadlines);
+    mirror.addListener(new Planner(config.fleet(), mirror, directory, boards, clock));
+
+    var resolver = new Resolver(mirror, directory, boards, router, clock);
+    this.courier = new Couriers(resolver, clock);
     this.service =
         new NodeService(
             name,
             resolver,
             router,
-            new MultiBoardRequests(self, resolver, router, courier, new Apps(apps), deadlines),
+            new MultiBoardRequests(self, resolver, courier, new Apps(apps), deadlines),
             boards,
-            new BoardCreations(config.apps(), versions, mirror, directory, foundings, deadlines),
+            new BoardCreations(
+                config.apps(), versions, mirror, directory, foundings, sentry, deadlines),
             (deadlineNanos, answer) ->
                 new ClusterCreation(
                         seeds,
@@ -137,13 +178,16 @@ public final class Node {
                         deadlineNanos,
                         answer)
                     .step(),
-            new Inspector(name, identity, enrolment, mirror, boards, router, neighbours),
+            commands,
+            pulse,
+            new Inspector(name, enrolment, mirror, boards, router, neighbours),
             new Rooms(name, links, resolver::rosterOf, neighbours::mayBeUp, clock, metrics),
             deadlines);
 
     metrics.gauge("unstable_bytes", "All memory held for resending", this::unstableBytes);
     if (!stopped) {
-      groups.start(decorator.apply(new Tenants(mirror, groups, boards, clock)));
+      new MirrorStore(mirror, log, clock).recover();
+      groups.start(decorator.apply(tenants));
     }
   }
 
@@ -215,6 +259,23 @@ public final class Node {
 
   private static long nonZero(RandomGenerator random) {
     return random.nextLong(1, Long.MAX_VALUE);
+  }
+
+  /** The router comes before the parts that serve its peers, as they send through it. */
+  private final class FrontDesk implements Concierge {
+    @Override
+    public void serve(Request request, Consumer<Answer> answer) {
+      if (request instanceof Command command) {
+        commands.serve(command, answer);
+      } else if (request instanceof Request.FoundCluster) {
+        answer.accept(founder.tryFounding());
+      }
+    }
+
+    @Override
+    public Service.@Nullable Watch relay(OptionalLong after, Consumer<Event> events) {
+      return downstream.follow(after, events);
+    }
   }
 
   private static DiskHealth healthOf(SegmentedLog log) {

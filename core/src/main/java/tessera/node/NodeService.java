@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import tessera.api.Answer;
+import tessera.api.Command;
 import tessera.api.Event;
 import tessera.api.Presence;
 import tessera.api.Reply;
@@ -14,6 +15,10 @@ import tessera.api.Request;
 import tessera.api.Service;
 import tessera.base.ServerId;
 import tessera.board.Boards;
+import tessera.cluster.ClusterCreation;
+import tessera.fleet.BoardCreations;
+import tessera.fleet.Commands;
+import tessera.fleet.Pulse;
 import tessera.presence.Rooms;
 import tessera.routing.Deadlines;
 import tessera.routing.Router;
@@ -35,6 +40,8 @@ final class NodeService implements Service {
   private final Boards boards;
   private final BoardCreations boardCreations;
   private final ClusterCreator clusterCreator;
+  private final Commands commands;
+  private final Pulse pulse;
   private final Inspector inspector;
   private final Rooms rooms;
   private final Deadlines deadlines;
@@ -47,6 +54,8 @@ final class NodeService implements Service {
       Boards boards,
       BoardCreations boardCreations,
       ClusterCreator clusterCreator,
+      Commands commands,
+      Pulse pulse,
       Inspector inspector,
       Rooms rooms,
       Deadlines deadlines) {
@@ -57,6 +66,8 @@ final class NodeService implements Service {
     this.boards = boards;
     this.boardCreations = boardCreations;
     this.clusterCreator = clusterCreator;
+    this.commands = commands;
+    this.pulse = pulse;
     this.inspector = inspector;
     this.rooms = rooms;
     this.deadlines = deadlines;
@@ -65,28 +76,30 @@ final class NodeService implements Service {
   @Override
   public void submit(Request request, long timeoutMillis, Consumer<Reply> reply) {
     long deadlineNanos = deadlineAfter(timeoutMillis);
+    if (request instanceof Request.Edit edit) {
+      if (edit.parts().size() > 1) {
+        multiBoard.edit(edit, deadlineNanos, pulse.timing(reply));
+      } else {
+        resolver.submit(edit.parts().get(0).board(), edit, deadlineNanos, pulse.timing(reply));
+      }
+      return;
+    }
     Consumer<Answer> answer = given -> reply.accept(new Reply(given, null));
     if (request instanceof Request.CreateBoard create) {
       boardCreations.submit(create, deadlineNanos, answer);
     } else if (request instanceof Request.FoundCluster) {
       clusterCreator.submit(deadlineNanos, answer);
-    } else if (request instanceof Request.Edit edit && edit.parts().size() > 1) {
-      multiBoard.edit(edit, deadlineNanos, reply);
+    } else if (request instanceof Command command) {
+      commands.submit(command, deadlineNanos, answer);
     } else if (request instanceof Request.ReadCut cut) {
       multiBoard.read(cut, deadlineNanos, answer);
     } else {
-      resolver.resolve(
-          boardOf(request),
-          deadlineNanos,
-          route -> router.submit(route, request, deadlineNanos, reply),
-          answer);
+      resolver.submit(boardOf(request), request, deadlineNanos, reply);
     }
   }
 
   private static String boardOf(Request request) {
-    if (request instanceof Request.Edit edit) {
-      return edit.parts().get(0).board();
-    } else if (request instanceof Request.Read read) {
+    if (request instanceof Request.Read read) {
       return read.board();
     } else if (request instanceof Request.History history) {
       return history.board();
@@ -108,9 +121,9 @@ final class NodeService implements Service {
         deadlineNanos,
         route -> {
           if (local) {
-            watch.beginLocally(route, self, boards, deadlines);
+            watch.beginLocally(route, self, resolver, boards, deadlines);
           } else {
-            watch.beginAnywhere(route, router);
+            watch.beginAnywhere(route, router, resolver);
           }
         },
         watch::answer);

@@ -1,34 +1,60 @@
 package tessera.node;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
+import tessera.api.Reply;
+import tessera.api.Request;
 import tessera.base.ServerId;
 import tessera.board.Board;
 import tessera.board.Boards;
+import tessera.cluster.DirectoryClient;
 import tessera.directory.BoardEntry;
 import tessera.directory.DirectoryApp;
 import tessera.directory.Mirror;
+import tessera.group.GroupId;
 import tessera.routing.Refusals;
 import tessera.routing.Route;
+import tessera.routing.Router;
+import tessera.runtime.Clock;
 
-/** Finds a board's group by its name. */
+/** Finds a board's group by its name, and finds it again if it turns out to have moved. */
 final class Resolver {
+  /** A refusal waits only this long for the directory to say whether the route was old. */
+  private static final long SECOND_THOUGHTS_NANOS = MILLISECONDS.toNanos(750);
+
   private final Mirror mirror;
   private final DirectoryClient directory;
+  private final Boards boards;
+  private final Router router;
+  private final Clock clock;
 
-  /** Of two groups that bear a name, only the later can be founded. */
-  private final Map<String, Board> latestReplicas = new HashMap<>();
+  /** The latest group of each name that a replica here has borne, until the mirror knows it too. */
+  private final Map<String, GroupId> unlisted = new HashMap<>();
 
-  Resolver(Mirror mirror, DirectoryClient directory, Boards boards) {
+  Resolver(Mirror mirror, DirectoryClient directory, Boards boards, Router router, Clock clock) {
     this.mirror = mirror;
     this.directory = directory;
+    this.boards = boards;
+    this.router = router;
+    this.clock = clock;
     boards.addListener(this::onReplicaChanged);
+    mirror.addListener(
+        new Mirror.Listener() {
+          @Override
+          public void onBoardChanged(BoardEntry board) {
+            if (board.founding() == null) {
+              unlisted.remove(board.name(), board.group());
+            }
+          }
+        });
   }
 
   /** The board's route, if this server knows it without asking. */
@@ -38,10 +64,26 @@ final class Resolver {
       return new Route(name, board.group(), board.roster());
     }
     // Only a founded group is given edits, so one that has applied any needs no directory.
-    Board replica = latestReplicas.get(name);
+    GroupId group = unlisted.get(name);
+    Board replica =
+        group == null || mirror.directory().wasDeleted(group) ? null : boards.get(group);
     return replica != null && replica.seq() > 0
         ? new Route(name, replica.group().id(), replica.group().roster())
         : null;
+  }
+
+  /** The same group's route by the latest roster known here, or null if its board is deleted. */
+  @Nullable Route latest(Route route) {
+    BoardEntry board = mirror.directory().boardOf(route.group());
+    if (board == null) {
+      return mirror.directory().isOrphan(route.group()) ? null : route;
+    }
+    Board replica = boards.get(route.group());
+    boolean isAhead = replica != null && replica.group().roster().epoch() > board.roster().epoch();
+    return new Route(
+        route.board(),
+        route.group(),
+        isAhead ? requireNonNull(replica).group().roster() : board.roster());
   }
 
   /** Empty unless this server knows the board without asking. */
@@ -50,12 +92,10 @@ final class Resolver {
     return route == null ? List.of() : route.roster().servers();
   }
 
-  /** The kind of a board that this server has a route to. */
+  /** The kind of a board that this server has just been given a route to. */
   String appOf(Route route) {
-    BoardEntry board = mirror.directory().board(route.board());
-    return board != null
-        ? board.settings().app()
-        : requireNonNull(latestReplicas.get(route.board())).app();
+    BoardEntry board = mirror.directory().boardOf(route.group());
+    return board != null ? board.settings().app() : requireNonNull(boards.get(route.group())).app();
   }
 
   /** Calls one of the two by the deadline. "No such board" is said only on the directory's word. */
@@ -66,6 +106,67 @@ final class Resolver {
     } else {
       directory.catchUp(deadlineNanos, () -> onLevel(name, found, failed), failed::accept);
     }
+  }
+
+  /** Takes a request to the board of that name, and replies once, by the deadline. */
+  void submit(String name, Request request, long deadlineNanos, Consumer<Reply> reply) {
+    resolve(
+        name,
+        deadlineNanos,
+        route -> submit(route, request, deadlineNanos, reply),
+        answer -> reply.accept(new Reply(answer, null)));
+  }
+
+  void submit(Route route, Request request, long deadlineNanos, Consumer<Reply> reply) {
+    router.submit(
+        route,
+        request,
+        deadlineNanos,
+        given -> {
+          if (given.answer() instanceof Answer.Refused refused) {
+            reconsider(
+                route,
+                refused,
+                deadlineNanos,
+                other -> submit(other, request, deadlineNanos, reply),
+                answer -> reply.accept(new Reply(answer, null)));
+          } else {
+            reply.accept(given);
+          }
+        });
+  }
+
+  /**
+   * After a whole roster has refused, which had no effect, offers another route or else an answer.
+   * A replica here would have heard of a move, so only without one is the directory asked.
+   */
+  void reconsider(
+      Route tried,
+      Answer.Refused refused,
+      long deadlineNanos,
+      Consumer<Route> other,
+      Consumer<Answer> failed) {
+    Consumer<Route> unlessSame =
+        route -> {
+          if (route.equals(tried)) {
+            failed.accept(refused);
+          } else {
+            other.accept(route);
+          }
+        };
+    boolean mayHaveMoved =
+        refused.reason() == Answer.Refused.Reason.CATCHING_UP
+            || (refused.reason() == Answer.Refused.Reason.NO_MAJORITY
+                && boards.get(tried.group()) == null);
+    // A deadline may be met a little early, and a request that has met it must not start again.
+    if (!mayHaveMoved || deadlineNanos - clock.nanos() < SECOND_THOUGHTS_NANOS / 8) {
+      failed.accept(refused);
+      return;
+    }
+    directory.catchUp(
+        Math.min(deadlineNanos, clock.nanos() + SECOND_THOUGHTS_NANOS),
+        () -> onLevel(tried.board(), unlessSame, failed),
+        unused -> unlessSame.accept(Objects.requireNonNullElse(known(tried.board()), tried)));
   }
 
   private void onLevel(String name, Consumer<Route> found, Consumer<Answer> failed) {
@@ -80,12 +181,13 @@ final class Resolver {
     }
   }
 
+  /** Of two groups that bear a name, only the later can be the board. */
   private void onReplicaChanged(Board replica) {
-    if (replica.isCreated() && !replica.group().id().equals(DirectoryApp.GROUP)) {
-      latestReplicas.merge(
-          replica.name(),
-          replica,
-          (a, b) -> a.group().id().number() > b.group().id().number() ? a : b);
+    GroupId group = replica.group().id();
+    BoardEntry board = mirror.directory().boardOf(group);
+    boolean isListed = board != null && board.founding() == null;
+    if (replica.isCreated() && !isListed && !group.equals(DirectoryApp.GROUP)) {
+      unlisted.merge(replica.name(), group, (a, b) -> a.number() > b.number() ? a : b);
     }
   }
 }

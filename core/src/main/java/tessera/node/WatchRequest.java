@@ -2,6 +2,7 @@ package tessera.node;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,7 @@ final class WatchRequest implements Service.Watch {
   private final Consumer<Reply> reply;
   private final Consumer<Event> events;
   private Service.@Nullable Watch source;
+  private int attempts;
   private boolean cancelled;
   private boolean toldCatchingUp;
 
@@ -42,12 +44,32 @@ final class WatchRequest implements Service.Watch {
   }
 
   /** Draws on whichever member can serve. */
-  void beginAnywhere(Route route, Router router) {
-    draw(router.watch(route, after, deadlineNanos, this::answer, events));
+  void beginAnywhere(Route route, Router router, Resolver resolver) {
+    Consumer<Answer> first =
+        given -> {
+          if (given instanceof Answer.Refused refused) {
+            resolver.reconsider(
+                route,
+                refused,
+                deadlineNanos,
+                other -> beginAnywhere(other, router, resolver),
+                this::answer);
+          } else {
+            answer(given);
+          }
+        };
+    int attempt = ++attempts;
+    Service.Watch opened =
+        router.watch(route, resolver::latest, after, deadlineNanos, first, events);
+    if (attempt == attempts) {
+      draw(opened);
+    }
   }
 
   /** Draws on this server's own replica, through all its ups and downs. */
-  void beginLocally(Route route, ServerId self, Boards boards, Deadlines deadlines) {
+  void beginLocally(
+      Route first, ServerId self, Resolver resolver, Boards boards, Deadlines deadlines) {
+    Route route = Objects.requireNonNullElse(resolver.latest(first), first);
     Board replica = boards.get(route.group());
     if (route.roster().rankOf(self) < 0) {
       answer(
@@ -63,7 +85,7 @@ final class WatchRequest implements Service.Watch {
       answer(new Answer.Watching());
       mindCatchingUp(route.board(), replica, deadlines);
     } else if (deadlines.nanos() + POLL_NANOS < deadlineNanos) {
-      deadlines.after(POLL_NANOS, () -> beginLocally(route, self, boards, deadlines));
+      deadlines.after(POLL_NANOS, () -> beginLocally(route, self, resolver, boards, deadlines));
     } else {
       answer(Refusals.catchingUp(self + " has no copy of " + route.board() + " yet"));
     }
@@ -100,6 +122,7 @@ final class WatchRequest implements Service.Watch {
 
   /** Once the replica says that it is stalled, it will also say when that ends. */
   private void onLocalEvent(Event event) {
+    cancelled |= event instanceof Event.Ended;
     if (toldCatchingUp && event instanceof Event.Stalled) {
       toldCatchingUp = false;
     } else {

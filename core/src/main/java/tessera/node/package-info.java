@@ -2,9 +2,9 @@
  * One whole server, without its sockets and files: {@link tessera.node.Node} wires the layers
  * together and offers them as a {@link tessera.api.Service}.
  *
- * <p>The rest of the package ties a server to the directory: founding the cluster, joining it,
- * founding boards, and finding a board by its name. Each of these compares the mirror with what
- * should be, and does what is missing, so it does not matter where a crash interrupts them.
+ * <p>The rest of the package takes a client's request from a board's name to its answer. Joining
+ * the cluster belongs to {@code tessera.cluster}, and making and moving boards to {@code
+ * tessera.fleet}.
  *
  * <p>One thread owns a node.
  */

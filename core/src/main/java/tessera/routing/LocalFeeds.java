@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import tessera.api.Event;
 import tessera.api.Service;
 import tessera.board.Board;
 import tessera.group.GroupId;
@@ -29,14 +30,25 @@ final class LocalFeeds {
     if (board == null) {
       return null;
     }
-    var tap = new Tap(group, feed, board.watch(after, feed::onEvent));
+    var tap = new Tap(group, feed, board.watch(after, event -> pass(event, group, feed)));
     taps.computeIfAbsent(group, unused -> new LinkedHashSet<>()).add(tap);
     feed.onOpened(Replicas.isStalled(board));
     return tap;
   }
 
+  private void pass(Event event, GroupId group, Feed feed) {
+    if (event instanceof Event.Ended) {
+      closeUnlessWatchable(group);
+    } else {
+      feed.onEvent(event);
+    }
+  }
+
   void onBoardChanged(Board board) {
-    GroupId group = board.group().id();
+    closeUnlessWatchable(board.group().id());
+  }
+
+  private void closeUnlessWatchable(GroupId group) {
     Set<Tap> open = taps.get(group);
     if (open != null && replicas.watchable(group) == null) {
       for (Tap tap : new ArrayList<>(open)) {

@@ -1,7 +1,6 @@
 package tessera.routing;
 
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Reply;
@@ -17,23 +16,27 @@ import tessera.group.GroupId;
 final class Replicas {
   private final ServerId self;
   private final Boards boards;
-  private final Supplier<Answer> foundCluster;
+  private final Concierge concierge;
 
-  Replicas(ServerId self, Boards boards, Supplier<Answer> foundCluster) {
+  Replicas(ServerId self, Boards boards, Concierge concierge) {
     this.self = self;
     this.boards = boards;
-    this.foundCluster = foundCluster;
+    this.concierge = concierge;
   }
 
   /** Replies at most once, perhaps at once, and names the sequencer if that is another server. */
   void serve(GroupId group, Request request, Consumer<Reply> reply) {
-    if (request instanceof Request.FoundCluster) {
-      reply.accept(new Reply(foundCluster.get(), null));
+    if (group.equals(Concierge.GROUP)) {
+      concierge.serve(request, given -> reply.accept(new Reply(given, null)));
       return;
     }
     Board board = boards.get(group);
     if (board == null || !board.isCreated()) {
       reply.accept(new Reply(Refusals.catchingUp(self + " has no copy of the board yet"), null));
+      return;
+    }
+    if (board.group().isLeaving()) {
+      reply.accept(new Reply(Refusals.catchingUp(self + " is handing the board over"), null));
       return;
     }
     Consumer<Answer> answer = given -> reply.accept(new Reply(given, sequencerElsewhere(board)));
@@ -56,7 +59,10 @@ final class Replicas {
   /** The replica, if what it has delivered may be shown to a watcher. */
   @Nullable Board watchable(GroupId group) {
     Board board = boards.get(group);
-    return board != null && board.isCreated() && (isWorking(board) || isStalled(board))
+    return board != null
+            && board.isCreated()
+            && !board.group().isLeaving()
+            && (isWorking(board) || isStalled(board))
         ? board
         : null;
   }

@@ -41,6 +41,7 @@ final class Responder {
   private final Liveness liveness;
   private final Replicas replicas;
   private final LocalFeeds localFeeds;
+  private final Concierge concierge;
   private final Deadlines deadlines;
   private final Counter feedsOpen;
   private final Counter feedsOverflowed;
@@ -52,6 +53,7 @@ final class Responder {
       Liveness liveness,
       Replicas replicas,
       LocalFeeds localFeeds,
+      Concierge concierge,
       Deadlines deadlines,
       Metrics metrics) {
     this.links = links;
@@ -59,6 +61,7 @@ final class Responder {
     this.liveness = liveness;
     this.replicas = replicas;
     this.localFeeds = localFeeds;
+    this.concierge = concierge;
     this.deadlines = deadlines;
     this.feedsOpen =
         metrics.counter("feeds_open", "Peers' subscriptions to this server's replicas");
@@ -101,7 +104,7 @@ final class Responder {
   void onSubscribe(ServerId peer, Message.Subscribe subscribe) {
     var relay = new Relay(peer, subscribe.feed());
     if (to(peer).size() < MAX_FEEDS_PER_PEER && !to(peer).containsKey(relay.number)) {
-      relay.source = localFeeds.open(subscribe.group(), subscribe.after(), relay);
+      relay.source = open(subscribe, relay);
     }
     if (relay.source == null) {
       relay.send(new Message.Closed(relay.number));
@@ -110,6 +113,17 @@ final class Responder {
     to(peer).put(relay.number, relay);
     feedsOpen.increment();
     liveness.monitor(peer);
+  }
+
+  private Service.@Nullable Watch open(Message.Subscribe subscribe, Feed feed) {
+    if (!subscribe.group().equals(Concierge.GROUP)) {
+      return localFeeds.open(subscribe.group(), subscribe.after(), feed);
+    }
+    Service.Watch source = concierge.relay(subscribe.after(), feed::onEvent);
+    if (source != null) {
+      feed.onOpened(false);
+    }
+    return source;
   }
 
   void onUnsubscribe(ServerId peer, Message.Unsubscribe unsubscribe) {

@@ -2,7 +2,8 @@ package tessera.routing;
 
 import java.util.OptionalLong;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Event;
 import tessera.api.Reply;
@@ -27,21 +28,16 @@ public final class Router {
   private final Errands errands;
   private final Subscriptions subscriptions;
 
-  /**
-   * Starts routing.
-   *
-   * @param foundCluster serves {@link Request.FoundCluster}, which comes before any replica does
-   */
   public Router(
       ServerId self,
       Links links,
       Liveness liveness,
       Neighbours neighbours,
       Boards boards,
-      Supplier<Answer> foundCluster,
+      Concierge concierge,
       Deadlines deadlines,
       Metrics metrics) {
-    var replicas = new Replicas(self, boards, foundCluster);
+    var replicas = new Replicas(self, boards, concierge);
     var localFeeds = new LocalFeeds(replicas);
     this.liveness = liveness;
     this.neighbours = neighbours;
@@ -49,7 +45,7 @@ public final class Router {
     this.calls = new Calls(lanes, liveness, metrics);
     this.remoteFeeds = new RemoteFeeds(lanes, liveness);
     this.responder =
-        new Responder(links, lanes, liveness, replicas, localFeeds, deadlines, metrics);
+        new Responder(links, lanes, liveness, replicas, localFeeds, concierge, deadlines, metrics);
     this.errands = new Errands(self, replicas, calls, neighbours, deadlines, metrics);
     this.subscriptions =
         new Subscriptions(self, localFeeds, remoteFeeds, neighbours, deadlines, metrics);
@@ -63,14 +59,19 @@ public final class Router {
     errands.submit(route, request, deadlineNanos, reply);
   }
 
-  /** Answers exactly once, by the deadline. A watch that has begun lasts until it is cancelled. */
+  /**
+   * Answers exactly once, by the deadline. A watch that has begun lasts until it is cancelled.
+   *
+   * @param latest gives the same group's route as it is now, or null once the board is deleted
+   */
   public Service.Watch watch(
       Route route,
+      Function<Route, @Nullable Route> latest,
       OptionalLong after,
       long deadlineNanos,
       Consumer<Answer> answer,
       Consumer<Event> events) {
-    return subscriptions.watch(route, after, deadlineNanos, answer, events);
+    return subscriptions.watch(route, latest, after, deadlineNanos, answer, events);
   }
 
   /** Who held the board's token when this server last forwarded to it, or else its home. */

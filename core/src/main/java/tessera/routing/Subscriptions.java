@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Event;
@@ -58,6 +59,7 @@ final class Subscriptions {
 
   Service.Watch watch(
       Route route,
+      Function<Route, @Nullable Route> latest,
       OptionalLong after,
       long deadlineNanos,
       Consumer<Answer> answer,
@@ -66,7 +68,7 @@ final class Subscriptions {
       answer.accept(Refusals.overloaded(self + " has too many watchers"));
       return () -> {};
     }
-    var subscription = new Subscription(route, after);
+    var subscription = new Subscription(route, latest, after);
     var watcher = new Watcher(subscription, deadlineNanos, answer, events);
     subscription.search();
     return watcher;
@@ -105,6 +107,14 @@ final class Subscriptions {
       }
     }
 
+    void end(String board) {
+      refuseUnlessBegun("the board has been deleted");
+      if (subscription != null) {
+        leave();
+        events.accept(new Event.Ended(board));
+      }
+    }
+
     void refuseUnlessBegun(String message) {
       if (unanswered != null) {
         leave();
@@ -132,11 +142,12 @@ final class Subscriptions {
   }
 
   private final class Subscription implements Feed, Runnable {
-    private final Route route;
+    private final Function<Route, @Nullable Route> latest;
     private final Cursor cursor;
 
     private final List<Watcher> watchers = new ArrayList<>(1);
 
+    private Route route;
     private Service.@Nullable Watch feed;
     private boolean feedOpened;
     private @Nullable Round round;
@@ -144,8 +155,9 @@ final class Subscriptions {
     private int searches;
     private boolean ended;
 
-    Subscription(Route route, OptionalLong after) {
+    Subscription(Route route, Function<Route, @Nullable Route> latest, OptionalLong after) {
       this.route = route;
+      this.latest = latest;
       this.cursor = new Cursor(after);
     }
 
@@ -153,6 +165,12 @@ final class Subscriptions {
     void search() {
       boolean leavingStalledFeed = feed != null;
       dropFeed();
+      Route now = latest.apply(route);
+      if (now == null) {
+        everyWatcher().forEach(watcher -> watcher.end(route.board()));
+        return;
+      }
+      route = now;
       if (leavingStalledFeed || !openLocalFeed()) {
         // Servers start at different ranks, so that a fleet's mirrors spread over the seeds.
         int firstRank =

@@ -26,6 +26,14 @@ class CodecsTest {
   private static final List<Event.Held> HELD = List.of(new Event.Held(ID, JSON));
   private static final Event.Snapshot SNAPSHOT =
       new Event.Snapshot("north", 7, HASH, 3, JSON, HELD);
+  private static final ServerId S1 = new ServerId("s1");
+  private static final List<ServerId> SOME = List.of(S1, new ServerId("s2"));
+  private static final Report.Entry ENTRY =
+      new Report.Entry("north", "json", "", true, "moving", 3, SOME, List.of(S1));
+  private static final Report.Vitals VITALS = new Report.Vitals(S1, 1, 2, 3, 4);
+  private static final Report.Replica REPLICA =
+      new Report.Replica(
+          S1, "north", 1, "member", 2, SOME, null, 3, "ab", 4, SOME, SOME, List.of("south"));
   private static final Event.Edit EDIT =
       new Event.Edit("north", 8, HASH, 3, "ines", "9f2c", 12, JSON, List.of("south"));
 
@@ -49,6 +57,18 @@ class CodecsTest {
             new Request.History("north", 4, 100),
             new Request.CreateBoard("north", "berth-plan", 5, "rotterdam", SERVERS, JSON),
             new Request.FoundCluster(),
+            new Command.Status(),
+            new Command.ListBoards(),
+            new Command.Describe("north"),
+            new Command.Drain(S1),
+            new Command.Undrain(S1),
+            new Command.Remove(S1),
+            new Command.Resize("north", 5),
+            new Command.Delete("north"),
+            new Command.Vouch(S1, "north", true),
+            new Command.AcceptLoss(SOME, Command.ALL_BOARDS, true),
+            new Command.Survey(SOME, Command.Survey.TROUBLED, 750),
+            new Command.Rescue(List.of(new Command.Rescue.Order(4, SOME))),
             new Request.ReadCut(List.of("north", "south")),
             new Step.Ask("south", ID, 1_799, List.of("north", "south"), 4, JSON),
             new Step.Fence("south", ID),
@@ -76,6 +96,22 @@ class CodecsTest {
             new Answer.Watching(),
             new Answer.Cut(List.of(SNAPSHOT)),
             new Answer.Voted(5),
+            new Report.Accepted("done"),
+            new Report.Rescue(true, List.of("north"), "beware"),
+            new Report.Boards(List.of(ENTRY)),
+            new Report.Board(ENTRY, 2, S1, List.of(REPLICA), SOME),
+            new Report.Findings(List.of(VITALS), List.of(REPLICA)),
+            new Report.Fleet(
+                S1,
+                List.of(new Report.Server(S1, "h:1", "a", "active", "up", 0, 1, 2, VITALS)),
+                SOME,
+                1,
+                SOME,
+                List.of(new Report.Trouble("north", "in_doubt", SOME, List.of("south"))),
+                List.of(new Report.Progress("drain", "s1", 7)),
+                true,
+                1,
+                List.of(ENTRY)),
             Answer.Verdict.WAIT));
   }
 
@@ -91,6 +127,7 @@ class CodecsTest {
             new Event.View("north", 4, 8, SERVERS),
             new Event.Stalled("north", "cut off"),
             new Event.Live("north"),
+            new Event.Ended("north"),
             new Event.Pending("north", HELD)));
   }
 

@@ -10,6 +10,7 @@ import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import tessera.api.Legacy;
 import tessera.api.Request;
 import tessera.group.Group.Status;
 
@@ -34,7 +35,8 @@ class BoardTest {
   void onlyTheFirstCreationCounts() {
     replica.applyEdits(1, "5");
 
-    replica.deliver(new Message.Create("south", "tally", "9".getBytes(UTF_8)).toBytes(), 0);
+    replica.deliver(
+        new Message.Create("south", "tally", "9".getBytes(UTF_8), Legacy.NONE).toBytes(), 0);
 
     assertThat(replica.board.name()).isEqualTo("north");
     assertThat(replica.tally()).isEqualTo(5);
@@ -47,7 +49,7 @@ class BoardTest {
     fresh.boards.addListener(board -> heard.add(board.isCreated()));
 
     fresh.installView();
-    fresh.board.create("north", "tally", "0".getBytes(UTF_8));
+    fresh.board.create("north", "tally", "0".getBytes(UTF_8), Legacy.NONE);
     fresh.deliverAll();
     fresh.applyEdits(3, "1");
     fresh.become(Status.CHANGING_VIEW);
@@ -191,7 +193,7 @@ class BoardTest {
 
     assertThat(brief(edit)).containsExactly("unknown");
     assertThat(brief(read)).containsExactly("catching_up");
-    assertThat(seen).isEmpty();
+    assertThat(seen).containsExactly("ended");
     assertThat(replica.notes.records).isEmpty();
     assertThat(replica.boards.all()).isEmpty();
   }

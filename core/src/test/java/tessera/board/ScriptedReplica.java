@@ -7,12 +7,14 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Event;
+import tessera.api.Legacy;
 import tessera.api.Request;
 import tessera.api.Step;
 import tessera.base.Member;
@@ -63,7 +65,7 @@ final class ScriptedReplica implements Group {
   static ScriptedReplica created() {
     var replica = new ScriptedReplica();
     replica.installView();
-    replica.board.create("north", "tally", "0".getBytes(UTF_8));
+    replica.board.create("north", "tally", "0".getBytes(UTF_8), Legacy.NONE);
     replica.deliverAll();
     return replica;
   }
@@ -207,7 +209,7 @@ final class ScriptedReplica implements Group {
     } else if (event instanceof Event.Pending holds) {
       return "pending " + holds.pending().size();
     }
-    return event instanceof Event.Stalled ? "stalled" : "live";
+    return event.getClass().getSimpleName().toLowerCase(Locale.ROOT);
   }
 
   @Override

@@ -41,7 +41,8 @@ class DirectoryTest {
     apply(new Change.Register(server(1, 13), 1));
 
     assertThat(apply(new Change.Register(server(1, 12), 1))).isEqualTo("STALE");
-    assertThat(directory.server(new ServerId("s1"))).isEqualTo(server(1, 13));
+    assertThat(requireNonNull(directory.seat(new ServerId("s1"))).server())
+        .isEqualTo(server(1, 13));
   }
 
   @Test
@@ -103,7 +104,11 @@ class DirectoryTest {
       apply(create("b" + i, List.of(3, 3, 5, 3, 5, 7).get(i % 6), "{}"));
     }
 
-    var rosters = directory.boards().stream().map(board -> board.roster().servers()).toList();
+    var rosters =
+        directory.boards().stream()
+            .filter(board -> !board.isDirectory())
+            .map(board -> board.roster().servers())
+            .toList();
     assertThat(
             rosters.stream()
                 .flatMap(List::stream)
@@ -119,7 +124,7 @@ class DirectoryTest {
             roster ->
                 assertThat(
                         roster.stream()
-                            .map(id -> requireNonNull(directory.server(id)).zone())
+                            .map(id -> requireNonNull(directory.seat(id)).server().zone())
                             .distinct())
                     .hasSize(3));
   }

@@ -16,7 +16,6 @@ import tessera.server.runtime.StartupException;
 @Command(
     name = "tessera",
     description = "Keeps copies of shared boards identical across machines.",
-    subcommands = {DevCommand.class, ServerCommand.class, InitCommand.class, TokenCommand.class},
     footer = {
       "  build     Builds the server and the planners' page, which needs npm.",
       "Tools, each with its own --help:",
@@ -40,6 +39,13 @@ public final class Main {
   public static void main(String[] args) {
     var commands =
         new CommandLine(new Main())
+            .addSubcommand(new DevCommand())
+            .addSubcommand(
+                ServerCommands.isMeantBy(args) ? new ServerCommands() : new ServerCommand())
+            .addSubcommand(new InitCommand())
+            .addSubcommand(new TokenCommand())
+            .addSubcommand(new StatusCommand())
+            .addSubcommand(new BoardCommands())
             .setExpandAtFiles(false)
             .registerConverter(Address.class, Main::parseAddress)
             .setParameterExceptionHandler(

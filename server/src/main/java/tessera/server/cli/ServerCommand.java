@@ -1,5 +1,8 @@
 package tessera.server.cli;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -19,6 +22,7 @@ import picocli.CommandLine.Option;
 import tessera.base.Address;
 import tessera.base.ServerId;
 import tessera.board.MissingAppException;
+import tessera.fleet.FleetSettings;
 import tessera.group.GroupSettings;
 import tessera.log.LogSettings;
 import tessera.node.Node;
@@ -38,11 +42,15 @@ import tessera.server.runtime.StartupException;
  * Puts one server together. It has no orderly shutdown: whatever was confirmed is already on disk,
  * so every stop is a crash, and recovery is the only way to start.
  */
-@Command(name = "server", description = "Runs one server.", sortOptions = false)
+@Command(
+    name = "server",
+    description = "Runs one server; or with list, drain, undrain or remove, manages them.",
+    sortOptions = false)
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class ServerCommand implements Runnable {
   private static final long PARENT_POLL_MILLIS = 250;
   private static final int MAX_SEEDS = 9;
+  private static final long MAX_PATIENCE_SECONDS = 365 * 86_400L;
   private static final int MAX_GATEWAY_THREADS = 256;
 
   @Option(names = "--name", required = true, description = "Its name, for good.")
@@ -63,7 +71,7 @@ final class ServerCommand implements Runnable {
       required = true,
       split = ",",
       paramLabel = "H:P",
-      description = "The servers that hold the directory; the same list on every server.")
+      description = "The servers that found the cluster; later, any that are in it.")
   List<Address> seeds;
 
   @Mixin SecretFile secretFile;
@@ -79,6 +87,18 @@ final class ServerCommand implements Runnable {
 
   @Option(names = "--app", paramLabel = "FILE.jar", description = "Your own app; may be repeated.")
   List<Path> appJars = new ArrayList<>();
+
+  @Option(
+      names = "--replace-after",
+      paramLabel = "SECONDS",
+      description = "How long a server is down before its replicas are rebuilt elsewhere; 300.")
+  long replaceAfterSeconds = NANOSECONDS.toSeconds(FleetSettings.DEFAULT.replaceAfterNanos());
+
+  @Option(
+      names = "--spread-after",
+      paramLabel = "SECONDS",
+      description = "How long after the last new server or board load is evened out; 20.")
+  long spreadAfterSeconds = NANOSECONDS.toSeconds(FleetSettings.DEFAULT.calmNanos());
 
   @Option(names = "--gateway-threads", paramLabel = "N", description = "Threads for clients.")
   int gatewayThreads = Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 2));
@@ -133,6 +153,10 @@ final class ServerCommand implements Runnable {
     require(
         gatewayThreads >= 1 && gatewayThreads <= MAX_GATEWAY_THREADS,
         "--gateway-threads must be 1 to " + MAX_GATEWAY_THREADS);
+    require(
+        Math.min(replaceAfterSeconds, spreadAfterSeconds) >= 0
+            && Math.max(replaceAfterSeconds, spreadAfterSeconds) <= MAX_PATIENCE_SECONDS,
+        "--replace-after and --spread-after take from 0 seconds to a year");
     return address;
   }
 
@@ -146,7 +170,9 @@ final class ServerCommand implements Runnable {
             secret.bytes(),
             Catalogue.with(appJars),
             LogSettings.DEFAULT,
-            GroupSettings.DEFAULT);
+            GroupSettings.DEFAULT,
+            new FleetSettings(
+                SECONDS.toNanos(replaceAfterSeconds), SECONDS.toNanos(spreadAfterSeconds)));
     var node =
         new Node(
             config,

@@ -102,6 +102,7 @@ final class JsonReader {
       case "limit" -> message.limit = count(name);
       case "data" -> message.dataJson = raw();
       case "local" -> message.local = flag(name);
+      case "confirm" -> message.confirm = flag(name);
       case "app" -> message.app = string(name);
       case "replicas" -> message.replicas = count(name);
       case "affinity" -> message.affinity = string(name);

@@ -73,6 +73,13 @@ final class JsonWriter {
     return this;
   }
 
+  /** Adds the fields of an object that is already compact JSON, and has some. */
+  JsonWriter fieldsOf(byte[] object) {
+    beforeValue();
+    out.writeBytes(object, 1, object.length - 2);
+    return this;
+  }
+
   /** A value that is already JSON, in ASCII. */
   JsonWriter literal(String json) {
     beforeValue();

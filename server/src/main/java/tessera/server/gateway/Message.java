@@ -44,6 +44,8 @@ final class Message {
   List<String> servers = List.of();
   byte @Nullable [] initJson;
 
+  boolean confirm;
+
   private @Nullable Denial flaw;
 
   /** Keeps the first flaw and lets reading go on: the {@code ref} to answer may be yet to come. */

@@ -1,5 +1,6 @@
 package tessera.server.gateway;
 
+import static io.netty.handler.codec.http.HttpMethod.DELETE;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.HEAD;
 import static io.netty.handler.codec.http.HttpMethod.POST;
@@ -21,8 +22,10 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
+import tessera.api.Command;
 import tessera.api.Request;
 import tessera.api.Service;
+import tessera.base.ServerId;
 import tessera.server.auth.Rights;
 import tessera.server.auth.Tokens;
 
@@ -45,6 +48,7 @@ final class Routes {
         GET  /v1/boards/{id}/history   its edits, ?after=N&limit=M
         POST /v1/edits                 edit it
              /v1/ws                    all that, and watching, by WebSocket
+        GET  /v1/status, /v1/boards    the fleet, and its boards
         GET  /v1/cluster, /v1/placement, /v1/replicas, /metrics, /healthz, /readyz
         GET  /v1/openapi.json          all the routes, described for tools
       """;
@@ -68,6 +72,20 @@ final class Routes {
           new Route(GET, "/v1/placement", Exchange::placement),
           new Route(GET, "/v1/replicas", Exchange::replicas),
           new Route(GET, "/v1/openapi.json", Exchange::describe),
+          command(GET, "/v1/status", it -> new Command.Status()),
+          command(GET, "/v1/boards", it -> new Command.ListBoards()),
+          command(
+              DELETE, "/v1/boards/([^/]*)", it -> new Command.Delete(Admission.boardId(it.board))),
+          command(
+              GET,
+              "/v1/boards/([^/]*)/replicas",
+              it -> new Command.Describe(Orders.board(it.board))),
+          command(POST, "/v1/boards/([^/]*)/resize", it -> Orders.resize(it.fromBody())),
+          command(POST, "/v1/servers/([^/]*)/drain", it -> new Command.Drain(it.server())),
+          command(POST, "/v1/servers/([^/]*)/undrain", it -> new Command.Undrain(it.server())),
+          command(POST, "/v1/servers/([^/]*)/remove", it -> new Command.Remove(it.server())),
+          command(POST, "/v1/vouch", it -> Orders.vouch(JsonReader.readBody(it.body))),
+          command(POST, "/v1/accept-loss", it -> Orders.acceptLoss(JsonReader.readBody(it.body))),
           new Route(GET, "/metrics", Exchange::metrics),
           new Route(GET, "/healthz", Exchange::health),
           new Route(GET, "/readyz", Exchange::readiness),
@@ -82,6 +100,10 @@ final class Routes {
     this.page = page;
     this.tokens = tokens;
     this.desk = desk;
+  }
+
+  private static Route command(HttpMethod method, String path, Function<Exchange, Command> reader) {
+    return new Route(method, path, exchange -> exchange.command(reader));
   }
 
   /** Tells {@code respond} exactly once, perhaps before it returns. */
@@ -195,6 +217,16 @@ final class Routes {
     void init() {
       bearer().requireAdmin("found the cluster");
       submit(new Request.FoundCluster(), fromUrl());
+    }
+
+    void command(Function<Exchange, Command> reader) {
+      bearer().requireAdmin("manage the fleet");
+      submit(reader.apply(this), fromUrl());
+    }
+
+    /** For a route whose one parameter names a server. */
+    ServerId server() {
+      return Orders.server(board);
     }
 
     void cluster() {

@@ -6,7 +6,9 @@ import java.util.Locale;
 import java.util.Map;
 import tessera.api.Answer;
 import tessera.api.Event;
+import tessera.api.FleetJson;
 import tessera.api.Reply;
+import tessera.api.Report;
 import tessera.api.Service;
 import tessera.base.ServerId;
 
@@ -23,8 +25,8 @@ final class Wire {
         case MALFORMED, EXPIRED, SETTLED, NOT_A_REPLICA -> HttpResponseStatus.BAD_REQUEST;
         case UNAUTHORIZED -> HttpResponseStatus.UNAUTHORIZED;
         case FORBIDDEN -> HttpResponseStatus.FORBIDDEN;
-        case NO_SUCH_BOARD -> HttpResponseStatus.NOT_FOUND;
-        case CONFLICT -> HttpResponseStatus.CONFLICT;
+        case NO_SUCH_BOARD, NO_SUCH_SERVER -> HttpResponseStatus.NOT_FOUND;
+        case CONFLICT, NOT_POSSIBLE -> HttpResponseStatus.CONFLICT;
         case APP_FAILED -> HttpResponseStatus.INTERNAL_SERVER_ERROR;
         case GONE -> HttpResponseStatus.GONE;
         case TOO_LARGE -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
@@ -93,6 +95,8 @@ final class Wire {
       json.endArray();
     } else if (answer instanceof Answer.Created created) {
       json.name("created").literal(Boolean.toString(created.fresh()));
+    } else if (answer instanceof Report report) {
+      json.fieldsOf(FleetJson.forClient(report));
     }
   }
 
@@ -117,6 +121,8 @@ final class Wire {
       pending(json.field("type", "pending").field("board", holds.board()), holds.pending());
     } else if (event instanceof Event.Stalled stalled) {
       json.field("type", "stalled").field("board", event.board()).field("reason", stalled.reason());
+    } else if (event instanceof Event.Ended) {
+      json.field("type", "ended").field("board", event.board());
     } else {
       json.field("type", "live").field("board", event.board());
     }

@@ -111,7 +111,7 @@ final class HttpApiTest {
     assertInvalid(admin.get("/v1/boards/" + "n".repeat(65)), 400, "malformed", "id");
     assertInvalid(admin.get("/v1/ws"), 400, "malformed", "WebSocket");
     assertInvalid(admin.get("/v2/edits"), 404, "no_such_route", "/v2/edits");
-    assertInvalid(admin.send("DELETE", "/v1/boards/north", ""), 405, "wrong_method", "GET or PUT");
+    assertInvalid(admin.send("POST", "/v1/boards/north", ""), 405, "wrong_method", "GET or PUT");
     assertThat(raw("NONSENSE\r\n\r\n")).contains(" 400 ", "not HTTP");
     assertThat(raw(request("GET /%zz", ""))).contains(" 400 ", "hexadecimal");
     assertThat(raw(request("POST /v1/edits", "{\"client\":\"\u00c0\u0080\"}"))).contains("UTF-8");

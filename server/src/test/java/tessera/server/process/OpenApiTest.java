@@ -1,5 +1,6 @@
 package tessera.server.process;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -22,8 +23,7 @@ class OpenApiTest {
 
   @Test
   void realAnswersAreAsDescribed(@TempDir Path dir) throws Exception {
-    try (var cluster = new Cluster(dir, 3)) {
-      for (Cluster.Server server : cluster.servers) {
+    try (var cluster = new Cluster(dir, 4)) { for (Cluster.Server server : cluster.servers.subList(0, 3)) {
         server.start();
       }
       admin = cluster.server("s1").http;
@@ -35,6 +35,7 @@ class OpenApiTest {
       useBoards();
       lookInside();
       makeMistakes(new Http(admin.port(), cluster.token("--subject=guest")));
+      manageTheFleet(cluster.server("s4"));
       loseTheMajority(cluster);
 
       // A WebSocket has no answer to judge.
@@ -61,6 +62,22 @@ class OpenApiTest {
     }
   }
 
+  private void manageTheFleet(Cluster.Server spare) throws Exception {
+    expect(409, "POST", "/v1/servers/s1/drain", "");
+    expect(404, "POST", "/v1/servers/s4/drain", "");
+    expect(200, "POST", "/v1/boards/doc/resize", "{'replicas': 3}");
+    expect(2, "PUT", "/v1/boards/brief?timeoutMs=60000", BOARD);
+    assertThat(call(admin, "DELETE", "/v1/boards/brief?timeoutMs=60000", "")).isEqualTo(200);
+    spare.start();
+    spare.awaitReady();
+    for (String verb : List.of("drain", "undrain", "remove")) {
+      expect(200, "POST", "/v1/servers/s4/" + verb, "");
+    }
+    for (String path : List.of("/v1/status", "/v1/boards", "/v1/boards/doc/replicas")) {
+      expect(200, "GET", path, "");
+    }
+  }
+
   private void makeMistakes(Http guest) throws Exception {
     expect(409, "PUT", "/v1/boards/doc", "{'app': 'berth-plan'}");
     expect(400, "PUT", "/v1/boards/other", "{'app': 'none'}");
@@ -80,6 +97,9 @@ class OpenApiTest {
     expect(503, "POST", "/v1/edits", EDIT.formatted(5, "doc", "remove"));
     expect(503, "GET", "/v1/boards/doc", "");
     expect(200, "GET", "/v1/replicas", "");
+    expect(200, "GET", "/v1/status", "");
+    expect(200, "POST", "/v1/vouch", "{'servers': ['s1']}");
+    expect(200, "POST", "/v1/accept-loss", "{'servers': ['s2', 's3'], 'board': 'doc'}");
   }
 
   private void theJudgeCanSayNo() {

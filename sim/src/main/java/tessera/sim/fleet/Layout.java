@@ -2,11 +2,13 @@ package tessera.sim.fleet;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import tessera.base.Address;
 import tessera.base.ServerId;
 import tessera.berthplan.BerthPlanApp;
+import tessera.fleet.FleetSettings;
 import tessera.group.GroupSettings;
 import tessera.log.LogSettings;
 import tessera.node.NodeConfig;
@@ -17,23 +19,33 @@ import tessera.sim.world.ObservedApp;
  *
  * @param seeds how many of the servers, from A on, hold the directory
  * @param small whether segments, checkpoints and budgets are so tiny that a few edits exhaust them
+ * @param fleet by default so patient that a roster changes only on an operator's command
  */
-public record Layout(int servers, int seeds, boolean small) {
+public record Layout(int servers, int seeds, boolean small, FleetSettings fleet) {
+  private static final long YEAR_NANOS = Duration.ofDays(365).toNanos();
   private static final byte[] SECRET = "a secret that only simulated servers share".getBytes(UTF_8);
   private static final int PORT = 7400;
   private static final int ZONES = 3;
   private static final int SEGMENT_BYTES = 128 << 10;
+
+  public Layout(int servers, int seeds, boolean small) {
+    this(servers, seeds, small, new FleetSettings(YEAR_NANOS, YEAR_NANOS / 100));
+  }
 
   public static Layout of(int servers) {
     return new Layout(servers, 3, false);
   }
 
   public Layout withSeeds(int count) {
-    return new Layout(servers, count, small);
+    return new Layout(servers, count, small, fleet);
   }
 
   public Layout withSmallSettings() {
-    return new Layout(servers, seeds, true);
+    return new Layout(servers, seeds, true, fleet);
+  }
+
+  public Layout with(FleetSettings settings) {
+    return new Layout(servers, seeds, small, settings);
   }
 
   static ServerId name(int index) {
@@ -49,7 +61,8 @@ public record Layout(int servers, int seeds, boolean small) {
         SECRET,
         List.of(new ObservedApp(new BerthPlanApp())),
         small ? LogSettings.small() : ordinaryLog(),
-        small ? GroupSettings.small() : GroupSettings.DEFAULT);
+        small ? GroupSettings.small() : GroupSettings.DEFAULT,
+        fleet);
   }
 
   /** As in production but for shorter segments: scanning their zeros would take most of a run. */

@@ -1,4 +1,4 @@
-package tessera.node;
+package tessera.cluster;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -10,16 +10,19 @@ import tessera.api.Request;
 import tessera.base.ServerId;
 import tessera.directory.Change;
 import tessera.directory.Directory;
+import tessera.directory.DirectoryApp;
 import tessera.directory.Mirror;
+import tessera.routing.Concierge;
 import tessera.routing.Deadlines;
 import tessera.routing.Refusals;
+import tessera.routing.Route;
 import tessera.routing.Router;
 
 /**
  * One {@link Request.FoundCluster}, on any server. It is answered "created" once boards can be
  * made: the cluster has an id, the directory works, and every seed has registered.
  */
-final class ClusterCreation {
+public final class ClusterCreation {
   private static final long POLL_NANOS = MILLISECONDS.toNanos(50);
 
   private final Seeds seeds;
@@ -32,7 +35,7 @@ final class ClusterCreation {
   private final Consumer<Answer> answer;
   private boolean inDoubt;
 
-  ClusterCreation(
+  public ClusterCreation(
       Seeds seeds,
       Mirror mirror,
       DirectoryClient directory,
@@ -51,7 +54,7 @@ final class ClusterCreation {
     this.answer = answer;
   }
 
-  void step() {
+  public void step() {
     if (mirror.directory().cluster() != 0) {
       directory.catchUp(deadlineNanos, this::awaitSeeds, refused -> retry(refused.message()));
     } else if (!seeds.foreign().isEmpty()) {
@@ -67,7 +70,8 @@ final class ClusterCreation {
 
   private void onEdited(Answer outcome) {
     if (outcome instanceof Answer.Refused) {
-      router.submit(seeds.route(), new Request.FoundCluster(), deadlineNanos, this::onAsked);
+      var route = new Route(DirectoryApp.NAME, Concierge.GROUP, seeds.answered());
+      router.submit(route, new Request.FoundCluster(), deadlineNanos, this::onAsked);
     } else {
       inDoubt |= !(outcome instanceof Answer.Rejected);
       retry("waiting for the directory's copy");
@@ -84,7 +88,7 @@ final class ClusterCreation {
   private void awaitSeeds() {
     Directory copy = mirror.directory();
     List<ServerId> missing =
-        copy.seeds().servers().stream().filter(seed -> copy.server(seed) == null).toList();
+        copy.roster().servers().stream().filter(seed -> copy.seat(seed) == null).toList();
     if (missing.isEmpty()) {
       answer.accept(new Answer.Created(copy.cluster() == proposedId));
     } else {

@@ -1,29 +1,27 @@
-package tessera.node;
+package tessera.cluster;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.Collection;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.api.Answer;
+import tessera.api.Event;
+import tessera.base.Address;
+import tessera.base.ServerId;
 import tessera.directory.Change;
-import tessera.directory.Directory;
 import tessera.directory.Mirror;
 import tessera.directory.Objection;
+import tessera.directory.Seat;
 import tessera.directory.ServerEntry;
 import tessera.link.DatagramLinks;
 import tessera.runtime.Clock;
 
-/** Joins the cluster at each start, and keeps the links' address book level with the directory. */
-final class Enrolment implements Mirror.Listener {
+/** Joins the cluster at each start, and lends the mirror to the links as their address book. */
+public final class Enrolment implements Mirror.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Enrolment.class);
   private static final long POLL_NANOS = MILLISECONDS.toNanos(50);
-
-  /** A fleet that starts together changes the address book hundreds of times a second. */
-  private static final long SAVE_DELAY_NANOS = MILLISECONDS.toNanos(100);
 
   private final ServerEntry self;
   private final Identity identity;
@@ -33,11 +31,10 @@ final class Enrolment implements Mirror.Listener {
   private final DirectoryClient directory;
   private final Consumer<String> fatal;
   private final Clock.Timer poller;
-  private final Clock.Timer saver;
   private boolean registering;
   private boolean joined;
 
-  Enrolment(
+  public Enrolment(
       ServerEntry self,
       Identity identity,
       Seeds seeds,
@@ -54,61 +51,71 @@ final class Enrolment implements Mirror.Listener {
     this.directory = directory;
     this.fatal = fatal;
     this.poller = clock.timer(this::poll);
-    this.saver = clock.timer(() -> identity.remember(mirror.directory()));
     mirror.addListener(this);
     if (identity.cluster() != 0) {
       links.setCluster(identity.cluster());
     }
-    learnAddresses(identity.servers());
+    links.useAddressBook(this::addressOf);
     poller.setAfter(0);
   }
 
   /** Whether the mirror shows this very incarnation, and so is no older than this start. */
-  boolean hasJoined() {
-    return self.equals(mirror.directory().server(self.id()));
+  public boolean hasJoined() {
+    return self.equals(recorded(self.id()));
+  }
+
+  public boolean isRemoved() {
+    Seat seat = mirror.directory().seat(self.id());
+    return seat != null && seat.duty() == Seat.Duty.REMOVED;
   }
 
   @Override
-  public void onFleetChanged() {
-    Directory copy = mirror.directory();
-    if (copy.cluster() == 0) {
+  public void onSeatChanged(Seat seat) {
+    if (!seat.id().equals(self.id())) {
+      links.lookUpAgain(seat.id());
       return;
     }
-    if (identity.cluster() == 0) {
-      identity.remember(copy);
-      links.setCluster(copy.cluster());
-    } else if (identity.cluster() != copy.cluster()) {
-      fatal.accept("the data folder belongs to another cluster than the seeds do");
-      return;
-    }
-    learnAddresses(copy.servers());
-    saver.setWithin(SAVE_DELAY_NANOS);
     poller.setWithin(0);
+    if (hasJoined() && isRemoved()) {
+      LOG.info("{} has been removed; stop it once it is empty, or undrain it", self.id());
+    }
   }
 
-  private void learnAddresses(Collection<ServerEntry> servers) {
-    for (ServerEntry server : servers) {
-      if (!server.id().equals(self.id())) {
-        links.learn(server.id(), server.address());
-      }
+  @Override
+  public void onAdvanced(Event event) {
+    long cluster = mirror.directory().cluster();
+    if (cluster != 0 && identity.cluster() == 0) {
+      identity.join(cluster);
+      links.setCluster(cluster);
+    } else if (cluster != 0 && identity.cluster() != cluster) {
+      fatal.accept("the data folder belongs to another cluster than the seeds do");
     }
+    if (!joined) {
+      poller.setWithin(0);
+    }
+  }
+
+  private @Nullable ServerEntry recorded(ServerId server) {
+    Seat seat = mirror.directory().seat(server);
+    return seat == null ? null : seat.server();
+  }
+
+  private @Nullable Address addressOf(ServerId server) {
+    ServerEntry entry = recorded(server);
+    return entry == null || server.equals(self.id()) ? null : entry.address();
   }
 
   private void poll() {
-    directory.watch();
-    ServerEntry recorded = mirror.directory().server(self.id());
+    ServerEntry recorded = recorded(self.id());
     if (hasJoined()) {
       if (!joined) {
         joined = true;
         LOG.info("{} has joined cluster {}", self.id(), Long.toHexString(identity.cluster()));
       }
-    } else if (joined) {
+    } else if (joined && recorded != null) {
       // Registering again would only take the name back and forth for ever.
       fatal.accept(
-          "another server, at "
-              + requireNonNull(recorded).address()
-              + ", has taken the name "
-              + self.id());
+          "another server, at " + recorded.address() + ", has taken the name " + self.id());
     } else if (links.isNameTaken()) {
       fatal.accept(
           "another server named " + self.id() + " is running: stop it, or choose another name");
@@ -131,11 +138,11 @@ final class Enrolment implements Mirror.Listener {
     directory.submit(
         new Change.Register(self, replaces),
         answer -> {
-          registering = false;
           if (answer instanceof Answer.Rejected rejected
               && rejected.reason().equals(Objection.FULL.name())) {
             fatal.accept(rejected.message());
           }
+          directory.afterMirroring(answer, () -> registering = false);
         });
   }
 }

@@ -1,4 +1,4 @@
-package tessera.node;
+package tessera.fleet;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -17,6 +17,7 @@ import tessera.api.Request;
 import tessera.app.App;
 import tessera.app.BadInputException;
 import tessera.base.ServerId;
+import tessera.cluster.DirectoryClient;
 import tessera.directory.BoardEntry;
 import tessera.directory.BoardSettings;
 import tessera.directory.Change;
@@ -28,7 +29,7 @@ import tessera.routing.Refusals;
 /**
  * Answers {@link Request.CreateBoard}: enters the board in the directory, and awaits its founding.
  */
-final class BoardCreations implements Mirror.Listener {
+public final class BoardCreations implements Mirror.Listener {
   /** Beyond this many open requests, new ones are refused. */
   static final int MAX_OPEN = 25_000;
 
@@ -45,28 +46,32 @@ final class BoardCreations implements Mirror.Listener {
   private final Mirror mirror;
   private final DirectoryClient directory;
   private final Foundings foundings;
+  private final Sentry sentry;
   private final Deadlines deadlines;
   private final Map<String, List<Creation>> byBoard = new HashMap<>();
   private int open;
 
-  BoardCreations(
+  public BoardCreations(
       List<App> apps,
       AppVersions versions,
       Mirror mirror,
       DirectoryClient directory,
       Foundings foundings,
+      Sentry sentry,
       Deadlines deadlines) {
     this.apps = apps;
     this.versions = versions;
     this.mirror = mirror;
     this.directory = directory;
     this.foundings = foundings;
+    this.sentry = sentry;
     this.deadlines = deadlines;
     mirror.addListener(this);
   }
 
-  void submit(Request.CreateBoard asked, long deadlineNanos, Consumer<Answer> answer) {
+  public void submit(Request.CreateBoard asked, long deadlineNanos, Consumer<Answer> answer) {
     Request.CreateBoard request = versions.withVersion(asked);
+
     Answer.Invalid flaw = flawIn(request);
     if (flaw != null) {
       answer.accept(flaw);
@@ -143,8 +148,11 @@ final class BoardCreations implements Mirror.Listener {
 
     private boolean asking;
 
-    /** Whether the directory has given its final word, so that only the mirror is awaited. */
-    private boolean entered;
+    /**
+     * How far the directory had come when it said that the board is entered, or 0. The mirror alone
+     * will not do: what it shows under that name may have been deleted since.
+     */
+    private long enteredAtSeq;
 
     private boolean fresh;
     private boolean inDoubt;
@@ -164,13 +172,12 @@ final class BoardCreations implements Mirror.Listener {
         return;
       }
       BoardEntry board = mirror.directory().board(request.board());
-      if (board == null) {
-        if (!entered) {
-          ask();
-        }
-      } else if (!board.settings().equals(settings)) {
-        // A board's settings never change, so even an old mirror is right about this.
-        finish(conflict());
+      if (enteredAtSeq == 0) {
+        ask();
+      } else if (mirror.seq() < enteredAtSeq) {
+        deadlines.after(RETRY_NANOS, this::step);
+      } else if (board == null || board.isClosing() || !board.fits(settings)) {
+        fail(Refusals.overloaded("the board was deleted or resized meanwhile"));
       } else if (board.founding() == null) {
         finish(new Answer.Created(fresh));
       } else {
@@ -180,38 +187,41 @@ final class BoardCreations implements Mirror.Listener {
 
     private void ask() {
       if (deadlines.nanos() < patienceNanos
+          && mirror.directory().board(request.board()) == null
           && mirror.directory().obstacleTo(settings).isPresent()) {
         deadlines.after(RETRY_NANOS, this::step);
         return;
       }
       asking = true;
-      directory.submit(changeFor(request, foundings.serversDown()), deadlineNanos, this::onOutcome);
+      directory.submit(changeFor(request, sentry.serversDown()), deadlineNanos, this::onOutcome);
     }
 
     private void onOutcome(Answer outcome) {
       asking = false;
       if (outcome instanceof Answer.Confirmed) {
         fresh = true;
-        entered = true;
-        step();
+        onEntered(outcome);
       } else if (outcome instanceof Answer.Rejected rejected) {
-        onRejected(Objection.valueOf(rejected.reason()), rejected.message());
+        onRejected(rejected);
       } else {
         inDoubt |= outcome instanceof Answer.Unknown;
         fail(directory.outOfReach(outcome));
       }
     }
 
-    private void onRejected(Objection objection, String message) {
-      switch (objection) {
-        case STALE -> {
-          entered = true;
-          step();
-        }
+    private void onEntered(Answer outcome) {
+      enteredAtSeq = DirectoryClient.seqOf(outcome);
+      directory.afterMirroring(outcome, this::step);
+    }
+
+    private void onRejected(Answer.Rejected rejected) {
+      String message = rejected.message();
+      switch (Objection.valueOf(rejected.reason())) {
+        case STALE -> onEntered(rejected);
         case CONFLICT -> finish(conflict());
         case UNFOUNDED -> fail(Refusals.catchingUp(message));
         case BUSY -> fail(Refusals.overloaded(message));
-        case UNPLACEABLE, FULL -> fail(malformed(message));
+        default -> fail(malformed(message));
       }
     }
 

@@ -1,4 +1,4 @@
-package tessera.node;
+package tessera.fleet;
 
 import java.util.List;
 import java.util.function.Consumer;
@@ -10,6 +10,7 @@ import tessera.base.ServerId;
 import tessera.board.MissingAppException;
 import tessera.directory.BoardEntry;
 import tessera.directory.Mirror;
+import tessera.directory.Seat;
 import tessera.directory.ServerEntry;
 import tessera.guard.GuardedApp;
 
@@ -18,14 +19,14 @@ import tessera.guard.GuardedApp;
  * board can then be placed, repaired and reached anywhere. No board is made while a server lacks
  * its app, and a server that starts without one stops, and says which.
  */
-final class AppVersions implements Mirror.Listener {
+public final class AppVersions implements Mirror.Listener {
   private static final int MAX_SERVERS_NAMED = 8;
 
   private final List<String> names;
   private final Mirror mirror;
   private final Consumer<String> fatal;
 
-  AppVersions(List<App> apps, Mirror mirror, Consumer<String> fatal) {
+  public AppVersions(List<App> apps, Mirror mirror, Consumer<String> fatal) {
     this.names = apps.stream().map(App::name).toList();
     this.mirror = mirror;
     this.fatal = fatal;
@@ -33,7 +34,7 @@ final class AppVersions implements Mirror.Listener {
   }
 
   /** The users' apps that this server has, with their versions. */
-  List<String> loaded() {
+  public List<String> loaded() {
     return names.stream().filter(AppVersions::hasVersion).toList();
   }
 
@@ -61,7 +62,9 @@ final class AppVersions implements Mirror.Listener {
       return null;
     }
     List<ServerId> lacking =
-        mirror.directory().servers().stream()
+        mirror.directory().seats().stream()
+            .filter(seat -> seat.duty() != Seat.Duty.REMOVED)
+            .map(Seat::server)
             .filter(server -> !server.apps().contains(request.app()))
             .map(ServerEntry::id)
             .limit(MAX_SERVERS_NAMED)

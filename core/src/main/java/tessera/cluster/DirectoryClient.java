@@ -1,4 +1,4 @@
-package tessera.node;
+package tessera.cluster;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -7,19 +7,16 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
+import tessera.api.Event;
 import tessera.api.Request;
-import tessera.api.Service;
-import tessera.base.Counter;
 import tessera.base.Member;
-import tessera.base.Metrics;
 import tessera.base.ServerId;
 import tessera.directory.Change;
+import tessera.directory.DirectoryApp;
 import tessera.directory.Mirror;
 import tessera.group.Roster;
 import tessera.liveness.Liveness;
@@ -29,13 +26,15 @@ import tessera.routing.Route;
 import tessera.routing.Router;
 import tessera.runtime.Clock;
 
-/** This server as a client of the directory: it watches it, edits it, and catches up with it. */
-final class DirectoryClient {
+/** This server as a client of the directory: it edits it, and catches up with it. */
+public final class DirectoryClient {
   /** Beyond this many requests that wait for the mirror, new ones are refused. */
   static final int MAX_CATCH_UPS = 50_000;
 
   private static final long CALL_NANOS = SECONDS.toNanos(5);
-  private static final long REWATCH_NANOS = MILLISECONDS.toNanos(50);
+
+  /** A mirror that stays behind for this long is given another source. */
+  private static final long LAG_NANOS = MILLISECONDS.toNanos(500);
 
   /** A request that waits for the mirror to show all that the directory did when it arrived. */
   private final class CatchUp {
@@ -59,6 +58,14 @@ final class DirectoryClient {
       }
     }
 
+    void await(long wanted) {
+      seq = wanted;
+      if (mirror.seq() < wanted) {
+        lagTimer.setWithin(LAG_NANOS);
+      }
+      finishIfLevel();
+    }
+
     void finishIfLevel() {
       if (mirror.seq() >= seq && !mirror.needsSnapshot() && end()) {
         level.run();
@@ -72,92 +79,52 @@ final class DirectoryClient {
   }
 
   private final Member self;
-  private final Seeds seeds;
+  private final Upstream upstream;
   private final Router router;
   private final Mirror mirror;
   private final Liveness liveness;
   private final Deadlines deadlines;
   private final Clock clock;
-  private final Counter resyncs;
+  private final Clock.Timer lagTimer;
   private final Set<CatchUp> catchUps = new LinkedHashSet<>();
   private final TreeSet<Long> openEdits = new TreeSet<>();
   private long lastEdit;
   private boolean barrierUnderWay;
-  private Service.@Nullable Watch watch;
-  private @Nullable Route watched;
 
-  DirectoryClient(
+  public DirectoryClient(
       Member self,
-      Seeds seeds,
+      Upstream upstream,
       Router router,
       Mirror mirror,
       Liveness liveness,
       Deadlines deadlines,
-      Clock clock,
-      Metrics metrics) {
+      Clock clock) {
     this.self = self;
-    this.seeds = seeds;
+    this.upstream = upstream;
     this.router = router;
     this.mirror = mirror;
     this.liveness = liveness;
     this.deadlines = deadlines;
     this.clock = clock;
-    this.resyncs =
-        metrics.counter("mirror_resyncs_total", "Times the mirror disagreed with the directory");
+    this.lagTimer = clock.timer(upstream::onLagging);
     mirror.addListener(
         new Mirror.Listener() {
           @Override
-          public void onAdvanced() {
+          public void onAdvanced(Event event) {
+            lagTimer.cancel();
             finishCatchUps();
-          }
-
-          @Override
-          public void onDisagreement() {
-            resyncs.increment();
-            requireNonNull(watch).cancel();
-            watchAgainSoon();
           }
         });
   }
 
-  /** Feeds the mirror, and starts again where it left off if more seeds are known than before. */
-  void watch() {
-    Route route = seeds.route();
-    if (route.equals(watched)) {
-      return;
-    }
-    watched = route;
-    if (watch != null) {
-      watch.cancel();
-    }
-    OptionalLong after =
-        mirror.seq() == 0 || mirror.needsSnapshot()
-            ? OptionalLong.empty()
-            : OptionalLong.of(mirror.seq());
-    watch =
-        router.watch(
-            route, after, clock.nanos() + CALL_NANOS, this::onWatchAnswer, mirror::onEvent);
-  }
-
-  private void onWatchAnswer(Answer answer) {
-    if (!(answer instanceof Answer.Watching)) {
-      watchAgainSoon();
-    }
-  }
-
-  private void watchAgainSoon() {
-    watched = null;
-    deadlines.after(REWATCH_NANOS, this::watch);
-  }
-
-  void submit(Change change, Consumer<Answer> answer) {
+  public void submit(Change change, Consumer<Answer> answer) {
     submit(change, clock.nanos() + CALL_NANOS, answer);
   }
 
-  void submit(Change change, long deadlineNanos, Consumer<Answer> answer) {
+  public void submit(Change change, long deadlineNanos, Consumer<Answer> answer) {
     long n = ++lastEdit;
     openEdits.add(n);
-    Route route = seeds.route();
+    Route route = upstream.route();
     var edit =
         new Request.Edit(
             self.server().name(),
@@ -189,13 +156,35 @@ final class DirectoryClient {
    * Runs {@code level} once the mirror shows every change confirmed before this call, or else
    * {@code failed}, by the deadline. Only then does what the mirror lacks not exist.
    */
-  void catchUp(long deadlineNanos, Runnable level, Consumer<Answer.Refused> failed) {
+  public void catchUp(long deadlineNanos, Runnable level, Consumer<Answer.Refused> failed) {
     if (catchUps.size() >= MAX_CATCH_UPS) {
       failed.accept(Refusals.overloaded("too many requests wait for the directory"));
       return;
     }
     catchUps.add(new CatchUp(deadlineNanos, level, failed));
     startBarrier();
+  }
+
+  /**
+   * Runs the action once the mirror shows what the directory did when it gave this outcome; at once
+   * if there is no such moment, and after a few seconds in any case.
+   */
+  public void afterMirroring(Answer outcome, Runnable action) {
+    if (catchUps.size() >= MAX_CATCH_UPS) {
+      action.run();
+      return;
+    }
+    var waiting = new CatchUp(clock.nanos() + CALL_NANOS, action, unused -> action.run());
+    catchUps.add(waiting);
+    waiting.await(seqOf(outcome));
+  }
+
+  /** How far the directory had come when it gave an outcome; 0 for any other answer. */
+  public static long seqOf(Answer outcome) {
+    if (outcome instanceof Answer.Confirmed confirmed) {
+      return requireNonNull(confirmed.seqs().get(DirectoryApp.NAME));
+    }
+    return outcome instanceof Answer.Rejected rejected ? rejected.seq() : 0;
   }
 
   /** One barrier serves all who came before it was sent, and nobody who came after. */
@@ -207,7 +196,7 @@ final class DirectoryClient {
         catchUps.stream().filter(waiting -> waiting.seq == Long.MAX_VALUE).toList();
     if (!served.isEmpty()) {
       barrierUnderWay = true;
-      Route route = seeds.route();
+      Route route = upstream.route();
       router.submit(
           route,
           new Request.Barrier(route.board()),
@@ -219,8 +208,7 @@ final class DirectoryClient {
   private void onBarrier(List<CatchUp> served, Answer answer) {
     for (CatchUp waiting : served) {
       if (answer instanceof Answer.Reached reached) {
-        waiting.seq = reached.seq();
-        waiting.finishIfLevel();
+        waiting.await(reached.seq());
       } else {
         waiting.fail(outOfReach(answer));
       }
@@ -236,7 +224,7 @@ final class DirectoryClient {
   }
 
   /** Puts a failed call to the directory in words for the client on whose behalf it was made. */
-  Answer.Refused outOfReach(Answer answer) {
+  public Answer.Refused outOfReach(Answer answer) {
     if (mirror.directory().cluster() == 0) {
       return Refusals.catchingUp(
           self.server()

@@ -1,8 +1,9 @@
-package tessera.node;
+package tessera.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import tessera.api.Answer;
+import tessera.api.Legacy;
 import tessera.base.ServerId;
 import tessera.board.Board;
 import tessera.board.Boards;
@@ -16,13 +17,13 @@ import tessera.routing.Refusals;
  * A seed's part in founding the cluster: it founds the directory's group when asked, and creates
  * the directory's board in it.
  */
-final class Founder {
+public final class Founder {
   private final ServerId self;
   private final Identity identity;
   private final Seeds seeds;
   private final Groups groups;
 
-  Founder(ServerId self, Identity identity, Seeds seeds, Groups groups, Boards boards) {
+  public Founder(ServerId self, Identity identity, Seeds seeds, Groups groups, Boards boards) {
     this.self = self;
     this.identity = identity;
     this.seeds = seeds;
@@ -31,8 +32,8 @@ final class Founder {
   }
 
   /** Has a try at founding. That it succeeded shows in the directory, not in the answer. */
-  Answer tryFounding() {
-    if (identity.cluster() == 0) {
+  public Answer tryFounding() {
+    if (identity.cluster() == 0 && !seeds.knowOfACluster()) {
       Roster roster = seeds.answered();
       if (!seeds.silent().isEmpty() || roster.rankOf(self) < 0) {
         return Refusals.noMajority(self + " waits for the seeds at " + seeds.silent());
@@ -48,7 +49,7 @@ final class Founder {
     if (!board.isCreated()
         && group.id().equals(DirectoryApp.GROUP)
         && group.status() == Group.Status.MEMBER) {
-      board.create(DirectoryApp.NAME, DirectoryApp.NAME, "{}".getBytes(UTF_8));
+      board.create(DirectoryApp.NAME, DirectoryApp.NAME, "{}".getBytes(UTF_8), Legacy.NONE);
     }
   }
 }

@@ -1,4 +1,4 @@
-package tessera.node;
+package tessera.fleet;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -8,7 +8,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -19,10 +18,12 @@ import tessera.base.Metrics;
 import tessera.base.ServerId;
 import tessera.board.Board;
 import tessera.board.Boards;
+import tessera.cluster.DirectoryClient;
 import tessera.directory.BoardEntry;
 import tessera.directory.Change;
 import tessera.directory.Mirror;
-import tessera.directory.ServerEntry;
+import tessera.directory.Objection;
+import tessera.directory.Seat;
 import tessera.group.Group;
 import tessera.group.GroupId;
 import tessera.group.Groups;
@@ -41,7 +42,7 @@ import tessera.runtime.Clock;
  * <p>A founding that cannot finish is given up for another group. The directory accepts that or the
  * mark, never both, so a group that was given up has never taken an edit.
  */
-final class Foundings implements Mirror.Listener {
+public final class Foundings implements Mirror.Listener {
   private static final long SWEEP_NANOS = MILLISECONDS.toNanos(100);
 
   /** After this, any member does the sequencer's steps: it alone may be cut off from the seeds. */
@@ -73,6 +74,7 @@ final class Foundings implements Mirror.Listener {
   private final Groups groups;
   private final Boards boards;
   private final Neighbours neighbours;
+  private final Sentry sentry;
   private final Clock clock;
   private final Counter givenUp;
   private final Clock.Timer sweeper;
@@ -84,13 +86,14 @@ final class Foundings implements Mirror.Listener {
   /** News comes from within a group's deliveries, so it is acted on afterwards. */
   private final Set<String> due = new LinkedHashSet<>();
 
-  Foundings(
+  public Foundings(
       Member self,
       Mirror mirror,
       DirectoryClient directory,
       Groups groups,
       Boards boards,
       Neighbours neighbours,
+      Sentry sentry,
       Clock clock,
       Metrics metrics) {
     this.self = self;
@@ -99,6 +102,7 @@ final class Foundings implements Mirror.Listener {
     this.groups = groups;
     this.boards = boards;
     this.neighbours = neighbours;
+    this.sentry = sentry;
     this.clock = clock;
     this.givenUp =
         metrics.counter(
@@ -109,12 +113,9 @@ final class Foundings implements Mirror.Listener {
     boards.addListener(this::onReplicaChanged);
   }
 
-  /** The servers that this one believes to be down. It judges only those that it deals with. */
-  List<ServerId> serversDown() {
-    return mirror.directory().servers().stream()
-        .map(ServerEntry::id)
-        .filter(neighbours::isDown)
-        .toList();
+  @Override
+  public void onBoardGone(BoardEntry board) {
+    open.remove(board.name());
   }
 
   @Override
@@ -182,12 +183,13 @@ final class Foundings implements Mirror.Listener {
         if (replica.isCreated()) {
           change(founding, new Change.MarkFounded(board.name(), founding.group));
         } else {
-          replica.create(board.name(), board.settings().app(), plan.initJson().getBytes(UTF_8));
+          replica.create(
+              board.name(), board.settings().app(), plan.initJson().getBytes(UTF_8), plan.legacy());
         }
       }
     } else if ((ageNanos > GIVE_UP_AFTER_NANOS || lacksFounders(board, plan))
         && wouldFareBetter(board)) {
-      change(founding, new Change.Refound(board.name(), founding.group, serversDown()));
+      change(founding, new Change.Refound(board.name(), founding.group, sentry.serversDown()));
     }
   }
 
@@ -196,16 +198,16 @@ final class Foundings implements Mirror.Listener {
   }
 
   private boolean seemsWell(Member founder) {
-    ServerEntry latest = requireNonNull(mirror.directory().server(founder.server()));
-    return latest.member().equals(founder) && !neighbours.isDown(founder.server());
+    Seat latest = requireNonNull(mirror.directory().seat(founder.server()));
+    return latest.server().member().equals(founder) && !neighbours.isDown(founder.server());
   }
 
   private boolean wouldFareBetter(BoardEntry board) {
     Stream<ServerId> candidates =
         board.settings().pinned().isEmpty()
-            ? mirror.directory().servers().stream().map(ServerEntry::id)
+            ? mirror.directory().seats().stream().filter(Seat::isActive).map(Seat::id)
             : board.settings().pinned().stream();
-    return candidates.filter(server -> !neighbours.isDown(server)).count()
+    return candidates.filter(server -> !neighbours.isDown(server)).limit(board.replicas()).count()
         >= board.roster().majority();
   }
 
@@ -219,7 +221,9 @@ final class Foundings implements Mirror.Listener {
         answer -> {
           // After a final outcome there is nothing to do but wait for the mirror to show it.
           founding.changing =
-              answer instanceof Answer.Confirmed || answer instanceof Answer.Rejected;
+              answer instanceof Answer.Confirmed
+                  || (answer instanceof Answer.Rejected rejected
+                      && rejected.reason().equals(Objection.STALE.name()));
           if (answer instanceof Answer.Confirmed && change instanceof Change.Refound) {
             givenUp.increment();
           }

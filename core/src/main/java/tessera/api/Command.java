@@ -1,0 +1,62 @@
+package tessera.api;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import tessera.base.ServerId;
+
+/**
+ * What an operator asks of the fleet. Each is safe to repeat, and succeeds with a {@link Report}.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "op")
+public sealed interface Command extends Request {
+  /** In a rescue, stands for every board that it applies to. */
+  String ALL_BOARDS = "";
+
+  /** Gathers {@link Report.Fleet} from all the servers that answer in time. */
+  record Status() implements Command {}
+
+  /** Lists the boards as the asked server's mirror shows them. */
+  record ListBoards() implements Command {}
+
+  /** Gathers {@link Report.Board} from one board's replicas. */
+  record Describe(String board) implements Command {}
+
+  /** Moves every replica off a server, which goes on taking requests. */
+  record Drain(ServerId server) implements Command {}
+
+  /** Takes back a drain or a removal. */
+  record Undrain(ServerId server) implements Command {}
+
+  /** Drains a server, dead or alive, and stops telling clients of it. */
+  record Remove(ServerId server) implements Command {}
+
+  record Resize(String board, int replicas) implements Command {}
+
+  /** Is answered once the board is gone, and its name is free. */
+  record Delete(String board) implements Command {}
+
+  /**
+   * The operator's word that a server's disk is not an old copy, for boards that lack a majority.
+   *
+   * @param isConfirmed false to be told what it would do
+   */
+  record Vouch(ServerId server, String board, boolean isConfirmed) implements Command {}
+
+  /** The operator's word that these servers' disks are gone, for boards that lack a majority. */
+  record AcceptLoss(List<ServerId> lost, String board, boolean isConfirmed) implements Command {}
+
+  /**
+   * Between servers: gather {@link Report.Findings} from these, passing shares of the list on.
+   *
+   * @param group the one group to look at, or {@link #TROUBLED} for all that are in trouble
+   */
+  record Survey(List<ServerId> servers, int group, long timeoutMillis) implements Command {
+    public static final int TROUBLED = -1;
+  }
+
+  /** Between servers: carry out a confirmed rescue on your own replicas. */
+  record Rescue(List<Rescue.Order> orders) implements Command {
+    /** Accepts the loss of all but the survivors, or without any, vouches. */
+    public record Order(int group, List<ServerId> survivors) {}
+  }
+}

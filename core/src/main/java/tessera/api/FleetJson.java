@@ -1,0 +1,66 @@
+package tessera.api;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonValue;
+import org.jspecify.annotations.Nullable;
+import tessera.base.MalformedException;
+import tessera.base.ServerId;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
+
+/** {@link Command}s and {@link Report}s as JSON. They are rare, so one form serves everywhere. */
+public final class FleetJson {
+  private interface AsName {
+    @JsonValue
+    String name();
+  }
+
+  /** Clients know what they asked for, and only servers need to be told a report's kind. */
+  private record Tagged(
+      @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "kind") Report report) {}
+
+  private static final JsonMapper MAPPER =
+      JsonMapper.builder()
+          .addMixIn(ServerId.class, AsName.class)
+          .changeDefaultVisibility(
+              checker -> checker.withIsGetterVisibility(JsonAutoDetect.Visibility.NONE))
+          .build();
+
+  private FleetJson() {}
+
+  public static byte[] forClient(Report report) {
+    return MAPPER.writeValueAsBytes(report);
+  }
+
+  static byte[] write(Command command) {
+    return MAPPER.writeValueAsBytes(command);
+  }
+
+  static byte[] write(Report report) {
+    return MAPPER.writeValueAsBytes(new Tagged(report));
+  }
+
+  static Command readCommand(byte[] json) {
+    return read(json, Command.class);
+  }
+
+  static Report readReport(byte[] json) {
+    return present(read(json, Tagged.class).report());
+  }
+
+  private static <T> T present(@Nullable T value) {
+    if (value == null) {
+      throw new MalformedException("null is neither a command nor a report");
+    }
+    return value;
+  }
+
+  private static <T> T read(byte[] json, Class<T> type) {
+    try {
+      return present(MAPPER.readValue(json, type));
+    } catch (JacksonException e) {
+      throw new MalformedException("not a " + type.getSimpleName());
+    }
+  }
+}

@@ -1,0 +1,128 @@
+package tessera.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tessera.base.ServerId;
+
+/** What a {@link Command} found or did. These records are, field for field, the API's JSON. */
+public sealed interface Report extends Answer {
+  /** The directory has the order, and the fleet will see it through. */
+  record Accepted(String message) implements Report {}
+
+  /** The boards that a rescue was carried out on, or would be. */
+  record Rescue(boolean applied, List<String> boards, String warning) implements Report {}
+
+  /**
+   * The whole fleet, as one server could gather it.
+   *
+   * @param silent the servers that did not answer in time
+   * @param repairPaused whether so many servers are down that none is replaced unasked
+   * @param moving how many boards are on their way to other servers; {@code moves} has the first
+   */
+  record Fleet(
+      ServerId gatheredBy,
+      List<Server> servers,
+      List<ServerId> silent,
+      int boards,
+      List<ServerId> directory,
+      List<Trouble> troubles,
+      List<Progress> changes,
+      boolean repairPaused,
+      int moving,
+      List<Entry> moves)
+      implements Report {}
+
+  /**
+   * One server.
+   *
+   * @param state active, draining, drained or removing
+   * @param health up if it answered, down if its neighbours miss it too, and otherwise silent
+   * @param replicas how many rosters it is on, the directory's included
+   */
+  record Server(
+      ServerId name,
+      String address,
+      String zone,
+      String state,
+      String health,
+      int cell,
+      int replicas,
+      int neighbours,
+      @Nullable Vitals vitals) {}
+
+  /**
+   * What a server says of itself. The rate and the wait are of the edits that clients gave to it.
+   *
+   * @param viewChanges since it started
+   */
+  record Vitals(
+      ServerId server, int tokens, long editsPerSecond, long p99Micros, long viewChanges) {}
+
+  /**
+   * A board that cannot do all that it should.
+   *
+   * @param problem no_majority, which waits for servers, or in_doubt, which waits for boards
+   */
+  record Trouble(String board, String problem, List<ServerId> roster, List<String> waitingFor) {}
+
+  /**
+   * A change under way.
+   *
+   * @param kind drain, remove or replace a server; resize or delete a board
+   * @param replicasLeft how many have yet to be moved, added or dropped
+   */
+  record Progress(String kind, String subject, int replicasLeft) {}
+
+  record Boards(List<Entry> boards) implements Report {}
+
+  /**
+   * What the directory says of a board.
+   *
+   * @param state founding, ready, moving or deleting
+   */
+  record Entry(
+      String board,
+      String app,
+      String affinity,
+      boolean pinned,
+      String state,
+      int size,
+      List<ServerId> roster,
+      List<ServerId> target) {}
+
+  /** One board. Its view and sequencer are those of the working member that is furthest. */
+  record Board(
+      Entry entry,
+      long view,
+      @Nullable ServerId sequencer,
+      List<Replica> replicas,
+      List<ServerId> silent)
+      implements Report {}
+
+  /**
+   * One server's replica of a board.
+   *
+   * @param doubts the deciders that it is in doubt for want of
+   */
+  record Replica(
+      ServerId server,
+      String board,
+      int group,
+      String status,
+      long view,
+      List<ServerId> members,
+      @Nullable ServerId sequencer,
+      long seq,
+      String hash,
+      long epoch,
+      List<ServerId> roster,
+      List<ServerId> waitingFor,
+      List<String> doubts) {
+    public boolean isWorking() {
+      return status.equals("member") || status.equals("changing_view");
+    }
+  }
+
+  /** Between servers: the answer to a {@link Command.Survey}. */
+  record Findings(List<Vitals> vitals, List<Replica> replicas) implements Report {}
+}

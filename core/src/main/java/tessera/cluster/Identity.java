@@ -1,0 +1,57 @@
+package tessera.cluster;
+
+import static tessera.base.Invariants.invariant;
+
+import tessera.base.Decoder;
+import tessera.base.Encoder;
+import tessera.base.ServerId;
+import tessera.log.Ledger;
+import tessera.log.Log;
+
+/** What a server keeps on its own disk about itself: its name, and its cluster's. */
+public final class Identity {
+  private static final int FORMAT = 2;
+
+  private final Ledger ledger;
+  private final ServerId owner;
+  private long cluster;
+
+  /** Reads what the log holds, or claims a log that names no owner. */
+  public Identity(Log log, ServerId self) {
+    this.ledger = log.ledger(Log.Shelf.SERVER, 0);
+    byte[] state = ledger.state();
+    if (state == null) {
+      owner = self;
+      save();
+      return;
+    }
+    var in = new Decoder(state);
+    invariant(in.number() == FORMAT, "a server's identity is in a known format");
+    owner = ServerId.read(in);
+    cluster = in.fixed64();
+    if (ledger.wasDamaged()) {
+      save();
+    }
+  }
+
+  /** The name of the server that first wrote to this log. */
+  public ServerId owner() {
+    return owner;
+  }
+
+  /** The cluster's id, or 0 if this server has yet to learn it. */
+  long cluster() {
+    return cluster;
+  }
+
+  void join(long clusterId) {
+    cluster = clusterId;
+    save();
+  }
+
+  private void save() {
+    var out = new Encoder().number(FORMAT);
+    owner.write(out);
+    ledger.putState(out.fixed64(cluster).toBytes());
+  }
+}

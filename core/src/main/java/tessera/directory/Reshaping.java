@@ -1,0 +1,180 @@
+package tessera.directory;
+
+import static tessera.directory.Placement.EASY_NEIGHBOURS;
+import static tessera.directory.Placement.MAX_NEIGHBOURS;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tessera.base.ServerId;
+import tessera.directory.Loads.Cell;
+import tessera.directory.Loads.Load;
+
+/**
+ * Says where a board should go next. It is a function of the directory alone, and compares what is
+ * with what should be, so it does not matter where a crash interrupted the last move.
+ */
+final class Reshaping {
+  /** How many replicas a server may be receiving at once, and giving up. */
+  static final int MAX_ARRIVING = 32;
+
+  static final int MAX_DEPARTING = 128;
+
+  /** Spreading takes only this share of either, so it never keeps a repair waiting. */
+  private static final int SPREADING_DIVISOR = 2;
+
+  private final Loads loads;
+  private final Placement placement;
+
+  Reshaping(Loads loads, Placement placement) {
+    this.loads = loads;
+    this.placement = placement;
+  }
+
+  /** A new target; an empty one, to cancel the present; or null, to leave the board as it is. */
+  @Nullable List<ServerId> targetFor(BoardEntry board, Mandate mandate) {
+    List<Load> holders = loads.of(board.roster().servers());
+    long up = holders.stream().filter(load -> !load.isDown).count();
+    boolean hasMajority = up >= board.roster().majority();
+    if (!board.target().isEmpty()) {
+      return hasMajority && !isOverturned(board) ? null : List.of();
+    }
+    if (board.founding() != null
+        || board.isClosing()
+        || !hasMajority
+        || loads.activeServers() == 0) {
+      return null;
+    }
+    List<Load> fit = holders.stream().filter(load -> mayStay(load, board, mandate)).toList();
+    if (fit.size() != holders.size() || fit.size() != board.replicas()) {
+      return paced(holders, mended(board, holders, fit), 1);
+    }
+    return mandate.maySpread() && up == holders.size() && board.settings().pinned().isEmpty()
+        ? paced(holders, improved(board, holders), SPREADING_DIVISOR)
+        : null;
+  }
+
+  /**
+   * Whether a newcomer can no longer come, or a sound server would leave while a dead one stays.
+   */
+  private boolean isOverturned(BoardEntry board) {
+    return !loads.of(board.newcomers()).stream().allMatch(Reshaping::isEligible)
+        || (loads.of(board.target()).stream().anyMatch(load -> load.isDown)
+            && loads.of(board.leavers()).stream().anyMatch(Reshaping::isEligible));
+  }
+
+  private static boolean isEligible(Load load) {
+    return load.cell != null && !load.isDown;
+  }
+
+  private static boolean mayStay(Load load, BoardEntry board, Mandate mandate) {
+    boolean isDead = load.isDown && mandate.dead().contains(load.id);
+    return load.cell != null && (!isDead || board.settings().pinned().contains(load.id));
+  }
+
+  /** Brings a roster to its size, on servers that may hold it. */
+  private @Nullable Draft mended(BoardEntry board, List<Load> holders, List<Load> fit) {
+    int size = board.replicas();
+    Draft draft = new Draft(holders, fit, MAX_NEIGHBOURS).trim(size);
+    for (Load pin : loads.of(board.settings().pinned())) {
+      if (draft.size() < size && isEligible(pin) && !draft.chosen().contains(pin)) {
+        draft.add(pin);
+      }
+    }
+    draft.fill(size, homeOf(board, fit), Reshaping::isEligible);
+    placement.cellsFor("").forEach(cell -> draft.fill(size, cell, Reshaping::isEligible));
+    // A server leaves only if another takes its place, and the dead leave first.
+    holders.stream()
+        .filter(load -> !draft.chosen().contains(load))
+        .sorted(Comparator.comparing(load -> load.isDown))
+        .limit(size - draft.size())
+        .forEach(draft::add);
+    // Moves under way will give neighbours back. If there are none, the board matters more.
+    boolean mayWait = holders.stream().anyMatch(load -> load.arriving + load.departing > 0);
+    return draft.isWithinLimit() || !mayWait ? draft : null;
+  }
+
+  private @Nullable Draft improved(BoardEntry board, List<Load> holders) {
+    Cell home = homeOf(board, holders);
+    if (board.isDirectory()) {
+      // It may straddle cells, and is moved only for the sake of zones: the seeds should keep it.
+      return swapped(holders, home, false);
+    }
+    if (placement.isOverloaded(home, board)) {
+      Draft abroad = within(placement.lightest(), holders, EASY_NEIGHBOURS);
+      if (abroad != null) {
+        return abroad;
+      }
+    }
+    return holders.stream().allMatch(load -> load.cell == home)
+        ? swapped(holders, home, true)
+        : within(home, holders, MAX_NEIGHBOURS);
+  }
+
+  /** The whole roster in one cell, keeping the servers that are there as far as zones allow. */
+  private static @Nullable Draft within(Cell cell, List<Load> holders, int maxNeighbours) {
+    Draft draft =
+        new Draft(holders, List.of(), maxNeighbours)
+            .fill(holders.size(), cell, load -> !load.isDown);
+    boolean isNoWorse =
+        draft.size() == holders.size()
+            && draft.crowding() <= new Draft(holders, holders, maxNeighbours).crowding();
+    return isNoWorse && draft.isWithinLimit() ? draft : null;
+  }
+
+  /** One server exchanged for another: for a better spread over zones, or for a lighter one. */
+  private static @Nullable Draft swapped(List<Load> holders, Cell cell, boolean forLoad) {
+    int crowding = new Draft(holders, holders, MAX_NEIGHBOURS).crowding();
+    Draft best = null;
+    int bestRelief = 0;
+    for (Load leaver : holders) {
+      List<Load> rest = holders.stream().filter(load -> load != leaver).toList();
+      Draft draft =
+          new Draft(holders, rest, MAX_NEIGHBOURS)
+              .fill(holders.size(), cell, load -> load != leaver && !load.isDown);
+      if (draft.size() < holders.size() || draft.crowding() > crowding || !draft.isWithinLimit()) {
+        continue;
+      }
+      int relief = leaver.replicas - draft.chosen().get(rest.size()).replicas;
+      if (draft.crowding() < crowding) {
+        return draft;
+      } else if (forLoad && relief >= Math.max(2, leaver.replicas / 10) && relief > bestRelief) {
+        best = draft;
+        bestRelief = relief;
+      }
+    }
+    return best;
+  }
+
+  /** Its affinity's cell if it has a server there, or else the cell that has most of them. */
+  private Cell homeOf(BoardEntry board, List<Load> holders) {
+    List<Cell> cells = holders.stream().map(load -> load.cell).filter(Objects::nonNull).toList();
+    Cell near = placement.cellOf(board.settings().affinity());
+    if (near != null && cells.contains(near)) {
+      return near;
+    }
+    return cells.stream()
+        .max(
+            Comparator.<Cell>comparingInt(cell -> Collections.frequency(cells, cell))
+                .thenComparingDouble(cell -> -cell.replicasPerServer()))
+        .orElseGet(placement::lightest);
+  }
+
+  /** The draft's servers, unless that changes nothing or one of them has enough to do. */
+  private static @Nullable List<ServerId> paced(
+      List<Load> holders, @Nullable Draft draft, int divisor) {
+    if (draft == null || (draft.size() == holders.size() && holders.containsAll(draft.chosen()))) {
+      return null;
+    }
+    boolean isBusy =
+        draft.chosen().stream()
+                .anyMatch(
+                    load -> !holders.contains(load) && load.arriving >= MAX_ARRIVING / divisor)
+            || holders.stream()
+                .filter(load -> !load.isDown && !draft.chosen().contains(load))
+                .anyMatch(load -> load.departing >= MAX_DEPARTING / divisor);
+    return isBusy ? null : draft.servers();
+  }
+}

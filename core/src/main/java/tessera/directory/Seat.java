@@ -1,0 +1,39 @@
+package tessera.directory;
+
+import tessera.base.ServerId;
+
+/**
+ * A server's place in the fleet.
+ *
+ * @param number its place in the tree that feeds the mirrors, or {@link #NONE} once it is removed
+ * @param cell the servers that it may share boards with, or {@link #NONE} unless it is active
+ * @param isDown whether a neighbour has reported it gone, and it has not said otherwise since
+ */
+public record Seat(ServerEntry server, int number, int cell, Duty duty, boolean isDown) {
+  public static final int NONE = -1;
+
+  /** What the operator wants of a server. */
+  public enum Duty {
+    ACTIVE,
+    /** It is to hold no replicas, but still takes requests. */
+    DRAINED,
+    /** As drained, and clients are no longer told of it. Starting it again changes nothing. */
+    REMOVED
+  }
+
+  public ServerId id() {
+    return server.id();
+  }
+
+  public boolean isActive() {
+    return duty == Duty.ACTIVE;
+  }
+
+  Seat inCell(int other) {
+    return new Seat(server, number, other, duty, isDown);
+  }
+
+  Seat withDown(boolean down) {
+    return new Seat(server, number, cell, duty, down);
+  }
+}

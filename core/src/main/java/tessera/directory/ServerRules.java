@@ -1,0 +1,112 @@
+package tessera.directory;
+
+import java.util.List;
+import java.util.Optional;
+import tessera.app.Rejection;
+import tessera.base.ServerId;
+
+/** How the directory's servers may change. A rule that objects has changed nothing. */
+record ServerRules(Directory directory, Loads loads) {
+  static final int MAX_SERVERS = 4096;
+
+  Optional<Rejection> register(Change.Register register) {
+    ServerEntry server = register.server();
+    Seat old = directory.seat(server.id());
+    if (register.replaces() != (old == null ? 0 : old.server().member().incarnation())) {
+      return Objection.STALE.because("another incarnation has registered since");
+    }
+    if (old != null) {
+      directory.put(new Seat(server, old.number(), old.cell(), old.duty(), false));
+    } else if (directory.seats().size() < MAX_SERVERS || forgetOneRemoved()) {
+      seating().join(new Seat(server, directory.freeNumber(), Seat.NONE, Seat.Duty.ACTIVE, false));
+    } else {
+      return Objection.FULL.because("a cluster has at most " + MAX_SERVERS + " servers");
+    }
+    return Optional.empty();
+  }
+
+  Optional<Rejection> testify(Change.Testify testify) {
+    Seat seat = directory.seat(testify.member().server());
+    if (seat == null
+        || !seat.server().member().equals(testify.member())
+        || seat.isDown() == testify.isDown()) {
+      return Objection.STALE.because("that is known, or the server has restarted");
+    }
+    directory.put(seat.withDown(testify.isDown()));
+    return Optional.empty();
+  }
+
+  Optional<Rejection> assign(Change.Assign assign) {
+    Seat old = directory.seat(assign.server());
+    if (old == null) {
+      return Objection.NO_SUCH_SERVER.because("there is no server " + assign.server());
+    }
+    if (old.duty() == assign.duty()) {
+      return Objection.STALE.because("that was asked before");
+    }
+    Optional<Rejection> objection = old.isActive() ? objectionToEmptying(assign) : Optional.empty();
+    if (objection.isEmpty()) {
+      int number =
+          assign.duty() == Seat.Duty.REMOVED
+              ? Seat.NONE
+              : old.number() == Seat.NONE ? directory.freeNumber() : old.number();
+      var seat = new Seat(old.server(), number, Seat.NONE, assign.duty(), old.isDown());
+      if (seat.isActive()) {
+        seating().join(seat);
+      } else {
+        seating().leave(seat);
+      }
+    }
+    return objection;
+  }
+
+  /** Each of the server's boards needs a majority to change by, and a server to change to. */
+  private Optional<Rejection> objectionToEmptying(Change.Assign assign) {
+    ServerId leaver = assign.server();
+    var census = new Census(directory, assign.down());
+    List<ServerId> others = census.available().stream().filter(id -> !id.equals(leaver)).toList();
+    for (BoardEntry board : directory.boards()) {
+      if (!board.involved().contains(leaver)) {
+        continue;
+      }
+      Optional<Rejection> stalled = census.objectionToChanging(board);
+      if (stalled.isPresent()) {
+        return stalled;
+      }
+      // Other leavers of this board have the first claim on the servers that are free.
+      long staying =
+          loads.of(board.roster().servers()).stream()
+              .filter(load -> load.cell != null && !load.id.equals(leaver))
+              .count();
+      long free =
+          others.stream()
+              .filter(id -> board.roster().rankOf(id) < 0)
+              .limit(board.replicas())
+              .count();
+      if (staying + free < board.replicas()) {
+        return Objection.UNPLACEABLE.because(
+            Census.nameOf(board)
+                + " needs "
+                + board.replicas()
+                + " servers, and none is free to take the place of "
+                + leaver
+                + ": start another first, or resize it");
+      }
+    }
+    return Optional.empty();
+  }
+
+  private boolean forgetOneRemoved() {
+    Optional<Seat> removed =
+        directory.seats().stream()
+            .filter(
+                seat -> seat.duty() == Seat.Duty.REMOVED && directory.neighboursOf(seat.id()) == 0)
+            .findFirst();
+    removed.ifPresent(directory::remove);
+    return removed.isPresent();
+  }
+
+  private Seating seating() {
+    return new Seating(directory, loads);
+  }
+}

@@ -1,0 +1,94 @@
+package tessera.fleet;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.api.Command;
+import tessera.api.Report;
+import tessera.base.Counter;
+import tessera.base.Member;
+import tessera.base.Metrics;
+import tessera.base.ServerId;
+import tessera.board.Board;
+import tessera.board.Boards;
+import tessera.group.Group;
+import tessera.group.GroupId;
+
+/** What this server says of itself in a survey, and does to itself in a rescue. It asks nobody. */
+public final class Checkup {
+  private static final Logger LOG = LoggerFactory.getLogger(Checkup.class);
+
+  private final ServerId self;
+  private final Boards boards;
+  private final Pulse pulse;
+  private final Counter viewsInstalled;
+
+  public Checkup(ServerId self, Boards boards, Pulse pulse, Metrics metrics) {
+    this.self = self;
+    this.boards = boards;
+    this.pulse = pulse;
+    this.viewsInstalled = metrics.counter("views_installed_total", "");
+  }
+
+  Report.Findings examine(int group) {
+    var replicas = new ArrayList<Report.Replica>();
+    int tokens = 0;
+    for (Board board : boards.all()) {
+      tokens += board.group().isSequencer() ? 1 : 0;
+      boolean isWanted =
+          group == Command.Survey.TROUBLED
+              ? !isWorking(board) || board.isInDoubt()
+              : board.group().id().number() == group;
+      if (isWanted) {
+        replicas.add(describe(board));
+      }
+    }
+    var vitals =
+        new Report.Vitals(
+            self, tokens, pulse.editsPerSecond(), pulse.p99Micros(), viewsInstalled.value());
+    return new Report.Findings(List.of(vitals), replicas);
+  }
+
+  /** A replica that has gone back to work since the survey is left alone. */
+  Report rescue(Command.Rescue rescue) {
+    int rescued = 0;
+    for (Command.Rescue.Order order : rescue.orders()) {
+      Board board = boards.get(new GroupId(order.group()));
+      if (board != null && !isWorking(board)) {
+        rescued++;
+        if (order.survivors().isEmpty()) {
+          board.group().vouch();
+        } else if (board.group().roster().servers().containsAll(order.survivors())) {
+          board.group().acceptLoss(order.survivors());
+        }
+      }
+    }
+    LOG.info("{} takes an operator's word for {} stalled boards", self, rescued);
+    return new Report.Accepted("done");
+  }
+
+  private static boolean isWorking(Board board) {
+    Group.Status status = board.group().status();
+    return status == Group.Status.MEMBER || status == Group.Status.CHANGING_VIEW;
+  }
+
+  private Report.Replica describe(Board board) {
+    Group group = board.group();
+    return new Report.Replica(
+        self,
+        board.name(),
+        group.id().number(),
+        group.status().name().toLowerCase(Locale.ROOT),
+        group.view().number(),
+        group.view().members().stream().map(Member::server).toList(),
+        group.sequencer(),
+        board.seq(),
+        board.hash().toString(),
+        group.roster().epoch(),
+        group.roster().servers(),
+        isWorking(board) ? List.of() : group.waitingFor(),
+        board.doubts());
+  }
+}

@@ -1,0 +1,263 @@
+package tessera.fleet;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
+import tessera.api.Command;
+import tessera.api.Report;
+import tessera.base.ServerId;
+import tessera.cluster.DirectoryClient;
+import tessera.directory.BoardEntry;
+import tessera.directory.Change;
+import tessera.directory.Directory;
+import tessera.directory.Mirror;
+import tessera.directory.Objection;
+import tessera.directory.Seat;
+import tessera.routing.Deadlines;
+import tessera.routing.Refusals;
+
+/** Takes the operator's {@link Command}s, on any server. */
+public final class Commands {
+  /** Beyond this many open commands, new ones are refused. */
+  private static final int MAX_OPEN = 4_096;
+
+  /** Long enough to find out that a server is down, and short enough to wait for. */
+  private static final long MAX_SURVEY_MILLIS = 3_000;
+
+  private static final long POLL_NANOS = MILLISECONDS.toNanos(50);
+
+  private final ServerId self;
+  private final Mirror mirror;
+  private final DirectoryClient directory;
+  private final Sentry sentry;
+  private final Surveys surveys;
+  private final Checkup checkup;
+  private final Deadlines deadlines;
+  private int open;
+
+  public Commands(
+      ServerId self,
+      Mirror mirror,
+      DirectoryClient directory,
+      Sentry sentry,
+      Surveys surveys,
+      Checkup checkup,
+      Deadlines deadlines) {
+    this.self = self;
+    this.mirror = mirror;
+    this.directory = directory;
+    this.sentry = sentry;
+    this.surveys = surveys;
+    this.checkup = checkup;
+    this.deadlines = deadlines;
+  }
+
+  /** Answers exactly once, by the deadline. */
+  public void submit(Command command, long deadlineNanos, Consumer<Answer> answer) {
+    if (open >= MAX_OPEN) {
+      answer.accept(Refusals.overloaded("too many commands are under way on " + self));
+    } else if (mirror.directory().cluster() == 0) {
+      answer.accept(directory.outOfReach(Refusals.catchingUp("the mirror is empty")));
+    } else {
+      open++;
+      new Call(deadlineNanos, answer).begin(command);
+    }
+  }
+
+  /** Serves the part of a command that another server has passed on. */
+  public void serve(Command command, Consumer<Answer> answer) {
+    if (command instanceof Command.Survey survey) {
+      surveys.gather(survey, answer::accept);
+    } else if (command instanceof Command.Rescue rescue) {
+      answer.accept(checkup.rescue(rescue));
+    }
+  }
+
+  private static Answer invalid(Answer.Invalid.Reason reason, String message) {
+    return new Answer.Invalid(reason, message);
+  }
+
+  private final class Call {
+    private final long deadlineNanos;
+    private final Consumer<Answer> answer;
+    private final Deadlines.Deadline deadline;
+    private String obstacle = "the directory did not answer in time";
+    private boolean isDone;
+
+    Call(long deadlineNanos, Consumer<Answer> answer) {
+      this.deadlineNanos = deadlineNanos;
+      this.answer = answer;
+      this.deadline = deadlines.at(deadlineNanos, () -> finish(new Answer.Unknown(obstacle)));
+    }
+
+    void begin(Command command) {
+      if (command instanceof Command.Status) {
+        diagnose(found -> finish(Summaries.fleet(self, mirror.directory(), found)));
+      } else if (command instanceof Command.ListBoards) {
+        finish(Summaries.boards(mirror.directory()));
+      } else if (command instanceof Command.Describe describe) {
+        withBoard(describe.board(), this::describe);
+      } else if (command instanceof Command.Drain drain) {
+        assign(drain.server(), Seat.Duty.DRAINED, " is being drained");
+      } else if (command instanceof Command.Undrain undrain) {
+        assign(undrain.server(), Seat.Duty.ACTIVE, " may hold boards again");
+      } else if (command instanceof Command.Remove remove) {
+        assign(remove.server(), Seat.Duty.REMOVED, " is being removed");
+      } else if (command instanceof Command.Resize resize) {
+        resize(resize);
+      } else if (command instanceof Command.Delete delete) {
+        change(new Change.Delete(delete.board(), sentry.serversDown()), () -> awaitEnd(delete));
+      } else if (command instanceof Command.Vouch vouch) {
+        rescue(vouch.board(), List.of(vouch.server()), rescues -> rescues.vouch(vouch));
+      } else if (command instanceof Command.AcceptLoss loss) {
+        rescue(loss.board(), loss.lost(), rescues -> rescues.acceptLoss(loss));
+      } else {
+        finish(invalid(Answer.Invalid.Reason.MALFORMED, "that is not an operator's command"));
+      }
+    }
+
+    private void assign(ServerId server, Seat.Duty duty, String predicate) {
+      change(
+          new Change.Assign(server, duty, sentry.serversDown()),
+          () -> finish(new Report.Accepted(server + predicate)));
+    }
+
+    private void resize(Command.Resize resize) {
+      int replicas = resize.replicas();
+      if (replicas < BoardCreations.MIN_REPLICAS || replicas > BoardCreations.MAX_REPLICAS) {
+        finish(invalid(Answer.Invalid.Reason.MALFORMED, "replicas must be from 3 to 9"));
+        return;
+      }
+      change(
+          new Change.Resize(resize.board(), replicas, sentry.serversDown()),
+          () ->
+              finish(
+                  new Report.Accepted(resize.board() + " is to have " + replicas + " replicas")));
+    }
+
+    private void awaitEnd(Command.Delete delete) {
+      BoardEntry board = mirror.directory().board(delete.board());
+      if (board == null || !board.isClosing()) {
+        finish(new Report.Accepted(delete.board() + " is deleted"));
+      } else if (!isDone) {
+        obstacle = delete.board() + " is being deleted, once its edits under way have ended";
+        deadlines.after(POLL_NANOS, () -> awaitEnd(delete));
+      }
+    }
+
+    /** Goes on once the directory has the change, from this call or another, and the mirror too. */
+    private void change(Change change, Runnable then) {
+      directory.submit(
+          change,
+          deadlineNanos,
+          outcome -> {
+            Answer failure = failureIn(outcome);
+            if (failure != null) {
+              finish(failure);
+            } else {
+              directory.afterMirroring(outcome, () -> whenLevel(outcome, then));
+            }
+          });
+    }
+
+    private void whenLevel(Answer outcome, Runnable then) {
+      if (mirror.seq() >= DirectoryClient.seqOf(outcome)) {
+        then.run();
+      } else if (!isDone) {
+        deadlines.after(POLL_NANOS, () -> whenLevel(outcome, then));
+      }
+    }
+
+    private @Nullable Answer failureIn(Answer outcome) {
+      if (outcome instanceof Answer.Rejected rejected) {
+        String why = rejected.message();
+        return switch (Objection.valueOf(rejected.reason())) {
+          case STALE -> null;
+          case NO_SUCH_BOARD -> invalid(Answer.Invalid.Reason.NO_SUCH_BOARD, why);
+          case NO_SUCH_SERVER -> invalid(Answer.Invalid.Reason.NO_SUCH_SERVER, why);
+          case BUSY, UNFOUNDED -> Refusals.overloaded(why);
+          case CONFLICT, UNPLACEABLE, NO_MAJORITY, FULL ->
+              invalid(Answer.Invalid.Reason.NOT_POSSIBLE, why);
+        };
+      }
+      if (outcome instanceof Answer.Confirmed) {
+        return null;
+      }
+      return outcome instanceof Answer.Unknown ? outcome : directory.outOfReach(outcome);
+    }
+
+    private void withBoard(String name, Consumer<BoardEntry> then) {
+      Runnable look =
+          () -> {
+            BoardEntry board = mirror.directory().board(name);
+            if (board != null) {
+              then.accept(board);
+            } else {
+              finish(invalid(Answer.Invalid.Reason.NO_SUCH_BOARD, "there is no board " + name));
+            }
+          };
+      if (mirror.directory().board(name) != null) {
+        look.run();
+      } else {
+        directory.catchUp(deadlineNanos, look, this::finish);
+      }
+    }
+
+    private void describe(BoardEntry board) {
+      surveys.gather(
+          new Command.Survey(board.involved(), board.group().number(), surveyMillis()),
+          findings -> finish(Summaries.board(board, findings)));
+    }
+
+    private void rescue(String board, List<ServerId> servers, Consumer<Rescues> then) {
+      Optional<ServerId> unknown =
+          servers.stream().filter(server -> mirror.directory().seat(server) == null).findFirst();
+      Runnable survey =
+          () ->
+              diagnose(
+                  found -> then.accept(new Rescues(surveys, found, deadlineNanos, this::finish)));
+      if (unknown.isPresent()) {
+        finish(
+            invalid(Answer.Invalid.Reason.NO_SUCH_SERVER, "there is no server " + unknown.get()));
+      } else if (board.equals(Command.ALL_BOARDS)) {
+        survey.run();
+      } else {
+        withBoard(board, unused -> survey.run());
+      }
+    }
+
+    /** In the order of joining, which keeps the shares, and so the links, much the same. */
+    private void diagnose(Consumer<Diagnosis> then) {
+      Directory copy = mirror.directory();
+      List<ServerId> servers =
+          copy.seats().stream()
+              .filter(seat -> Summaries.isListed(seat, copy))
+              .sorted(Comparator.comparingInt(Seat::number))
+              .map(Seat::id)
+              .toList();
+      surveys.gather(
+          new Command.Survey(servers, Command.Survey.TROUBLED, surveyMillis()),
+          findings -> then.accept(new Diagnosis(mirror.directory(), findings)));
+    }
+
+    private long surveyMillis() {
+      return Math.min(
+          MAX_SURVEY_MILLIS, NANOSECONDS.toMillis(deadlineNanos - deadlines.nanos()) * 2 / 3);
+    }
+
+    private void finish(Answer last) {
+      if (!isDone) {
+        isDone = true;
+        deadline.cancel();
+        open--;
+        answer.accept(last);
+      }
+    }
+  }
+}

@@ -1,0 +1,112 @@
+package tessera.fleet;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import tessera.api.Answer;
+import tessera.api.Command;
+import tessera.api.Report;
+import tessera.base.ServerId;
+import tessera.group.Roster;
+import tessera.routing.Concierge;
+import tessera.routing.Deadlines;
+import tessera.routing.Route;
+import tessera.routing.Router;
+
+/**
+ * Asks many servers about themselves, within a deadline. A long list is cut into shares, and one
+ * server of each share asks the rest of it, so nobody talks to more than a few others.
+ */
+public final class Surveys {
+  private static final int FAN_OUT = 16;
+
+  /** So many of a share are tried as its delegate at a time, in case the first is down. */
+  private static final int DELEGATES = 3;
+
+  /** Beyond this many in one answer, troubled replicas are left out. */
+  private static final int MAX_REPLICAS = 50_000;
+
+  private final ServerId self;
+  private final Checkup checkup;
+  private final Router router;
+  private final Deadlines deadlines;
+
+  public Surveys(ServerId self, Checkup checkup, Router router, Deadlines deadlines) {
+    this.self = self;
+    this.checkup = checkup;
+    this.router = router;
+    this.deadlines = deadlines;
+  }
+
+  /** Answers once, within the survey's timeout, with what it has by then. */
+  void gather(Command.Survey survey, Consumer<Report.Findings> done) {
+    new Gathering(survey, done).begin();
+  }
+
+  /** Has one of these servers serve a request itself. */
+  void call(List<ServerId> servers, Command command, long deadlineNanos, Consumer<Answer> answer) {
+    var route = new Route("the server", Concierge.GROUP, new Roster(servers));
+    router.submit(route, command, deadlineNanos, reply -> answer.accept(reply.answer()));
+  }
+
+  private final class Gathering {
+    private final Command.Survey survey;
+    private final Consumer<Report.Findings> done;
+    private final long deadlineNanos;
+    private final List<Report.Vitals> vitals = new ArrayList<>();
+    private final List<Report.Replica> replicas = new ArrayList<>();
+    private int open = 1;
+
+    Gathering(Command.Survey survey, Consumer<Report.Findings> done) {
+      this.survey = survey;
+      this.done = done;
+      this.deadlineNanos = deadlines.nanos() + MILLISECONDS.toNanos(survey.timeoutMillis());
+    }
+
+    void begin() {
+      List<ServerId> others = survey.servers().stream().filter(id -> !id.equals(self)).toList();
+      int share = Math.max(1, (others.size() + FAN_OUT - 1) / FAN_OUT);
+      for (int from = 0; from < others.size(); from += share) {
+        open++;
+        delegate(others.subList(from, Math.min(others.size(), from + share)));
+      }
+      if (others.size() < survey.servers().size()) {
+        add(checkup.examine(survey.group()));
+      }
+      endShare();
+    }
+
+    private void delegate(List<ServerId> share) {
+      // The delegate must give up on the silent, and answer, before this server gives up on it.
+      long timeoutMillis = NANOSECONDS.toMillis(deadlineNanos - deadlines.nanos()) * 3 / 4;
+      List<ServerId> delegates = share.subList(0, Math.min(DELEGATES, share.size()));
+      call(
+          delegates,
+          new Command.Survey(share, survey.group(), timeoutMillis),
+          deadlineNanos,
+          answer -> {
+            if (answer instanceof Report.Findings findings) {
+              add(findings);
+            } else if (share.size() > DELEGATES && timeoutMillis > 0) {
+              delegate(share.subList(DELEGATES, share.size()));
+              return;
+            }
+            endShare();
+          });
+    }
+
+    private void add(Report.Findings findings) {
+      vitals.addAll(findings.vitals());
+      findings.replicas().stream().limit(MAX_REPLICAS - replicas.size()).forEach(replicas::add);
+    }
+
+    private void endShare() {
+      if (--open == 0) {
+        done.accept(new Report.Findings(vitals, replicas));
+      }
+    }
+  }
+}

@@ -1,0 +1,22 @@
+package tessera.routing;
+
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
+import tessera.api.Event;
+import tessera.api.Request;
+import tessera.api.Service;
+import tessera.group.GroupId;
+
+/** Serves the peers' requests and feeds that are for this server itself, and not for a replica. */
+public interface Concierge {
+  /** The group that such a request or feed is addressed to. No board has it. */
+  GroupId GROUP = new GroupId(Integer.MAX_VALUE);
+
+  /** Answers at most once, perhaps at once. */
+  void serve(Request request, Consumer<Answer> answer);
+
+  /** Streams this server's copy of the directory, after this call returns; null if it has none. */
+  Service.@Nullable Watch relay(OptionalLong after, Consumer<Event> events);
+}

@@ -1,0 +1,207 @@
+package tessera.server.cli;
+
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tessera.server.runtime.StartupException;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+@Command(name = "board", description = "Makes, shows, resizes, deletes and rescues boards.")
+final class BoardCommands {
+  private static final String CONFIRM = "Does it. Without this, it only says what it would do.";
+  private static final String ONLY = "Only this board, or .directory; otherwise all that wait.";
+  private static final int MAX_BOARDS_NAMED = 20;
+
+  @Command(description = "Makes a board, unless it exists.", sortOptions = false)
+  void create(
+      @Parameters(paramLabel = "BOARD") String board,
+      @Option(
+              names = "--app",
+              paramLabel = "APP",
+              defaultValue = "berth-plan",
+              description = "Its kind; berth-plan.")
+          String app,
+      @Option(names = "--replicas", paramLabel = "N", description = "3 to 9; 3.")
+          @Nullable Integer replicas,
+      @Option(
+              names = "--affinity",
+              paramLabel = "NAME",
+              description = "Boards that share one are placed together.")
+          @Nullable String affinity,
+      @Option(
+              names = "--servers",
+              paramLabel = "SERVER",
+              split = ",",
+              description = "Pins it to these.")
+          @Nullable List<String> servers,
+      @Option(
+              names = "--init",
+              paramLabel = "JSON",
+              defaultValue = "{}",
+              description = "What it starts with.")
+          String init,
+      @Mixin Remote remote)
+      throws InterruptedException {
+    ObjectNode body = Remote.object().put("app", app).put("replicas", replicas);
+    body.put("affinity", affinity).putPOJO("servers", servers);
+    try {
+      body.set("init", JsonMapper.shared().readTree(init));
+    } catch (JacksonException e) {
+      throw new StartupException("--init is not JSON: " + e.getOriginalMessage());
+    }
+    JsonNode answer = remote.send("PUT", pathOf(board), body);
+    remote.say(answer, board + (answer.path("created").asBoolean() ? " is made." : " exists."));
+  }
+
+  @Command(description = "Lists the boards.")
+  void list(@Mixin Remote remote) throws InterruptedException {
+    remote.show(
+        remote.get("/v1/boards"),
+        answer -> {
+          var table = new Table("BOARD", "APP", "STATE", "REPLICAS", "ROSTER", "AFFINITY");
+          for (JsonNode board : answer.path("boards")) {
+            table.addFields(board, "board", "app", "state", "size", "roster", "affinity");
+          }
+          table.print();
+        });
+  }
+
+  @Command(description = "Shows a board's view, and how far each replica has come.")
+  void show(@Parameters(paramLabel = "BOARD") String board, @Mixin Remote remote)
+      throws InterruptedException {
+    remote.show(remote.get(pathOf(board) + "/replicas"), BoardCommands::printReplicas);
+  }
+
+  @Command(description = "Prints a board's events as they come.")
+  void watch(
+      @Parameters(paramLabel = "BOARD") String board,
+      @Option(names = "--after", paramLabel = "SEQ", description = "Starts after that edit.")
+          @Nullable Long after,
+      @Mixin Remote remote)
+      throws InterruptedException {
+    new BoardWatch(remote, Remote.name(board), after).run();
+  }
+
+  @Command(description = "Gives a board another number of replicas, while it is in use.")
+  void resize(
+      @Parameters(paramLabel = "BOARD") String board,
+      @Parameters(paramLabel = "N", arity = "0..1", description = "3 to 9.")
+          @Nullable Integer count,
+      @Option(names = "--replicas", paramLabel = "N", description = "The same, by name.")
+          @Nullable Integer named,
+      @Option(names = "--detach", description = "Does not wait until it is done.") boolean detach,
+      @Mixin Remote remote)
+      throws InterruptedException {
+    ObjectNode body = Remote.object().put("replicas", count != null ? count : named);
+    JsonNode answer = remote.send("POST", pathOf(board) + "/resize", body);
+    if (!detach) {
+      remote.follow(pathOf(board) + "/replicas", BoardCommands::leftToResize);
+    }
+    String done = board + " has " + body.path("replicas") + " replicas";
+    remote.say(answer, (detach ? answer.path("message").asString() : done) + ".");
+  }
+
+  @Command(description = "Deletes a board and its history, for good.")
+  void delete(@Parameters(paramLabel = "BOARD") String board, @Mixin Remote remote)
+      throws InterruptedException {
+    remote.say(remote.send("DELETE", pathOf(board), Remote.object()), board + " is deleted.");
+  }
+
+  @Command(
+      description = {
+        "Gives your word that a restarted server's disk is not an old copy.",
+        "For a board that has a majority of its disks, but waits for one more to prove them."
+      })
+  int vouch(
+      @Parameters(paramLabel = "BOARD", arity = "0..1", description = ONLY) @Nullable String board,
+      @Option(
+              names = "--server",
+              paramLabel = "SERVER",
+              required = true,
+              description = "Whose disk.")
+          String server,
+      @Option(names = "--yes", description = CONFIRM) boolean yes,
+      @Mixin Remote remote)
+      throws InterruptedException {
+    return rescue("/v1/vouch", board, List.of(server), yes, remote);
+  }
+
+  @Command(
+      name = "accept-loss",
+      description = {
+        "Lets a board go on from its surviving copies, though it may lose confirmed edits.",
+        "For a board that has lost a majority of its disks for good."
+      })
+  int acceptLoss(
+      @Parameters(paramLabel = "BOARD", arity = "0..1", description = ONLY) @Nullable String board,
+      @Option(
+              names = "--lost",
+              paramLabel = "SERVER",
+              required = true,
+              split = ",",
+              description = "Whose disks are gone.")
+          List<String> lost,
+      @Option(names = "--yes", description = CONFIRM) boolean yes,
+      @Mixin Remote remote)
+      throws InterruptedException {
+    return rescue("/v1/accept-loss", board, lost, yes, remote);
+  }
+
+  /** Fails unless it was confirmed, so that no script takes the warning for the deed. */
+  private static int rescue(
+      String path, @Nullable String board, List<String> servers, boolean yes, Remote remote)
+      throws InterruptedException {
+    ObjectNode body = Remote.object().put("board", board).put("confirm", yes);
+    JsonNode answer = remote.send("POST", path, body.putPOJO("servers", servers));
+    List<String> boards = answer.path("boards").valueStream().map(JsonNode::asString).toList();
+    int unnamed = Math.max(0, boards.size() - MAX_BOARDS_NAMED);
+    String names =
+        String.join(", ", boards.subList(0, boards.size() - unnamed))
+            + (unnamed > 0 ? " and " + unnamed + " more" : "");
+    String warning = "WARNING: " + answer.path("warning").asString() + "\n";
+    remote.say(
+        answer,
+        yes
+            ? warning + "Done for " + names + ". `tessera status` shows whether they go on."
+            : warning + "This would apply to " + names + ". Nothing was done; add --yes to do it.");
+    return yes ? 0 : 1;
+  }
+
+  private static Optional<String> leftToResize(JsonNode board) {
+    JsonNode entry = board.path("entry");
+    boolean isDone =
+        entry.path("roster").size() == entry.path("size").asInt() && entry.path("target").isEmpty();
+    return isDone ? Optional.empty() : Optional.of("on " + Table.text(entry.path("roster")));
+  }
+
+  private static void printReplicas(JsonNode board) {
+    JsonNode entry = board.path("entry");
+    System.out.printf(
+        "%s (%s) is %s, with %d replicas on %s%s.%nView %d, sequencer %s.%n%n",
+        entry.path("board").asString(),
+        entry.path("app").asString(),
+        entry.path("state").asString(),
+        entry.path("size").asInt(),
+        Table.text(entry.path("roster")),
+        entry.path("target").isEmpty() ? "" : ", bound for " + Table.text(entry.path("target")),
+        board.path("view").asLong(),
+        Table.text(board.path("sequencer")));
+    var table = new Table("SERVER", "STATUS", "VIEW", "SEQ", "HASH", "WAITING FOR");
+    for (JsonNode replica : board.path("replicas")) {
+      table.addFields(replica, "server", "status", "view", "seq", "hash", "waitingFor");
+    }
+    board.path("silent").forEach(server -> table.add(server, "silent", "-", "-", "-", "-"));
+    table.print();
+  }
+
+  private static String pathOf(String board) {
+    return "/v1/boards/" + Remote.name(board);
+  }
+}

@@ -1,0 +1,106 @@
+package tessera.server.cli;
+
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.WebSocket;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tessera.server.runtime.StartupException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Prints one board's events, a line each, until it is deleted or the server goes away. */
+final class BoardWatch implements WebSocket.Listener {
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
+
+  private final Remote remote;
+  private final String board;
+  private final @Nullable Long after;
+  private final StringBuilder frame = new StringBuilder();
+
+  /** Why the watch failed, or nothing if it came to its end. */
+  private final CompletableFuture<Optional<String>> end = new CompletableFuture<>();
+
+  BoardWatch(Remote remote, String board, @Nullable Long after) {
+    this.remote = remote;
+    this.board = board;
+    this.after = after;
+  }
+
+  void run() throws InterruptedException {
+    URI uri = URI.create(remote.url().resolve("/v1/ws").toString().replaceFirst("^http", "ws"));
+    JsonNode hello =
+        Remote.object().put("type", "hello").put("ref", 1).put("token", remote.token());
+    JsonNode watch =
+        Remote.object().put("type", "watch").put("ref", 2).put("board", board).put("after", after);
+    try {
+      HttpClient.newBuilder()
+          .proxy(HttpClient.Builder.NO_PROXY)
+          .connectTimeout(CONNECT_TIMEOUT)
+          .build()
+          .newWebSocketBuilder()
+          .buildAsync(uri, this)
+          .thenCompose(socket -> socket.sendText("[" + hello + "," + watch + "]", true))
+          .get();
+      Optional<String> failure = end.get();
+      if (failure.isPresent()) {
+        throw new StartupException(failure.get());
+      }
+    } catch (ExecutionException e) {
+      throw new StartupException("no answer from " + remote.url() + " (" + e.getCause() + ")");
+    }
+  }
+
+  @Override
+  public @Nullable CompletionStage<?> onText(WebSocket socket, CharSequence text, boolean last) {
+    frame.append(text);
+    if (last) {
+      JsonNode messages = JsonMapper.shared().readTree(frame.toString());
+      frame.setLength(0);
+      (messages.isArray() ? messages.valueStream() : Stream.of(messages)).forEach(this::onMessage);
+    }
+    socket.request(1);
+    return null;
+  }
+
+  @Override
+  public @Nullable CompletionStage<?> onClose(WebSocket socket, int code, String reason) {
+    end.complete(Optional.of(remote.url() + " closed the connection " + reason));
+    return null;
+  }
+
+  @Override
+  public void onError(WebSocket socket, Throwable error) {
+    end.completeExceptionally(error);
+  }
+
+  private void onMessage(JsonNode message) {
+    String type = message.path("type").asString("");
+    if (!type.equals("answer")) {
+      remote.say(message, describe(type, message));
+      if (type.equals("ended")) {
+        end.complete(Optional.empty());
+      }
+    } else if (!message.path("status").asString("").equals("ok")) {
+      end.complete(Optional.of(message.path("message").asString("the watch was turned down")));
+    }
+  }
+
+  private static String describe(String type, JsonNode event) {
+    String detail =
+        switch (type) {
+          case "snapshot" -> event.path("state").toString();
+          case "edit" -> event.path("subject").asString() + " " + event.path("ops");
+          case "view" -> event.path("view") + " " + Table.text(event.path("members"));
+          case "pending" -> event.path("pending").size() + " multi-board edits";
+          case "ended" -> "the board has been deleted";
+          default -> event.path("reason").asString("");
+        };
+    return "%8s  %-8s  %s".formatted(event.path("seq").asString(""), type, detail).stripTrailing();
+  }
+}

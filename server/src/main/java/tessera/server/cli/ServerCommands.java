@@ -1,0 +1,82 @@
+package tessera.server.cli;
+
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tessera.server.runtime.StartupException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** {@code server} with a verb. Without one it is {@link ServerCommand}, which runs a server. */
+@Command(name = "server", description = "Manages the fleet's servers.")
+final class ServerCommands {
+  private static final String DETACH = "Returns at once, and does not wait until it is empty.";
+
+  static boolean isMeantBy(String[] args) {
+    return args.length > 1 && args[0].equals("server") && !args[1].startsWith("-");
+  }
+
+  @Command(description = "Lists the servers.")
+  void list(@Mixin Remote remote) throws InterruptedException {
+    var status = (ObjectNode) remote.get("/v1/status");
+    remote.show(status.retain("status", "servers"), StatusCommand::printServers);
+  }
+
+  @Command(description = "Moves every replica off a server. No edit fails meanwhile.")
+  void drain(
+      @Parameters(paramLabel = "SERVER") String server,
+      @Option(names = "--detach", description = DETACH) boolean detach,
+      @Mixin Remote remote)
+      throws InterruptedException {
+    empty(server, "drain", detach, remote);
+  }
+
+  @Command(description = "Lets a drained or removed server hold boards again.")
+  void undrain(@Parameters(paramLabel = "SERVER") String server, @Mixin Remote remote)
+      throws InterruptedException {
+    JsonNode answer = order(server, "undrain", remote);
+    remote.say(answer, answer.path("message").asString() + ".");
+  }
+
+  @Command(description = "Drains a server, dead or alive, and takes it out of the cluster.")
+  void remove(
+      @Parameters(paramLabel = "SERVER") String server,
+      @Option(names = "--detach", description = DETACH) boolean detach,
+      @Mixin Remote remote)
+      throws InterruptedException {
+    empty(server, "remove", detach, remote);
+  }
+
+  private static void empty(String server, String verb, boolean detach, Remote remote)
+      throws InterruptedException {
+    JsonNode answer = order(server, verb, remote);
+    if (detach) {
+      remote.say(answer, answer.path("message").asString() + "; `tessera status` shows how far.");
+      return;
+    }
+    remote.follow("/v1/status", status -> leftOn(server, status));
+    String done = server + " holds no replicas, and may be stopped";
+    remote.say(((ObjectNode) answer).put("message", done), done + ".");
+  }
+
+  private static Optional<String> leftOn(String name, JsonNode status) {
+    for (JsonNode server : status.path("servers")) {
+      if (server.path("name").asString().equals(name)) {
+        if (server.path("state").asString().equals("active")) {
+          throw new StartupException(name + " has been undrained meanwhile");
+        }
+        int left = server.path("replicas").asInt();
+        String stuck = status.path("troubles").isEmpty() ? "" : "; `tessera status` shows trouble";
+        return left == 0 ? Optional.empty() : Optional.of(left + " replicas left" + stuck);
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static JsonNode order(String server, String verb, Remote remote)
+      throws InterruptedException {
+    return remote.send("POST", "/v1/servers/" + Remote.name(server) + "/" + verb, Remote.object());
+  }
+}

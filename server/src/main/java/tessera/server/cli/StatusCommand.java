@@ -1,0 +1,94 @@
+package tessera.server.cli;
+
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import tools.jackson.databind.JsonNode;
+
+@Command(
+    name = "status",
+    description = "Shows the servers, the boards in trouble, and the changes under way.",
+    sortOptions = false)
+final class StatusCommand implements Callable<Integer> {
+  @Mixin Remote remote = new Remote();
+
+  @Override
+  public Integer call() throws InterruptedException {
+    remote.show(remote.get("/v1/status"), StatusCommand::print);
+    return 0;
+  }
+
+  static void printServers(JsonNode status) {
+    var table =
+        new Table(
+            "SERVER",
+            "ADDRESS",
+            "ZONE",
+            "HEALTH",
+            "STATE",
+            "REPLICAS",
+            "TOKENS",
+            "EDITS/S",
+            "P99 MS",
+            "VIEWS");
+    for (JsonNode server : status.path("servers")) {
+      JsonNode vitals = server.path("vitals");
+      long p99Micros = vitals.path("p99Micros").asLong(0);
+      table.add(
+          server.path("name"),
+          server.path("address"),
+          server.path("zone"),
+          server.path("health"),
+          server.path("state"),
+          server.path("replicas"),
+          vitals.path("tokens"),
+          vitals.path("editsPerSecond"),
+          p99Micros == 0 ? "-" : String.format(Locale.ROOT, "%.1f", p99Micros / 1000.0),
+          vitals.path("viewChanges"));
+    }
+    table.print();
+  }
+
+  private static void print(JsonNode status) {
+    int servers = status.path("servers").size();
+    System.out.printf(
+        "%d of %d servers answer. %d boards. The directory is on %s.%n%n",
+        servers - status.path("silent").size(),
+        servers,
+        status.path("boards").asInt(),
+        Table.text(status.path("directory")));
+    printServers(status);
+    System.out.println();
+    printTroubles(status.path("troubles"));
+    if (!status.path("changes").isEmpty()) {
+      var changes = new Table("CHANGE", "OF", "REPLICAS LEFT");
+      status
+          .path("changes")
+          .forEach(it -> changes.addFields(it, "kind", "subject", "replicasLeft"));
+      System.out.println();
+      changes.print();
+    }
+    if (status.path("moving").asInt() > 0) {
+      System.out.println(status.path("moving").asInt() + " boards are moving now.");
+    }
+    if (status.path("repairPaused").asBoolean()) {
+      System.out.println(
+          "Over a quarter of the servers are down, so none is replaced unasked."
+              + " If they are gone for good, use `tessera server remove`.");
+    }
+  }
+
+  private static void printTroubles(JsonNode troubles) {
+    if (troubles.isEmpty()) {
+      System.out.println("Every board has a majority, and none is in doubt.");
+      return;
+    }
+    var table = new Table("BOARD", "PROBLEM", "ROSTER", "WAITING FOR");
+    troubles.forEach(it -> table.addFields(it, "board", "problem", "roster", "waitingFor"));
+    table.print();
+    System.out.println(
+        "Bring back what they wait for. Failing that, see `tessera board vouch --help` and"
+            + " `tessera board accept-loss --help`.");
+  }
+}
