@@ -54,14 +54,14 @@ final class Claims {
     return clock;
   }
 
-
   boolean isEmpty() {
     return byVote.isEmpty();
   }
 
   int size() {
     return byVote.size();
-}
+  }
+
   void startAt(long inheritedClock) {
     clock = inheritedClock;
   }
@@ -73,7 +73,6 @@ final class Claims {
 
   boolean isSealed() {
     return isSealed;
-
   }
 
   /** Oldest first. */

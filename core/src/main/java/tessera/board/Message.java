@@ -17,17 +17,17 @@ sealed interface Message {
     CREATE,
     EDIT,
     DECIDE,
-STEP, SEAL;
+    STEP,
+    SEAL;
 
     private static final Kind[] ALL = values();
-
   }
 
   byte[] toBytes();
 
   static Message read(byte[] bytes) {
     var in = new Decoder(bytes);
-return switch (in.choice(Kind.ALL)) {
+    return switch (in.choice(Kind.ALL)) {
       case CREATE ->
           new Create(in.string(), in.string(), in.bytes(), new Legacy(in.number(), in.number()));
       case SEAL -> new Seal();

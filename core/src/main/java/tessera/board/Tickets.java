@@ -51,7 +51,7 @@ final class Tickets {
 
     InFlight waiting = inFlight.remove();
     invariant(waiting.ticket() == ticket, "a replica's messages are delivered in the order sent");
-    
+
     // These promise that this attempt had no effect, but its first copy may have had one.
     boolean inDoubt =
         waiting.again() && (answer instanceof Answer.Invalid || answer instanceof Answer.Refused);

@@ -302,7 +302,7 @@ public final class Directory implements State {
       placement.remove(old);
       count(old, -1);
     }
-if (board != null) {
+    if (board != null) {
       boardsByName.put(board.name(), board);
       boardsByGroup.put(board.group(), board);
       placement.add(board);
@@ -310,7 +310,6 @@ if (board != null) {
     }
     rehash(old, board);
     observer.onBoard(old, board);
-
   }
 
   private void count(BoardEntry board, int sign) {

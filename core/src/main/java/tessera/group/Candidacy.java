@@ -19,6 +19,7 @@ final class Candidacy {
   private static final long TURN_NANOS = MILLISECONDS.toNanos(100);
   private static final long FOUNDING_NANOS = SECONDS.toNanos(3);
   private static final long BACKOFF_NANOS = MILLISECONDS.toNanos(25);
+  private static final long GREETING_NANOS = MILLISECONDS.toNanos(10);
   private static final int MAX_DOUBLINGS = 6;
 
   /**
@@ -72,9 +73,14 @@ final class Candidacy {
     }
     wantedSinceNanos = Math.min(wantedSinceNanos, waker.nowNanos());
     long turn = seekers.stream().filter(peer -> BEST_FIRST.compare(peer, peers.self()) < 0).count();
-    return waker.isPast(wantedSinceNanos + backoffNanos + turn * TURN_NANOS)
-        ? Optional.of(alive)
-        : Optional.empty();
+    long delayNanos = backoffNanos + turn * TURN_NANOS + (isStillGreeting() ? GREETING_NANOS : 0);
+    return waker.isPast(wantedSinceNanos + delayNanos) ? Optional.of(alive) : Optional.empty();
+  }
+
+  /** Servers that start together meet a moment apart, and the last would need a second view. */
+  private boolean isStillGreeting() {
+    return peers.self().standing().witness().trust() != Trust.PROVEN
+        && peers.all().stream().anyMatch(peer -> !peer.isAlive() && !peer.isSuspected());
   }
 
   void withdraw() {

@@ -76,7 +76,7 @@ final class JsonWriter {
   /** Adds the fields of an object that is already compact JSON, and has some. */
   JsonWriter fieldsOf(byte[] object) {
     beforeValue();
-    out.writeBytes(object, 1, object.length - 2);
+    put(Arrays.copyOfRange(object, 1, object.length - 1));
     return this;
   }
 

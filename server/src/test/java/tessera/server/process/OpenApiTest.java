@@ -1,10 +1,10 @@
 package tessera.server.process;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.server.testing.Await;
@@ -23,7 +23,8 @@ class OpenApiTest {
 
   @Test
   void realAnswersAreAsDescribed(@TempDir Path dir) throws Exception {
-    try (var cluster = new Cluster(dir, 4)) { for (Cluster.Server server : cluster.servers.subList(0, 3)) {
+    try (var cluster = new Cluster(dir, 4)) {
+      for (Cluster.Server server : cluster.servers.subList(0, 3)) {
         server.start();
       }
       admin = cluster.server("s1").http;
