@@ -47,6 +47,8 @@ Figures are of the code as it was when they were taken.
 - [faults-from-outside](faults-from-outside.md): how the failures of scale are made and judged.
 - [optimistic-rebase](optimistic-rebase.md): showing an edit at once, in a copy that is still provably the servers'.
 - [presence](presence.md): cursors across servers, with no agreement and no state.
+- [chart-rendering](chart-rendering.md): 2,000 calls and 2,000 edits a second, in SVG.
+- [serving-the-page](serving-the-page.md): a page that outlives its server, and faults without root.
 
 **Testing**
 
