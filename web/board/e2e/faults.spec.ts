@@ -70,6 +70,17 @@ test("on a minority side the page says so and is read-only, until the cut heals"
   await expectCall(board, "a", { start: hour(5) });
 });
 
+test("a server that freezes with its sockets open is left for another", async ({ open }) => {
+  const board = await createQuay("frozen");
+  const ada = await open("ada", [board]);
+
+  await disturb("pause", await ada.server());
+  await ada.shift("Aurora", 2);
+
+  await ada.expectLevel(board, 2);
+  await expect(ada.alert).toHaveCount(0);
+});
+
 test("a server is killed in mid-edit: nothing is lost or doubled, and even a reload works", async ({
   open,
 }) => {

@@ -48,11 +48,15 @@ test("a ship is moved, resized and given another crane by hand", async ({ open }
   await ada.drop();
   await expectCall(board, "a", { cranes: ["QC2"] });
 
+  await ada.select("Aurora");
+  await ada.page.mouse.click(x, await ada.lane("QC6"));
+  await expectCall(board, "a", { cranes: ["QC2", "QC6"] });
+
   await ada.page.mouse.dblclick(x, await ada.lane("B1"));
   await ada.form.getByLabel("Note").fill("Dredging");
   await ada.form.getByRole("button", { name: "Book" }).click();
   await expect(ada.ship("Closed: Dredging")).toHaveAccessibleName(/berth B1/);
-  await ada.expectLevel(board, 5);
+  await ada.expectLevel(board, 6);
 });
 
 test("a rejected ship slides back, and the page points at what it hit", async ({ open }) => {

@@ -27,6 +27,9 @@ async function start() {
   );
 }
 
+// Pasting another user's address into this tab changes only the fragment, and loads nothing.
+addEventListener("hashchange", () => /[#&]token=/.test(location.hash) && location.reload());
+
 restoreTheme();
 const root = createRoot(document.getElementById("root") as HTMLElement);
 start().then(

@@ -16,7 +16,6 @@ export function useRoute(): Route {
   const hash = useSyncExternalStore(subscribe, () => location.hash);
   return useMemo(() => {
     const fragment = new URLSearchParams(hash.slice(1));
-    if (fragment.has("token")) location.reload(); // Another user's address was pasted into this tab.
     return {
       page: fragment.get("page") === "fleet" ? "fleet" : "plan",
       boards: [...new Set(fragment.getAll("board"))].slice(0, 2),
