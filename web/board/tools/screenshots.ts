@@ -31,7 +31,8 @@ test("planning", async ({ open }) => {
   await ada.shift(await due(NORTH, "B3"), 1);
   await expect(page.locator(".confirmed")).toBeVisible();
   await shoot(page, "confirmed");
-  await expect(ada.history.getByRole("listitem").nth(5)).toBeVisible({ timeout: 60_000 });
+  await page.mouse.move(700, 70);
+  await expect(ada.history.getByRole("listitem").nth(10)).toBeVisible({ timeout: 90_000 });
   await expect(page.locator(".peer-drag").first()).toBeVisible();
   await page.waitForTimeout(800);
   await shoot(page, "plan");
@@ -82,9 +83,12 @@ test("planning", async ({ open }) => {
 
 test("side by side", async ({ open }) => {
   const ada = await open("ada", [NORTH, SOUTH]);
-  const { middle } = await ada.hull(await due(NORTH, "B2"));
-  const other = await ada.hull(await due(SOUTH, "B3"), 1);
-  await ada.carry(middle, { x: other.middle.x - other.width, y: other.middle.y });
+  const ship = await ada.hull(await due(NORTH, "B6"));
+  const ahead = await ada.hull("Baltic Harmony", 1); // The demo leaves open water after this one.
+  await ada.carry(ship.middle, {
+    x: ahead.x + ahead.width + ship.width / 2 + 8,
+    y: ahead.middle.y,
+  });
   await shoot(ada.page, "side-by-side");
 });
 

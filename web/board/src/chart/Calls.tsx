@@ -1,6 +1,6 @@
 import type { Call, Plan } from "@tessera/client/berth-plan";
 import { memo, type ReactNode, useLayoutEffect, useMemo, useRef, useState } from "react";
-import { craneList, nameOf, summaryOf } from "../plan/words.ts";
+import { craneList, summaryOf } from "../plan/words.ts";
 import {
   type Box,
   craneBox,
@@ -12,8 +12,8 @@ import {
   xOf,
 } from "./geometry.ts";
 import { hueOf } from "./hues.ts";
-import { fitName, fitParts } from "./text.ts";
-import { clock, HOUR } from "./time.ts";
+import { fit, fitName, fitParts } from "./text.ts";
+import { HOUR, hours } from "./time.ts";
 
 /** With more in sight, nobody could read them, and they are drawn as a few paths instead. */
 const MAX_DETAILED_CALLS = 240;
@@ -152,13 +152,18 @@ export function Hull({ call, box, edge = 0 }: { call: Call; box: Box; edge?: num
   const x = Math.max(box.x, edge) + (box.width > 70 ? 10 : 5);
   const room = box.x + box.width - x - Math.min(box.height * 0.3, box.width / 6);
   const middle = box.y + box.height / 2;
-  const times = `${clock(call.start)}–${clock(call.end)}`;
-  const facts = [craneList(call.cranes), times, call.vessel && call.note].filter(Boolean);
-  const name = fitName(nameOf(call), room, 12.5);
+  const isClosure = call.vessel === "";
+  const [cranes, times] = [craneList(call.cranes), hours(call.start, call.end)];
+  const facts = (
+    isClosure ? [call.note && "Closed", cranes, times] : [cranes, times, call.note]
+  ).filter(Boolean);
+  const name = isClosure
+    ? fit(call.note || "Closed", room, 12.5)
+    : fitName(call.vessel, room, 12.5);
   const detail = name && box.height >= 34 ? fitParts(facts, room, 11) : "";
   return (
     <>
-      {call.vessel === "" ? (
+      {isClosure ? (
         <rect className="hull" rx={4} {...box} />
       ) : (
         <path className="hull" d={hullPath(box)} />

@@ -74,6 +74,10 @@ export function Chart({ board, desk }: { board: PlanBoard; desk: Desk }) {
                 height={CRANE_HEIGHT}
               />
             )}
+            <path
+              className="now"
+              d={`M${clamp(Math.round(xOf(view, now)) + 0.5, -9, width + 9)} 0V${lanes.height}`}
+            />
             <Calls
               {...{ plan, view, lanes, width }}
               board={board.id}
@@ -81,10 +85,6 @@ export function Chart({ board, desk }: { board: PlanBoard; desk: Desk }) {
               rebound={reboundOf(board, lanes, desk)}
             />
             <rect className="past" width={clamp(xOf(view, now), 0, width)} height={lanes.height} />
-            <path
-              className="now"
-              d={`M${clamp(Math.round(xOf(view, now)) + 0.5, -9, width + 9)} 0V${lanes.height}`}
-            />
             {awaited(shown).map((call) => (
               <Ghost key={call.id} kind="awaited" {...{ call, view, lanes }} />
             ))}

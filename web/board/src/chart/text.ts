@@ -18,7 +18,7 @@ function widthOf(letter: string): number {
 }
 
 /** As much of `text` as fits in `px`; nothing, if that is too little to read. */
-function fit(text: string, px: number, fontPx: number): string {
+export function fit(text: string, px: number, fontPx: number): string {
   const room = px / fontPx;
   let used = 0;
   let kept = "";

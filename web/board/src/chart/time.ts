@@ -24,6 +24,12 @@ export const weekday = (time: number) => WEEKDAYS[dateOf(time).getDay()] as stri
 export const day = (time: number) => `${weekday(time)} ${dayAndMonth(time)}`;
 export const moment = (time: number) => `${day(time)} ${clock(time)}`;
 
+/** As in a timetable: "22:00–06:00 +1" ends on the next day. */
+export function hours(start: number, end: number): string {
+  const days = Math.round((atHour(end, 0) - atHour(start, 0)) / DAY);
+  return `${clock(start)}–${clock(end)}${days > 0 ? ` +${days}` : ""}`;
+}
+
 export function duration(seconds: number): string {
   const minutes = Math.round(seconds / 60);
   const [hours, rest] = [Math.floor(minutes / 60), minutes % 60];

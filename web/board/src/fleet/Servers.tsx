@@ -96,7 +96,9 @@ export function Servers({ rows, dev }: { rows: readonly Row[]; dev: DevCluster |
                   <td className="state">
                     <span className={`pill dot ${tone}`}>{state}</span>
                   </td>
-                  <td className="number">{whole(row.replicas)}</td>
+                  <td className="number">
+                    {row.replicas === undefined ? "–" : whole(row.replicas)}
+                  </td>
                   <td className="number">{row.vitals ? whole(row.vitals.tokens) : "–"}</td>
                   <td className="number">
                     {row.load === undefined ? "–" : rate(row.load, row.p99)}

@@ -41,7 +41,8 @@ export function extended(
 export const sum = (numbers: Iterable<number>) => [...numbers].reduce((a, b) => a + b, 0);
 
 /** A server with the figures that the page shows. They are undefined if it did not answer. */
-export interface Row extends ServerStatus {
+export interface Row extends Omit<ServerStatus, "replicas"> {
+  readonly replicas?: number;
   readonly load?: number | undefined;
   readonly p99?: number | undefined;
   /** In the last minute. */
@@ -67,7 +68,7 @@ export function unheardOf(name: string): Row {
     zone: "",
     state: "active",
     health: "silent",
-    replicas: 0,
+
     vitals: null,
   };
 }
