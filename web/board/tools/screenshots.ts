@@ -83,10 +83,10 @@ test("planning", async ({ open }) => {
 
 test("side by side", async ({ open }) => {
   const ada = await open("ada", [NORTH, SOUTH]);
-  const ship = await ada.hull(await due(NORTH, "B6"));
+  const ship = await ada.hull("Polar Carrier");
   const ahead = await ada.hull("Baltic Harmony", 1); // The demo leaves open water after this one.
   await ada.carry(ship.middle, {
-    x: ahead.x + ahead.width + ship.width / 2 + 8,
+    x: ahead.x + ahead.width + ship.width / 2 + 24,
     y: ahead.middle.y,
   });
   await shoot(ada.page, "side-by-side");

@@ -110,7 +110,7 @@ final class Colleague implements Runnable {
             .valueStream()
             .filter(call -> !call.path("vessel").asString().isEmpty())
             .filter(call -> call.path("start").asLong() > now + 3 * HOUR_SECONDS)
-            .filter(call -> call.path("start").asLong() < now + 72 * HOUR_SECONDS)
+            .filter(call -> call.path("start").asLong() < now + 54 * HOUR_SECONDS)
             .toList();
     if (due.isEmpty()) {
       return;
