@@ -1,5 +1,7 @@
 package tessera.log;
 
+import java.util.function.Supplier;
+
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -64,8 +66,13 @@ final class Scanner {
       return tail(newSalt, newSegmentBytes, Position.of(start, 0), Position.NONE);
     }
     var checksum = new Checksum(salt.getAsLong());
-    for (long segment : segments) {
-      scanSegment(segment, salt.getAsLong(), checksum);
+    Supplier<byte[]> next = disk.readAhead(oldestSegment());
+    for (int i = 0; i < segments.size(); i++) {
+      byte[] bytes = next.get();
+      if (i + 1 < segments.size()) {
+        next = disk.readAhead(segments.get(i + 1));
+      }
+      scanSegment(segments.get(i), bytes, salt.getAsLong(), checksum);
     }
     onBatch(Objects.requireNonNull(newest), checksum);
     return judgeLast(Objects.requireNonNull(latest));
@@ -89,7 +96,7 @@ final class Scanner {
 
   private OptionalLong searchForSalt() {
     for (long segment : segments) {
-      byte[] bytes = readSegment(segment);
+      byte[] bytes = disk.readNow(segment, 0, disk.sizeOf(segment));
       for (int offset = skipZeros(bytes, 0);
           offset < bytes.length;
           offset = skipZeros(bytes, offset + 1)) {
@@ -102,8 +109,7 @@ final class Scanner {
     return OptionalLong.empty();
   }
 
-  private void scanSegment(long segment, long salt, Checksum checksum) {
-    byte[] bytes = readSegment(segment);
+  private void scanSegment(long segment, byte[] bytes, long salt, Checksum checksum) {
     for (int offset = skipZeros(bytes, 0); offset < bytes.length; ) {
       Long found = saltAt(bytes, segment, offset);
       if (found != null && found == salt) {
@@ -256,9 +262,7 @@ final class Scanner {
     return segments.isEmpty() ? 0 : segments.get(segments.size() - 1) + 1;
   }
 
-  private byte[] readSegment(long segment) {
-    return disk.readNow(segment, 0, disk.sizeOf(segment));
-  }
+  
 
   private byte[] readIfThere(long position, int length) {
     long segment = Position.segment(position);

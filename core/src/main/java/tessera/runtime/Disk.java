@@ -1,5 +1,7 @@
 package tessera.runtime;
 
+import java.util.function.Supplier;
+
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -22,6 +24,11 @@ public interface Disk {
 
   /** Reads and waits. Only for recovery. */
   byte[] readNow(long segment, int offset, int length);
+
+  /** May begin to read a whole segment; the supplier waits for it. Only for recovery. */
+  default Supplier<byte[]> readAhead(long segment) {
+    return () -> readNow(segment, 0, sizeOf(segment));
+  }
 
   /**
    * Durably makes a segment of zeros; a crash leaves all of it or nothing. The callback is told

@@ -1,5 +1,8 @@
 package tessera.server.io;
 
+import java.util.function.Supplier;
+import java.util.concurrent.CompletionException;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -79,6 +82,18 @@ public final class FileDisk implements Disk, AutoCloseable {
     } catch (IOException e) {
       throw unreadable(segment, e);
     }
+  }
+
+  @Override
+  public Supplier<byte[]> readAhead(long segment) {
+    var bytes = CompletableFuture.supplyAsync(() -> readNow(segment, 0, sizeOf(segment)), reader);
+    return () -> {
+      try {
+        return bytes.join();
+      } catch (CompletionException e) {
+        throw e.getCause() instanceof UncheckedIOException unreadable ? unreadable : e;
+      }
+    };
   }
 
   private UncheckedIOException unreadable(long segment, IOException cause) {
