@@ -45,7 +45,7 @@ public final class Board implements Application {
   private final Tickets tickets;
   private final Reads reads;
   private final Steps steps;
-  private final FloorTrail trail;
+  
   private final Edits edits;
   private final Vigil vigil;
   private final Watchers watchers;
@@ -70,8 +70,8 @@ public final class Board implements Application {
     this.tickets = new Tickets(group);
     this.reads = new Reads(this, history, shared.counters());
     this.steps = new Steps(this, tickets, reads, shared.apps());
-    this.trail = new FloorTrail(shared.clock());
-    this.edits = new Edits(this, tickets, steps, trail, shared);
+    
+    this.edits = new Edits(this, tickets, steps, shared);
     this.vigil = new Vigil(this, steps, shared);
     this.watchers = new Watchers(this, history, shared.clock(), shared.counters());
   }
@@ -207,7 +207,7 @@ public final class Board implements Application {
       onCreate(create);
     } else if (machine != null) {
       Answer answer = machine.deliver(message, position);
-      onAdvanced(machine);
+      countOutcomes();
       if (answer instanceof Answer.Rejected) {
         shared.counters().rejected().increment();
       }
@@ -215,6 +215,7 @@ public final class Board implements Application {
         onClaimsChanged();
       }
       if (ticket != NO_TICKET) {
+        edits.noteFloor();
         tickets.onDelivered(ticket, answer);
       }
     }
@@ -285,7 +286,7 @@ public final class Board implements Application {
       tickets.abandon("this replica fell behind its group");
     }
     if (machine != null) {
-      onAdvanced(machine);
+      countOutcomes();
       shared.counters().holdsRestored().add(machine.claims().pending().count());
       onClaimsChanged();
     }
@@ -402,8 +403,7 @@ public final class Board implements Application {
     watchers.onVigil(isLingering);
   }
 
-  private void onAdvanced(Machine advanced) {
-    trail.onFloor(advanced.outcomes().floorMillis());
+  private void countOutcomes() {
     shared.counters().remembered().add(rememberedEntries() - countedOutcomes);
     countedOutcomes = rememberedEntries();
   }

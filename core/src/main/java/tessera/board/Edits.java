@@ -20,12 +20,12 @@ final class Edits {
   private final Shared shared;
   private final FloorTrail trail;
 
-  Edits(Board board, Tickets tickets, Steps steps, FloorTrail trail, Shared shared) {
+  Edits(Board board, Tickets tickets, Steps steps, Shared shared) {
     this.board = board;
     this.tickets = tickets;
     this.steps = steps;
     this.shared = shared;
-    this.trail = trail;
+    this.trail = new FloorTrail(shared.clock());
   }
 
   /** The first of the edit's parts is this board's. */
@@ -48,7 +48,13 @@ final class Edits {
     }
   }
 
+  /** Only a replica that takes edits needs the trail, so the others are spared it. */
+  void noteFloor() {
+    trail.onFloor(board.machine().outcomes().floorMillis());
+  }
+
   private Floors floors() {
+    noteFloor();
     long seenMillis = board.machine().outcomes().floorMillis();
     long nextMillis = Math.max(seenMillis, shared.floorClock().floorMillis(board.group().roster()));
     return new Floors(nextMillis, seenMillis, trail.agedMillis());
