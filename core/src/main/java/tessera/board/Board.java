@@ -45,7 +45,7 @@ public final class Board implements Application {
   private final Tickets tickets;
   private final Reads reads;
   private final Steps steps;
-  
+
   private final Edits edits;
   private final Vigil vigil;
   private final Watchers watchers;
@@ -70,7 +70,7 @@ public final class Board implements Application {
     this.tickets = new Tickets(group);
     this.reads = new Reads(this, history, shared.counters());
     this.steps = new Steps(this, tickets, reads, shared.apps());
-    
+
     this.edits = new Edits(this, tickets, steps, shared);
     this.vigil = new Vigil(this, steps, shared);
     this.watchers = new Watchers(this, history, shared.clock(), shared.counters());

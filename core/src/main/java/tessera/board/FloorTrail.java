@@ -5,8 +5,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import tessera.runtime.Clock;
 
 /**
- * Where this replica had last seen its board's floor at the end of each of the last minutes. The floor
- * follows wall clocks, which may leap. These minutes are monotonic, and have really passed.
+ * Where this replica had last seen its board's floor at the end of each of the last minutes. The
+ * floor follows wall clocks, which may leap. These minutes are monotonic, and have really passed.
  *
  * <p>It is not replicated, and a restart empties it. That only makes the board remember for longer.
  */

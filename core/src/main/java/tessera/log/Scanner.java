@@ -1,11 +1,10 @@
 package tessera.log;
 
-import java.util.function.Supplier;
-
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tessera.runtime.Disk;
 
@@ -261,8 +260,6 @@ final class Scanner {
   private long endSegment() {
     return segments.isEmpty() ? 0 : segments.get(segments.size() - 1) + 1;
   }
-
-  
 
   private byte[] readIfThere(long position, int length) {
     long segment = Position.segment(position);

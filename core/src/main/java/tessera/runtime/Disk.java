@@ -1,9 +1,8 @@
 package tessera.runtime;
 
-import java.util.function.Supplier;
-
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Numbered segment files. The work is done off the caller's thread, and callbacks come later, never
