@@ -48,5 +48,9 @@ edits a second in every row.
 | all 2,000 | 59.1 | 16.7 | 33.3 | 33.4 | 13.2 |
 | all 2,000, scrolling | 52.7 | 16.7 | 33.4 | 50.0 | 17.1 |
 
-So we did not try a canvas. Scrolling with everything in sight drops one frame in eight. Not measured:
+So we did not try a canvas. Scrolling with everything in sight drops one frame in eight.
+
+A second run, after small changes to the labels and at a load average that rose from 55 to 90, was worse:
+60.1, 57.3, 59.9, 46.9, 58.8, 55.4, 49.1 and 52.2 frames a second, in the order above, with a worst p99 of
+67 ms and a longest frame of 83 ms. We have no run on a quiet machine, nor with a GPU. Also not measured:
 continuous zooming, which does redraw every ship in sight, and the time until pixels reach a real screen.
