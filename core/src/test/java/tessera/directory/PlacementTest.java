@@ -1,0 +1,159 @@
+package tessera.directory;
+
+import java.util.stream.Collectors;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IntSummaryStatistics;
+import org.junit.jupiter.params.ParameterizedTest;
+import tessera.base.ServerId;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
+
+/** What must hold of the rosters at any size of fleet, however it came to that size. */
+class PlacementTest {
+  @ParameterizedTest
+  @CsvSource({"9, 25", "50, 25", "200, 25", "800, 25", "3200, 6"})
+  void boardsAreSpreadOverZonesAndServersWithFewNeighbours(int servers, int boardsEach) {
+    var fleet = new PaperFleet(servers);
+    fleet.growTo(servers);
+    fleet.makeBoards(servers * boardsEach, 0);
+
+    assertSound(fleet);
+    assertThat(fleet.loads().getMax() - fleet.loads().getMin()).isLessThanOrEqualTo(6);
+    assertThat(fleet.step()).as("a new fleet has nothing to even out").isFalse();
+    show("fresh", fleet);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {9, 50, 200, 800, 3200})
+  void everyCellGetsEveryZoneEvenIfTheyJoinOneZoneAfterAnother(int servers) {
+    var fleet = new PaperFleet(servers);
+    fleet.growTo(servers, index -> "z" + index * 3 / servers);
+    fleet.makeBoards(servers * 3, 0);
+    fleet.settle();
+
+    assertSound(fleet);
+    show("blocks", fleet);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"50, 1000", "200, 2000", "800, 3000", "3200, 3000"})
+  void boardsSpreadOntoServersThatJoinAllAtOnce(int servers, int boards) {
+    var fleet = new PaperFleet(servers);
+    fleet.growTo(9);
+    fleet.makeBoards(boards, 0);
+
+    fleet.growTo(servers);
+    fleet.settle();
+
+    assertSound(fleet);
+    assertEven(fleet);
+    show("leap", fleet);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"50, 1, 20", "200, 3, 8", "800, 40, 4", "3200, 400, 2"})
+  void aFleetStaysSoundWhileItGrowsAndMakesBoards(int servers, int perStep, int boardsEach) {
+    var fleet = new PaperFleet(servers);
+    for (int size = 9; size <= servers; size += perStep) {
+      fleet.growTo(size);
+      fleet.makeBoards(perStep * boardsEach, 0);
+      fleet.step();
+    }
+    fleet.settle();
+
+    assertSound(fleet);
+    assertEven(fleet);
+    show("growth", fleet);
+  }
+
+  @Property(tries = 12, shrinking = ShrinkingMode.OFF)
+  void aFleetStaysSoundThroughJoinsDrainsAndDeaths(@ForAll long seed) {
+    var fleet = new PaperFleet(seed);
+    fleet.growTo(30 + fleet.random.nextInt(120));
+    fleet.makeBoards(fleet.servers.size() * 4, fleet.random.nextInt(20));
+    for (int i = 0; i < 40; i++) {
+      ServerId server = fleet.servers.get(fleet.random.nextInt(fleet.servers.size()));
+      switch (fleet.random.nextInt(8)) {
+        case 0, 1 -> fleet.growTo(fleet.servers.size() + 3 * fleet.random.nextInt(4));
+        case 2, 3 -> fleet.assign(server, Seat.Duty.DRAINED);
+        case 4 -> fleet.assign(server, Seat.Duty.ACTIVE);
+        case 5 -> fleet.makeBoards(20, 5);
+        default -> {
+          fleet.kill(server);
+          fleet.settle();
+        }
+      }
+      fleet.step();
+    }
+    fleet.settle();
+
+    assertSound(fleet);
+  }
+
+  @Test
+  void aFleetThatIsDrainedToATenthMergesItsCells() {
+    var fleet = new PaperFleet(1);
+    fleet.growTo(210);
+    fleet.makeBoards(600, 0);
+
+    for (ServerId server : fleet.servers.subList(0, 189)) {
+      assertThat(fleet.assign(server, Seat.Duty.REMOVED)).isEmpty();
+      fleet.step();
+    }
+    fleet.settle();
+
+    assertSound(fleet);
+    assertEven(fleet);
+    show("shrink", fleet);
+  }
+
+  @Test
+  void mostPortsHaveAllTheirBoardsInOneCell() {
+    var fleet = new PaperFleet(1);
+    fleet.growTo(800);
+    fleet.makeBoards(20_000, 200);
+
+    var cells = new HashMap<String, Set<Integer>>();
+    for (BoardEntry board : fleet.directory.boardsAfter(DirectoryApp.NAME)) {
+      for (ServerId server : board.roster().servers()) {
+        cells
+            .computeIfAbsent(board.settings().affinity(), unused -> new HashSet<>())
+            .add(fleet.seat(server).cell());
+      }
+    }
+    System.out.println("FIG ports " + cells.values().stream().collect(Collectors.groupingBy(Set::size, Collectors.counting())));
+    show("ports", fleet);
+    assertSound(fleet);
+    assertThat(cells.values()).filteredOn(ids -> ids.size() == 1).hasSizeGreaterThan(150);
+    assertThat((double) fleet.loads().getMax()).isLessThan(1.3 * fleet.loads().getAverage());
+    assertThat(fleet.step()).isFalse();
+  }
+
+  private static void show(String what, PaperFleet fleet) {
+    System.out.println("FIG " + what + " " + fleet.servers.size() + " most=" + fleet.mostNeighbours + " now=" + fleet.neighboursNow() + " copied=" + fleet.replicasCopied + " " + fleet.loads());
+  }
+
+  private static void assertSound(PaperFleet fleet) {
+    assertThat(fleet.mostNeighbours).isLessThanOrEqualTo(48);
+    assertThat(fleet.mostArriving).isLessThanOrEqualTo(Reshaping.MAX_ARRIVING);
+    for (BoardEntry board : fleet.directory.boards()) {
+      assertThat(board.roster().servers())
+          .hasSize(board.replicas())
+          .allMatch(id -> fleet.seat(id).isActive() && !fleet.seat(id).isDown());
+      assertThat(fleet.outlivesAnyZone(board)).as("%s outlives any zone", board).isTrue();
+    }
+  }
+
+  private static void assertEven(PaperFleet fleet) {
+    IntSummaryStatistics loads = fleet.loads();
+    assertThat((double) loads.getMax()).isLessThanOrEqualTo(loads.getAverage() * 1.2 + 4);
+    assertThat((double) loads.getMin()).isGreaterThanOrEqualTo(loads.getAverage() * 0.8 - 4);
+  }
+}

@@ -1,0 +1,139 @@
+package tessera.fleet;
+
+import tessera.api.Answer;
+import tessera.api.Command;
+import java.time.Duration;
+import tessera.api.Event;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.params.ParameterizedTest;
+import tessera.api.Request;
+import tessera.base.ServerId;
+import tessera.sim.fleet.SimulatedFleet;
+import java.util.stream.Stream;
+import tessera.sim.fleet.Submission;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.fleet.SimulatedFleet.A;
+import static tessera.sim.fleet.SimulatedFleet.B;
+import static tessera.sim.fleet.SimulatedFleet.C;
+import static tessera.sim.fleet.SimulatedFleet.D;
+import static tessera.sim.fleet.SimulatedFleet.E;
+import static tessera.sim.fleet.SimulatedFleet.F;
+import static tessera.sim.fleet.SimulatedFleet.G;
+
+class DeletionTest extends FleetStory {
+  @Test
+  void aDeletedBoardIsErasedItsWatchersAreToldAndNoServerFindsIt() {
+    begin(1, 7);
+    var board = fleet.createBoard("north", D, E, F);
+    confirm(board, D);
+    var watch = fleet.planner("wanda").via(G).watch(board);
+    fleet.runUntil(watch::isUpToDate);
+
+    order(new Command.Delete("north"), A);
+
+    fleet.serverIds().forEach(this::assertGoneOn);
+    fleet.runFor(Duration.ofSeconds(2));
+    assertThat(replicasOn(D) + replicasOn(E) + replicasOn(F)).isZero();
+    assertThat(watch.events()).last().isEqualTo(new Event.Ended("north"));
+  }
+
+  @Test
+  void aMajorityThatIsCutOffFromTheDirectoryConfirmsNothingOnceTheBoardIsGone() {
+    begin(2, 7);
+    var board = fleet.createBoard("north", D, E, F);
+    for (ServerId seed : List.of(A, B, C)) {
+      Stream.of(E, F, G).forEach(server -> fleet.network().cut(seed, server));
+    }
+
+    order(new Command.Delete("north"), A);
+    Stream.of(E, F, G).forEach(via -> keepEditing(board, via));
+    fleet.runFor(Duration.ofSeconds(5));
+
+    stopEditing();
+    assertThat(replicasOn(E) + replicasOn(F)).isEqualTo(2);
+    assertThat(edits).noneMatch(Submission::isConfirmed);
+  }
+
+  /** East is the decider, as it is first by name. */
+  @ParameterizedTest
+  @ValueSource(strings = {"east", "west"})
+  void movesUnderWayEndWholeAndLeaveNoDoubtWhicheverSideIsDeleted(String doomed) {
+    for (int seed = 0; seed < 12; seed++) {
+      begin(seed, 7);
+      var east = fleet.createBoard("east", D, E, F);
+      var west = fleet.createBoard("west", A, B, G);
+      var partner = doomed.equals("east") ? west : east;
+      fleet.planner("admin").send(new Command.Delete(doomed), C);
+      for (int i = 0; i < 40; i++) {
+        fleet.planner("ines").withAttempts(1).submit(east.part(), west.part());
+        fleet.runFor(Duration.ofMillis(2));
+        if (i == 3 * seed) {
+          fleet.restart(seed % 2 == 0 ? D : G);
+        }
+      }
+
+      await(() -> fleet.servers().stream().mapToLong(server -> server.metric("replicas")).sum() == 6);
+      await(() -> fleet.servers().stream().allMatch(server -> server.metric("multi_board_open") == 0));
+      assertThat(partner.appliedEdits()).containsExactlyInAnyOrderElementsOf((partner == east ? west : east).appliedEdits());
+      confirm(partner, C);
+    }
+  }
+
+  @Test
+  void aHoldWhoseDeciderIsDeletedBeforeItHearsIsReleased() {
+    begin(3, 9);
+    var east = fleet.createBoard("east", D, E, F);
+    var west = fleet.createBoard("west", G, SimulatedFleet.H, SimulatedFleet.I);
+    fleet.planner("ines").withAttempts(1).submit(east.part(), west.part());
+    fleet.runUntil(() -> !west.on(G).replica().holds().isEmpty());
+    fleet.network().partition(west.roster());
+    fleet.restart(D);
+    fleet.runUntil(() -> west.on(G).replica().isInDoubt());
+
+    order(new Command.Delete("east"), A);
+    fleet.runFor(Duration.ofSeconds(1));
+    fleet.network().heal();
+
+    fleet.runUntil(() -> west.on(G).replica().holds().isEmpty());
+    assertThat(west.seq()).isZero();
+  }
+
+  @Test
+  void aMemberThatWasDownErasesItsCopyWhenItReturns() {
+    begin(4, 7);
+    confirm(fleet.createBoard("north", D, E, F), D);
+    fleet.runFor(Duration.ofSeconds(1));
+    fleet.crash(F);
+    order(new Command.Delete("north"), A);
+
+    fleet.restart(F);
+
+    await(() -> replicasOn(F) == 0);
+    assertGoneOn(F);
+  }
+
+  @Test
+  void aDeletionEndsWheneverEverythingCrashes() {
+    for (int millis = 0; millis < 200; millis += 15) {
+      begin(millis, 6);
+      confirm(fleet.createBoard("north", D, E, F), D);
+      fleet.planner("admin").send(new Command.Delete("north"), A);
+      fleet.runFor(Duration.ofMillis(millis));
+
+      fleet.restart(fleet.serverIds().toArray(ServerId[]::new));
+
+      await(() -> replicasOn(D) + replicasOn(E) + replicasOn(F) == 0);
+      assertGoneOn(D);
+    }
+  }
+
+  private void assertGoneOn(ServerId server) {
+    assertThat(ask(new Request.Read("north", OptionalLong.empty()), server))
+        .isInstanceOfSatisfying(
+            Answer.Invalid.class,
+            invalid -> assertThat(invalid.reason()).isEqualTo(Answer.Invalid.Reason.NO_SUCH_BOARD));
+  }
+}

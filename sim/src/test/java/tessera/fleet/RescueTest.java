@@ -1,0 +1,101 @@
+package tessera.fleet;
+
+import tessera.api.Answer;
+import tessera.api.Command;
+import java.time.Duration;
+import java.util.List;
+import tessera.api.Report;
+import org.junit.jupiter.api.Test;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.fleet.SimulatedFleet.A;
+import static tessera.sim.fleet.SimulatedFleet.B;
+import static tessera.sim.fleet.SimulatedFleet.C;
+import static tessera.sim.fleet.SimulatedFleet.D;
+import static tessera.sim.fleet.SimulatedFleet.E;
+import static tessera.sim.fleet.SimulatedFleet.F;
+import static tessera.sim.fleet.SimulatedFleet.G;
+
+/** The status of boards in trouble, and the two ways out. */
+class RescueTest extends FleetStory {
+  @Test
+  void aBoardThatWaitsForALostDiskGoesOnOnceTheOthersAreVouchedFor() {
+    begin(1, 7);
+    var board = fleet.createBoard("north", D, E, F);
+    confirm(board, D);
+    fleet.crash(F);
+    fleet.restart(E);
+    fleet.runFor(Duration.ofSeconds(3));
+    var stalled = new Report.Trouble("north", "no_majority", List.of(D, E, F), List.of("F"));
+    assertThat(status(A).troubles()).containsExactly(stalled);
+
+    var told = (Report.Rescue) ask(new Command.Vouch(E, "north", false), A);
+    fleet.runFor(Duration.ofSeconds(3));
+    assertThat(told.applied()).isFalse();
+    assertThat(status(A).troubles()).containsExactly(stalled);
+
+    order(new Command.Vouch(E, "north", true), A);
+    confirm(board, D);
+  }
+
+  @Test
+  void theDirectoryAndItsBoardsGoOnFromOneSurvivorAndGrowWholeAgain() {
+    begin(2, 7);
+    var board = fleet.createBoard("north", A, B, C);
+    confirm(board, A);
+    fleet.runFor(Duration.ofSeconds(1));
+    fleet.wipe(A, B);
+    fleet.runFor(Duration.ofSeconds(3));
+
+    assertTurnedDown(
+        new Command.AcceptLoss(List.of(A), Command.ALL_BOARDS, true), G, Answer.Invalid.Reason.NOT_POSSIBLE, "also waits for [B]");
+    var done = (Report.Rescue) ask(new Command.AcceptLoss(List.of(A, B), Command.ALL_BOARDS, true), G);
+    assertThat(done.boards()).containsExactly(".directory", "north");
+
+    awaitRoster(board, 3, A, B);
+    confirm(board, G);
+    await(() -> status(G).directory().size() == 3 && !status(G).directory().contains(A));
+    fleet.createBoard("south", D, E, F);
+  }
+
+  @Test
+  void aBoardThatWorksIsNotRescued() {
+    begin(3, 6);
+    fleet.createBoard("north", D, E, F);
+    fleet.crash(F);
+    fleet.runFor(Duration.ofSeconds(3));
+
+    assertTurnedDown(new Command.AcceptLoss(List.of(F), "north", true), A, Answer.Invalid.Reason.NOT_POSSIBLE, "has a majority");
+    assertTurnedDown(new Command.Vouch(E, Command.ALL_BOARDS, true), A, Answer.Invalid.Reason.NOT_POSSIBLE, "no board");
+  }
+
+  @Test
+  void theStatusNamesTheDeciderThatABoardInDoubtWaitsFor() {
+    begin(4, 6);
+    var decider = fleet.createBoard("east", D, E, F);
+    var voter = fleet.createBoard("west", A, B, C);
+    fleet.planner("ines").withAttempts(1).submit(decider.part(), voter.part());
+    fleet.runUntil(() -> !voter.on(A).replica().holds().isEmpty());
+
+    fleet.crash(D, E, F);
+    fleet.runFor(Duration.ofSeconds(3));
+
+    assertThat(status(A).troubles())
+        .containsExactly(
+            new Report.Trouble("east", "no_majority", List.of(D, E, F), List.of("D", "E", "F")),
+            new Report.Trouble("west", "in_doubt", List.of(A, B, C), List.of("east")));
+  }
+
+  @Test
+  void theStatusCountsEditsAndTokens() {
+    begin(5, 6);
+    keepEditing(fleet.createBoard("north", D, E, F), D);
+    fleet.runFor(Duration.ofSeconds(12));
+
+    Report.Vitals vitals = requireNonNull(status(A).servers().get(3).vitals());
+
+    assertThat(vitals.tokens()).isOne();
+    assertThat(vitals.editsPerSecond()).isBetween(49L, 51L);
+    assertThat(vitals.p99Micros()).isBetween(1L, 100_000L);
+  }
+}
