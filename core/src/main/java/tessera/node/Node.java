@@ -38,8 +38,8 @@ import tessera.fleet.BoardCreations;
 import tessera.fleet.Checkup;
 import tessera.fleet.Commands;
 import tessera.fleet.Foundings;
-import tessera.fleet.Planner;
 import tessera.fleet.Pulse;
+import tessera.fleet.Reviewer;
 import tessera.fleet.Sentry;
 import tessera.fleet.Steward;
 import tessera.fleet.Surveys;
@@ -154,7 +154,7 @@ public final class Node {
     var checkup = new Checkup(name, boards, pulse, metrics);
     var surveys = new Surveys(name, checkup, router, deadlines);
     this.commands = new Commands(name, mirror, directory, sentry, surveys, checkup, deadlines);
-    mirror.addListener(new Planner(config.fleet(), mirror, directory, boards, clock));
+    mirror.addListener(new Reviewer(config.fleet(), mirror, directory, boards, clock));
 
     var resolver = new Resolver(mirror, directory, boards, router, clock);
     this.courier = new Couriers(resolver, clock);

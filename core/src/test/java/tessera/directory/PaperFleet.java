@@ -1,24 +1,26 @@
 package tessera.directory;
 
-import tessera.base.Address;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
-import java.util.stream.Collectors;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.function.IntFunction;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
-import tessera.base.Member;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
-import java.util.random.RandomGenerator;
-import tessera.app.Rejection;
-import tessera.group.Roster;
-import tessera.base.ServerId;
 import java.util.SplittableRandom;
-import static java.util.Objects.requireNonNull;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.function.IntFunction;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import tessera.app.Rejection;
+import tessera.base.Address;
+import tessera.base.Member;
+import tessera.base.ServerId;
+import tessera.group.Roster;
+
 /**
  * A directory, with groups that install whatever roster they are asked to. It counts neighbours by
  * itself, from the entries alone, after every step.
@@ -106,7 +108,7 @@ final class PaperFleet {
     }
   }
 
-  /** One pass of the planner, and one step of most moves. False if there was nothing to do. */
+  /** One pass of the reviewer, and one step of most moves. False if there was nothing to do. */
   boolean step() {
     review(new Mandate(servers.stream().filter(id -> seat(id).isDown()).toList(), true));
     List<BoardEntry> moving =

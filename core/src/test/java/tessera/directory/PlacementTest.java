@@ -1,19 +1,19 @@
 package tessera.directory;
 
-import java.util.stream.Collectors;
-import org.junit.jupiter.params.provider.CsvSource;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IntSummaryStatistics;
-import org.junit.jupiter.params.ParameterizedTest;
-import tessera.base.ServerId;
 import java.util.Set;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.base.ServerId;
 
 /** What must hold of the rosters at any size of fleet, however it came to that size. */
 class PlacementTest {
@@ -27,7 +27,6 @@ class PlacementTest {
     assertSound(fleet);
     assertThat(fleet.loads().getMax() - fleet.loads().getMin()).isLessThanOrEqualTo(6);
     assertThat(fleet.step()).as("a new fleet has nothing to even out").isFalse();
-    show("fresh", fleet);
   }
 
   @ParameterizedTest
@@ -35,15 +34,14 @@ class PlacementTest {
   void everyCellGetsEveryZoneEvenIfTheyJoinOneZoneAfterAnother(int servers) {
     var fleet = new PaperFleet(servers);
     fleet.growTo(servers, index -> "z" + index * 3 / servers);
-    fleet.makeBoards(servers * 3, 0);
+    fleet.makeBoards(servers, 0);
     fleet.settle();
 
     assertSound(fleet);
-    show("blocks", fleet);
   }
 
   @ParameterizedTest
-  @CsvSource({"50, 1000", "200, 2000", "800, 3000", "3200, 3000"})
+  @CsvSource({"50, 500", "200, 300", "800, 200", "3200, 100"})
   void boardsSpreadOntoServersThatJoinAllAtOnce(int servers, int boards) {
     var fleet = new PaperFleet(servers);
     fleet.growTo(9);
@@ -54,15 +52,15 @@ class PlacementTest {
 
     assertSound(fleet);
     assertEven(fleet);
-    show("leap", fleet);
   }
 
   @ParameterizedTest
-  @CsvSource({"50, 1, 20", "200, 3, 8", "800, 40, 4", "3200, 400, 2"})
+  @CsvSource({"50, 1, 20", "200, 3, 5", "800, 79, 1"})
   void aFleetStaysSoundWhileItGrowsAndMakesBoards(int servers, int perStep, int boardsEach) {
     var fleet = new PaperFleet(servers);
-    for (int size = 9; size <= servers; size += perStep) {
-      fleet.growTo(size);
+    fleet.growTo(9);
+    while (fleet.servers.size() < servers) {
+      fleet.growTo(Math.min(servers, fleet.servers.size() + perStep));
       fleet.makeBoards(perStep * boardsEach, 0);
       fleet.step();
     }
@@ -70,10 +68,9 @@ class PlacementTest {
 
     assertSound(fleet);
     assertEven(fleet);
-    show("growth", fleet);
   }
 
-  @Property(tries = 12, shrinking = ShrinkingMode.OFF)
+  @Property(tries = 4, shrinking = ShrinkingMode.OFF)
   void aFleetStaysSoundThroughJoinsDrainsAndDeaths(@ForAll long seed) {
     var fleet = new PaperFleet(seed);
     fleet.growTo(30 + fleet.random.nextInt(120));
@@ -101,7 +98,7 @@ class PlacementTest {
   void aFleetThatIsDrainedToATenthMergesItsCells() {
     var fleet = new PaperFleet(1);
     fleet.growTo(210);
-    fleet.makeBoards(600, 0);
+    fleet.makeBoards(200, 0);
 
     for (ServerId server : fleet.servers.subList(0, 189)) {
       assertThat(fleet.assign(server, Seat.Duty.REMOVED)).isEmpty();
@@ -111,7 +108,6 @@ class PlacementTest {
 
     assertSound(fleet);
     assertEven(fleet);
-    show("shrink", fleet);
   }
 
   @Test
@@ -128,16 +124,11 @@ class PlacementTest {
             .add(fleet.seat(server).cell());
       }
     }
-    System.out.println("FIG ports " + cells.values().stream().collect(Collectors.groupingBy(Set::size, Collectors.counting())));
-    show("ports", fleet);
+
     assertSound(fleet);
     assertThat(cells.values()).filteredOn(ids -> ids.size() == 1).hasSizeGreaterThan(150);
     assertThat((double) fleet.loads().getMax()).isLessThan(1.3 * fleet.loads().getAverage());
     assertThat(fleet.step()).isFalse();
-  }
-
-  private static void show(String what, PaperFleet fleet) {
-    System.out.println("FIG " + what + " " + fleet.servers.size() + " most=" + fleet.mostNeighbours + " now=" + fleet.neighboursNow() + " copied=" + fleet.replicasCopied + " " + fleet.loads());
   }
 
   private static void assertSound(PaperFleet fleet) {

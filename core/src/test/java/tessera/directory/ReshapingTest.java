@@ -1,13 +1,14 @@
 package tessera.directory;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.directory.PaperFleet.name;
+
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import org.junit.jupiter.api.Test;
 import tessera.app.Rejection;
 import tessera.base.ServerId;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static tessera.directory.PaperFleet.name;
 
 /** Single moves, and the orders that cause them. Server {@code n} is in zone {@code n % 3}. */
 class ReshapingTest {
@@ -108,11 +109,14 @@ class ReshapingTest {
     Directory restored = Directory.fromJson(fleet.directory.toJson());
     var review =
         new Change.Review(
-            restored.boards().stream().map(BoardEntry::group).toList(), new Mandate(List.of(), true));
+            restored.boards().stream().map(BoardEntry::group).toList(),
+            new Mandate(List.of(), true));
     var create =
-        new Change.CreateBoard("new", new BoardSettings("app", 5, "port3", List.of(), ""), "{}", List.of());
+        new Change.CreateBoard(
+            "new", new BoardSettings("app", 5, "port3", List.of(), ""), "{}", List.of());
 
-    for (Change change : List.of(review, create, new Change.Assign(name(4), Seat.Duty.ACTIVE, List.of()))) {
+    for (Change change :
+        List.of(review, create, new Change.Assign(name(4), Seat.Duty.ACTIVE, List.of()))) {
       assertThat(fleet.apply(change)).isEmpty();
       restored.apply(change.toJson(), 0);
       assertThat(restored.hash()).isEqualTo(fleet.directory.hash());

@@ -1,19 +1,5 @@
 package tessera.fleet;
 
-import tessera.api.Answer;
-import tessera.api.Command;
-import java.time.Duration;
-import tessera.api.Event;
-import java.util.List;
-import java.util.OptionalLong;
-import org.junit.jupiter.params.ParameterizedTest;
-import tessera.api.Request;
-import tessera.base.ServerId;
-import tessera.sim.fleet.SimulatedFleet;
-import java.util.stream.Stream;
-import tessera.sim.fleet.Submission;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.B;
@@ -22,6 +8,21 @@ import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
 import static tessera.sim.fleet.SimulatedFleet.G;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.api.Answer;
+import tessera.api.Command;
+import tessera.api.Event;
+import tessera.api.Request;
+import tessera.base.ServerId;
+import tessera.sim.fleet.SimulatedFleet;
+import tessera.sim.fleet.Submission;
 
 class DeletionTest extends FleetStory {
   @Test
@@ -75,9 +76,13 @@ class DeletionTest extends FleetStory {
         }
       }
 
-      await(() -> fleet.servers().stream().mapToLong(server -> server.metric("replicas")).sum() == 6);
-      await(() -> fleet.servers().stream().allMatch(server -> server.metric("multi_board_open") == 0));
-      assertThat(partner.appliedEdits()).containsExactlyInAnyOrderElementsOf((partner == east ? west : east).appliedEdits());
+      await(
+          () -> fleet.servers().stream().mapToLong(server -> server.metric("replicas")).sum() == 6);
+      await(
+          () ->
+              fleet.servers().stream().allMatch(server -> server.metric("multi_board_open") == 0));
+      assertThat(partner.appliedEdits())
+          .containsExactlyInAnyOrderElementsOf((partner == east ? west : east).appliedEdits());
       confirm(partner, C);
     }
   }
@@ -125,6 +130,7 @@ class DeletionTest extends FleetStory {
 
       fleet.restart(fleet.serverIds().toArray(ServerId[]::new));
 
+      await(() -> fleet.server(D).service().isReady());
       await(() -> replicasOn(D) + replicasOn(E) + replicasOn(F) == 0);
       assertGoneOn(D);
     }

@@ -1,20 +1,5 @@
 package tessera.fleet;
 
-import tessera.api.Answer;
-import tessera.api.Command;
-import java.time.Duration;
-import tessera.api.Event;
-import java.util.List;
-import tessera.sim.fleet.Ops;
-import java.util.OptionalLong;
-import org.junit.jupiter.params.ParameterizedTest;
-import tessera.api.Report;
-import tessera.api.Request;
-import tessera.base.ServerId;
-import tessera.sim.fleet.SimulatedBoard;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.SimulatedFleet.A;
@@ -24,6 +9,22 @@ import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
 import static tessera.sim.fleet.SimulatedFleet.G;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.api.Answer;
+import tessera.api.Command;
+import tessera.api.Event;
+import tessera.api.Report;
+import tessera.api.Request;
+import tessera.base.ServerId;
+import tessera.sim.fleet.Ops;
+import tessera.sim.fleet.SimulatedBoard;
 
 /** Draining, removing and resizing, while boards are in use and servers crash. */
 class DrainTest extends FleetStory {
@@ -163,17 +164,22 @@ class DrainTest extends FleetStory {
     fleet.createBoard("north", D, E, F);
     assertTurnedDown(new Command.Drain(G), A, Answer.Invalid.Reason.NO_SUCH_SERVER, "G");
     assertTurnedDown(new Command.Resize("west", 5), A, Answer.Invalid.Reason.NO_SUCH_BOARD, "west");
-    assertTurnedDown(new Command.Resize("north", 7), A, Answer.Invalid.Reason.NOT_POSSIBLE, "6 are up");
+    assertTurnedDown(
+        new Command.Resize("north", 7), A, Answer.Invalid.Reason.NOT_POSSIBLE, "6 are up");
 
     fleet.crash(E, F);
     fleet.runFor(Duration.ofSeconds(1));
 
     assertTurnedDown(
-        new Command.Remove(D), D, Answer.Invalid.Reason.NOT_POSSIBLE, "north has no majority without [E, F]");
+        new Command.Remove(D),
+        D,
+        Answer.Invalid.Reason.NOT_POSSIBLE,
+        "north has no majority without [E, F]");
     assertThat(fleet.directory().roster()).containsExactly(A, B, C);
   }
 
   private static Request put(int replicas) {
-    return new Request.CreateBoard("b0", "berth-plan", replicas, "", List.of(), Ops.INIT.getBytes(UTF_8));
+    return new Request.CreateBoard(
+        "b0", "berth-plan", replicas, "", List.of(), Ops.INIT.getBytes(UTF_8));
   }
 }

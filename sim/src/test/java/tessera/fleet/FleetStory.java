@@ -1,23 +1,27 @@
 package tessera.fleet;
 
-import tessera.api.Answer;
-import java.util.ArrayList;
-import java.util.function.BooleanSupplier;
-import java.util.Collections;
-import tessera.api.Command;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.time.Duration;
-import tessera.fleet.FleetSettings;
-import java.util.stream.IntStream;
-import tessera.sim.fleet.Layout;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import tessera.api.Answer;
+import tessera.api.Command;
 import tessera.api.Report;
 import tessera.api.Request;
 import tessera.base.ServerId;
+import tessera.sim.fleet.Layout;
+import tessera.sim.fleet.Planner;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.fleet.Submission;
-import static org.assertj.core.api.Assertions.assertThat;
-/** What the stories of a changing fleet share. A, B and C are the seeds; zones go round by three. */
+
+/**
+ * What the stories of a changing fleet share. A, B and C are the seeds; zones go round by three.
+ */
 abstract class FleetStory {
   static final Duration REPLACE_AFTER = Duration.ofSeconds(20);
   static final Duration CALM = Duration.ofSeconds(5);
@@ -73,7 +77,11 @@ abstract class FleetStory {
   /** One attempt at a request. */
   Answer ask(Request request, ServerId via) {
     Submission sent =
-        fleet.planner("admin").withTimeout(Duration.ofSeconds(5)).withAttempts(1).send(request, via);
+        fleet
+            .planner("admin")
+            .withTimeout(Duration.ofSeconds(5))
+            .withAttempts(1)
+            .send(request, via);
     fleet.runUntil(sent::isAnswered);
     return sent.lastAnswer();
   }

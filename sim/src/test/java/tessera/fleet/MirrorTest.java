@@ -1,17 +1,5 @@
 package tessera.fleet;
 
-import tessera.api.Answer;
-import tessera.api.Command;
-import java.time.Duration;
-import java.util.List;
-import tessera.api.Report;
-import tessera.api.Request;
-import tessera.base.ServerId;
-import tessera.sim.fleet.SimulatedBoard;
-import tessera.sim.world.SimulatedServer;
-import java.util.stream.Stream;
-import tessera.sim.fleet.Submission;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.B;
@@ -22,6 +10,20 @@ import static tessera.sim.fleet.SimulatedFleet.F;
 import static tessera.sim.fleet.SimulatedFleet.G;
 import static tessera.sim.fleet.SimulatedFleet.H;
 import static tessera.sim.fleet.SimulatedFleet.I;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import tessera.api.Answer;
+import tessera.api.Command;
+import tessera.api.Report;
+import tessera.api.Request;
+import tessera.base.ServerId;
+import tessera.sim.fleet.Planner;
+import tessera.sim.fleet.SimulatedBoard;
+import tessera.sim.fleet.Submission;
+import tessera.sim.world.SimulatedServer;
 
 /** Finding one's way when the directory is down, has moved, or is far off. */
 class MirrorTest extends FleetStory {
@@ -34,13 +36,21 @@ class MirrorTest extends FleetStory {
     fleet.crash(A, B, C, D);
     fleet.restart(G);
 
-    Submission edit = fleet.planner("ines").via(G).withTimeout(Duration.ofSeconds(5)).withAttempts(1).submit(board);
+    Submission edit =
+        fleet
+            .planner("ines")
+            .via(G)
+            .withTimeout(Duration.ofSeconds(5))
+            .withAttempts(1)
+            .submit(board);
     fleet.runUntil(edit::isAnswered);
     assertThat(edit.isConfirmed()).isTrue();
     Report.Fleet status = status(G);
     assertThat(status.silent()).containsExactly(A, B, C, D);
     assertThat(status.troubles())
-        .containsExactly(new Report.Trouble(".directory", "no_majority", List.of(A, B, C), List.of("A", "B", "C")));
+        .containsExactly(
+            new Report.Trouble(
+                ".directory", "no_majority", List.of(A, B, C), List.of("A", "B", "C")));
   }
 
   @Test
@@ -57,7 +67,8 @@ class MirrorTest extends FleetStory {
 
     Stream.of(A, B, C).forEach(seed -> fleet.network().delay(seed, stale, 30_000_000));
     fleet.restart(stale);
-    Planner planner = fleet.planner("ines").via(stale).withTimeout(Duration.ofSeconds(5)).withAttempts(1);
+    Planner planner =
+        fleet.planner("ines").via(stale).withTimeout(Duration.ofSeconds(5)).withAttempts(1);
     Submission edit = planner.submit(board);
     var watch = planner.watch(board);
     fleet.runUntil(edit::isAnswered);
@@ -102,7 +113,8 @@ class MirrorTest extends FleetStory {
     List<SimulatedServer> parents =
         fleet.servers().stream().filter(server -> server.metric("mirrors_fed") > 0).toList();
     assertThat(parents).allMatch(server -> server.metric("mirrors_fed") <= 4);
-    assertThat(parents.stream().mapToLong(server -> server.metric("mirrors_fed")).sum()).isGreaterThanOrEqualTo(11);
+    assertThat(parents.stream().mapToLong(server -> server.metric("mirrors_fed")).sum())
+        .isGreaterThanOrEqualTo(11);
 
     fleet.crash(parents.get(0).id());
     makeBoards(1);

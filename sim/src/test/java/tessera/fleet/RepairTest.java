@@ -1,10 +1,5 @@
 package tessera.fleet;
 
-import java.util.List;
-import tessera.api.Report;
-import tessera.base.ServerId;
-import tessera.sim.fleet.SimulatedBoard;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.B;
@@ -13,6 +8,12 @@ import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
 import static tessera.sim.fleet.SimulatedFleet.G;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tessera.api.Report;
+import tessera.base.ServerId;
+import tessera.sim.fleet.SimulatedBoard;
 
 /** What the fleet does unasked. */
 class RepairTest extends FleetStory {
@@ -24,7 +25,10 @@ class RepairTest extends FleetStory {
     fleet.crash(A);
     fleet.runFor(REPLACE_AFTER);
     assertThat(boards).anyMatch(board -> board.roster().contains(A));
-    assertThat(status(B).changes()).singleElement().extracting(Report.Progress::kind).isEqualTo("replace");
+    assertThat(status(B).changes())
+        .singleElement()
+        .extracting(Report.Progress::kind)
+        .isEqualTo("replace");
 
     boards.forEach(board -> awaitRoster(board, 3, A));
     await(() -> status(B).changes().isEmpty());
@@ -36,7 +40,10 @@ class RepairTest extends FleetStory {
     begin(2, 9);
     List<SimulatedBoard> boards = makeBoards(12);
     fleet.crash(E);
-    await(() -> boards.stream().anyMatch(board -> board.roster().size() == 4) || !status(B).moves().isEmpty());
+    await(
+        () ->
+            boards.stream().anyMatch(board -> board.roster().size() == 4)
+                || !status(B).moves().isEmpty());
 
     fleet.restart(fleet.directory().sequencer().orElseThrow());
 
@@ -80,7 +87,8 @@ class RepairTest extends FleetStory {
     fleet.restart(D, E, F);
     fleet.runFor(CALM.minusSeconds(1));
     assertThat(replicasOn(D) + replicasOn(E) + replicasOn(F)).isZero();
-    await(() -> replicasOn(F) > 0 && fleet.serverIds().stream().allMatch(id -> replicasOn(id) <= 7));
+    await(
+        () -> replicasOn(F) > 0 && fleet.serverIds().stream().allMatch(id -> replicasOn(id) <= 7));
 
     assertNoEditFailed();
     assertThat(status(A).directory()).containsExactly(A, B, C);

@@ -1,11 +1,5 @@
 package tessera.fleet;
 
-import tessera.api.Answer;
-import tessera.api.Command;
-import java.time.Duration;
-import java.util.List;
-import tessera.api.Report;
-import org.junit.jupiter.api.Test;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.SimulatedFleet.A;
@@ -15,6 +9,13 @@ import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
 import static tessera.sim.fleet.SimulatedFleet.G;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tessera.api.Answer;
+import tessera.api.Command;
+import tessera.api.Report;
 
 /** The status of boards in trouble, and the two ways out. */
 class RescueTest extends FleetStory {
@@ -48,8 +49,12 @@ class RescueTest extends FleetStory {
     fleet.runFor(Duration.ofSeconds(3));
 
     assertTurnedDown(
-        new Command.AcceptLoss(List.of(A), Command.ALL_BOARDS, true), G, Answer.Invalid.Reason.NOT_POSSIBLE, "also waits for [B]");
-    var done = (Report.Rescue) ask(new Command.AcceptLoss(List.of(A, B), Command.ALL_BOARDS, true), G);
+        new Command.AcceptLoss(List.of(A), Command.ALL_BOARDS, true),
+        G,
+        Answer.Invalid.Reason.NOT_POSSIBLE,
+        "also waits for [B]");
+    var done =
+        (Report.Rescue) ask(new Command.AcceptLoss(List.of(A, B), Command.ALL_BOARDS, true), G);
     assertThat(done.boards()).containsExactly(".directory", "north");
 
     awaitRoster(board, 3, A, B);
@@ -65,8 +70,16 @@ class RescueTest extends FleetStory {
     fleet.crash(F);
     fleet.runFor(Duration.ofSeconds(3));
 
-    assertTurnedDown(new Command.AcceptLoss(List.of(F), "north", true), A, Answer.Invalid.Reason.NOT_POSSIBLE, "has a majority");
-    assertTurnedDown(new Command.Vouch(E, Command.ALL_BOARDS, true), A, Answer.Invalid.Reason.NOT_POSSIBLE, "no board");
+    assertTurnedDown(
+        new Command.AcceptLoss(List.of(F), "north", true),
+        A,
+        Answer.Invalid.Reason.NOT_POSSIBLE,
+        "has a majority");
+    assertTurnedDown(
+        new Command.Vouch(E, Command.ALL_BOARDS, true),
+        A,
+        Answer.Invalid.Reason.NOT_POSSIBLE,
+        "no board");
   }
 
   @Test

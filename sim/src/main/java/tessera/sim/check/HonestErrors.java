@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import tessera.api.Answer;
+import tessera.api.Command;
 import tessera.api.Request;
 
 /**
@@ -29,6 +30,10 @@ public final class HonestErrors implements Observer {
   private final LongSupplier nanos;
   private final Map<String, Set<List<Object>>> settingsAsked = new HashMap<>();
   private final Set<String> announced = new HashSet<>();
+
+  /** The boards that an operator has asked to delete, which may therefore be gone. */
+  private final Set<String> doomed = new HashSet<>();
+
   private final Map<Object, Set<String>> announcedWhenAsked = new HashMap<>();
   private final Map<String, Long> settledByClient = new HashMap<>();
   private long slowestClockMillis;
@@ -47,6 +52,9 @@ public final class HonestErrors implements Observer {
 
   @Override
   public void onSent(Call call) {
+    if (call.request() instanceof Command.Delete delete) {
+      doomed.add(delete.board());
+    }
     announcedWhenAsked.put(call.id(), new HashSet<>(announced));
     if (call.request() instanceof Request.Edit edit) {
       settledByClient.merge(edit.client(), edit.settled(), Math::max);
@@ -69,7 +77,7 @@ public final class HonestErrors implements Observer {
 
   @Override
   public void onAnswered(Call call, Answer answer) {
-    Set<String> boards = requireNonNullElse(announcedWhenAsked.remove(call.id()), announced);
+    Set<String> boards = boundToExist(call.id());
     if (answer instanceof Answer.Created && call.request() instanceof Request.CreateBoard create) {
       announced.add(create.board());
     } else if (answer instanceof Answer.Invalid invalid) {
@@ -79,7 +87,7 @@ public final class HonestErrors implements Observer {
 
   @Override
   public void onWatchAnswered(Watcher watcher, Answer answer) {
-    Set<String> boards = requireNonNullElse(announcedWhenAsked.remove(watcher), announced);
+    Set<String> boards = boundToExist(watcher);
     if (answer instanceof Answer.Invalid invalid) {
       boolean deserved =
           switch (invalid.reason()) {
@@ -96,6 +104,12 @@ public final class HonestErrors implements Observer {
           };
       require(deserved, PROMISE, "%s got %s", watcher, invalid);
     }
+  }
+
+  private Set<String> boundToExist(Object asker) {
+    var boards = new HashSet<>(requireNonNullElse(announcedWhenAsked.remove(asker), announced));
+    boards.removeAll(doomed);
+    return boards;
   }
 
   /** Whether a board may by now turn the edit away as {@code settled} or {@code expired}. */
@@ -133,6 +147,12 @@ public final class HonestErrors implements Observer {
     if (call.request() instanceof Request.History history) {
       return reason == Answer.Invalid.Reason.GONE
           || (notFound && !boards.contains(history.board()));
+    }
+    if (call.request() instanceof Command command) {
+      // Whether the fleet could have carried it out is for each story to say.
+      return !(notFound
+          && command instanceof Command.Resize resize
+          && boards.contains(resize.board()));
     }
     return call.request() instanceof Request.CreateBoard create
         && switch (reason) {

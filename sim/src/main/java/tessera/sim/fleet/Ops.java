@@ -9,7 +9,7 @@ import tessera.sim.check.Tag;
 /** Operations on a berth plan, as JSON. */
 public final class Ops {
   /** Every simulated board starts with this equipment. */
-  static final String INIT =
+  public static final String INIT =
       "{\"berths\":[\"B1\",\"B2\",\"B3\",\"B4\"],\"cranes\":[\"C1\",\"C2\",\"C3\",\"C4\"]}";
 
   /** Stands for the {@link Tag} of the edit that an operation goes into. */

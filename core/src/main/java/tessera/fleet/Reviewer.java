@@ -25,9 +25,9 @@ import tessera.runtime.Clock;
 /**
  * Looks for boards that should move, while this server is the directory's sequencer. It only names
  * them: the directory chooses where they go, and paces them, by its own true counts. So two
- * planners at once, or one with an old mirror, do no harm.
+ * reviewers at once, or one with an old mirror, do no harm.
  */
-public final class Planner implements Mirror.Listener {
+public final class Reviewer implements Mirror.Listener {
   /** A pass over the boards goes in slices, so that it never holds up this server's edits. */
   private static final int BOARDS_PER_SLICE = 256;
 
@@ -56,7 +56,7 @@ public final class Planner implements Mirror.Listener {
   private String cursor = "";
   private boolean isReviewing;
 
-  public Planner(
+  public Reviewer(
       FleetSettings settings,
       Mirror mirror,
       DirectoryClient directory,
@@ -170,7 +170,7 @@ public final class Planner implements Mirror.Listener {
     return isWorthIt;
   }
 
-  /** If not, the planner wakes when it is. */
+  /** If not, the reviewer wakes when it is. */
   private boolean isPast(long nanos) {
     if (nanos > clock.nanos()) {
       timer.setWithin(nanos - clock.nanos());

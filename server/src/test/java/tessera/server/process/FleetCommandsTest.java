@@ -1,0 +1,100 @@
+package tessera.server.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.server.testing.Await;
+import tessera.server.testing.Http;
+
+/** The operator's commands, as typed, against real servers. */
+class FleetCommandsTest {
+  private static final String BOOKING =
+      """
+      {"client": "c", "n": %d, "boards": {"north": [{"op": "equip", "addBerths": ["B%d"]}]}}""";
+
+  private Cluster cluster;
+
+  @Test
+  void aBoardIsMadeResizedMovedDeletedMadeAgainAndRescued(@TempDir Path dir) throws Exception {
+    try (var started = new Cluster(dir, 4)) {
+      cluster = started;
+      cluster.found();
+
+      assertThat(run("board create north --servers s1,s2,s4")).isEqualTo("north is made.\n");
+      assertThat(edit(1)).isOne();
+      try (Launch watch = start("board watch north")) {
+        Await.until("the watch begins", () -> watch.out().contains("snapshot"));
+        resizeAndDrain();
+        assertThat(edit(2)).isEqualTo(2);
+        Await.until("the watch shows the edit", () -> watch.out().contains("B2"));
+        assertThat(run("board delete north")).isEqualTo("north is deleted.\n");
+        assertThat(watch.exitCode()).isZero();
+      }
+      assertThat(fail("board show north")).contains("there is no board north");
+
+      assertThat(run("board create north")).isEqualTo("north is made.\n");
+      assertThat(edit(3)).isOne();
+      loseTwoOfThree();
+      assertThat(edit(4)).isEqualTo(2);
+    }
+  }
+
+  private void resizeAndDrain() throws Exception {
+    assertThat(run("board resize north 4")).endsWith("north has 4 replicas.\n");
+    assertThat(fail("server drain s4")).contains("board north needs 4 servers");
+    assertThat(fail("server drain s9")).contains("there is no server s9");
+    run("board resize north --replicas 3");
+    assertThat(run("server remove s4")).endsWith("s4 holds no replicas, and may be stopped.\n");
+
+    assertThat(Http.json(run("server list --json")).path("servers")).hasSize(3);
+    assertThat(run("board list")).containsPattern("north +berth-plan +ready +3 ");
+    assertThat(run("board show north")).containsPattern("s3 +member +\\d+ +1 +[0-9a-f]{32}");
+  }
+
+  private void loseTwoOfThree() throws Exception {
+    cluster.server("s2").kill();
+    cluster.server("s3").kill();
+    Await.until(
+        "s1 stalls",
+        () -> cluster.server("s1").http.get("/v1/replicas").text().contains("stalled"));
+    assertThat(run("status"))
+        .contains("1 of 3 servers answer")
+        .containsPattern("north +no_majority +\\S+ +s[23],s[23]");
+
+    Launch warned = start("board accept-loss --lost s2,s3");
+    assertThat(warned.exitCode()).isOne();
+    assertThat(warned.out()).contains("WARNING", ".directory, north", "Nothing was done");
+    assertThat(run("board accept-loss --lost s2,s3 --yes")).contains("Done for .directory, north");
+  }
+
+  private long edit(int n) throws Exception {
+    Http.Response answer =
+        cluster.server("s1").http.insist("POST", "/v1/edits", BOOKING.formatted(n, n));
+    return answer.json().path("seqs").path("north").asLong();
+  }
+
+  private String run(String command) throws Exception {
+    Launch launch = start(command);
+    assertThat(launch.exitCode()).as(launch.err()).isZero();
+    return launch.out();
+  }
+
+  private String fail(String command) throws Exception {
+    Launch launch = start(command);
+    assertThat(launch.exitCode()).isOne();
+    assertThat(launch.err()).hasLineCount(1);
+    return launch.err();
+  }
+
+  private Launch start(String command) throws IOException {
+    var args = new ArrayList<>(List.of(command.split(" ", -1)));
+    args.add("--url=http://127.0.0.1:" + cluster.server("s1").port);
+    args.add("--secret-file=" + cluster.secret);
+    return Launch.in(cluster.dir, args.toArray(String[]::new));
+  }
+}
