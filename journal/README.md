@@ -38,6 +38,8 @@ Figures are of the code as it was when they were taken.
 **The fleet and its servers**
 
 - [directory-and-founding](directory-and-founding.md): finding any board, and founding it exactly once.
+- [placement](placement.md): cells that split, and what growing costs.
+- [moving-boards](moving-boards.md): who chooses, who is dead, deleting safely, and a tree of mirrors.
 - [routing](routing.md): when a forwarded edit may be called refused.
 - [wrong-name-wrong-folder](wrong-name-wrong-folder.md): two mistakes of operators that must do no harm.
 - [server-threads](server-threads.md): a server's threads, and what a client may cost.

@@ -17,6 +17,12 @@ class FleetCommandsTest {
       """
       {"client": "c", "n": %d, "boards": {"north": [{"op": "equip", "addBerths": ["B%d"]}]}}""";
 
+  private static final String MOVE =
+      """
+      {"client": "m", "n": 1, "at": %d, "boards": {"north": [%2$s], "south": [%2$s]}}""";
+  private static final String NOTHING = "{\"op\": \"equip\"}";
+
+  private final long startMillis = System.currentTimeMillis();
   private Cluster cluster;
 
   @Test
@@ -30,15 +36,20 @@ class FleetCommandsTest {
       try (Launch watch = start("board watch north")) {
         Await.until("the watch begins", () -> watch.out().contains("snapshot"));
         resizeAndDrain();
+        run("board create south");
         assertThat(edit(2)).isEqualTo(2);
         Await.until("the watch shows the edit", () -> watch.out().contains("B2"));
+        assertThat(sendMove().code()).isEqualTo(200);
         assertThat(run("board delete north")).isEqualTo("north is deleted.\n");
         assertThat(watch.exitCode()).isZero();
       }
       assertThat(fail("board show north")).contains("there is no board north");
 
       assertThat(run("board create north")).isEqualTo("north is made.\n");
+      // The new north remembers no outcomes, and south would take its part a second time.
+      assertThat(sendMove().field("reason")).isEqualTo("expired");
       assertThat(edit(3)).isOne();
+      run("board delete south");
       loseTwoOfThree();
       assertThat(edit(4)).isEqualTo(2);
     }
@@ -70,6 +81,13 @@ class FleetCommandsTest {
     assertThat(warned.exitCode()).isOne();
     assertThat(warned.out()).contains("WARNING", ".directory, north", "Nothing was done");
     assertThat(run("board accept-loss --lost s2,s3 --yes")).contains("Done for .directory, north");
+  }
+
+  private Http.Response sendMove() throws Exception {
+    return cluster
+        .server("s1")
+        .http
+        .insist("POST", "/v1/edits", MOVE.formatted(startMillis, NOTHING));
   }
 
   private long edit(int n) throws Exception {
