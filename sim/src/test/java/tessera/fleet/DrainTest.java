@@ -62,7 +62,7 @@ class DrainTest extends FleetStory {
       order(new Command.Drain(D), B);
       fleet.runFor(Duration.ofMillis(millis));
       fleet.crash(crashed);
-      fleet.runFor(Duration.ofMillis(millis % 3 * 700));
+      fleet.runFor(Duration.ofMillis(millis % 3 * 700L));
       fleet.restart(crashed);
 
       awaitRoster(board, 3, D);
