@@ -101,7 +101,7 @@ final class ServerCommand implements Runnable {
   long spreadAfterSeconds = NANOSECONDS.toSeconds(FleetSettings.DEFAULT.calmNanos());
 
   @Option(names = "--gateway-threads", paramLabel = "N", description = "Threads for clients.")
-  int gatewayThreads = Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 2));
+  int gatewayThreads = Math.max(1, Math.min(2, Runtime.getRuntime().availableProcessors() / 2));
 
   @Option(names = "--exit-with", paramLabel = "PID", description = "Ends when that process ends.")
   @Nullable Long parentPid;
