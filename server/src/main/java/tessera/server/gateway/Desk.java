@@ -34,6 +34,8 @@ final class Desk {
    */
   private @Nullable Encoded latest;
 
+  private final JsonWriter writer = new JsonWriter();
+
   private record Encoded(Event event, byte[] json) {}
 
   Desk(ServiceThread thread, Executor loop, Shared shared) {
@@ -104,11 +106,16 @@ final class Desk {
         });
   }
 
+  /** On the loop. */
+  byte[] encode(Consumer<JsonWriter> fields) {
+    return writer.object(fields);
+  }
+
   /** On the loop. An event is encoded once for all of this loop's watchers. */
   @SuppressWarnings("ReferenceEquality")
   byte[] encode(Event event) {
     if (latest == null || latest.event() != event) {
-      latest = new Encoded(event, JsonWriter.object(json -> Wire.event(json, event)));
+      latest = new Encoded(event, writer.object(json -> Wire.event(json, event)));
     }
     return latest.json();
   }

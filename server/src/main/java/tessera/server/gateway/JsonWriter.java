@@ -15,19 +15,23 @@ import tools.jackson.core.io.JsonStringEncoder;
  */
 final class JsonWriter {
   private static final int INITIAL_BYTES = 512;
+  private static final int MAX_KEPT_BYTES = 64 << 10;
 
   private byte[] out = new byte[INITIAL_BYTES];
   private int size;
   private boolean needsComma;
 
-  private JsonWriter() {}
-
-  /** One object, with the fields that {@code fields} writes. */
-  static byte[] object(Consumer<JsonWriter> fields) {
-    var json = new JsonWriter();
-    fields.accept(json.beginObject());
-    json.endObject();
-    return Arrays.copyOf(json.out, json.size);
+  /** One object, with the fields that {@code fields} writes. The writer can then be used again. */
+  byte[] object(Consumer<JsonWriter> fields) {
+    size = 0;
+    needsComma = false;
+    fields.accept(beginObject());
+    endObject();
+    byte[] object = Arrays.copyOf(out, size);
+    if (out.length > MAX_KEPT_BYTES) {
+      out = new byte[INITIAL_BYTES];
+    }
+    return object;
   }
 
   JsonWriter beginObject() {

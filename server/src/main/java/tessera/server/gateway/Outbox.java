@@ -25,7 +25,7 @@ final class Outbox {
   private static final int MAX_HEADER_BYTES = 10;
 
   /** How long an event may wait for company on a busy server. */
-  private static final int PATIENCE_MILLIS = Integer.getInteger("x.patience", 4);
+  private static final int PATIENCE_MILLIS = 4;
 
   /** How long a client has to come back and read why it was closed. */
   private static final int LINGER_SECONDS = 120;

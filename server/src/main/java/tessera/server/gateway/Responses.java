@@ -42,7 +42,7 @@ final class Responses {
   }
 
   private static FullHttpResponse json(HttpResponseStatus status, Consumer<JsonWriter> fields) {
-    byte[] json = JsonWriter.object(fields);
+    byte[] json = new JsonWriter().object(fields);
     ByteBuf body = ByteBufAllocator.DEFAULT.buffer(json.length + 1).writeBytes(json);
     return response(status, "application/json", body.writeByte('\n'));
   }

@@ -89,7 +89,7 @@ final class Seats {
       if (channel.isWritable() && sender.hasRoomForBoard()) {
         byte[] data = presence.dataJson();
         long bytes = Wire.ENVELOPE_BYTES + (data == null ? 0L : data.length);
-        sender.post(bytes, () -> !left, () -> JsonWriter.object(json -> write(json, presence)));
+        sender.post(bytes, () -> !left, () -> desk.encode(json -> write(json, presence)));
       }
     }
 

@@ -61,7 +61,7 @@ final class Sender {
   private void send(Consumer<JsonWriter> fields) {
     if (unsent.hasRoom()) {
       unsent.charge(Wire.ENVELOPE_BYTES);
-      outbox.add(Wire.ENVELOPE_BYTES, JsonWriter.object(fields));
+      outbox.add(Wire.ENVELOPE_BYTES, desk.encode(fields));
       outbox.flushSoon();
     } else {
       tooSlow();
@@ -75,7 +75,7 @@ final class Sender {
     if (tryCharge(charge)) {
       desk.post(
           () -> {
-            outbox.add(charge, JsonWriter.object(json -> Wire.reply(head(json, ref), sent)));
+            outbox.add(charge, desk.encode(json -> Wire.reply(head(json, ref), sent)));
             outbox.flushSoon();
           });
     }

@@ -9,19 +9,20 @@ import java.util.concurrent.locks.LockSupport;
  * system calls. A thread that naps between rounds is woken by nobody, and finds more to share them.
  */
 final class Beat {
+  /** An edit waits for about six beats, half a period each on average. */
   private static final long PERIOD_NANOS =
-      TimeUnit.MICROSECONDS.toNanos(Long.getLong("x.beat", 300));
+      TimeUnit.MICROSECONDS.toNanos(Long.getLong("tessera.beatMicros", 400));
 
-  /** The kernel would stretch a shorter nap to this, and it costs as much as a long one. */
-  private static final long MIN_NAP_NANOS = TimeUnit.MICROSECONDS.toNanos(50);
+  /** Linux adds this much to every nap. */
+  private static final long SLACK_NANOS = TimeUnit.MICROSECONDS.toNanos(50);
 
   private long latestNanos = System.nanoTime();
 
   /** Naps for what is left of a period since the last call returned. */
   void await() {
     long leftNanos = latestNanos + PERIOD_NANOS - System.nanoTime();
-    if (leftNanos > MIN_NAP_NANOS) {
-      LockSupport.parkNanos(leftNanos - MIN_NAP_NANOS);
+    if (leftNanos > SLACK_NANOS) {
+      LockSupport.parkNanos(leftNanos - SLACK_NANOS);
     }
     latestNanos = System.nanoTime();
   }

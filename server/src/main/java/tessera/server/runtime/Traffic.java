@@ -4,11 +4,11 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Tells whether requests and datagrams come so fast that a {@link Beat} would gather several. One
- * client that waits for each answer can't reach that rate, and so never waits for a beat.
+ * client that waits for each answer stays well below that rate, and so waits for no beat.
  */
 final class Traffic {
   private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-  private static final long HEAVY_PER_SECOND = Long.getLong("x.heavy", 12_000);
+  private static final long HEAVY_PER_SECOND = 20_000;
 
   private long windowStartNanos;
   private long arrivals;

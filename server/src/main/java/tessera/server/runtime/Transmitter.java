@@ -24,7 +24,7 @@ final class Transmitter {
   private static final int MAX_WAITING = 8192;
 
   /** Waking a thread costs about as much as sending this many. */
-  private static final int WORTH_A_WAKE = Integer.getInteger("x.wake", 3);
+  private static final int WORTH_A_WAKE = 3;
 
   private static final long RETRY_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
 

@@ -151,6 +151,35 @@ final class WebSocketApiTest {
   }
 
   @Test
+  void aBusyServerSendsEventsWithTheNextAnswerOrSoonWithoutOne() throws Exception {
+    socket.ask(WATCH);
+    server.busy = true;
+
+    server.publish(FakeServer.edit(8, NO_OPS));
+    socket.send(edit(2, "[]"));
+    assertThat(socket.next().path("seq").asInt()).isEqualTo(8);
+    assertThat(socket.next().path("ref").asInt()).isEqualTo(2);
+
+    for (int seq = 9; seq < 12; seq++) {
+      server.publish(FakeServer.edit(seq, NO_OPS));
+      assertThat(socket.next().path("seq").asInt()).isEqualTo(seq);
+    }
+  }
+
+  @Test
+  void framesAreWholeOnEitherSideOfWhereTheirLengthTakesMoreBytes() throws Exception {
+    socket.ask(WATCH);
+    int envelope = "{'type':'stalled','board':'north','reason':''}".length();
+
+    for (int bytes : List.of(125, 126, 127, 65_535, 65_536)) {
+      String reason = "x".repeat(bytes - envelope);
+      server.publish(new Event.Stalled("north", reason));
+
+      assertThat(socket.next().path("reason").asString()).isEqualTo(reason);
+    }
+  }
+
+  @Test
   void theLargestBoardGetsThrough() throws Exception {
     String state = "[\"" + "x".repeat(16 << 20) + "\"]";
     server.answerWith(new Answer.Found(FakeServer.snapshot(state)));
