@@ -24,6 +24,7 @@
 
 #define N 3
 #define MAJORITY 2
+#define EVERYONE ((1 << N) - 1)
 #define POSITIONS (VIEWS + EDITS)
 
 typedef Log {
@@ -108,6 +109,7 @@ hidden byte oneOrder, confirmedIsKept, logsMatch, numberIsSpent, witnessed;
 #define HALF_INSTALLED_VIEW_ADOPTED 4
 #define SUFFIX_DROPPED 5
 #define CONFIRMED_AFTER_BAD_DISK 6
+#define BAD_DISK_JOINS_UNHEARD 7
 #ifndef WITNESS
 #define WITNESS 0
 #endif
@@ -273,6 +275,10 @@ inline tidy() {
 inline wedge(n) {
   printf("member %d promises %d\n", me, n);
   raisePromise(n);
+#ifdef LATE_JOINERS
+  /* A proposal fixes the incarnations that it invites, and comes before every report that counts. */
+  view[n].named = (tally(reported) == 0 -> EVERYONE : view[n].named);
+#endif
   change[n].from[me].counts = 1;
   change[n].from[me].proven = my.proven;
   change[n].from[me].intact = my.intact;
@@ -293,7 +299,9 @@ inline cut(n) {
       change[n].cutLength = change[n].from[i].length
     :: else
     fi;
+#ifndef LATE_JOINERS
     view[n].named = view[n].named & ~((!reported(i)) << i);
+#endif
     discard(change[n].from[i])
   }
   printf("member %d cuts for view %d at position %d of view %d\n", me, n, change[n].cutLength, change[n].cutView);
@@ -306,6 +314,9 @@ inline sendView(n) {
   witness(HALF_INSTALLED_VIEW_ADOPTED, change[n].cutView > lastViewOf(safe));
   for (i : 0 .. my.log.length - 1) { append(view[n].log, my.log.viewAt[i]) }
   append(view[n].log, n);
+#ifdef NAME_UNINVITED
+  view[n].named = EVERYONE;
+#endif
   finish(change[n])
 }
 
@@ -320,7 +331,7 @@ inline changeView(n) {
     change[n].phase == COLLECTING && n > my.promise -> wedge(n); tidy()
   }
   :: d_step { /* Recheck and cut. Any reporter may turn out to be the one whose number this is. */
-    change[n].phase == COLLECTING && isNamed(n) && my.promise == n &&
+    change[n].phase == COLLECTING && reported(me) && isNamed(n) && my.promise == n &&
     isQuorum(reported, reportedProven, reportedIntact) -> cut(n)
   }
   :: d_step { /* Fetch. The donor gives all that it has of the cut's view, which may be more by now. */
@@ -330,6 +341,14 @@ inline changeView(n) {
   :: d_step { /* Start the view. */
     coordinates(n) && hasReachedCut -> sendView(n); tidy()
   }
+#ifdef LATE_JOINERS
+  :: d_step { /* Hear of a view that names this incarnation, although it never reported. */
+    change[n].phase == OVER && isNamed(n) && n > my.promise ->
+    witness(BAD_DISK_JOINS_UNHEARD, my.bad);
+    printf("member %d joins %d without a report\n", me, n);
+    raisePromise(n); tidy()
+  }
+#endif
   fi
 }
 
@@ -455,7 +474,7 @@ proctype Server(byte me) {
 init {
   atomic {
     change[0].phase = OVER;
-    view[0].named = (1 << N) - 1;
+    view[0].named = EVERYONE;
     run Server(0); run Server(1); run Server(2)
   }
 }
