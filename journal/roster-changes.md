@@ -37,5 +37,8 @@ spreads like any other, so it is given to one survivor and works with the direct
   every 5 s, and goes once a later view has kept the roster. 3,000 runs with 27,949 changes then passed.
 - A server can be removed and added again in one incarnation. Its new replica would number its messages
   from 1, and take its old ones in the log for its own. So a tombstone keeps the last number used.
+- A server that a decree wrote off may come back to find that it is wanted again. It kept its log, with
+  deliveries that were no longer the group's, and could fetch nothing after them. Now whoever hears of a
+  roster without it erases itself, awaited or not, and a member's standing opens it anew (`DecreeTest`).
 - We believed that "old and lost disks are a minority" needed no change. The model showed that it must hold
   of former rosters as well.

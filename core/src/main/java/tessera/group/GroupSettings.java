@@ -8,14 +8,20 @@ package tessera.group;
  * @param longestTail a member further behind than this many entries is given a snapshot
  * @param unstableBytes the server's budget for entries kept in memory to be sent again
  * @param busyEntries a group that orders this many in half a second is worth balancing
+ * @param workPerFlush how many routine steps, or their worth, come before links and log have a turn
  */
 public record GroupSettings(
-    int checkpointBytes, int batchBytes, int longestTail, long unstableBytes, int busyEntries) {
+    int checkpointBytes,
+    int batchBytes,
+    int longestTail,
+    long unstableBytes,
+    int busyEntries,
+    int workPerFlush) {
   public static final GroupSettings DEFAULT =
-      new GroupSettings(64 << 10, 32 << 10, 20_000, 32 << 20, 100);
+      new GroupSettings(64 << 10, 32 << 10, 20_000, 32 << 20, 100, 1024);
 
   /** So small that a short simulation reaches every limit. */
   public static GroupSettings small() {
-    return new GroupSettings(2 << 10, 512, 24, 8 << 10, 3);
+    return new GroupSettings(2 << 10, 512, 24, 8 << 10, 3, 4);
   }
 }

@@ -22,7 +22,6 @@ public final class Groups {
 
   // In routine steps.
   private static final int FULL_STEP_WORK = 4;
-  private static final int MAX_WORK_PER_FLUSH = 1024;
 
   private final Links links;
   private final Clock clock;
@@ -116,7 +115,7 @@ public final class Groups {
    * heartbeat would be suspected in its turn, and so on round the fleet.
    */
   public boolean flush() {
-    for (int work = 0; work < MAX_WORK_PER_FLUSH && wantsFlush(); ) {
+    for (int work = 0; work < site.settings().workPerFlush() && wantsFlush(); ) {
       if (awake.isEmpty()) {
         site.catchUps().wakeNext();
       }

@@ -101,6 +101,10 @@ final class Replica implements Group {
 
   void onTraffic(Neighbours.@Nullable Neighbour sender, ViewMessage message) {
     Working working = working();
+    if (working != null && waker.isDisturbed()) {
+      // Its step may be turns away, and what a member that was just met sends is sent only once.
+      working.review();
+    }
     if (working != null && working.onMessage(sender, message)) {
       waker.nudge();
     } else {

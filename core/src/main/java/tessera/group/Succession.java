@@ -38,6 +38,7 @@ final class Succession {
   private Configuration announced;
   private List<Roster> awaited = List.of();
   private boolean hasNews;
+  private boolean wasLeftOut;
 
   Succession(Peers peers, Credentials credentials, Transcript transcript, Waker waker) {
     this.peers = peers;
@@ -55,6 +56,7 @@ final class Succession {
   void learn(Roster installed) {
     if (credentials.learn(installed)) {
       hasNews = true;
+      wasLeftOut |= !installed.contains(peers.identity().server());
       review();
     }
   }
@@ -74,6 +76,9 @@ final class Succession {
     from.onStanding(standing);
     if (isNews || !awaited.isEmpty()) {
       review();
+    }
+    if (standing.lastView() == 0 && isInviting(from)) {
+      from.oweStanding(); // It may have just erased itself, and only a standing opens it again.
     }
   }
 
@@ -146,9 +151,12 @@ final class Succession {
   /**
    * Whether the replica may erase itself. A newcomer that has logged the view that brings it in may
    * not, whatever is intended by now: that view may have been installed on its word.
+   *
+   * <p>One that hears of a roster without it goes even if it is awaited, and starts afresh. A
+   * decree may lie between, and then what it has delivered is no part of the group's order.
    */
   boolean isUnwanted() {
-    return !peers.self().isOnRoster() && !isAwaited(peers.self());
+    return !peers.self().isOnRoster() && (wasLeftOut || !isAwaited(peers.self()));
   }
 
   /** Whether the roster, or this replica's prospects on it, have changed since the last call. */
@@ -156,6 +164,12 @@ final class Succession {
     boolean had = hasNews;
     hasNews = false;
     return had;
+  }
+
+  private boolean isInviting(Peer guest) {
+    return peers.self().isOnRoster()
+        && !guest.isOnRoster()
+        && announced.latest().contains(guest.server());
   }
 
   private boolean isOnRoster(Member member) {
