@@ -207,6 +207,7 @@ public final class Board implements Application {
       onCreate(create);
     } else if (machine != null) {
       Answer answer = machine.deliver(message, position);
+      shared.counters().forgotten().add(machine.outcomes().takeForgotten());
       countOutcomes();
       if (answer instanceof Answer.Rejected) {
         shared.counters().rejected().increment();

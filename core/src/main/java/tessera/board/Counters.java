@@ -20,7 +20,8 @@ record Counters(
     Counter readsBehindHolds,
     Counter doubts,
     Counter multiBoardOpen,
-    Counter remembered) {
+    Counter remembered,
+    Counter forgotten) {
   static Counters in(Metrics metrics) {
     return new Counters(
         metrics.counter("edits_applied_total", "Edits that this server's replicas applied."),
@@ -48,6 +49,8 @@ record Counters(
             "Holds, receipts and commits of multi-board edits that are not finished."),
         metrics.counter(
             "remembered_outcomes",
-            "Outcomes and clients that this server's replicas remember, to apply edits once."));
+            "Outcomes and clients that this server's replicas remember, to apply edits once."),
+        metrics.counter(
+            "outcomes_forgotten_total", "Outcomes that expired with their silent clients."));
   }
 }

@@ -39,6 +39,7 @@ final class Outcomes {
   private long floorMillis;
   private long agedFloorMillis;
   private int outcomes;
+  private int forgotten; // Not replicated.
 
   @Nullable Outcome find(EditId id) {
     ClientOutcomes client = clients.find(id);
@@ -110,7 +111,16 @@ final class Outcomes {
   void raiseFloors(Floors floors) {
     floorMillis = Math.max(floorMillis, floors.nextMillis());
     agedFloorMillis = Math.max(agedFloorMillis, floors.agedMillis());
-    outcomes -= clients.forgetBelow(horizonMillis());
+    int expired = clients.forgetBelow(horizonMillis());
+    outcomes -= expired;
+    forgotten += expired;
+  }
+
+  /** How many outcomes have gone with their silent clients since the last call. */
+  int takeForgotten() {
+    int count = forgotten;
+    forgotten = 0;
+    return count;
   }
 
   void remember(EditId id, long atMillis, long settled, Outcome outcome) {

@@ -22,6 +22,7 @@ final class MajorityViews implements Observer {
 
   private final Map<GroupId, TreeMap<Long, Roster>> chains = new HashMap<>();
   private final Map<GroupId, TreeMap<Long, Long>> numberByPosition = new HashMap<>();
+  private final Map<GroupId, TreeMap<Long, Long>> epochByPosition = new HashMap<>();
 
   @Override
   public void onOpened(Copy copy) {
@@ -33,6 +34,7 @@ final class MajorityViews implements Observer {
     Roster former = view.configuration().installed();
     link(copy, former);
     link(copy, view.roster());
+    requireInTurn(copy, position, view);
     var servers = new HashSet<ServerId>();
     view.members().forEach(member -> servers.add(member.server()));
     require(
@@ -55,6 +57,22 @@ final class MajorityViews implements Observer {
         view,
         previous);
     numbers.put(position, view.number());
+  }
+
+  /** A majority of a roster that is over is no majority, and nor is one two changes ahead. */
+  private void requireInTurn(Copy copy, long position, View view) {
+    var epochs = epochByPosition.computeIfAbsent(copy.group(), unused -> new TreeMap<>());
+    Map.Entry<Long, Long> previous = epochs.lowerEntry(position);
+    Roster former = view.configuration().installed();
+    long epoch = view.roster().epoch();
+    require(
+        epoch - former.epoch() <= 1 && (previous == null || previous.getValue() <= epoch),
+        PROMISE,
+        "%s delivered %s after position=epoch %s",
+        copy,
+        view,
+        previous);
+    epochs.put(position, epoch);
   }
 
   private void link(Copy copy, Roster roster) {

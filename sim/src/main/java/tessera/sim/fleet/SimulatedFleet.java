@@ -51,6 +51,7 @@ public final class SimulatedFleet {
   private final List<SimulatedBoard> boards = new ArrayList<>();
   private final SimulatedBoard directory;
   private @Nullable Submission init;
+  private long lapsedNanos;
 
   /** Three servers, started. With the property {@code tessera.trace}, all is printed. */
   public static SimulatedFleet withSeed(long seed) {
@@ -182,6 +183,21 @@ public final class SimulatedFleet {
 
   public void pause(ServerId... ids) {
     forEach(ids, SimulatedServer::pause);
+  }
+
+  /**
+   * As if everything, the wires too, had stood still for so long. It takes no simulated time, so
+   * the faults and edits that were under way still are. Wall clocks are left to the caller.
+   */
+  public void lapse(long nanos) {
+    world.fault("let " + nanos / SECONDS + " s go by");
+    lapsedNanos += nanos;
+    servers.values().forEach(server -> server.lapse(nanos));
+  }
+
+  /** What a client's stopwatch shows. */
+  long stopwatchNanos() {
+    return world.nanos() + lapsedNanos;
   }
 
   public void resume(ServerId... ids) {

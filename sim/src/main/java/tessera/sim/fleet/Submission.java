@@ -41,7 +41,7 @@ public final class Submission {
     this.firstTimeoutNanos = firstTimeoutNanos;
     this.timeoutNanos = timeoutNanos;
     this.maxAttempts = maxAttempts;
-    this.firstSentNanos = fleet.world().nanos();
+    this.firstSentNanos = fleet.stopwatchNanos();
   }
 
   /** How an edit is known among a replica's applied edits. */
@@ -123,7 +123,7 @@ public final class Submission {
   }
 
   private void send(ServerId server, Consumer<Answer> onAnswer) {
-    if (!planner.mayResend(request, fleet.world().nanos() - firstSentNanos)) {
+    if (!planner.mayResend(request, fleet.stopwatchNanos() - firstSentNanos)) {
       end();
       return;
     }

@@ -14,6 +14,7 @@ final class ServerFaults {
   private static final long USUAL_CLOCK_ERROR_MILLIS = 20_000;
   private static final long WILD_CLOCK_ERROR_MILLIS = Duration.ofDays(2).toMillis();
   private static final long LONGEST_SKIP_MILLIS = Duration.ofMinutes(7).toMillis();
+  private static final Duration OUTCOME_LIFE = Duration.ofMinutes(11);
 
   private ServerFaults() {}
 
@@ -57,8 +58,26 @@ final class ServerFaults {
     }
   }
 
+  /**
+   * A leap raises the boards' floors, but they forget only when minutes have really passed since.
+   */
   static void skipTime(Stage stage) {
-    stage.skippedMillis += stage.dice.below(LONGEST_SKIP_MILLIS);
+    leap(stage, stage.dice.below(LONGEST_SKIP_MILLIS));
+    if (stage.dice.oneIn(2)) {
+      stage.workload.burst();
+      stage.later(stage.dice.scaled(10 * MILLIS, 300 * MILLIS), () -> outliveOutcomes(stage));
+    }
+  }
+
+  private static void outliveOutcomes(Stage stage) {
+    if (!stage.isInTruce()) {
+      leap(stage, OUTCOME_LIFE.toMillis());
+      stage.fleet.lapse(OUTCOME_LIFE.toNanos());
+    }
+  }
+
+  private static void leap(Stage stage, long millis) {
+    stage.skippedMillis += millis;
     stage.fleet.servers().forEach(server -> server.setClock(stage.skippedMillis));
   }
 

@@ -38,7 +38,6 @@ final class Life {
   private final SimulatedServer server;
   private final int number;
   private final RandomGenerator random;
-  private final long startNanos;
   private final ObservedDisk disk;
   private final Map<GroupId, ObservedReplica> replicas = new LinkedHashMap<>();
   private final List<Runnable> inbox = new ArrayList<>();
@@ -46,6 +45,7 @@ final class Life {
   private final List<Runnable> outbox = new ArrayList<>();
   private final Map<String, Long> tracedCounts = new HashMap<>();
   private final Node node;
+  private long startNanos;
   private long busyUntilNanos;
   private long timerNanos;
   private long wakeNanos = Clock.NEVER;
@@ -115,6 +115,12 @@ final class Life {
     wakeAt(world.nanos());
   }
 
+  /** Moves its monotonic clock on. */
+  void lapse(long nanos) {
+    startNanos -= nanos;
+    post(() -> {});
+  }
+
   void end() {
     ended = true;
   }
@@ -152,7 +158,10 @@ final class Life {
     } catch (Violation violation) {
       throw violation;
     } catch (RuntimeException | AssertionError e) {
-      if (e instanceof UnreadableLogException && server.metric("log_read_failures_total") > 0) {
+      // On a sound disk, an entry that cannot be read back is a bug that a restart would hide.
+      if (e instanceof UnreadableLogException
+          && server.disk().wasDamaged()
+          && server.metric("log_read_failures_total") > 0) {
         restartAsASupervisorWould();
         return;
       }

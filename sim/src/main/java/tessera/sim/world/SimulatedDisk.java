@@ -57,6 +57,7 @@ public final class SimulatedDisk implements Disk {
   private boolean stalled;
   private boolean full;
   private long capacityBytes = Long.MAX_VALUE;
+  private boolean wasDamaged;
 
   public SimulatedDisk(RandomGenerator random, Scheduler scheduler) {
     this.random = random;
@@ -213,6 +214,7 @@ public final class SimulatedDisk implements Disk {
 
   /** Flips a bit of one chosen byte. */
   public void flipBit(long segment, int offset) {
+    wasDamaged = true;
     byte[] one = readNow(segment, offset, 1);
     one[0] ^= (byte) (1 << random.nextInt(Byte.SIZE));
     file(segment).put(offset, one, 0, 1);
@@ -220,15 +222,22 @@ public final class SimulatedDisk implements Disk {
 
   /** Removes a segment behind the log's back. */
   public void lose(long segment) {
+    wasDamaged = true;
     files.remove(segment);
   }
 
   /** Shortens a segment behind the log's back. */
   public void truncate(long segment, int size) {
+    wasDamaged = true;
     File file = file(segment);
     file.size = size;
     file.syncedEnd = Math.min(file.syncedEnd, size);
     file.bytes = Arrays.copyOf(file.bytes, Math.min(file.bytes.length, size));
+  }
+
+  /** Whether anything has ever been changed behind the log's back. */
+  boolean wasDamaged() {
+    return wasDamaged;
   }
 
   public Image image() {

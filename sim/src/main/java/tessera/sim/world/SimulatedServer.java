@@ -144,6 +144,13 @@ public final class SimulatedServer {
     }
   }
 
+  /** Moves the monotonic clock of its process on, if there is one. */
+  public void lapse(long nanos) {
+    if (life != null) {
+      life.lapse(nanos);
+    }
+  }
+
   /** A client's connection, unless the server is down. {@code onLost} runs if it crashes. */
   public Optional<Connection> connect(Runnable onLost) {
     return Optional.ofNullable(life)

@@ -21,6 +21,7 @@ import tessera.api.Answer.Invalid.Reason;
 import tessera.api.Event;
 import tessera.api.Request;
 import tessera.group.GroupId;
+import tessera.group.Roster;
 
 /**
  * Each story is honest until its last step, which one named checker must be the first to reject.
@@ -96,6 +97,13 @@ final class PromisesTest {
   @Test
   void aViewNumberUsedTwice() {
     caughtBy(MajorityViews.class, checker -> checker.onView(copy(A), 2, view(1, A, B)));
+  }
+
+  @Test
+  void aViewOfARosterThatIsOver() {
+    Roster smaller = copy(A).roster().without(C);
+    record.tell(checker -> checker.onView(copy(A), 2, view(smaller, 2, A, B)));
+    caughtBy(MajorityViews.class, checker -> checker.onView(copy(A), 3, view(3, A, C)));
   }
 
   @Test
