@@ -44,8 +44,9 @@ heartbeat, and is refused if that is over a minute old.
 The price: an idle board now needs two edits, nine minutes apart, to shed its last outcomes, and a board
 whose senders all restart more often than that forgets nothing until they stop.
 
-It also blinded the simulator, whose leaps of the wall clocks no longer made a board forget. Half of them
-are now followed by eleven minutes on the monotonic clocks too (`SimulatedFleet.lapse`).
+It also blinded the simulator, whose leaps of the wall clocks no longer made a board forget: none of
+1,000 seeds did. Half of the leaps are now followed by eleven minutes on the monotonic clocks too
+(`SimulatedFleet.lapse`), and 46 of those seeds forget.
 
 **What is inherent.** A copy without `at` that is held up *before* a server sends it on (in a proxy,
 a socket, or a paused or cut-off server that it was given to) cannot be told from a later resend. So the

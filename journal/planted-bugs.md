@@ -3,35 +3,37 @@
 ## The problem
 
 A simulator that passes says little until it is known to fail. So `sim/bugs` holds bugs as patches,
-fourteen in the group layer and ten in multi-board edits, and `sim/bugs/run` plants each in a copy of
+sixteen in the group layer and ten in multi-board edits, and `sim/bugs/run` plants each in a copy of
 the tree and runs random seeds from 1 on, until five have failed. Patches, and not flags, keep them
 out of production code; a test sees that they still apply.
 
 ## Results
 
-The random simulator catches all twenty-four; the group layer's come first. Any change to the core or
-the faults moves the seeds, and five failures give only a rough share. The last column counts how many
-of the group layer's 72 named scenarios fail too. Two later ones are in [witnesses.md](witnesses.md).
+The random simulator catches all twenty-six; the group layer's come first. Any change to the core or
+the faults moves the seeds, and five failures give only a rough share. The last column is from an earlier
+run, and counts how many of the 72 named scenarios that the group layer had then failed too.
 
 | Bug | First seed | Seeds failing | First caught by | Scenarios |
 | --- | ---: | ---: | --- | ---: |
 | `ack-before-sync` | 1 | 5 of 12 | promise 1 | 63 |
-| `serve-before-catching-up` | 1 | 5 of 12 | promise 6 | 20 |
-| `read-without-round` | 2 | 5 of 16 | half a move | 2 |
-| `keep-stale-suffix` | 2 | 5 of 17 | a server stops | 6 |
-| `majority-of-view` | 5 | 5 of 52 | promise 1 | 2 |
-| `snapshot-forgets-outcomes` | 1 | 5 of 52 | two effects or outcomes of one edit | 1 |
-| `trust-restarted-disk` | 3 | 5 of 53 | promise 2 | 8 |
-| `resend-after-pass` | 3 | 5 of 68 | at most one delivery | 1 |
-| `ack-while-wedged` | 25 | 5 of 241 | promise 2 | 1 |
-| `cut-by-position` | 174 | 5 of 421 | promise 2 | 1 |
-| `count-empty-disk` | 399 | 5 of 706 | promise 2 | 3 |
-| `skip-recheck` | 205 | 5 of 2,247 | recovery | 2 |
-| `report-before-sync` | 1,375 | 5 of 4,969 | recovery | 2 |
-| `ignore-damage` | 597 | 5 of 5,674 | promise 2 | 1 |
+| `serve-before-catching-up` | 3 | 5 of 12 | promise 6 | 20 |
+| `read-without-round` | 1 | 5 of 16 | a stale read | 2 |
+| `keep-stale-suffix` | 10 | 5 of 28 | a server stops | 6 |
+| `snapshot-forgets-outcomes` | 1 | 5 of 37 | two effects or outcomes of one edit | 1 |
+| `trust-restarted-disk` | 7 | 5 of 37 | promise 2 | 8 |
+| `majority-of-view` | 6 | 5 of 40 | promise 1 | 2 |
+| `resend-after-pass` | 11 | 5 of 125 | at most one delivery | 1 |
+| `give-unvouched-state` | 118 | 5 of 397 | a wrong state spreads | |
+| `cut-by-position` | 447 | 5 of 629 | recovery | 1 |
+| `count-empty-disk` | 101 | 5 of 824 | recovery | 3 |
+| `log-unvouched-state` | 223 | 5 of 1,302 | a wrong state spreads | |
+| `ack-while-wedged` | 56 | 5 of 1,327 | promise 2 | 1 |
+| `skip-recheck` | 91 | 5 of 4,992 | recovery | 2 |
+| `ignore-damage` | 1,515 | 5 of 6,158 | promise 2 | 1 |
+| `report-before-sync` | 1,573 | 2 of 10,000 | recovery | 2 |
 
-The rarest fail about one seed in a thousand, so the 3,000 seeds of a build can miss one of
-that kind. Every bug also fails at least one scenario.
+The rarest fail one seed in a thousand or fewer, so the 3,000 seeds of a build can miss one of
+that kind. Every bug that was tried against the scenarios fails at least one.
 
 A wrong cut often shows as a board that never recovers, not as a lost edit: a member refuses to
 drop an entry that it knows is safe, and so can never join the view that left it out.
@@ -41,7 +43,7 @@ drop an entry that it knows is safe, and so can never join the view that left it
 **`ignore-damage`: 0 of 1,500 seeds.** A flipped bit was counted as the group's one old disk, and a
 damaged disk that passes for intact is no worse than that. It takes a second bad disk, so five
 members. `Amnesia` has a bare majority confirm edits, spoils as many of its disks as the assumption
-allows, and cuts off the one that remembers. This is still the rarest catch.
+allows, and cuts off the one that remembers.
 
 **`report-before-sync` and `skip-recheck`: 0 of 3,000**, even with a first plot aimed at them. Both
 need five members, a proposal that only some hear, reporters that forget, and a rival view of a
@@ -56,6 +58,13 @@ and no checker could see it. `NoDuplicates` now judges the group's own promise.
 
 **A catch can be false.** In early hunts one seed "caught" three different bugs, and failed with
 none planted too. The script therefore replays the first failing seed on the clean tree.
+
+**A patch can apply and be wrong.** Two no longer compiled, since a bare insertion goes by its line
+number alone. Every hunk must now replace a line.
+
+**No step was ever late.** A turn steps 256 disturbed replicas, and a run has at most nine groups. So
+the simulator could not see a message overtake a step, which stopped a server (`BacklogTest`). Small
+settings now allow one such step a turn.
 
 ## What the scenarios found
 
@@ -72,16 +81,16 @@ Only even seeds have such edits. The last column is out of the 143 scenarios in 
 
 | Bug | First seed | Seeds failing | First caught by | Scenarios |
 | --- | ---: | ---: | --- | ---: |
-| `snapshot-forgets-commits` | 2 | 5 of 20 | a server stops | 1 |
-| `read-past-holds` | 2 | 5 of 21 | half a move | 2 |
-| `snapshot-forgets-holds` | 2 | 5 of 22 | replicas differ in their holds | 2 |
-| `apply-out-of-turn` | 2 | 5 of 24 | a cycle | 1 |
-| `fence-at-own-vote` | 10 | 5 of 28 | a read is not a cut | 1 |
-| `commit-leaves-clock` | 10 | 5 of 32 | a read is not a cut | 1 |
-| `forget-abort` | 72 | 5 of 200 | half a move | 1 |
-| `voter-aborts-alone` | 12 | 5 of 202 | recovery | 22 |
-| `commit-any-vote` | 12 | 5 of 915 | two effects or outcomes of one edit | 1 |
-| `fence-past-holds` | 58 | 5 of 2,983 | half a move | 2 |
+| `read-past-holds` | 2 | 5 of 20 | half a move | 2 |
+| `apply-out-of-turn` | 6 | 5 of 20 | a cycle | 1 |
+| `fence-at-own-vote` | 6 | 5 of 26 | a read is not a cut | 1 |
+| `snapshot-forgets-holds` | 2 | 5 of 27 | replicas differ in their holds | 2 |
+| `commit-leaves-clock` | 8 | 5 of 33 | a cycle | 1 |
+| `snapshot-forgets-commits` | 32 | 5 of 84 | a server stops | 1 |
+| `voter-aborts-alone` | 32 | 5 of 115 | recovery | 22 |
+| `forget-abort` | 32 | 5 of 260 | half a move | 1 |
+| `commit-any-vote` | 32 | 5 of 822 | two effects or outcomes of one edit | 1 |
+| `fence-past-holds` | 1,406 | 5 of 3,334 | half a move | 2 |
 
 **`fence-past-holds`: 0 of 4,000 at first.** The reads that were aimed at a move took in all of its
 boards, and the timestamps alone put such a read behind it. The wait matters only when the board

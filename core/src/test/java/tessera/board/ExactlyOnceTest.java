@@ -67,6 +67,19 @@ class ExactlyOnceTest {
   }
 
   @Test
+  void aCopyThatWasSentBeforeItsEditWasSettledIsNotAppliedAfterwards() {
+    Request.Edit first = replica.edit(1, "1");
+    replica.submit(first);
+    byte[] copy = replica.undelivered.getFirst().message();
+    replica.deliverAll();
+    replica.ask(replica.edit("ines", 2, 1, "1"));
+
+    replica.deliver(copy, Application.NO_TICKET);
+
+    assertThat(replica.tally()).isEqualTo(2);
+  }
+
+  @Test
   void anEditIsFreshForFiveMinutesFromItsAt() {
     Request.Edit inTime = replica.edit(1, "1");
     Request.Edit tooLate = replica.edit(2, "1");
