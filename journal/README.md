@@ -27,6 +27,7 @@ Figures are of the code as it was when they were taken.
 
 - [exactly-once](exactly-once.md): when a board may forget an outcome.
 - [history](history.md): a note per applied edit, for history and watches.
+- [cold-boards](cold-boards.md): what a delivery touches, how often to checkpoint, and what a restart costs.
 - [berth-plan](berth-plan.md): a draft laid over compact indexes.
 - [berth-plan-speed](berth-plan-speed.md): flat arrays changed in place, and quick paths that never say no.
 - [json-app](json-app.md): a hash that an edit can afford, and holds as locks on paths.

@@ -4,15 +4,19 @@
 must be readable later. The group has logged each message already, but by position, among rejected
 edits, duplicates and views, and without the hash that followed it.
 
-**Chosen: a note per applied edit**, at index `seq` on the log's history shelf: position, size, view
+**Chosen: a note per applied edit**, on the log's history shelf: position, size, view
 and hash. A typical note is 22 bytes before the log's framing, where a second copy of the edit
 would be 200 or more. The price is a read of the disk per edit, so a page reads its notes in a batch
 and then 64 messages at a time. The size is in the note so that a page is bounded before it is read.
 
+**Sixteen notes make a record**, a *sheet*; at first each was one, which doubled the log's records. The
+open sheet would be lost in a crash, and recovery delivers only what follows the checkpoint. But notes are
+the same on every replica, so the open sheet is simply part of the snapshot.
+
 **Notes from a diverged past.** Recovery delivers edits again, and their notes are skipped, not
 rewritten. Erasing the notes at a rebuild is then not enough. A replica can diverge in memory,
 write wrong hashes, and crash unnoticed; or crash between logging a peer's snapshot and logging the
-erasure. So when a new life reaches the last note's `seq` it compares that note with its own hash,
+erasure. So when a new life reaches the last sheet it compares that one's checksum with its own,
 and erases them all if they differ. That is one small read per board per start. With the comparison
 removed, `HistoryTest` is served the wrong hashes.
 

@@ -95,7 +95,8 @@ public final class Encoder {
 
   private void reserve(int bytes) {
     if (buffer.length - size < bytes) {
-      buffer = Arrays.copyOf(buffer, Math.max(2 * buffer.length, size + bytes + 16));
+      // The slack spares a large field, such as a board's state, a second copy for what follows.
+      buffer = Arrays.copyOf(buffer, Math.max(2 * buffer.length, size + bytes + bytes / 8 + 16));
     }
   }
 }
