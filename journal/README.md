@@ -44,6 +44,8 @@ Figures are of the code as it was when they were taken.
 - [routing](routing.md): when a forwarded edit may be called refused.
 - [wrong-name-wrong-folder](wrong-name-wrong-folder.md): two mistakes of operators that must do no harm.
 - [server-threads](server-threads.md): a server's threads, and what a client may cost.
+- [beat](beat.md): what wake-ups and system calls cost, and how a busy server avoids them.
+- [collector](collector.md): which collector, how large a heap, and the compiler on one core.
 - [launcher](launcher.md): builds named by their content.
 - [client-and-bench](client-and-bench.md): one user's edits in order, and offering the peak load.
 - [generator-speed](generator-speed.md): what an edit costs the load generator, and why it was late.

@@ -29,4 +29,4 @@ ours printed five lines of errors at each start because of the `--add-opens` tha
 
 **The heap.** At first the limit was half of the machine's memory. After 20 s at 10,000 edits/s a
 server with 38 MB live had 957 MB resident. The default is now at most 4 GiB, and a similar run (15 s)
-ended at 601 MB. No collector is named, so `$TESSERA_JAVA_OPTS` can choose one. None of this is tuned.
+ended at 601 MB. [collector.md](collector.md) tells what was tuned later.

@@ -4,6 +4,8 @@
 server that is silent for 375 ms. Whatever clients send, or fail to read, that thread must keep
 turning, and memory must stay bounded.
 
+This is the first version. [beat.md](beat.md) tells how the socket, the pace and the JSON changed later.
+
 **The protocol's thread is the UDP socket's event loop.** It drives Netty's `ManualIoEventLoop`
 itself, so a datagram is never handed over, and a turn has an exact beginning and end: tell the time,
 feed in what arrived, `endTurn`, flush the socket once. Handlers only gather datagrams, because Netty

@@ -1,0 +1,55 @@
+# Wake-ups, system calls, and the beat
+
+**The problem.** At 22,500 edits/s on three servers, an edit cost 69 µs in the gateway and 115 µs on the
+protocol's thread. Nearly half of the gateway's share was system calls: 30% TCP writes, 12% `epoll_wait`,
+6% reads. Encoding took 16% and parsing 15%. The protocol's thread spent 5.4% waking other threads, and
+5% on its socket. Each edit has 2.2 watchers.
+
+Every figure here is CPU time from a virtual machine that was overloaded with other work (load average
+25 to 150 on 32 cores). Runs that are compared ran at the same time, unless it says otherwise. No wait
+could be measured there.
+
+**A busy server keeps to a beat.** Above 20,000 requests and datagrams a second (`Traffic`), the
+protocol's thread and the gateway's loops nap for what is left of 400 µs (`Beat`), and then poll. Nobody
+wakes a napping thread, and each turn shares its datagrams and its sync among more edits. Below that rate
+they sleep until woken, as before. The period is reasoned, not tuned: an edit waits for about six beats.
+`-Dtessera.beatMicros` changes it.
+
+We took naps to be nearly free. They are not: with four loops, a period of 300 µs and the beat forced on at
+3,500 edits/s a server, naps were 31% of the gateway's time, and an edit cost it 86 µs against 49 µs with
+no beat. With one loop it cost 39 µs. So there are now two loops, not four, and the beat begins late.
+
+**Events wait for company.** On a busy server an event waits up to 4 ms for the next answer or event on its
+connection. Answers wait for nothing but the beat. An event is encoded once per loop, and a frame is
+built in one buffer.
+
+**JSON is scanned in place** (`JsonScanner`). Operations need only be checked and copied, and Jackson had
+us decode them to characters and encode them again. A test compares the two on 50,000 damaged texts.
+
+**A turn's datagrams leave on another thread** if there are three or more and a core to spare
+(`Transmitter`). That needs a socket that two threads may use, so the JDK's `DatagramChannel` replaced
+Netty's, at the price of `sendmmsg`. The kernel's work is per datagram either way. Timers on a quiet server
+now round up to a millisecond. The version with Netty's is the parent of the commit "Pace a busy server's
+threads".
+
+| µs per edit, user + system | before | after |
+| --- | --- | --- |
+| gateway, three servers; 22,500 edits/s before and 15,000 after, in separate runs | 38 + 31 | 22 + 27 |
+| gateway, five servers on one core each, 190 edits/s a server | 120 + 64 | 104 + 61 |
+| protocol's thread, the same | 543 + 246 | 441 + 233 |
+
+**Direct writes were not worth it.** Three runs of 1,500 synced writes of 16 KiB, on ext4:
+
+| | CPU per write, µs | median wait, µs |
+| --- | --- | --- |
+| `write`, `fdatasync` | 59 · 55 · 52 | 178 · 203 · 132 |
+| `O_DIRECT`, `fdatasync` | 57 · 50 · 40 | 218 · 183 · 114 |
+| `O_DIRECT`, `O_DSYNC` | 50 · 48 · 36 | 208 · 153 · 120 |
+
+Ten microseconds a sync is about one an edit at the peak. It would cost aligned writes, a second path for
+file systems without it, and the page cache that serves slow members. What counts is the number of syncs.
+
+**Not tried.** UDP segmentation offload: at the peak we expect one or two datagrams per peer and turn, of
+unequal sizes. `io_uring`: we expect it to save the entry to the kernel, and not the work there. The links'
+own bookkeeping was left alone: all of it, with the cipher, was 6 to 10% of the protocol's thread, and no
+part much over 1%.

@@ -1,0 +1,41 @@
+# The collector, the heap and the compiler
+
+**The problem.** An edit passes through at least two servers and should take under 10 ms at p99. With G1's
+defaults a loaded server stopped for 42 ms (the median) nearly four times a second.
+
+The figures are from three servers on a virtual machine that was overloaded with other work, which makes
+every pause longer. These three ran at the same time: 5,000 boards, 12,000 edits/s, Java 25.
+
+| | protocol's thread, user µs per edit | collector, µs per edit | pauses a second | median, ms | longest, ms | resident, MiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| Parallel, 32 MiB young | 76 | 19 | 4.2 | 16.9 | 86 | 1,218 |
+| G1, 64 MiB young | 78 | 8 | 1.8 | 17.7 | 66 | 1,035 |
+| generational Shenandoah | 96 | 28 | 1.0 | 0.34 | 8.8 | 2,211 |
+
+We had hoped that a small young generation would keep pauses under 3 ms. Even as the load ended they
+took 6 to 20 ms, and in another run Parallel once stopped for 856 ms. ZGC's pauses were as short as
+Shenandoah's, but in its one run the protocol's thread cost 194 µs against 111. The runs were minutes apart, so that is weak
+evidence; it also has no compressed pointers, and got no huge pages here, as its heap is shared memory.
+
+**We chose Shenandoah**, and pay about a quarter more on the protocol's thread for it. Where throughput
+matters more than the slowest edits, `TESSERA_JAVA_OPTS="-XX:+UseG1GC -Xmn64m -XX:MaxTenuringThreshold=1"`
+is cheaper. Older JDKs, Oracle's (which lacks Shenandoah) and one-core machines keep the JVM's own choice.
+
+**The heap** may grow to 4 GiB, and Shenandoah filled it all before collecting: 4,351 MiB resident for 354
+live. `ShenandoahMaxYoungPercentage` changed nothing. `SoftMaxHeapSize` worked, but the JVM will not start
+if someone's `-Xmx` is below it. So a collection starts when 40% of the heap is in use, or after 20 s:
+2,185 MiB resident for 357 live. A server whose live data nears 40% of the heap will collect all the time,
+and needs a larger `-Xmx`.
+
+Huge pages and compact headers are on where they exist. We did not measure them apart.
+
+**The compiler.** On one core, at 190 edits/s, it took 40% of a server's CPU from the 25th second to the
+45th. Microseconds per edit, from the 10th second on:
+
+| | 1,500 edits/s: compiler | protocol's thread, user | 12,000 edits/s: compiler | protocol's thread, user |
+| --- | --- | --- | --- | --- |
+| default | 266 | 273 | 19 | 97 |
+| less inlining | 123 | 265 | 9 | 101 |
+| first tier only | 5 | 478 | | |
+
+So machines of one or two cores inline less. An ahead-of-time cache and a warm-up at start were not tried.
