@@ -13,7 +13,9 @@ import java.util.function.Consumer;
 import tessera.api.Answer;
 import tessera.api.Event;
 import tessera.api.Request;
+import tessera.base.Counter;
 import tessera.base.Member;
+import tessera.base.Metrics;
 import tessera.base.ServerId;
 import tessera.directory.Change;
 import tessera.directory.DirectoryApp;
@@ -85,6 +87,7 @@ public final class DirectoryClient {
   private final Liveness liveness;
   private final Deadlines deadlines;
   private final Clock clock;
+  private final Counter requests;
   private final Clock.Timer lagTimer;
   private final Set<CatchUp> catchUps = new LinkedHashSet<>();
   private final TreeSet<Long> openEdits = new TreeSet<>();
@@ -98,7 +101,8 @@ public final class DirectoryClient {
       Mirror mirror,
       Liveness liveness,
       Deadlines deadlines,
-      Clock clock) {
+      Clock clock,
+      Metrics metrics) {
     this.self = self;
     this.upstream = upstream;
     this.router = router;
@@ -106,6 +110,8 @@ public final class DirectoryClient {
     this.liveness = liveness;
     this.deadlines = deadlines;
     this.clock = clock;
+    this.requests =
+        metrics.counter("directory_requests_total", "Edits and barriers sent to the directory.");
     this.lagTimer = clock.timer(upstream::onLagging);
     mirror.addListener(
         new Mirror.Listener() {
@@ -122,6 +128,7 @@ public final class DirectoryClient {
   }
 
   public void submit(Change change, long deadlineNanos, Consumer<Answer> answer) {
+    requests.increment();
     long n = ++lastEdit;
     openEdits.add(n);
     Route route = upstream.route();
@@ -196,6 +203,7 @@ public final class DirectoryClient {
         catchUps.stream().filter(waiting -> waiting.seq == Long.MAX_VALUE).toList();
     if (!served.isEmpty()) {
       barrierUnderWay = true;
+      requests.increment();
       Route route = upstream.route();
       router.submit(
           route,

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import tessera.sim.scale.FleetCommand;
 import tessera.sim.swarm.Campaign;
 import tessera.sim.swarm.Run;
 import tessera.sim.world.TraceLogging;
@@ -16,6 +17,7 @@ import tessera.sim.world.TraceLogging;
 /** The command {@code ./tessera simulate}. */
 @Command(
     name = "simulate",
+    subcommands = FleetCommand.class,
     description =
         "Runs the servers' code in a simulated world, under faults, and checks every promise.")
 public final class Simulate implements Callable<Integer> {

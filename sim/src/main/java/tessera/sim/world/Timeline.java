@@ -25,6 +25,11 @@ public final class Timeline {
     return nanos;
   }
 
+  /** When the next action is due, or {@link Long#MAX_VALUE} if there is none. */
+  public long nextNanos() {
+    return queue.isEmpty() ? Long.MAX_VALUE : queue.element().nanos;
+  }
+
   public void after(long delayNanos, Runnable action) {
     queue.add(new Due(nanos + delayNanos, scheduled++, action));
   }

@@ -1,0 +1,97 @@
+package tessera.sim.scale;
+
+import static java.util.Objects.requireNonNull;
+import static tessera.sim.world.Timeline.MILLIS;
+
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import tessera.api.Service;
+
+/** One stretch of a trial, in which these victims fail: what it cost those that ran at its end. */
+final class Phase {
+  private static final String DATAGRAMS = "datagrams_sent_total";
+  private static final String SYNCS = "log_syncs_total";
+  private static final String DIRECTORY_REQUESTS = "directory_requests_total";
+
+  private record Counts(long datagrams, long syncs, long directoryRequests) {
+    Counts(Machine machine) {
+      this(machine.metric(DATAGRAMS), machine.metric(SYNCS), machine.metric(DIRECTORY_REQUESTS));
+    }
+  }
+
+  private final String name;
+  private final List<Machine> victims;
+  private final Lockstep fleet;
+  private final Figures figures;
+  private final Planners.Waits waits;
+  private final long startNanos;
+  private final Map<Machine, Counts> before = new LinkedHashMap<>();
+  private final Map<String, Long> viewsBefore;
+
+  Phase(String name, List<Machine> victims, Lockstep fleet, Planners planners, Figures figures) {
+    this.name = name;
+    this.victims = victims;
+    this.fleet = fleet;
+    this.figures = figures;
+    this.waits = planners.newWaits();
+    this.startNanos = fleet.timeline().nanos();
+    this.viewsBefore = views(fleet);
+    fleet.running().forEach(machine -> before.put(machine, new Counts(machine)));
+  }
+
+  void end(List<Quay> quays) {
+    double seconds = (fleet.timeline().nanos() - startNanos) / 1e9;
+    List<Machine> running = fleet.running();
+    List<Counts> spent = running.stream().map(this::spentBy).toList();
+    figures.putMeanAndWorst(
+        name + ".datagrams", spent.stream().mapToDouble(counts -> counts.datagrams / seconds));
+    figures.putMeanAndWorst(
+        name + ".syncs", spent.stream().mapToDouble(counts -> counts.syncs / seconds));
+    figures.putMeanAndWorst(
+        name + ".monitored", running.stream().mapToDouble(one -> one.metric("neighbours")));
+    figures.putMeanAndWorst(
+        name + ".sessions", running.stream().mapToDouble(one -> one.metric("peers")));
+    figures.put(
+        name + ".directory_requests", spent.stream().mapToLong(Counts::directoryRequests).sum());
+
+    Map<String, Long> views = views(fleet);
+    List<Quay> changed =
+        quays.stream()
+            .filter(quay -> !requireNonNull(views.get(quay.name)).equals(viewsBefore.get(quay.name)))
+            .toList();
+    figures.put(name + ".new_views", changed.size());
+    figures.put(
+        name + ".new_views_elsewhere",
+        changed.stream().filter(quay -> Collections.disjoint(victims, quay.roster)).count());
+  }
+
+  /** Once every edit is confirmed. */
+  void countWaits() {
+    long[] nanos = waits.ascending();
+    figures.put(name + ".edits", nanos.length);
+    figures.put(name + ".wait_ms.p99", (double) nanos[nanos.length * 99 / 100] / MILLIS);
+    figures.put(name + ".wait_ms.longest", (double) nanos[nanos.length - 1] / MILLIS);
+  }
+
+  private Counts spentBy(Machine machine) {
+    Counts then = requireNonNull(before.get(machine));
+    var now = new Counts(machine);
+    return new Counts(
+        now.datagrams - then.datagrams,
+        now.syncs - then.syncs,
+        now.directoryRequests - then.directoryRequests);
+  }
+
+  private static Map<String, Long> views(Lockstep fleet) {
+    var views = new HashMap<String, Long>();
+    for (Machine machine : fleet.running()) {
+      for (Service.ReplicaInfo replica : machine.node().service().replicas()) {
+        views.merge(replica.board(), replica.view(), Math::max);
+      }
+    }
+    return views;
+  }
+}

@@ -1,0 +1,194 @@
+package tessera.sim.scale;
+
+import static tessera.sim.check.Violation.require;
+import static tessera.sim.world.Timeline.MILLIS;
+import static tessera.sim.world.Timeline.SECONDS;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import tessera.api.Service;
+
+/** One fleet under its share of the peak, through calm, a pause, a death and the loss of a zone. */
+final class Trial {
+  private static final long WARM_UP_NANOS = SECONDS;
+  private static final long PAUSE_NANOS = 3 * SECONDS;
+  private static final long ONLOOKERS_PATIENCE_NANOS = 500 * MILLIS;
+  private static final double WATCHES_PER_SERVER = 22.5;
+
+  /** One board in so many is among the busiest, and has as many more watchers as that. */
+  private static final int BOARDS_PER_HOTTEST = 2_000;
+
+  private static final int HOTTEST_WATCHERS = 10;
+  private static final double MIB = 1 << 20;
+
+  /**
+   * What to run.
+   *
+   * @param phaseNanos how long the calm lasts, and the time after a death and a zone's loss
+   */
+  record Plan(int servers, int boardsPerServer, long phaseNanos, long seed, int threads) {}
+
+  private final Plan plan;
+  private final Lockstep fleet;
+  private final Consumer<String> progress;
+  private final SplittableRandom random;
+  private final Harbour harbour;
+  private final Planners planners;
+  private final List<Onlooker> onlookers = new ArrayList<>();
+  private final List<Phase> phases = new ArrayList<>();
+  private final Figures figures = new Figures();
+
+  private Trial(Plan plan, Lockstep fleet, SplittableRandom random, Consumer<String> progress) {
+    this.plan = plan;
+    this.fleet = fleet;
+    this.progress = progress;
+    this.random = random;
+    this.harbour = new Harbour(plan.servers, plan.boardsPerServer, random.split());
+    this.planners = new Planners(fleet, harbour, random.split());
+  }
+
+  /** Throws at a wrong answer, at replicas that disagree, and at an edit that waits for ever. */
+  static Figures run(Plan plan, Consumer<String> progress) {
+    var random = new SplittableRandom(plan.seed);
+    try (var fleet = new Lockstep(plan.servers, plan.threads, random.split())) {
+      var trial = new Trial(plan, fleet, random, progress);
+      trial.open();
+      trial.disturb();
+      trial.check();
+      return trial.figures;
+    }
+  }
+
+  private void open() {
+    figures.put("servers", plan.servers);
+    figures.put("boards", harbour.quays().size());
+    figures.put("edits_per_second", harbour.rate());
+    var opening = new Opening(fleet);
+    opening.foundCluster();
+    figures.put("seconds_to_join", fleet.timeline().nanos() / 1e9);
+    progress.accept("all servers have joined");
+    opening.makeBoards(harbour.quays());
+    progress.accept("all boards are made");
+    countNeighbours();
+    startOnlookers();
+    planners.bookFirstCalls();
+    fleet.runUntil("the first calls", planners::areAnswered);
+    planners.start();
+    fleet.runFor(WARM_UP_NANOS);
+  }
+
+  private void disturb() {
+    during("calm", List.of(), () -> fleet.runFor(plan.phaseNanos));
+    weigh();
+
+    Machine busiest = harbour.quays().get(0).preferred();
+    during(
+        "pause",
+        List.of(busiest),
+        () -> {
+          busiest.become(Machine.State.PAUSED);
+          fleet.runFor(PAUSE_NANOS);
+          busiest.become(Machine.State.RUNNING);
+          fleet.runFor(plan.phaseNanos / 2);
+        });
+
+    // The zone is the dead server's own: with one more gone elsewhere, some boards must stop.
+    Machine dead = harbour.quays().get(1).preferred();
+    kill("death", List.of(dead));
+    kill("zone", fleet.machines().stream().filter(one -> one.zone().equals(dead.zone())).toList());
+  }
+
+  private void kill(String name, List<Machine> victims) {
+    during(
+        name,
+        victims,
+        () -> {
+          victims.forEach(victim -> victim.become(Machine.State.DEAD));
+          fleet.runFor(plan.phaseNanos);
+        });
+  }
+
+  private void during(String name, List<Machine> victims, Runnable events) {
+    var phase = new Phase(name, victims, fleet, planners, figures);
+    events.run();
+    phase.end(harbour.quays());
+    phases.add(phase);
+    progress.accept(name + " is over");
+  }
+
+  private void check() {
+    planners.stop();
+    fleet.runUntil("an answer to every edit", planners::areAnswered);
+    fleet.runUntil(
+        "every watcher seeing every edit", () -> onlookers.stream().allMatch(Onlooker::hasSeenAll));
+    fleet.runUntil("every replica applying every edit", this::areReplicasLevel);
+    phases.forEach(Phase::countWaits);
+  }
+
+  private boolean areReplicasLevel() {
+    Map<String, List<Service.ReplicaInfo>> byBoard =
+        fleet.running().stream()
+            .flatMap(machine -> machine.node().service().replicas().stream())
+            .collect(Collectors.groupingBy(Service.ReplicaInfo::board));
+    for (Quay quay : harbour.quays()) {
+      List<Service.ReplicaInfo> replicas = byBoard.getOrDefault(quay.name, List.of());
+      require(2 * replicas.size() > quay.replicas, "zones", quay.name + " has lost its majority");
+      long seq = quay.finalSeq();
+      if (replicas.stream().anyMatch(replica -> replica.seq() != seq)) {
+        return false;
+      }
+      long states = replicas.stream().map(Service.ReplicaInfo::hash).distinct().count();
+      require(states == 1, "one order", "the replicas of " + quay.name + " differ");
+    }
+    return true;
+  }
+
+  private void startOnlookers() {
+    List<Quay> quays = harbour.quays();
+    for (int i = 0; i < plan.servers * WATCHES_PER_SERVER; i++) {
+      onlookers.add(new Onlooker(quays.get(random.nextInt(quays.size()))));
+    }
+    for (int i = 0; i < quays.size() * HOTTEST_WATCHERS / BOARDS_PER_HOTTEST; i++) {
+      onlookers.add(new Onlooker(quays.get(i / HOTTEST_WATCHERS)));
+    }
+    onlookers.forEach(Onlooker::watch);
+    tendOnlookers();
+  }
+
+  private void tendOnlookers() {
+    onlookers.forEach(Onlooker::moveIfNeglected);
+    fleet.timeline().after(ONLOOKERS_PATIENCE_NANOS, this::tendOnlookers);
+  }
+
+  private void countNeighbours() {
+    var company = new HashMap<Machine, Set<Machine>>();
+    for (Quay quay : harbour.quays()) {
+      quay.roster.forEach(
+          member -> company.computeIfAbsent(member, unused -> new HashSet<>()).addAll(quay.roster));
+    }
+    figures.putMeanAndWorst(
+        "neighbours", company.values().stream().mapToDouble(others -> others.size() - 1));
+  }
+
+  /** All mirrors are alike, so one is weighed; and the first server's, which has a replica too. */
+  private void weigh() {
+    var own = new ConcurrentHashMap<Machine, Long>();
+    fleet.forEachRunning(machine -> own.put(machine, new Footprint(machine.node()).ownBytes()));
+    figures.putMeanAndWorst(
+        "memory_mib", fleet.machines().stream().mapToDouble(one -> own.getOrDefault(one, 0L) / MIB));
+    figures.put("directory_mib.mean", directoryMib(plan.servers - 1));
+    figures.put("directory_mib.worst", directoryMib(0));
+  }
+
+  private double directoryMib(int server) {
+    return new Footprint(fleet.machines().get(server).node()).directoryBytes() / MIB;
+  }
+}
