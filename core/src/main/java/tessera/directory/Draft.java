@@ -99,7 +99,8 @@ final class Draft {
         return false;
       }
     }
-    return admits(candidate, candidate.neighboursWith(company));
+    return candidate.shared.size() + company.size() <= maxNeighbours
+        || admits(candidate, candidate.neighboursWith(company));
   }
 
   private boolean admits(Load load, int neighbours) {

@@ -37,7 +37,7 @@ final class Calls {
      * @return true if the request never left, and now never will
      */
     boolean withdraw() {
-      openTo(peer).remove(number);
+      close(peer, number);
       return parcel.withdraw();
     }
   }
@@ -64,12 +64,13 @@ final class Calls {
     var ask = new Message.Ask(number, liveness.latestStampNanos(peer), group, request);
     var call = new Call(peer, number, lanes.send(peer, Lanes.CALLS, ask), reply);
     openTo(peer).put(number, call);
+    liveness.monitor(peer); // A call may outlast the lease, and must still end if the peer dies.
     forwarded.increment();
     return call;
   }
 
   void onTell(ServerId peer, Message.Tell tell) {
-    Call call = openTo(peer).remove(tell.call());
+    Call call = close(peer, tell.call());
     if (call != null) {
       call.reply.accept(tell.reply());
     }
@@ -82,6 +83,14 @@ final class Calls {
       Answer answer = call.withdraw() ? Refusals.noMajority(message) : new Answer.Unknown(message);
       call.reply.accept(new Reply(answer, null));
     }
+  }
+
+  private @Nullable Call close(ServerId peer, long number) {
+    Call call = openTo(peer).remove(number);
+    if (call != null) {
+      liveness.release(peer);
+    }
+    return call;
   }
 
   private Map<Long, Call> openTo(ServerId peer) {

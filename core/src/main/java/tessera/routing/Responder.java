@@ -2,6 +2,7 @@ package tessera.routing;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -35,6 +36,12 @@ final class Responder {
    * and a stamp from a fast clock would not show the edit's age.
    */
   private static final long LONGEST_TRANSIT_NANOS = MINUTES.toNanos(1);
+
+  /**
+   * A decider waits only a second for a vote. A server that wakes from a pause would otherwise make
+   * holds that nobody wants, and each keeps later moves waiting until its vigil gives it up.
+   */
+  private static final long LONGEST_VOTE_TRANSIT_NANOS = SECONDS.toNanos(1);
 
   private final Links links;
   private final Lanes lanes;
@@ -71,13 +78,18 @@ final class Responder {
 
   void onAsk(Member from, Message.Ask ask) {
     long call = ask.call();
-    if (ask.request() instanceof Request.Edit
-        && deadlines.nanos() - ask.echoNanos() > LONGEST_TRANSIT_NANOS) {
+    if (isStale(ask)) {
       tell(from, call, false, new Reply(Refusals.noMajority("it was too long on its way"), null));
       return;
     }
     boolean isStep = ask.request() instanceof Step;
     replicas.serve(ask.group(), ask.request(), reply -> tell(from, call, isStep, reply));
+  }
+
+  private boolean isStale(Message.Ask ask) {
+    long ageNanos = deadlines.nanos() - ask.echoNanos();
+    return (ask.request() instanceof Request.Edit && ageNanos > LONGEST_TRANSIT_NANOS)
+        || (ask.request() instanceof Step.Ask && ageNanos > LONGEST_VOTE_TRANSIT_NANOS);
   }
 
   private void tell(Member asker, long call, boolean isStep, Reply reply) {

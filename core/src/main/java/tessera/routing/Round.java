@@ -25,14 +25,14 @@ final class Round {
       ServerId server = roster.server((firstRank + i) % roster.size());
       if (!server.equals(self)) {
         untried.add(server);
-        // All at once, so that a dead roster takes one timeout to find out and not one each.
-        neighbours.use(server);
       }
     }
   }
 
   /** The next member to try, or null if none of those left is known to be alive. */
   @Nullable ServerId next() {
+    // All at once, so that a dead roster takes one timeout to find out and not one each.
+    untried.forEach(neighbours::use);
     for (int i = 0; i < untried.size(); i++) {
       if (neighbours.isAlive(untried.get(i))) {
         return untried.remove(i);

@@ -30,8 +30,8 @@ public final class FleetCommand implements Callable<Integer> {
   @Option(
       names = "--boards-each",
       paramLabel = "N",
-      description = "Boards per server (25). Fewer share the same edits, and need less memory.")
-  private int boardsEach = 25;
+      description = "Boards per server (25, the most). Fewer leaves out the quietest, to save memory.")
+  private int boardsEach = Harbour.BOARDS_PER_SERVER;
 
   @Option(names = "--seconds", paramLabel = "N", description = "Simulated, for each phase (2).")
   private int seconds = 2;
@@ -58,8 +58,9 @@ public final class FleetCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     if (sizes.stream().anyMatch(size -> size < MIN_SERVERS)
+        || boardsEach > Harbour.BOARDS_PER_SERVER
         || Math.min(boardsEach, Math.min(seconds, threads)) < 1) {
-      System.err.println("It takes " + MIN_SERVERS + " servers or more, and 1 or more of the rest.");
+      System.err.println("It takes " + MIN_SERVERS + " servers or more, 1 to 25 boards each, a second and a thread.");
       return 2;
     }
     for (int servers : sizes) {

@@ -13,8 +13,10 @@ import java.util.stream.IntStream;
  * the reference's 20,000, averaged over runs of ranks or repeated.
  */
 final class Harbour {
+  static final int BOARDS_PER_SERVER = 25;
+
   private static final int REFERENCE_SERVERS = 800;
-  private static final int REFERENCE_BOARDS = 20_000;
+  private static final int REFERENCE_BOARDS = REFERENCE_SERVERS * BOARDS_PER_SERVER;
   private static final int SERVERS_PER_PORT = 4;
   private static final double REFERENCE_RATE = 150_000;
   private static final double BUSIEST_RATE = 2_000;
@@ -29,6 +31,7 @@ final class Harbour {
   private final int ports;
   private final RandomGenerator random;
 
+  /** With fewer than {@link #BOARDS_PER_SERVER}, the quietest are left out, edits and all. */
   Harbour(int servers, int boardsPerServer, RandomGenerator random) {
     this.random = random;
     this.ports = servers / SERVERS_PER_PORT;
@@ -37,7 +40,7 @@ final class Harbour {
     cumulativeRates = new double[count];
     for (int rank = 0; rank < count; rank++) {
       cumulativeRates[rank] =
-          interpolate(reference, (rank + 1.0) / count) * servers / REFERENCE_SERVERS;
+          interpolate(reference, (rank + 1.0) / (servers * BOARDS_PER_SERVER)) * servers / REFERENCE_SERVERS;
       // Not by rank: the first name decides a move, and would always be the busier board.
       quays.add(
           new Quay(

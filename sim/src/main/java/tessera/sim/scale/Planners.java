@@ -29,7 +29,7 @@ final class Planners {
   private static final int BOOKINGS_AND_CANCELLATIONS_PERCENT = 15;
   private static final int CREW = 5;
 
-  /** The waits of the edits that fell due in one stretch of time. */
+  /** The waits of the edits that were confirmed in one stretch of time. */
   static final class Waits {
     private final LongStream.Builder nanos = LongStream.builder();
 
@@ -77,7 +77,7 @@ final class Planners {
     return open == 0;
   }
 
-  /** Collects the waits of the edits that fall due from now until the next call. */
+  /** Collects the waits of the edits that are confirmed from now until the next call. */
   Waits newWaits() {
     waits = new Waits();
     return waits;
@@ -129,7 +129,6 @@ final class Planners {
     private final List<Share> shares;
     private final Quay decider;
     private final Runnable onConfirmed;
-    private final Waits stretch = waits;
     private final long dueNanos = timeline.nanos();
     private final String client;
 
@@ -227,7 +226,7 @@ final class Planners {
       }
       settle();
       open--;
-      stretch.nanos.add(timeline.nanos() - dueNanos);
+      waits.nanos.add(timeline.nanos() - dueNanos);
       onConfirmed.run();
     }
 

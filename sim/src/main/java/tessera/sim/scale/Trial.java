@@ -21,7 +21,7 @@ final class Trial {
   private static final long WARM_UP_NANOS = SECONDS;
   private static final long PAUSE_NANOS = 3 * SECONDS;
   private static final long ONLOOKERS_PATIENCE_NANOS = 500 * MILLIS;
-  private static final double WATCHES_PER_SERVER = 22.5;
+  private static final double WATCHES_PER_BOARD = 0.9;
 
   /** One board in so many is among the busiest, and has as many more watchers as that. */
   private static final int BOARDS_PER_HOTTEST = 2_000;
@@ -153,7 +153,7 @@ final class Trial {
 
   private void startOnlookers() {
     List<Quay> quays = harbour.quays();
-    for (int i = 0; i < plan.servers * WATCHES_PER_SERVER; i++) {
+    for (int i = 0; i < quays.size() * WATCHES_PER_BOARD; i++) {
       onlookers.add(new Onlooker(quays.get(random.nextInt(quays.size()))));
     }
     for (int i = 0; i < quays.size() * HOTTEST_WATCHERS / BOARDS_PER_HOTTEST; i++) {
