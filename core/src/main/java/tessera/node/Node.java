@@ -138,7 +138,8 @@ public final class Node {
         new Router(name, links, liveness, neighbours, boards, new FrontDesk(), deadlines, metrics);
 
     var upstream = new Upstream(name, seeds, router, mirror, clock, metrics);
-    var directory = new DirectoryClient(self, upstream, router, mirror, liveness, deadlines, clock, metrics);
+    var directory =
+        new DirectoryClient(self, upstream, router, mirror, liveness, deadlines, clock, metrics);
 
     var enrolment =
         new Enrolment(entry, identity, seeds, links, mirror, directory, clock, this::stop);

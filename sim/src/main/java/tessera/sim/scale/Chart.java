@@ -4,7 +4,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
 
-/** Draws figures against the size of the fleet, in small panels. Every vertical axis starts at 0. */
+/**
+ * Draws figures against the size of the fleet, in small panels. Every vertical axis starts at 0.
+ */
 final class Chart {
   private static final int COLUMNS = 4;
   private static final int WIDTH = 290;

@@ -41,7 +41,8 @@ final class Figures {
   @Override
   public String toString() {
     return values.entrySet().stream()
-        .map(entry -> String.format(Locale.ROOT, "%-34s %12.2f\n", entry.getKey(), entry.getValue()))
+        .map(
+            entry -> String.format(Locale.ROOT, "%-34s %12.2f\n", entry.getKey(), entry.getValue()))
         .collect(Collectors.joining());
   }
 }

@@ -30,7 +30,8 @@ public final class FleetCommand implements Callable<Integer> {
   @Option(
       names = "--boards-each",
       paramLabel = "N",
-      description = "Boards per server (25, the most). Fewer leaves out the quietest, to save memory.")
+      description =
+          "Boards per server (25, the most). Fewer leaves out the quietest, to save memory.")
   private int boardsEach = Harbour.BOARDS_PER_SERVER;
 
   @Option(names = "--seconds", paramLabel = "N", description = "Simulated, for each phase (2).")
@@ -60,7 +61,10 @@ public final class FleetCommand implements Callable<Integer> {
     if (sizes.stream().anyMatch(size -> size < MIN_SERVERS)
         || boardsEach > Harbour.BOARDS_PER_SERVER
         || Math.min(boardsEach, Math.min(seconds, threads)) < 1) {
-      System.err.println("It takes " + MIN_SERVERS + " servers or more, 1 to 25 boards each, a second and a thread.");
+      System.err.println(
+          "It takes "
+              + MIN_SERVERS
+              + " servers or more, 1 to 25 boards each, a second and a thread.");
       return 2;
     }
     for (int servers : sizes) {
@@ -68,10 +72,13 @@ public final class FleetCommand implements Callable<Integer> {
       Figures figures =
           Trial.run(
               new Trial.Plan(servers, boardsEach, seconds * SECONDS, seed, threads),
-              news -> System.err.printf("%5d s  %s%n", (System.nanoTime() - startNanos) / SECONDS, news));
+              news ->
+                  System.err.printf(
+                      "%5d s  %s%n", (System.nanoTime() - startNanos) / SECONDS, news));
       System.out.println(figures);
       if (out != null) {
-        Files.writeString(Files.createDirectories(out).resolve(servers + ".txt"), figures.toString());
+        Files.writeString(
+            Files.createDirectories(out).resolve(servers + ".txt"), figures.toString());
         Files.writeString(out.resolve("fleet.svg"), Chart.svgOf(allIn(out)));
       }
     }

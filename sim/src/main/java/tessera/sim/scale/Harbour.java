@@ -24,7 +24,9 @@ final class Harbour {
   private static final int FAR_MOVES_PERCENT = 20;
 
   /** 3, 5, 7 and 9 in the ratio 50:35:10:5. */
-  private static final int[] REPLICAS = {3, 5, 3, 5, 3, 7, 3, 5, 3, 5, 3, 9, 3, 5, 3, 5, 3, 7, 3, 5};
+  private static final int[] REPLICAS = {
+    3, 5, 3, 5, 3, 7, 3, 5, 3, 5, 3, 9, 3, 5, 3, 5, 3, 7, 3, 5
+  };
 
   private final List<Quay> quays = new ArrayList<>();
   private final double[] cumulativeRates;
@@ -40,7 +42,9 @@ final class Harbour {
     cumulativeRates = new double[count];
     for (int rank = 0; rank < count; rank++) {
       cumulativeRates[rank] =
-          interpolate(reference, (rank + 1.0) / (servers * BOARDS_PER_SERVER)) * servers / REFERENCE_SERVERS;
+          interpolate(reference, (rank + 1.0) / (servers * BOARDS_PER_SERVER))
+              * servers
+              / REFERENCE_SERVERS;
       // Not by rank: the first name decides a move, and would always be the busier board.
       quays.add(
           new Quay(

@@ -48,7 +48,8 @@ final class Onlooker {
     if (seq < quay.finalSeq()) {
       return false;
     }
-    require(digest == quay.digest(), "one order", quay.name + " showed other edits than it confirmed");
+    require(
+        digest == quay.digest(), "one order", quay.name + " showed other edits than it confirmed");
     return true;
   }
 

@@ -47,7 +47,8 @@ final class Opening {
   private void awaitReady() {
     fleet.runUntil(
         "all servers being ready",
-        () -> open == 0 && fleet.machines().stream().allMatch(one -> one.node().service().isReady()));
+        () ->
+            open == 0 && fleet.machines().stream().allMatch(one -> one.node().service().isReady()));
   }
 
   private void create(Request request, Machine server) {

@@ -55,17 +55,20 @@ final class Phase {
     figures.putMeanAndWorst(
         name + ".sessions", running.stream().mapToDouble(one -> one.metric("peers")));
     figures.put(
-        name + ".directory_requests", spent.stream().mapToLong(Counts::directoryRequests).sum());
+        name + ".directory_requests",
+        (double) spent.stream().mapToLong(Counts::directoryRequests).sum());
 
     Map<String, Long> views = views(fleet);
     List<Quay> changed =
         quays.stream()
-            .filter(quay -> !requireNonNull(views.get(quay.name)).equals(viewsBefore.get(quay.name)))
+            .filter(
+                quay -> !requireNonNull(views.get(quay.name)).equals(viewsBefore.get(quay.name)))
             .toList();
     figures.put(name + ".new_views", changed.size());
     figures.put(
         name + ".new_views_elsewhere",
-        changed.stream().filter(quay -> Collections.disjoint(victims, quay.roster)).count());
+        (double)
+            changed.stream().filter(quay -> Collections.disjoint(victims, quay.roster)).count());
   }
 
   /** Once every edit is confirmed. */

@@ -183,7 +183,8 @@ final class Trial {
     var own = new ConcurrentHashMap<Machine, Long>();
     fleet.forEachRunning(machine -> own.put(machine, new Footprint(machine.node()).ownBytes()));
     figures.putMeanAndWorst(
-        "memory_mib", fleet.machines().stream().mapToDouble(one -> own.getOrDefault(one, 0L) / MIB));
+        "memory_mib",
+        fleet.machines().stream().mapToDouble(one -> own.getOrDefault(one, 0L) / MIB));
     figures.put("directory_mib.mean", directoryMib(plan.servers - 1));
     figures.put("directory_mib.worst", directoryMib(0));
   }
