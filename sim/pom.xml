@@ -33,6 +33,8 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
+          <!-- Footprint walks the heap with Agrona. -->
+          <argLine>--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED</argLine>
           <systemPropertyVariables>
             <slf4j.provider>tessera.sim.world.TraceLogging</slf4j.provider>
             <slf4j.internal.verbosity>WARN</slf4j.internal.verbosity>
