@@ -20,6 +20,7 @@ import tessera.bench.workload.Workload;
 /** Harms local servers at the seconds planned, on a thread of its own, and undoes the harm. */
 final class Faults {
   private static final int CENSUS_LEAD_SECONDS = 2;
+  private static final String ONE_PER_ZONE = "one server a zone";
 
   private final List<Fault> plan;
   private final Workload workload;
@@ -50,7 +51,11 @@ final class Faults {
     Harm harm = workload.harm();
     for (int i = 0; harm != Harm.NONE && i < workload.count("faultTimes"); i++) {
       int at = workload.count("faultAt") + i * workload.count("faultEvery");
-      String server = harm == Harm.LOSE ? "all" : victims.get(0);
+      String server = switch (harm) {
+ case LOSE -> "all";
+ case ADD, DRAIN -> ONE_PER_ZONE;
+ default -> victims.get(0);
+};
       plan.add(new Fault(server, harm, at, workload.count("faultFor")));
     }
     if (options.killAt != null) {
@@ -59,6 +64,12 @@ final class Faults {
     if (options.pauseAt != null) {
       String victim = victims.get(Math.min(plan.size(), victims.size() - 1));
       plan.add(new Fault(victim, Harm.PAUSE, options.pauseAt, options.faultSeconds));
+    }
+    if (options.addAt != null) {
+      plan.add(new Fault(ONE_PER_ZONE, Harm.ADD, options.addAt, options.faultSeconds));
+    }
+    if (options.drainAt != null) {
+      plan.add(new Fault(ONE_PER_ZONE, Harm.DRAIN, options.drainAt, options.faultSeconds));
     }
     plan.sort(Comparator.comparingInt(Fault::atSecond));
     return plan;
@@ -110,7 +121,7 @@ final class Faults {
     return victim.aftermath();
   }
 
-  private AutoCloseable begin(Fault fault) throws IOException {
+  private AutoCloseable begin(Fault fault) throws IOException, InterruptedException {
     String name = fault.server();
     double share = workload.number("faultPercent") / 100;
     return switch (fault.harm()) {
@@ -122,6 +133,14 @@ final class Faults {
         }
         yield () -> cluster.start(name);
       }
+      case ADD -> {
+        cluster.addOnePerZone();
+        yield this::printServers;
+      }
+      case DRAIN -> {
+        cluster.drainOnePerZone();
+        yield this::printServers;
+      }
       case PAUSE -> Spells.pause(cluster.pid(name));
       case STALL -> cluster.stallDisk(name);
       case MUTE -> Spells.mute(cluster.url(name));
@@ -130,6 +149,10 @@ final class Faults {
       case SLOW -> Spells.limitCpu(cluster.pid(name), share * calmRate(name, "cpu_seconds_total"));
       case NARROW -> Spells.narrow(cluster.url(name), Math.round(share * calmBytesReceived()));
     };
+  }
+
+  private void printServers() throws IOException, InterruptedException {
+    System.err.println(cluster.operate("server", "list"));
   }
 
   /** Servers count only what they send, and on average they receive as much. */

@@ -4,10 +4,11 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import tessera.bench.rig.Launcher;
@@ -104,6 +105,18 @@ final class Options {
   @Nullable Integer pauseAt;
 
   @Option(
+      names = "--add",
+      paramLabel = "SECOND",
+      description = "Starts a new one in each zone, so long after the warm-up.")
+  @Nullable Integer addAt;
+
+  @Option(
+      names = "--drain",
+      paramLabel = "SECOND",
+      description = "Drains the last of the first ones in each zone, so long after the warm-up.")
+  @Nullable Integer drainAt;
+
+  @Option(
       names = "--fault-for",
       paramLabel = "SECONDS",
       description = "Until it is restarted or resumed; 5 by default.")
@@ -170,6 +183,7 @@ final class Options {
             : System.getenv().getOrDefault("TESSERA_JAVA_OPTS", "");
     return new LocalCluster.Settings(
         loaded.count("servers"),
+        loaded.count("zones"),
         host,
         data,
         logs,
@@ -184,8 +198,10 @@ final class Options {
     boolean meddles =
         workload.harm() != Harm.NONE || workload.count("rest") + workload.count("coresEach") > 0;
     require(urls.isEmpty() || !(meddles || profiled != null), "that needs a local cluster");
+    List<Integer> faultsAt =
+        Stream.of(killAt, pauseAt, addAt, drainAt).filter(Objects::nonNull).sorted().toList();
     require(
-        workload.harm() == Harm.NONE || (killAt == null && pauseAt == null),
+        workload.harm() == Harm.NONE || faultsAt.isEmpty(),
         "this workload has a fault of its own");
     require(
         workload.count("servers") * workload.count("coresEach") < LocalCluster.CORES,
@@ -200,16 +216,14 @@ final class Options {
         urls.isEmpty() || token != null || secretFile != null,
         "--url needs --token or --secret-file");
     require(faultSeconds >= 1, "--fault-for must be 1 or more");
-    for (Integer at : Arrays.asList(killAt, pauseAt)) {
+    require(faultsAt.isEmpty() || urls.isEmpty(), "only a local cluster's servers can be touched");
+    for (int i = 0; i < faultsAt.size(); i++) {
+      int at = faultsAt.get(i);
       require(
-          at == null || urls.isEmpty(), "only a local cluster's servers can be killed or paused");
-      require(
-          at == null || (at >= 0 && at + faultSeconds < workload.count("seconds")),
+          at >= 0 && at + faultSeconds < workload.count("seconds"),
           "a fault must begin and end within the run's seconds");
+      require(i == 0 || at - faultsAt.get(i - 1) > faultSeconds, "two faults overlap");
     }
-    require(
-        killAt == null || pauseAt == null || Math.abs(killAt - pauseAt) > faultSeconds,
-        "the two faults overlap");
   }
 
   private static void require(boolean holds, String advice) {

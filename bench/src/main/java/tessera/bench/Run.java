@@ -274,16 +274,20 @@ final class Run {
   }
 
   private void check(Load load) throws InterruptedException {
+    var all = new TreeMap<>(servers);
     if (cluster != null) {
+      for (String server : cluster.names()) {
+        all.put(server, cluster.url(server)); // Some may have been added.
+      }
       cluster.stopped().forEach(server -> extras.addWrong(server + " has crashed; see its log"));
     }
     Map<String, Head> heads = load.checkFinalStates();
     extras.count(Tally.Count.BOARDS_CHECKED, heads.size());
-    servers.keySet().parallelStream().forEach(server -> checkReplicas(server, heads));
+    all.entrySet().parallelStream().forEach(one -> checkReplicas(one.getKey(), one.getValue(), heads));
   }
 
-  private void checkReplicas(String server, Map<String, Head> heads) {
-    Map<String, Replica> replicas = Replica.allOn(admin, requireNonNull(servers.get(server)));
+  private void checkReplicas(String server, URI url, Map<String, Head> heads) {
+    Map<String, Replica> replicas = Replica.allOn(admin, url);
     synchronized (extras) {
       replicas.forEach(
           (board, replica) -> {

@@ -54,7 +54,7 @@ final class SmokeTest {
   void twoLoadMachinesShareARunningClusterAndTheirReportsMerge() throws Exception {
     try (var cluster =
         new LocalCluster(
-            new LocalCluster.Settings(3, "127.0.0.1", dir, dir, Launcher.OWN, SMALL_JVM, 0))) {
+            new LocalCluster.Settings(3, 1, "127.0.0.1", dir, dir, Launcher.OWN, SMALL_JVM, 0))) {
       String token = cluster.found();
       Function<Integer, Integer> part =
           i ->

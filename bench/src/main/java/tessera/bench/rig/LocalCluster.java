@@ -13,10 +13,10 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
@@ -40,6 +40,7 @@ public final class LocalCluster implements AutoCloseable {
    */
   public record Settings(
       int size,
+      int zones,
       String host,
       Path data,
       Path logs,
@@ -50,15 +51,21 @@ public final class LocalCluster implements AutoCloseable {
   private final Settings settings;
   private final Path home;
   private final Path secretFile;
-  private final Map<String, String> addresses = new LinkedHashMap<>();
+
+  /** By number, which is the order in which they were first started. */
+  private final Map<String, String> addresses =
+      new ConcurrentSkipListMap<>(
+          Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()));
+
   private final Map<String, Process> processes = new ConcurrentHashMap<>();
   private final Map<String, Spell> disks = new ConcurrentHashMap<>();
   private final List<Spell> stalls = new CopyOnWriteArrayList<>();
   private String token = "";
 
+  /** Below those that the kernel hands out, so that a killed server's is free when it returns. */
+  private int nextPort = ThreadLocalRandom.current().nextInt(10_000, 25_000);
+
   public LocalCluster(Settings settings) throws IOException {
-    String host = settings.host;
-    int size = settings.size;
     this.settings = settings;
     this.home =
         Files.createTempDirectory(Files.createDirectories(settings.data), "tessera-bench-")
@@ -66,17 +73,21 @@ public final class LocalCluster implements AutoCloseable {
     var secret = new byte[32];
     new SecureRandom().nextBytes(secret);
     this.secretFile = Files.write(home.resolve("secret"), secret);
-    // Below the ports that the kernel hands out, so that a killed server's is free when it returns.
-    for (int port = ThreadLocalRandom.current().nextInt(10_000, 25_000);
-        addresses.size() < size;
-        port++) {
-      if (port > 32_000) {
-        throw new IOException("found no free ports on " + host);
-      } else if (isFree(new InetSocketAddress(host, port))) {
-        addresses.put("s" + (addresses.size() + 1), host + ":" + port);
-      }
+    for (int i = 0; i < settings.size; i++) {
+      nameAnother();
     }
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+  }
+
+  private String nameAnother() throws IOException {
+    while (!isFree(new InetSocketAddress(settings.host, nextPort))) {
+      if (++nextPort > 32_000) {
+        throw new IOException("found no free ports on " + settings.host);
+      }
+    }
+    String name = "s" + (addresses.size() + 1);
+    addresses.put(name, settings.host + ":" + nextPort++);
+    return name;
   }
 
   /** Starts the servers, founds the cluster, and returns an admin's token once all are ready. */
@@ -85,8 +96,7 @@ public final class LocalCluster implements AutoCloseable {
       start(name);
     }
     token = settings.launcher.adminToken(secretFile);
-    Launcher.output(
-        settings.launcher.command("init", "--url=" + urls().get(0), "--secret-file=" + secretFile));
+    operate("init");
     awaitReady();
     if (settings.coresEach > 0) {
       String rest = settings.size * settings.coresEach + "-" + (CORES - 1);
@@ -94,6 +104,30 @@ public final class LocalCluster implements AutoCloseable {
           new ProcessBuilder("taskset", "-apc", rest, "" + ProcessHandle.current().pid()));
     }
     return token;
+  }
+
+  /** Runs an operator's command, and returns what it printed. */
+  public String operate(String... words) throws IOException, InterruptedException {
+    ProcessBuilder command = settings.launcher.command(words);
+    command.command().addAll(List.of("--url=" + urls().get(0), "--secret-file=" + secretFile));
+    return Launcher.output(command);
+  }
+
+  public void addOnePerZone() throws IOException {
+    for (int zone = 0; zone < settings.zones; zone++) {
+      start(nameAnother());
+    }
+  }
+
+  /** Drains the last few of the first servers, all at once, and returns when they are empty. */
+  public void drainOnePerZone() throws IOException, InterruptedException {
+    List<String> leavers = names().subList(settings.size - settings.zones, settings.size);
+    for (String leaver : leavers) {
+      operate("server", "drain", leaver, "--detach");
+    }
+    for (String leaver : leavers) {
+      operate("server", "drain", leaver);
+    }
   }
 
   public void restartAll() throws IOException, InterruptedException {
@@ -155,6 +189,9 @@ public final class LocalCluster implements AutoCloseable {
             "--seeds=" + addresses.values().stream().limit(SEEDS).collect(Collectors.joining(",")),
             "--secret-file=" + secretFile,
             "--exit-with=" + ProcessHandle.current().pid());
+    if (settings.zones > 1) {
+      command.command().add("--zone=z" + (1 + names().indexOf(name) % settings.zones));
+    }
     if (settings.coresEach > 0) {
       int first = names().indexOf(name) * settings.coresEach;
       String cores = first + "-" + (first + settings.coresEach - 1);

@@ -14,7 +14,9 @@ public enum Harm {
   SLOW("short of CPU"),
   NARROW("on a narrow link"),
   LOSE("losing datagrams"),
-  CROWD("crowded");
+  CROWD("crowded"),
+  ADD("added"),
+  DRAIN("drained");
 
   public final String description;
 
@@ -24,7 +26,7 @@ public enum Harm {
 
   /** Whether one server falls behind, and has to recover. */
   public boolean hasVictim() {
-    return this != NONE && this != LOSE && this != CROWD;
+    return this != NONE && this != LOSE && this != CROWD && this != ADD && this != DRAIN;
   }
 
   public String setting() {

@@ -109,6 +109,7 @@ public final class Workload {
         List.of(
             "boards",
             "ports",
+            "zones",
             "rate",
             "busiestRate",
             "connections",
