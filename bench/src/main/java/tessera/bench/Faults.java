@@ -51,11 +51,12 @@ final class Faults {
     Harm harm = workload.harm();
     for (int i = 0; harm != Harm.NONE && i < workload.count("faultTimes"); i++) {
       int at = workload.count("faultAt") + i * workload.count("faultEvery");
-      String server = switch (harm) {
- case LOSE -> "all";
- case ADD, DRAIN -> ONE_PER_ZONE;
- default -> victims.get(0);
-};
+      String server =
+          switch (harm) {
+            case LOSE -> "all";
+            case ADD, DRAIN -> ONE_PER_ZONE;
+            default -> victims.get(0);
+          };
       plan.add(new Fault(server, harm, at, workload.count("faultFor")));
     }
     if (options.killAt != null) {

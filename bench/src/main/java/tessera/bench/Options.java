@@ -201,8 +201,7 @@ final class Options {
     List<Integer> faultsAt =
         Stream.of(killAt, pauseAt, addAt, drainAt).filter(Objects::nonNull).sorted().toList();
     require(
-        workload.harm() == Harm.NONE || faultsAt.isEmpty(),
-        "this workload has a fault of its own");
+        workload.harm() == Harm.NONE || faultsAt.isEmpty(), "this workload has a fault of its own");
     require(
         workload.count("servers") * workload.count("coresEach") < LocalCluster.CORES,
         "the servers would leave no core to the generator");

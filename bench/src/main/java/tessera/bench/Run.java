@@ -1,6 +1,5 @@
 package tessera.bench;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -283,7 +282,8 @@ final class Run {
     }
     Map<String, Head> heads = load.checkFinalStates();
     extras.count(Tally.Count.BOARDS_CHECKED, heads.size());
-    all.entrySet().parallelStream().forEach(one -> checkReplicas(one.getKey(), one.getValue(), heads));
+    all.entrySet().parallelStream()
+        .forEach(one -> checkReplicas(one.getKey(), one.getValue(), heads));
   }
 
   private void checkReplicas(String server, URI url, Map<String, Head> heads) {
