@@ -55,6 +55,10 @@ final class Fleet {
     return preferred.isSuspected(nowNanos) ? after(preferred, route, nowNanos) : preferred;
   }
 
+  @Nullable Server named(String name) {
+    return byName.get(name);
+  }
+
   boolean holds(Server server, String board) {
     return routes.getOrDefault(board, anywhere).roster.contains(server);
   }

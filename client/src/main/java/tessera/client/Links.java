@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One session's connections, opened on demand, and the errands that rest between attempts.
@@ -25,6 +26,7 @@ final class Links {
   private final int maxLinks;
   private final Map<Server, Link> open = new LinkedHashMap<>();
   private final Set<Errand> resting = new LinkedHashSet<>();
+  private @Nullable Server home;
   private boolean closed;
 
   Links(Environment environment, Fleet fleet, Counters counters, Duration patience, int maxLinks) {
@@ -39,8 +41,14 @@ final class Links {
     return closed;
   }
 
+  void stayWith(String server) {
+    home = fleet.named(server);
+  }
+
   Link linkFor(String board) {
-    Server server = fleet.serverFor(board, environment.nanos());
+    long nowNanos = environment.nanos();
+    Server server =
+        home != null && !home.isSuspected(nowNanos) ? home : fleet.serverFor(board, nowNanos);
     Link link = open.get(server);
     if (link != null) {
       return link;
@@ -53,6 +61,9 @@ final class Links {
 
   /** A server that keeps refusing must not keep a full session from trying another. */
   void giveWay(Link refusing) {
+    if (refusing.server().equals(home)) {
+      home = null;
+    }
     if (isFull()) {
       close(refusing);
     }

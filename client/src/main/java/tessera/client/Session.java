@@ -140,6 +140,15 @@ public final class Session implements AutoCloseable {
     return subscribe(board, after, listener);
   }
 
+  /**
+   * Sends everything through one server of the last {@link #placement}, and ignores advice to try
+   * another, as a client behind a load balancer must. Others are used while that one is silent, and
+   * for good once it keeps refusing.
+   */
+  public void stayWith(String server) {
+    owner.run(() -> links.stayWith(server));
+  }
+
   /** Ends everything that is open. An edit that is on its way ends as {@link Outcome.Unknown}. */
   @Override
   public void close() {

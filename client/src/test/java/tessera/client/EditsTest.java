@@ -41,6 +41,19 @@ final class EditsTest {
   }
 
   @Test
+  void aSessionThatStaysWithAServerIgnoresAdviceButNotSilence() {
+    session.stayWith("s2");
+    var unused = session.edit(EAST);
+    world.next().answer("'status':'confirmed','seqs':{'east':1},'try':'s1'");
+
+    unused = session.edit(EAST);
+
+    assertThat(world.next().server()).isEqualTo("s2");
+    world.server("s2").paused = true;
+    assertThat(world.next().server()).isEqualTo("s1");
+  }
+
+  @Test
   void unorderedEditsAreInFlightTogetherAndNoneIsSettledBeforeItsOutcome() {
     var first = session.editUnordered(EAST);
     var second = session.editUnordered(EAST);

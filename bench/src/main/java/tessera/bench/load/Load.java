@@ -176,14 +176,13 @@ public final class Load implements AutoCloseable {
   /** Opens every planner's connection and watches. */
   public void connect() throws InterruptedException {
     Map<String, List<String>> rosters = placement().rosters();
-    Function<Board, String> sequencerOf =
-        board -> rosters.getOrDefault(board.id(), List.of("")).get(0);
+    Function<Board, List<String>> rosterOf = board -> rosters.getOrDefault(board.id(), List.of(""));
     drivers.forEach(
         (driver, share) -> {
           // A crowd's tokens are meant to move, and its planners must be able to follow.
           int most = isCrowd(share.boards().get(0)) ? CLERK_CONNECTIONS : PLANNER_CONNECTIONS;
           var crews = new Crews(workload, () -> client.openSession(driver.loop, most));
-          on(driver, () -> crews.assign(driver.boards, share.connections(), sequencerOf))
+          on(driver, () -> crews.assign(driver.boards, share.connections(), rosterOf))
               .join()
               .forEach(planner -> seats.add(new Seat(planner, driver)));
         });

@@ -130,6 +130,7 @@ public final class Workload {
     require(
         harm() == Harm.NONE || lastFault + count("faultFor") <= count("seconds"),
         "the faults must end within the run's seconds");
+    require(number("strayPercent") <= 100, "strayPercent is up to 100");
     require(count("noteBytes") <= 4_096, "a note takes up to 4,096 bytes");
     require(
         number("bookingsAndCancellationsPercent")
