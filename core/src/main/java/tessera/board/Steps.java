@@ -33,6 +33,8 @@ final class Steps {
     } else if (step instanceof Step.Fence) {
       // The fence must come after any move whose other half a read may have shown elsewhere.
       reads.whenCurrent(answer, current -> multicast(new Message.Asked(step), current));
+    } else if (step instanceof Step.Propose propose) {
+      board.exchange().onPropose(propose, answer);
     } else if (step instanceof Step.Commit commit) {
       onCommit(commit, answer);
     } else {
@@ -83,9 +85,9 @@ final class Steps {
       Answer invalid = apps.validate(board.app(), ask.opsJson());
       return invalid != null
           ? invalid
-          : board.isInDoubt() ? Refusals.inDoubt(board.name()) : roomFor(true);
+          : board.isInDoubtAbout(ask.boards()) ? Refusals.inDoubt(board.name()) : roomFor(true);
     }
-    return roomFor(step instanceof Step.Fence);
+    return roomFor(step instanceof Step.Fence || step instanceof Step.Propose);
   }
 
   private @Nullable Answer roomFor(boolean isNewWork) {

@@ -19,6 +19,7 @@ final class Outbox {
   private final MemoryBudget memory;
   private final Waker waker;
   private long bytes;
+  private long lastDirectSeq;
 
   Outbox(long firstSeq, MemoryBudget memory, Waker waker) {
     this.messages = new Ring<>(firstSeq);
@@ -29,6 +30,9 @@ final class Outbox {
   long add(Multicast.Audience audience, byte[] payload) {
     var message = new Multicast(messages.last() + 1, audience, payload);
     messages.add(message);
+    if (Ordering.CHOSEN.goesDirect(message)) {
+      lastDirectSeq = message.seq();
+    }
     account(message.weight());
     waker.nudge();
     return message.seq();
@@ -55,6 +59,11 @@ final class Outbox {
 
   long lastSeq() {
     return messages.last();
+  }
+
+  /** Whether any message after that one goes straight to all the members. */
+  boolean hasDirectAfter(long seq) {
+    return lastDirectSeq > seq && lastDirectSeq >= firstSeq();
   }
 
   @Nullable Multicast find(long seq) {

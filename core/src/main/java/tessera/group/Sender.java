@@ -38,7 +38,9 @@ final class Sender {
 
   /** The sequencer's own messages travel with their order instead. */
   boolean owes(int seat) {
-    return sequencer != seats.own() && hasUnsent(seat);
+    return !Ordering.CHOSEN.rotates()
+        && sequencer != seats.own()
+        && (seat == sequencer ? hasUnsent(seat) : outbox.hasDirectAfter(sentSeq[seat]));
   }
 
   boolean hasUnsent(int seat) {
@@ -51,8 +53,10 @@ final class Sender {
     long seq = Math.max(sentSeq[seat], outbox.firstSeq() - 1);
     for (int bytes = 0; seq < outbox.lastSeq() && bytes < batchBytes; ) {
       Multicast message = requireNonNull(outbox.find(++seq));
-      run.add(message);
-      bytes += message.weight();
+      if (seat == sequencer || seat == seats.own() || Ordering.CHOSEN.goesDirect(message)) {
+        run.add(message);
+        bytes += message.weight();
+      }
     }
     sentSeq[seat] = seq;
     return new ViewMessage.Data(seats.viewNumber(), seat == sequencer ? tokenPosition : 0, run);

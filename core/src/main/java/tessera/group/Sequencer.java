@@ -62,6 +62,13 @@ final class Sequencer {
     return load;
   }
 
+  /** For the holder of a {@link Rotation}'s token. */
+  void orderOwn(ViewMessage.Data data) {
+    for (Multicast message : data.messages()) {
+      order(new Entry.Message(transcript.last() + 1, seats.viewNumber(), seats.own(), message));
+    }
+  }
+
   void passToken(int taker) {
     invariant(holdsToken(), "only its holder passes the token");
     order(new Entry.TokenPass(transcript.last() + 1, seats.viewNumber(), taker));
@@ -80,7 +87,7 @@ final class Sequencer {
     long first = nextToAnnounce(seat);
     var slots = new ArrayList<ViewMessage.Slot>();
     for (int bytes = 0; first + slots.size() <= orderedThrough && bytes < batchBytes; ) {
-      ViewMessage.Slot slot = slotOf(transcript.entry(first + slots.size()));
+      ViewMessage.Slot slot = slotOf(transcript.entry(first + slots.size()), seat);
       slots.add(slot);
       bytes += slot.weight();
     }
@@ -104,10 +111,15 @@ final class Sequencer {
   }
 
   /** A member that has no message for a reference fetches it, so a stowed one needs no more. */
-  private ViewMessage.Slot slotOf(Entry entry) {
+  private ViewMessage.Slot slotOf(Entry entry, int seat) {
     return entry instanceof Entry.Message message
-            && (message.sender() != seats.own() || transcript.isStowed(entry.position()))
+            && (hasCopy(seat, message) || transcript.isStowed(entry.position()))
         ? new ViewMessage.Reference(message.sender(), message.multicast().seq())
         : new ViewMessage.Whole(entry);
+  }
+
+  private boolean hasCopy(int seat, Entry.Message message) {
+    return message.sender() == seat
+        || (message.sender() != seats.own() && Ordering.CHOSEN.goesDirect(message.multicast()));
   }
 }

@@ -86,6 +86,26 @@ sealed interface ViewMessage extends GroupMessage {
     }
   }
 
+  /** The token of a {@link Rotation}. Positions up to {@code through} are given out. */
+  record Pass(long view, long through, int home, int askers) implements ViewMessage {
+    static final int TAG = 30;
+
+    @Override
+    public void write(Encoder out) {
+      out.number(TAG).number(view).number(through).number(home).number(askers);
+    }
+  }
+
+  /** Asks for a parked token. */
+  record Want(long view) implements ViewMessage {
+    static final int TAG = 31;
+
+    @Override
+    public void write(Encoder out) {
+      out.number(TAG).number(view);
+    }
+  }
+
   /** Asks for a member's last position, on behalf of some reads. */
   record HowFar(long view, long round) implements ViewMessage {
     static final int TAG = 8;
