@@ -42,9 +42,6 @@ public sealed interface Step extends Request {
               in.number(),
               in.number(),
               in.number());
-      case 5 -> new Propose((Ask) read(in));
-      case 6 ->
-          new Ballot(board, EditId.read(in), in.number(), in.string(), in.number(), in.flag());
       default -> throw new MalformedException("unknown step " + kind);
     };
   }
@@ -65,33 +62,6 @@ public sealed interface Step extends Request {
           .list(boards, (name, to) -> to.string(name))
           .number(deciderView)
           .bytes(opsJson);
-    }
-  }
-
-  /** Plain Skeen: has a board vote. The answer comes once it has counted all the votes. */
-  record Propose(Ask ask) implements Step {
-    @Override
-    public String board() {
-      return ask.board();
-    }
-
-    @Override
-    public void write(Encoder out) {
-      ask.write(out.number(5).string(""));
-    }
-  }
-
-  /**
-   * Plain Skeen: one board's vote, 0 for a no. The answer is the receiver's own.
-   *
-   * @param insists whether a receiver that has not voted yet must vote no
-   */
-  record Ballot(String board, EditId id, long atMillis, String voter, long vote, boolean insists)
-      implements Step {
-    @Override
-    public void write(Encoder out) {
-      id.write(out.number(6).string(board));
-      out.number(atMillis).string(voter).number(vote).flag(insists);
     }
   }
 

@@ -48,7 +48,6 @@ public final class Board implements Application {
 
   private final Edits edits;
   private final Vigil vigil;
-  private final Exchange exchange;
   private final Watchers watchers;
 
   // Replicated.
@@ -73,7 +72,6 @@ public final class Board implements Application {
     this.steps = new Steps(this, tickets, reads, shared.apps());
 
     this.edits = new Edits(this, tickets, steps, shared);
-    this.exchange = new Exchange(this, steps, shared.courier());
     this.vigil = new Vigil(this, steps, shared);
     this.watchers = new Watchers(this, history, shared.clock(), shared.counters());
   }
@@ -132,15 +130,6 @@ public final class Board implements Application {
             .distinct()
             .toList()
         : List.of();
-  }
-
-  /** Whether an edit of these boards would only queue up behind an edit that is in doubt. */
-  boolean isInDoubtAbout(List<String> boards) {
-    return vigil.isInDoubt() && (Scheme.CHOSEN != Scheme.PAIRS || vigil.doubtsAnyOf(boards));
-  }
-
-  Exchange exchange() {
-    return exchange;
   }
 
   /** Multicasts the board's first message, unless it is created or one is on its way. */
@@ -424,14 +413,12 @@ public final class Board implements Application {
     shared.counters().multiBoardOpen().add(openMultiBoardEntries() - countedOpen);
     countedOpen = openMultiBoardEntries();
     vigil.onClaimsChanged();
-    exchange.reconsider();
     reads.reconsider();
   }
 
   private void abandon(String why) {
     tickets.abandon(why);
     steps.abandon(why);
-    exchange.abandon();
     reads.reconsider();
   }
 

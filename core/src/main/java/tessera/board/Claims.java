@@ -4,10 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -197,29 +194,6 @@ final class Claims {
         forget(claim);
       }
       onTurn.accept(claim);
-    }
-    if (Scheme.CHOSEN == Scheme.PAIRS && waiting.size() > 1) {
-      overtake();
-    }
-  }
-
-  /** Applies the committed edits that share no second board with any that may come before them. */
-  private void overtake() {
-    var blocked = new HashSet<String>();
-    for (Claim claim : List.copyOf(waiting)) {
-      if (claim.isFence()) {
-        return; // A read does not say which other boards it names.
-      }
-      if (claim.isCommitted() && Collections.disjoint(blocked, claim.part().with())) {
-        waiting.remove(claim);
-        claim.applyTo(content);
-        if (claim.decider() == null) {
-          forget(claim);
-        }
-        onTurn.accept(claim);
-      } else {
-        blocked.addAll(claim.part().with());
-      }
     }
   }
 

@@ -60,8 +60,7 @@ final class Coordination {
       steps.multicast(
           new Message.Decide(edit, votes, Refusals.aborted(board.name(), "it came too late")),
           this::onDecided);
-    } else if (board.isInDoubt()
-        && board.isInDoubtAbout(others.stream().map(Request.Part::board).toList())) {
+    } else if (board.isInDoubt()) {
       finish(Refusals.inDoubt(board.name()));
     } else {
       ask(others);

@@ -38,10 +38,6 @@ final class Edits {
             floors(),
             request.parts().get(0).opsJson());
     List<Request.Part> others = request.parts().subList(1, request.parts().size());
-    if (Scheme.CHOSEN == Scheme.SKEEN && !others.isEmpty()) {
-      exchange(request, edit, answer);
-      return;
-    }
     Answer early = answerWithoutGroup(board.machine(), edit);
     if (early != null) {
       answer.accept(early);
@@ -55,24 +51,6 @@ final class Edits {
   /** Only a replica that takes edits needs the trail, so the others are spared it. */
   void noteFloor() {
     trail.onFloor(board.machine().outcomes().floorMillis());
-  }
-
-  /** No one board knows such an edit's outcome, so a resend asks them all again. */
-  private void exchange(Request.Edit request, Message.Edit edit, Consumer<Answer> answer) {
-    Machine machine = board.machine();
-    Answer early = null;
-    if (machine.polls().outcomeOf(edit.id()) == null && !machine.polls().isOpen(edit.id())) {
-      early = answerWithoutGroup(machine, edit);
-      if (early == null && machine.outcomes().willHaveExpired(edit.atMillis(), edit.floors())) {
-        early = new Answer.Invalid(Answer.Invalid.Reason.EXPIRED, "'at' is too old");
-      }
-      early = early == null && board.isInDoubt() ? Refusals.inDoubt(board.name()) : early;
-    }
-    if (early != null) {
-      answer.accept(early);
-    } else {
-      board.exchange().begin(request, edit.id(), answer);
-    }
   }
 
   private Floors floors() {

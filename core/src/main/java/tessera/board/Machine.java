@@ -16,7 +16,6 @@ final class Machine {
   private final Outcomes outcomes;
   private final Claims claims;
   private final Decisions decisions;
-  private final Polls polls;
   private final Consumer<Claim> onTurn;
   private long latestDecidedAtMillis;
 
@@ -27,7 +26,6 @@ final class Machine {
     this.onTurn = onTurn;
     this.claims = new Claims(content, this::onTurn);
     this.decisions = new Decisions(content, claims, outcomes);
-    this.polls = new Polls(content, claims, outcomes);
   }
 
   Content content() {
@@ -40,10 +38,6 @@ final class Machine {
 
   Claims claims() {
     return claims;
-  }
-
-  Polls polls() {
-    return polls;
   }
 
   Decisions decisions() {
@@ -100,9 +94,6 @@ final class Machine {
     outcomes.write(out);
     claims.write(out);
     decisions.write(out);
-    if (Scheme.CHOSEN == Scheme.SKEEN) {
-      polls.write(out);
-    }
     out.number(latestDecidedAtMillis);
   }
 
@@ -110,9 +101,6 @@ final class Machine {
     var machine = new Machine(content, Outcomes.read(in), onTurn);
     machine.claims.read(in);
     machine.decisions.read(in);
-    if (Scheme.CHOSEN == Scheme.SKEEN) {
-      machine.polls.read(in);
-    }
     machine.latestDecidedAtMillis = in.number();
     return machine;
   }
@@ -142,10 +130,6 @@ final class Machine {
   private Answer onStep(Step step, long position) {
     if (step instanceof Step.Ask ask) {
       return claims.onAsk(ask, position);
-    } else if (step instanceof Step.Propose propose) {
-      return polls.onPropose(propose, position);
-    } else if (step instanceof Step.Ballot ballot) {
-      return polls.onBallot(ballot);
     } else if (step instanceof Step.Fence fence) {
       return claims.onFence(fence.id());
     } else if (step instanceof Step.Remind remind) {
@@ -159,9 +143,7 @@ final class Machine {
   }
 
   private void onTurn(Claim claim) {
-    if (!claim.isFence() && Scheme.CHOSEN == Scheme.SKEEN) {
-      polls.onApplied(claim);
-    } else if (!claim.isFence() && claim.decider() == null) {
+    if (!claim.isFence() && claim.decider() == null) {
       decisions.onApplied(claim.part().id(), claim.seq());
     }
     onTurn.accept(claim);

@@ -22,9 +22,6 @@ record Part(EditId id, byte[] opsJson, List<String> with, long position) {
     if (message instanceof Message.Decide decide) {
       return of(decide, position);
     }
-    if (message instanceof Message.Asked asked && asked.step() instanceof Step.Propose propose) {
-      return of(propose.ask(), position);
-    }
     return message instanceof Message.Asked asked && asked.step() instanceof Step.Ask ask
         ? of(ask, position)
         : null;

@@ -33,8 +33,6 @@ final class Steps {
     } else if (step instanceof Step.Fence) {
       // The fence must come after any move whose other half a read may have shown elsewhere.
       reads.whenCurrent(answer, current -> multicast(new Message.Asked(step), current));
-    } else if (step instanceof Step.Propose propose) {
-      board.exchange().onPropose(propose, answer);
     } else if (step instanceof Step.Commit commit) {
       onCommit(commit, answer);
     } else {
@@ -85,9 +83,9 @@ final class Steps {
       Answer invalid = apps.validate(board.app(), ask.opsJson());
       return invalid != null
           ? invalid
-          : board.isInDoubtAbout(ask.boards()) ? Refusals.inDoubt(board.name()) : roomFor(true);
+          : board.isInDoubt() ? Refusals.inDoubt(board.name()) : roomFor(true);
     }
-    return roomFor(step instanceof Step.Fence || step instanceof Step.Propose);
+    return roomFor(step instanceof Step.Fence);
   }
 
   private @Nullable Answer roomFor(boolean isNewWork) {

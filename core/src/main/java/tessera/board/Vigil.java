@@ -3,8 +3,6 @@ package tessera.board;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.Collections;
-import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import tessera.api.Answer;
@@ -50,16 +48,6 @@ final class Vigil {
 
   boolean isInDoubt() {
     return isInDoubt;
-  }
-
-  /** Whether an edit that has long been waiting here, decided or not, names one of the boards. */
-  boolean doubtsAnyOf(List<String> boards) {
-    return board
-        .machine()
-        .claims()
-        .pending()
-        .takeWhile(claim -> isOlder(claim, DOUBT_TICKS))
-        .anyMatch(claim -> !Collections.disjoint(claim.part().with(), boards));
   }
 
   /** A claim may have come or gone. */
@@ -114,13 +102,6 @@ final class Vigil {
     Claim.Decider decider = claim.decider();
     boolean isOverdue = isOlder(claim, OVERDUE_TICKS);
     boolean awaitsTurn = claim.isCommitted() && claim.seq() == 0;
-    if (Scheme.CHOSEN == Scheme.SKEEN && !claim.isFence()) {
-      if (!awaitsTurn && underWay.add(claim.vote())) {
-        shared.counters().reminders().increment();
-        board.exchange().remind(claim, isOverdue, () -> underWay.remove(claim.vote()));
-      }
-      return;
-    }
     if (awaitsTurn || (decider == null && !isOverdue) || !underWay.add(claim.vote())) {
       return;
     }

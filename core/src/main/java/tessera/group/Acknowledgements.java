@@ -63,11 +63,6 @@ final class Acknowledgements {
   }
 
   boolean owes(int seat) {
-    if (Ordering.CHOSEN.rotates()) {
-      // Each sender does for its own messages what a sequencer does for all.
-      return toldSynced[seat] < Math.min(awaited[seat], synced[seats.own()])
-          || toldSafe[seat] < Math.min(awaited[seats.own()], safe);
-    }
     int sequencer = transcript.sequencer();
     boolean listens = seat == sequencer || toldSynced[seat] < awaited[seat];
     return (listens && toldSynced[seat] < synced[seats.own()])

@@ -31,9 +31,6 @@ sealed interface GroupMessage
       case ViewMessage.Progress.TAG ->
           new ViewMessage.Progress(
               in.number(), in.number(), in.number(), in.number(), in.fixed64());
-      case ViewMessage.Pass.TAG ->
-          new ViewMessage.Pass(in.number(), in.number(), in.int31(), in.int31());
-      case ViewMessage.Want.TAG -> new ViewMessage.Want(in.number());
       case ViewMessage.HowFar.TAG -> new ViewMessage.HowFar(in.number(), in.number());
       case ViewMessage.ThisFar.TAG ->
           new ViewMessage.ThisFar(in.number(), in.number(), in.number());

@@ -17,6 +17,9 @@ record Multicast(long seq, Audience audience, byte[] payload) {
     NOBODY
   }
 
+  /** Up to this size, a message fits the datagram that must bring its position anyway. */
+  private static final int SMALL_BYTES = 1024;
+
   private static final Audience[] AUDIENCES = Audience.values();
 
   static Multicast read(Decoder in) {
@@ -25,6 +28,11 @@ record Multicast(long seq, Audience audience, byte[] payload) {
 
   void write(Encoder out) {
     out.number(seq).choice(audience).bytes(payload);
+  }
+
+  /** Whether its sender takes it to every member. A small one goes with its order instead. */
+  boolean isBulky() {
+    return payload.length > SMALL_BYTES;
   }
 
   int weight() {

@@ -18,7 +18,6 @@ final class OrderedMulticast {
   private final Acknowledgements acknowledgements;
   private final Repair repair;
   private final ReadRounds reads;
-  private final @Nullable Rotation rotation;
   private long tokenPosition;
   private long noticedThrough;
 
@@ -34,13 +33,6 @@ final class OrderedMulticast {
     this.acknowledgements = new Acknowledgements(seats, transcript, site.log(), holdings.waker());
     this.repair = new Repair(seats, transcript, holdings.fetcher(), holdings.waker());
     this.reads = new ReadRounds(seats, transcript, holdings.barriers());
-    this.rotation =
-        Ordering.CHOSEN.rotates()
-            ? new Rotation(startPosition, seats, transcript, holdings.outbox())
-            : null;
-    if (rotation != null) {
-      acknowledgements.onAwaited(0, startPosition);
-    }
   }
 
   void onMessage(int seat, ViewMessage message) {
@@ -60,11 +52,6 @@ final class OrderedMulticast {
       reads.onHowFar(seat, question);
     } else if (message instanceof ViewMessage.ThisFar answer) {
       reads.onThisFar(seat, answer);
-    } else if (rotation != null && message instanceof ViewMessage.Pass pass) {
-      rotation.onPass(pass);
-      repair.onHeld(pass.home(), pass.through());
-    } else if (rotation != null) {
-      rotation.onWant(seat);
     }
   }
 
@@ -81,21 +68,13 @@ final class OrderedMulticast {
     followToken();
     sequencer.dropStaleOffers();
     long ordered = 0;
-    if (rotation != null) {
-      while (hasRoom && rotation.mayOrder() && sender.hasUnsent(seats.own())) {
-        sequencer.orderOwn(sender.take(seats.own()));
-        rotation.onOrdered();
-      }
-    } else if (hasRoom && sequencer.holdsToken()) {
+    if (hasRoom && sequencer.holdsToken()) {
       while (sender.hasUnsent(seats.own())) {
         sequencer.onOffer(seats.own(), sender.take(seats.own()));
       }
       ordered = sequencer.orderOffers();
     }
     noticeNewMessages();
-    if (rotation != null) {
-      rotation.step(sender.hasUnsent(seats.own()));
-    }
     assembler.shed();
     if (hasRoom) {
       repair.step();
@@ -111,7 +90,6 @@ final class OrderedMulticast {
       if (seats.isListening(seat)
           && (sequencer.owes(seat)
               || sender.owes(seat)
-              || (rotation != null && rotation.owes(seat))
               || acknowledgements.owes(seat)
               || reads.owes(seat))) {
         seats.peer(seat).wake();
@@ -133,9 +111,6 @@ final class OrderedMulticast {
     if (sequencer.owes(seat)) {
       return sequencer.take(seat);
     }
-    if (rotation != null && rotation.owes(seat)) {
-      return rotation.take(seat);
-    }
     return sender.owes(seat) ? sender.take(seat) : null;
   }
 
@@ -147,7 +122,7 @@ final class OrderedMulticast {
     long stable = Long.MAX_VALUE;
     for (int seat = 0; seat < seats.count(); seat++) {
       if (seat != seats.own() && seats.isPresent(seat)) {
-        if (rotation == null && sequencer.holdsToken()) {
+        if (sequencer.holdsToken()) {
           stable = Math.min(stable, acknowledgements.syncedBy(seat));
         } else if (sequencer.owes(seat)) {
           stable = Math.min(stable, sequencer.announcedTo(seat));
@@ -197,9 +172,6 @@ final class OrderedMulticast {
   private void noticeNewMessages() {
     if (transcript.firstInMemory() > noticedThrough + 1) {
       assembler.onLeap();
-      if (rotation != null) {
-        rotation.onLeap();
-      }
     }
     for (long position = Math.max(noticedThrough + 1, transcript.firstInMemory());
         position <= transcript.last();
@@ -207,9 +179,6 @@ final class OrderedMulticast {
       if (transcript.entry(position) instanceof Entry.Message message
           && message.viewNumber() == seats.viewNumber()) {
         assembler.onLogged(message);
-        if (rotation != null) {
-          rotation.onLogged(message);
-        }
         acknowledgements.onAwaited(message.sender(), position);
       }
     }

@@ -19,7 +19,7 @@ final class Outbox {
   private final MemoryBudget memory;
   private final Waker waker;
   private long bytes;
-  private long lastDirectSeq;
+  private long lastBulkySeq;
 
   Outbox(long firstSeq, MemoryBudget memory, Waker waker) {
     this.messages = new Ring<>(firstSeq);
@@ -30,8 +30,8 @@ final class Outbox {
   long add(Multicast.Audience audience, byte[] payload) {
     var message = new Multicast(messages.last() + 1, audience, payload);
     messages.add(message);
-    if (Ordering.CHOSEN.goesDirect(message)) {
-      lastDirectSeq = message.seq();
+    if (message.isBulky()) {
+      lastBulkySeq = message.seq();
     }
     account(message.weight());
     waker.nudge();
@@ -61,9 +61,8 @@ final class Outbox {
     return messages.last();
   }
 
-  /** Whether any message after that one goes straight to all the members. */
-  boolean hasDirectAfter(long seq) {
-    return lastDirectSeq > seq && lastDirectSeq >= firstSeq();
+  boolean hasBulkyAfter(long seq) {
+    return lastBulkySeq > seq && lastBulkySeq >= firstSeq();
   }
 
   @Nullable Multicast find(long seq) {

@@ -8,6 +8,9 @@ import java.util.ArrayList;
  * Multicasts a member's own messages to its view. It keeps a cursor for each member, not a queue: a
  * member so slow that a message is delivered before its turn fetches that one from a log.
  *
+ * <p>A bulky message goes straight to every member, which spares the sequencer's link. A small one
+ * goes to the sequencer alone, which sends it on with its position: no member could log it sooner.
+ *
  * <p>Exactly once, without a table of duplicates: each copy for the sequencer names one turn with
  * the token, and is ordered in that turn or never. A sender that logs the start of a new turn sees
  * in its own log which messages the earlier turns took, and offers the rest again.
@@ -38,9 +41,8 @@ final class Sender {
 
   /** The sequencer's own messages travel with their order instead. */
   boolean owes(int seat) {
-    return !Ordering.CHOSEN.rotates()
-        && sequencer != seats.own()
-        && (seat == sequencer ? hasUnsent(seat) : outbox.hasDirectAfter(sentSeq[seat]));
+    return sequencer != seats.own()
+        && (seat == sequencer ? hasUnsent(seat) : outbox.hasBulkyAfter(sentSeq[seat]));
   }
 
   boolean hasUnsent(int seat) {
@@ -53,7 +55,7 @@ final class Sender {
     long seq = Math.max(sentSeq[seat], outbox.firstSeq() - 1);
     for (int bytes = 0; seq < outbox.lastSeq() && bytes < batchBytes; ) {
       Multicast message = requireNonNull(outbox.find(++seq));
-      if (seat == sequencer || seat == seats.own() || Ordering.CHOSEN.goesDirect(message)) {
+      if (seat == sequencer || message.isBulky()) {
         run.add(message);
         bytes += message.weight();
       }

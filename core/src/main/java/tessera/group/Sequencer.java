@@ -7,7 +7,7 @@ import java.util.ArrayList;
 
 /**
  * Gives messages their positions while this member holds the token, and announces the order a run
- * at a time (Isis's ABCAST).
+ * at a time (Isis's ABCAST). Its own messages, and others' small ones, go along with it.
  */
 final class Sequencer {
   private record Offer(int sender, ViewMessage.Data data) {}
@@ -62,13 +62,6 @@ final class Sequencer {
     return load;
   }
 
-  /** For the holder of a {@link Rotation}'s token. */
-  void orderOwn(ViewMessage.Data data) {
-    for (Multicast message : data.messages()) {
-      order(new Entry.Message(transcript.last() + 1, seats.viewNumber(), seats.own(), message));
-    }
-  }
-
   void passToken(int taker) {
     invariant(holdsToken(), "only its holder passes the token");
     order(new Entry.TokenPass(transcript.last() + 1, seats.viewNumber(), taker));
@@ -120,6 +113,6 @@ final class Sequencer {
 
   private boolean hasCopy(int seat, Entry.Message message) {
     return message.sender() == seat
-        || (message.sender() != seats.own() && Ordering.CHOSEN.goesDirect(message.multicast()));
+        || (message.sender() != seats.own() && message.multicast().isBulky());
   }
 }

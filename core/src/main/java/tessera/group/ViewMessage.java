@@ -44,7 +44,7 @@ sealed interface ViewMessage extends GroupMessage {
     }
   }
 
-  /** A message that its own sender has multicast. */
+  /** A message that the receiver has from its sender, or has sent itself. */
   record Reference(int sender, long seq) implements Slot {
     @Override
     public int weight() {
@@ -57,7 +57,7 @@ sealed interface ViewMessage extends GroupMessage {
     }
   }
 
-  /** An entry of the sequencer's own. */
+  /** An entry of the sequencer's own, or a small message that it sends on. */
   record Whole(Entry entry) implements Slot {
     @Override
     public int weight() {
@@ -83,26 +83,6 @@ sealed interface ViewMessage extends GroupMessage {
     @Override
     public void write(Encoder out) {
       out.number(TAG).number(view).number(synced).number(safe).number(delivered).fixed64(digest);
-    }
-  }
-
-  /** The token of a {@link Rotation}. Positions up to {@code through} are given out. */
-  record Pass(long view, long through, int home, int askers) implements ViewMessage {
-    static final int TAG = 30;
-
-    @Override
-    public void write(Encoder out) {
-      out.number(TAG).number(view).number(through).number(home).number(askers);
-    }
-  }
-
-  /** Asks for a parked token. */
-  record Want(long view) implements ViewMessage {
-    static final int TAG = 31;
-
-    @Override
-    public void write(Encoder out) {
-      out.number(TAG).number(view);
     }
   }
 

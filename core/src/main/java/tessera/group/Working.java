@@ -144,7 +144,7 @@ final class Working implements Phase {
         return successor == null ? next.coordinate(invited) : next.reconfigure(invited, successor);
       }
     }
-    isRoutine = (Ordering.CHOSEN.rotates() || token.step()) && peers.self().hasRoom();
+    isRoutine = token.step() && peers.self().hasRoom();
     return this;
   }
 
@@ -155,9 +155,6 @@ final class Working implements Phase {
       return Standing.Mood.SEEKING;
     }
     int present = seats.where(seats::isPresent);
-    if (Ordering.CHOSEN.rotates() && Integer.bitCount(present) < seats.count()) {
-      return Standing.Mood.SEEKING; // Any member may have taken the token with it.
-    }
     boolean hasMajority =
         holdings.transcript().isSafe(start.position())
             ? seats.isMajority(present)

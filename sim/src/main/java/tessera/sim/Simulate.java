@@ -56,12 +56,6 @@ public final class Simulate implements Callable<Integer> {
       description = "With --seed: print all that happens, and the servers' logs.")
   private boolean trace;
 
-  @Option(
-      names = "--compare",
-      paramLabel = "WHAT",
-      description = "Measures the chosen rival instead: ordering, moves or partition.")
-  private @Nullable String compare;
-
   @Option(names = "--all-counters", description = "Report every counter, not only the rare paths.")
   private boolean allCounters;
 
@@ -82,10 +76,6 @@ public final class Simulate implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException, ExecutionException {
-    if (compare != null) {
-      Rivals.compare(compare);
-      return 0;
-    }
     long startNanos = System.nanoTime();
     var campaign = new Campaign(maxFailures, failed -> System.out.println(failed.report() + "\n"));
     if (seed == null) {

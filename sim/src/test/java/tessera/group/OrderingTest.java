@@ -22,15 +22,48 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tessera.api.Answer;
 import tessera.base.ServerId;
+import tessera.sim.fleet.Ops;
 import tessera.sim.fleet.Submission;
 
 /** Multicast by any member, and the token, within one view. */
 final class OrderingTest extends Story {
+  private static final int BULKY_BYTES = 4_000;
+
   @Test
-  void aMessageWhoseSenderDiedHalfWayIsFetchedFromTheSequencer() {
+  void aSmallMessageNeedsNoWayButThroughTheSequencer() {
     begin(FIVE);
     Stream.of(F, G, H).forEach(member -> network.cut(E, member));
+    long fetched = count(TAIL_ENTRIES_FETCHED);
+
     var edit = attemptVia(E);
+    fleet.runFor(ofMillis(10));
+
+    assertThat(edit.isConfirmed()).isTrue();
+    assertThat(board.on(H).appliedEdits()).containsExactly(edit.id());
+    assertThat(count(TAIL_ENTRIES_FETCHED)).isEqualTo(fetched);
+    recover();
+  }
+
+  @Test
+  void smallAndBulkyMessagesKeepTheirOrderAndTheSequencerSendsOnOnlyTheSmall() {
+    begin(FIVE);
+    long sentBytes = fleet.server(D).metric("sent_bytes_total");
+    long fetched = count(TAIL_ENTRIES_FETCHED);
+
+    var edits = List.of(attemptVia(E), attemptBulkyVia(E), attemptVia(E));
+    fleet.runUntil(() -> board.on(H).seq() == 3);
+
+    assertThat(board.on(H).appliedEdits()).isEqualTo(edits.stream().map(Submission::id).toList());
+    assertThat(fleet.server(D).metric("sent_bytes_total") - sentBytes).isLessThan(BULKY_BYTES);
+    assertThat(count(TAIL_ENTRIES_FETCHED)).isEqualTo(fetched);
+    recover();
+  }
+
+  @Test
+  void aBulkyMessageWhoseSenderDiedHalfWayIsFetchedFromTheSequencer() {
+    begin(FIVE);
+    Stream.of(F, G, H).forEach(member -> network.cut(E, member));
+    var edit = attemptBulkyVia(E);
     fleet.runFor(ofMillis(10));
     assertThat(board.seq()).isZero();
 
@@ -47,7 +80,7 @@ final class OrderingTest extends Story {
   void aMessageThatAllButTheSequencerGotIsNotDeliveredAndMayBeResent() {
     begin(THREE);
     network.cut(E, D);
-    var edit = attemptVia(E);
+    var edit = attemptBulkyVia(E);
     fleet.runUntil(() -> fleet.server(F).metric("group_unstable_bytes") > 0);
     fleet.crash(E);
     var other = confirmVia(F);
@@ -240,6 +273,14 @@ final class OrderingTest extends Story {
     recover();
 
     assertThat(count(F, REPLICAS_DIVERGED)).isOne();
+  }
+
+  private Submission attemptBulkyVia(ServerId server) {
+    return fleet
+        .planner("omar")
+        .via(server)
+        .withAttempts(1)
+        .submit(board, Ops.book("bulky", "B1", 0, 1), Ops.annotate("bulky", BULKY_BYTES));
   }
 
   /** D is back in the view, and will be given the token as soon as it is steady. */

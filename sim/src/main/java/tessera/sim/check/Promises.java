@@ -23,7 +23,7 @@ public final class Promises {
         new MinorityRefuses(witness, nanos, errors::mayBeStale),
         new ExactlyOnce(witness),
         new AllOrNone(witness),
-        Boolean.getBoolean("tessera.allowCycles") ? new Observer() {} : new NoCycle(witness),
+        new NoCycle(witness),
         new RealTimeOrder(),
         new WholeMoves(witness),
         new TrueHolds(witness),
