@@ -13,6 +13,7 @@ Figures are of the code as it was when they were taken.
 **Groups and their log**
 
 - [views-in-the-order](views-in-the-order.md): views as entries, and where the code left the first design.
+- [ordering](ordering.md): multicast, forwarding or a rotating token, and why size decides.
 - [view-change-model](view-change-model.md): what a search of the view change with Spin taught.
 - [roster-model](roster-model.md): a minority of which roster, and other answers from Spin.
 - [sick-groups](sick-groups.md): taking memory back from groups that deliver nothing.
@@ -35,6 +36,7 @@ Figures are of the code as it was when they were taken.
 - [multi-board](multi-board.md): who drives an edit on several boards, and who remembers what.
 - [multi-board-model](multi-board-model.md): three things that its model says the code must get right.
 - [multi-board-review](multi-board-review.md): five faults that only reading the code found.
+- [multi-board-rivals](multi-board-rivals.md): plain Skeen is faster, until a partition; what one order costs.
 
 **The fleet and its servers**
 
