@@ -56,7 +56,12 @@ public sealed interface Command extends Request {
 
   /** Between servers: carry out a confirmed rescue on your own replicas. */
   record Rescue(List<Rescue.Order> orders) implements Command {
-    /** Accepts the loss of all but the survivors, or without any, vouches. */
-    public record Order(int group, List<ServerId> survivors) {}
+    /**
+     * Accepts the loss of all but the survivors, or without any, vouches.
+     *
+     * @param epoch of the roster that was found stalled. An order that comes late must not befall a
+     *     later one
+     */
+    public record Order(int group, long epoch, List<ServerId> survivors) {}
   }
 }

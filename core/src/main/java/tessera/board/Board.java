@@ -36,7 +36,7 @@ import tessera.guard.AppFailure;
  */
 public final class Board implements Application {
   private static final Logger LOG = LoggerFactory.getLogger(Board.class);
-  private static final int SNAPSHOT_FORMAT = 2;
+  private static final int SNAPSHOT_FORMAT = 3;
 
   private final Group group;
   private final Shared shared;

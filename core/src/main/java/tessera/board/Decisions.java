@@ -23,10 +23,25 @@ final class Decisions {
   private final Outcomes outcomes;
   private final TreeMap<EditId, Commitment> open = new TreeMap<>();
 
+  /**
+   * A deleted board of this name may have decided any edit dated before this. It binds only what is
+   * decided here: one clock that was days ahead would else have this board expire every edit.
+   */
+  private long inheritedFloorMillis;
+
   Decisions(Content content, Claims claims, Outcomes outcomes) {
     this.content = content;
     this.claims = claims;
     this.outcomes = outcomes;
+  }
+
+  void inherit(long floorMillis) {
+    inheritedFloorMillis = floorMillis;
+  }
+
+  boolean willHaveExpired(Message.Edit edit) {
+    return edit.atMillis() < inheritedFloorMillis
+        || outcomes.willHaveExpired(edit.atMillis(), edit.floors());
   }
 
   /** The edit's record, if it is committed and some board's {@code seq} is still missing. */
@@ -51,6 +66,9 @@ final class Decisions {
   /** Decides an edit that has no outcome yet. */
   Answer decide(Message.Decide decide, long position) {
     Message.Edit edit = decide.own();
+    if (edit.atMillis() < inheritedFloorMillis) {
+      return Outcomes.expired();
+    }
     Answer own =
         open.size() < Claims.MAX_OPEN
             ? claims.claim(Part.of(decide, position), null)
@@ -91,11 +109,12 @@ final class Decisions {
   }
 
   void write(Encoder out) {
-    out.list(open.values(), Commitment::write);
+    out.list(open.values(), Commitment::write).number(inheritedFloorMillis);
   }
 
   void read(Decoder in) {
     in.list(Commitment::read).forEach(commitment -> open.put(commitment.id(), commitment));
+    inheritedFloorMillis = in.number();
   }
 
   private Answer commit(Message.Decide decide, long ownVote) {
@@ -112,7 +131,8 @@ final class Decisions {
   /** The voter is about to let go, so no attempt that carries its vote may ever commit. */
   private void abortUnlessDecided(Step.Remind remind) {
     if (remind.seq() == 0
-        && outcomes.recall(remind.id(), remind.atMillis(), content.name()) == null) {
+        && outcomes.recall(remind.id(), remind.atMillis(), content.name()) == null
+        && remind.atMillis() >= inheritedFloorMillis) {
       Answer aborted =
           Refusals.aborted(
               content.name(), "the server that was deciding it failed or was too slow");

@@ -21,7 +21,7 @@ final class FloorClock {
     this.clock = clock;
   }
 
-  /** Zero, which raises nothing, unless a majority's clocks are known. */
+  /** Zero, which raises nothing, unless a majority's clocks are known, and two at least. */
   long floorMillis(Roster roster) {
     long[] ascending = new long[roster.size()];
     int known = 0;
@@ -31,7 +31,8 @@ final class FloorClock {
         ascending[known++] = millis.getAsLong();
       }
     }
-    if (known < roster.majority()) {
+    // After an accepted loss, one server may be a whole roster.
+    if (known < Math.max(2, roster.majority())) {
       return 0;
     }
     Arrays.sort(ascending, 0, known);

@@ -46,7 +46,7 @@ final class Machine {
 
   void inherit(Legacy legacy) {
     claims.startAt(legacy.clock());
-    outcomes.raiseFloors(new Floors(legacy.floorMillis(), 0, 0));
+    decisions.inherit(legacy.floorMillis());
     latestDecidedAtMillis = legacy.floorMillis() - 1;
   }
 

@@ -60,11 +60,13 @@ final class Outcomes {
         return outcome != null ? outcome.toAnswer(board) : settled(id);
       }
     }
-    return atMillis < floorMillis
-        ? new Answer.Invalid(
-            Answer.Invalid.Reason.EXPIRED,
-            "'at' is older than what the board remembers; its history tells what became of the edit")
-        : null;
+    return atMillis < floorMillis ? expired() : null;
+  }
+
+  static Answer expired() {
+    return new Answer.Invalid(
+        Answer.Invalid.Reason.EXPIRED,
+        "'at' is older than what the board remembers; its history tells what became of the edit");
   }
 
   static Answer settled(EditId id) {

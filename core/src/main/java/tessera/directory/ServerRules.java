@@ -67,6 +67,10 @@ record ServerRules(Directory directory, Loads loads) {
     List<ServerId> others = census.available().stream().filter(id -> !id.equals(leaver)).toList();
     for (BoardEntry board : directory.boards()) {
       if (!board.involved().contains(leaver)) {
+        // It may be growing or being moved off another server, and so count on this one.
+        if (board.replicas() >= loads.activeServers()) {
+          return tooFewFor(board, leaver);
+        }
         continue;
       }
       Optional<Rejection> stalled = census.objectionToChanging(board);
@@ -84,16 +88,20 @@ record ServerRules(Directory directory, Loads loads) {
               .limit(board.replicas())
               .count();
       if (staying + free < board.replicas()) {
-        return Objection.UNPLACEABLE.because(
-            Census.nameOf(board)
-                + " needs "
-                + board.replicas()
-                + " servers, and none is free to take the place of "
-                + leaver
-                + ": start another first, or resize it");
+        return tooFewFor(board, leaver);
       }
     }
     return Optional.empty();
+  }
+
+  private static Optional<Rejection> tooFewFor(BoardEntry board, ServerId leaver) {
+    return Objection.UNPLACEABLE.because(
+        Census.nameOf(board)
+            + " needs "
+            + board.replicas()
+            + " servers, and none is free to take the place of "
+            + leaver
+            + ": start another first, or resize it");
   }
 
   private boolean forgetOneRemoved() {

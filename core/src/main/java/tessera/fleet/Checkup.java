@@ -51,12 +51,14 @@ public final class Checkup {
     return new Report.Findings(List.of(vitals), replicas);
   }
 
-  /** A replica that has gone back to work since the survey is left alone. */
+  /**
+   * A replica that has gone back to work since the survey, or on to another roster, is left alone.
+   */
   Report rescue(Command.Rescue rescue) {
     int rescued = 0;
     for (Command.Rescue.Order order : rescue.orders()) {
       Board board = boards.get(new GroupId(order.group()));
-      if (board != null && !isWorking(board)) {
+      if (board != null && !isWorking(board) && board.group().roster().epoch() <= order.epoch()) {
         rescued++;
         if (order.survivors().isEmpty()) {
           board.group().vouch();

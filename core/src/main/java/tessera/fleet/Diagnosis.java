@@ -22,7 +22,13 @@ final class Diagnosis {
    * @param roster the latest that anyone knows of
    * @param replicas those that answered, and are not at work
    */
-  record Stall(BoardEntry board, List<ServerId> roster, List<Report.Replica> replicas) {}
+  record Stall(BoardEntry board, List<ServerId> roster, List<Report.Replica> replicas) {
+    long epoch() {
+      return replicas.stream()
+          .mapToLong(Report.Replica::epoch)
+          .reduce(board.roster().epoch(), Math::max);
+    }
+  }
 
   private final Directory directory;
   private final Map<ServerId, Report.Vitals> vitals = new HashMap<>();

@@ -98,7 +98,7 @@ final class Rescues {
     boards.add(stall.board().name());
     orders
         .computeIfAbsent(server, unused -> new ArrayList<>())
-        .add(new Order(stall.board().group().number(), survivors));
+        .add(new Order(stall.board().group().number(), stall.epoch(), survivors));
   }
 
   private void conclude(String board, List<ServerId> servers, boolean isConfirmed, String warning) {

@@ -91,7 +91,6 @@ public final class Tenants implements Host, Mirror.Listener {
         // A group that was given up never took an edit. If the mirror says otherwise, it is wrong.
         if (replica == null || replica.seq() == 0 || directory.wasDeleted(id)) {
           groups.dissolve(id);
-          boards.close(id);
         }
       } else if (replica != null) {
         steward.onReplicaChanged(replica);

@@ -96,6 +96,7 @@ final class Coordinating implements Phase {
   @Override
   public Phase step(Next next) {
     if (peers.roster().epoch() != roster.epoch()) {
+      counters.coordinatorsOutdated.increment();
       return next.seek(); // The reports are being judged by a roster that is no more.
     }
     if (cut == null) {
@@ -182,6 +183,10 @@ final class Coordinating implements Phase {
   }
 
   private Entry.ViewStart logView(View view, Reports.Cut decided) {
+    if (view.configuration().next() != null) {
+      boolean isNew = !view.roster().equals(transcript.logged().view().roster());
+      (isNew ? counters.rostersProposed : counters.rostersCarriedOn).increment();
+    }
     var start = Entry.ViewStart.after(transcript.logged().end(), view);
     transcript.append(start);
 

@@ -16,7 +16,14 @@ final class GroupCounters {
   final Counter entriesFetched;
   final Counter entriesStowed;
   final Counter tokensPassed;
+  final Counter rostersProposed;
+  final Counter rostersCarriedOn;
+  final Counter coordinatorsOutdated;
   final Counter retired;
+  final Counter revived;
+  final Counter tombstonesShown;
+  final Counter dissolved;
+  final Counter vouched;
   final Counter auditsCalled;
   final Counter diverged;
   final Counter rebuilt;
@@ -42,6 +49,18 @@ final class GroupCounters {
     tokensPassed =
         metrics.counter("tokens_passed_total", "Ordering tokens handed on within a view.");
     retired = metrics.counter("replicas_retired_total", "Replicas erased on leaving a roster.");
+    rostersProposed = metrics.counter("rosters_proposed_total", "Views begun with a new roster.");
+    rostersCarriedOn =
+        metrics.counter(
+            "rosters_carried_on_total", "Half-installed rosters that a later view took up.");
+    coordinatorsOutdated =
+        metrics.counter(
+            "coordinators_outdated_total", "View changes given up on news of a later roster.");
+    revived = metrics.counter("replicas_revived_total", "Replicas opened over a tombstone.");
+    tombstonesShown =
+        metrics.counter("tombstones_shown_total", "Peers that a tombstone told of a later roster.");
+    dissolved = metrics.counter("replicas_dissolved_total", "Replicas erased with their group.");
+    vouched = metrics.counter("disks_vouched_for_total", "Replicas that an operator vouched for.");
     auditsCalled =
         metrics.counter(
             "audits_called_total",

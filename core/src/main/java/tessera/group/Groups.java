@@ -96,7 +96,10 @@ public final class Groups {
 
   /** Erases all that this server has of a group that is no more. */
   public void dissolve(GroupId id) {
-    erase(id);
+    if (replicas.containsKey(id.number())) {
+      erase(id);
+      site.counters().dissolved.increment();
+    }
     tombstones.remove(id);
   }
 
@@ -132,6 +135,7 @@ public final class Groups {
       Configuration known = told.given(tombstones.of(id, told.installed()).roster());
       if (known.includes(site.self().server()) && requireNonNull(host).admits(id)) {
         replica = open(id, known.installed());
+        site.counters().revived.add(tombstones.find(id).isPresent() ? 1 : 0);
       }
     }
     return Optional.ofNullable(replica);
@@ -147,6 +151,7 @@ public final class Groups {
     Replica replica = replicas.remove(id.number());
     if (replica != null) {
       replica.dissolve();
+      requireNonNull(host).onRetired(id);
     }
   }
 
@@ -177,7 +182,6 @@ public final class Groups {
       tombstones.put(id, tombstone);
       erase(id);
       site.counters().retired.increment();
-      requireNonNull(host).onRetired(id);
     }
   }
 
@@ -232,6 +236,7 @@ public final class Groups {
       Optional<Replica> opened = findOrOpen(id, standing.configuration());
       if (opened.isEmpty()
           && tombstones.of(id, standing.roster()).roster().epoch() > standing.roster().epoch()) {
+        site.counters().tombstonesShown.increment();
         lodging.sendNotice(sender, id);
       }
       return opened.orElse(null);

@@ -12,8 +12,8 @@ public interface Host {
   Application open(Group group);
 
   /**
-   * The group has gone on without this server, and its replica is erased. Its open tickets are
-   * void. The server may be added again, and is then given a new replica.
+   * The group has gone on without this server, or is dissolved, and its replica is erased. Its open
+   * tickets are void. The server may be added again, and is then given a new replica.
    */
   void onRetired(GroupId id);
 }

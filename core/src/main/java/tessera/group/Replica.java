@@ -289,6 +289,7 @@ final class Replica implements Group {
   @Override
   public void vouch() {
     credentials.vouch();
+    site.counters().vouched.increment();
     waker.wake();
   }
 

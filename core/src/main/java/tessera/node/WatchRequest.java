@@ -81,7 +81,7 @@ final class WatchRequest implements Service.Watch {
                   + "; ask one of "
                   + route.roster().servers()));
     } else if (replica != null) {
-      draw(replica.watch(after, this::onLocalEvent));
+      draw(replica.watch(after, event -> onLocalEvent(route.board(), event)));
       answer(new Answer.Watching());
       mindCatchingUp(route.board(), replica, deadlines);
     } else if (deadlines.nanos() + POLL_NANOS < deadlineNanos) {
@@ -121,9 +121,12 @@ final class WatchRequest implements Service.Watch {
   }
 
   /** Once the replica says that it is stalled, it will also say when that ends. */
-  private void onLocalEvent(Event event) {
-    cancelled |= event instanceof Event.Ended;
-    if (toldCatchingUp && event instanceof Event.Stalled) {
+  private void onLocalEvent(String name, Event event) {
+    if (event instanceof Event.Ended) {
+      cancelled = true;
+      events.accept(
+          new Event.Ended(name)); // A replica that is erased while still empty has no name.
+    } else if (toldCatchingUp && event instanceof Event.Stalled) {
       toldCatchingUp = false;
     } else {
       events.accept(event);

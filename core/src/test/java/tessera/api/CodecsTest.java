@@ -68,7 +68,7 @@ class CodecsTest {
             new Command.Vouch(S1, "north", true),
             new Command.AcceptLoss(SOME, Command.ALL_BOARDS, true),
             new Command.Survey(SOME, Command.Survey.TROUBLED, 750),
-            new Command.Rescue(List.of(new Command.Rescue.Order(4, SOME))),
+            new Command.Rescue(List.of(new Command.Rescue.Order(4, 2, SOME))),
             new Request.ReadCut(List.of("north", "south")),
             new Step.Ask("south", ID, 1_799, List.of("north", "south"), 4, JSON),
             new Step.Fence("south", ID),
