@@ -142,4 +142,22 @@ class DeletionTest extends FleetStory {
             Answer.Invalid.class,
             invalid -> assertThat(invalid.reason()).isEqualTo(Answer.Invalid.Reason.NO_SUCH_BOARD));
   }
+
+  @Test
+  void aBoardThatTakesOverANameTakesEditsThoughItsForebearDecidedOneFromAFastClock() {
+    begin(7, 6);
+    var east = fleet.createBoard("east", D, E, F);
+    var west = fleet.createBoard("west", D, E, F);
+    fleet.server(A).setClock(30_000);
+    Submission move = fleet.planner("omar").via(A).submit(east.part(), west.part());
+    fleet.runUntil(move::isConfirmed);
+    fleet.runUntil(fleet.requestDeletion(east, B)::isFinal);
+
+    confirm(fleet.createBoard("east", D, E, F), D);
+
+    move.resendVia(D);
+    fleet.settle();
+    assertThat(move.lastAnswer()).isInstanceOf(Answer.Invalid.class);
+    assertThat(west.appliedEdits()).containsOnlyOnce(move.id());
+  }
 }

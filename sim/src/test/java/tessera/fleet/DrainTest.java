@@ -182,4 +182,15 @@ class DrainTest extends FleetStory {
     return new Request.CreateBoard(
         "b0", "berth-plan", replicas, "", List.of(), Ops.INIT.getBytes(UTF_8));
   }
+
+  @Test
+  void aServerThatABoardIsAboutToNeedIsNotDrained() {
+    begin(9, 5);
+    fleet.createBoard("north", A, B, C, D);
+    order(new Command.Drain(D), A);
+
+    assertTurnedDown(
+        new Command.Drain(E), A, Answer.Invalid.Reason.NOT_POSSIBLE, "needs 4 servers");
+    fleet.settle();
+  }
 }

@@ -22,11 +22,26 @@ final class ConfirmedEditsAreDurable implements Observer {
 
   private final Map<ServerId, BitSet> synced = new HashMap<>();
   private final Map<GroupId, Roster> rosters = new HashMap<>();
+
+  /**
+   * The survivors of a decree that no view has taken up yet. They may deliver what only they hold.
+   */
+  private final Map<GroupId, List<ServerId>> decreed = new HashMap<>();
+
   private final Map<GroupId, Long> furthestSeq = new HashMap<>();
 
   @Override
   public void onView(Copy copy, long position, View view) {
+    Roster before = rosters.getOrDefault(copy.group(), view.roster());
     rosters.merge(copy.group(), view.roster(), (a, b) -> a.epoch() >= b.epoch() ? a : b);
+    if (view.configuration().installed().isDecreed() && view.roster().epoch() > before.epoch()) {
+      decreed.remove(copy.group());
+    }
+  }
+
+  @Override
+  public void onDecreed(Copy copy, List<ServerId> survivors) {
+    decreed.put(copy.group(), survivors);
   }
 
   @Override
@@ -40,7 +55,9 @@ final class ConfirmedEditsAreDurable implements Observer {
       return;
     }
     furthestSeq.put(copy.group(), seq);
-    List<ServerId> roster = rosters.getOrDefault(copy.group(), copy.roster()).servers();
+    List<ServerId> roster =
+        decreed.getOrDefault(
+            copy.group(), rosters.getOrDefault(copy.group(), copy.roster()).servers());
     List<ServerId> holders =
         roster.stream().filter(server -> syncedOn(server).get(edit.number())).toList();
     require(

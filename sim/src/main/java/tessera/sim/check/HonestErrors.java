@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 import static tessera.sim.check.Violation.require;
 
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -36,6 +37,13 @@ public final class HonestErrors implements Observer {
 
   private final Map<Object, Set<String>> announcedWhenAsked = new HashMap<>();
   private final Map<String, Long> settledByClient = new HashMap<>();
+
+  /** The latest {@code at} of the multi-board edits that a board was to decide. */
+  private final Map<String, Long> latestDecidedAt = new HashMap<>();
+
+  /** A board cannot tell an edit up to this {@code at} from one that its forebear decided. */
+  private final Map<String, Long> inheritedFloors = new HashMap<>();
+
   private long slowestClockMillis;
   private long fastestClockMillis;
 
@@ -51,6 +59,14 @@ public final class HonestErrors implements Observer {
   }
 
   @Override
+  public void onNameReused(String board) {
+    doomed.remove(board);
+    announced.remove(board);
+    announcedWhenAsked.values().forEach(boards -> boards.remove(board));
+    inheritedFloors.put(board, latestDecidedAt.getOrDefault(board, 0L));
+  }
+
+  @Override
   public void onSent(Call call) {
     if (call.request() instanceof Command.Delete delete) {
       doomed.add(delete.board());
@@ -58,6 +74,9 @@ public final class HonestErrors implements Observer {
     announcedWhenAsked.put(call.id(), new HashSet<>(announced));
     if (call.request() instanceof Request.Edit edit) {
       settledByClient.merge(edit.client(), edit.settled(), Math::max);
+      if (edit.parts().size() > 1) {
+        latestDecidedAt.merge(Collections.min(Witness.boardsOf(edit)), edit.atMillis(), Math::max);
+      }
     } else if (call.request() instanceof Request.CreateBoard create) {
       settingsAsked
           .computeIfAbsent(create.board(), unused -> new HashSet<>())
@@ -95,11 +114,7 @@ public final class HonestErrors implements Observer {
             case NOT_A_REPLICA ->
                 watcher.local()
                     && (!boards.contains(watcher.board())
-                        || !witness
-                            .roster(watcher.board())
-                            .orElseThrow()
-                            .servers()
-                            .contains(watcher.server()));
+                        || witness.hasEverLacked(watcher.board(), watcher.server()));
             default -> false;
           };
       require(deserved, PROMISE, "%s got %s", watcher, invalid);
@@ -122,7 +137,10 @@ public final class HonestErrors implements Observer {
   }
 
   private boolean mayHaveExpired(Request.Edit edit) {
-    return edit.atMillis() + REMEMBERED_MILLIS <= millisAt(nanos.getAsLong()) + fastestClockMillis;
+    return edit.atMillis() + REMEMBERED_MILLIS <= millisAt(nanos.getAsLong()) + fastestClockMillis
+        || (edit.parts().size() > 1
+            && edit.atMillis()
+                <= inheritedFloors.getOrDefault(Collections.min(Witness.boardsOf(edit)), 0L));
   }
 
   private boolean isDeserved(Call call, Answer.Invalid.Reason reason, Set<String> boards) {

@@ -20,6 +20,8 @@ import tessera.group.View;
 final class MajorityViews implements Observer {
   private static final String PROMISE = "promise 5, only a majority of the roster makes a view";
 
+  private static final int LEAST_ROSTER = 3;
+
   private final Map<GroupId, TreeMap<Long, Roster>> chains = new HashMap<>();
   private final Map<GroupId, TreeMap<Long, Long>> numberByPosition = new HashMap<>();
   private final Map<GroupId, TreeMap<Long, Long>> epochByPosition = new HashMap<>();
@@ -44,6 +46,12 @@ final class MajorityViews implements Observer {
             && isMajority(servers, former)
             && isMajority(servers, view.roster()),
         PROMISE,
+        "%s delivered %s",
+        copy,
+        view);
+    require(
+        view.roster().size() >= Math.min(LEAST_ROSTER, former.size()),
+        "only a decree leaves a board with fewer than three copies",
         "%s delivered %s",
         copy,
         view);
@@ -97,7 +105,7 @@ final class MajorityViews implements Observer {
         .count();
   }
 
-  private static boolean isMajority(Set<ServerId> servers, Roster roster) {
+  static boolean isMajority(Set<ServerId> servers, Roster roster) {
     return 2 * roster.servers().stream().filter(servers::contains).count() > roster.size();
   }
 }

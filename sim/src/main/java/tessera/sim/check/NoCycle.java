@@ -36,7 +36,7 @@ final class NoCycle implements Observer {
 
   @Override
   public void onApplied(Copy copy, String board, long seq, Tag edit) {
-    if (!witness.isBoard(board)
+    if (!witness.isCurrent(copy, board)
         || witness.edit(edit).parts().size() == 1
         || order(board).put(seq, edit) != null) {
       return;
@@ -52,6 +52,11 @@ final class NoCycle implements Observer {
           before.getValue());
       successors.computeIfAbsent(before.getValue(), unused -> new ArrayList<>()).add(edit);
     }
+  }
+
+  @Override
+  public void onNameReused(String board) {
+    orders.remove(board);
   }
 
   @Override

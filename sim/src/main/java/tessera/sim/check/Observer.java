@@ -6,6 +6,7 @@ import tessera.api.Event;
 import tessera.app.StateHash;
 import tessera.base.ServerId;
 import tessera.group.Group;
+import tessera.group.Roster;
 import tessera.group.View;
 
 /** Is told of what happens in a simulation, as it happens. */
@@ -76,6 +77,29 @@ public interface Observer {
   /** Where the replica stands once faults have stopped and the fleet is quiet. */
   default void onAtRest(Copy copy, long seq) {}
 
+  // What becomes of rosters and boards.
+
+  /** The replica is told that this roster should come next. */
+  default void onIntended(Copy copy, Roster next) {}
+
+  /** The replica takes an operator's word that only these servers are left. */
+  default void onDecreed(Copy copy, List<ServerId> survivors) {}
+
+  /** The replica has ended a turn taking this roster for installed. */
+  default void onBelieves(Copy copy, Roster installed) {}
+
+  /** The replica's disk, or its tombstone, says that every roster below this epoch is over. */
+  default void onRemembers(Copy copy, long epoch) {}
+
+  /** The replica has erased itself, believing this roster, which leaves it out, to be installed. */
+  default void onRetired(Copy copy, Roster installed) {}
+
+  /** The operator has been told that the board is gone. */
+  default void onDeleted(String board) {}
+
+  /** From now on the name of a deleted board stands for a new one. */
+  default void onNameReused(String board) {}
+
   // What happens to servers.
 
   default void onStarted(ServerId server, int life) {}
@@ -87,6 +111,9 @@ public interface Observer {
   default void onResumed(ServerId server) {}
 
   default void onTurnEnded(ServerId server) {}
+
+  /** The disk may have lost what it had synced. */
+  default void onDiskSpoiled(ServerId server) {}
 
   default void onWriting(ServerId server, byte[] bytes) {}
 

@@ -18,11 +18,21 @@ import tessera.api.Request;
 final class RealTimeOrder implements Observer {
   private static final String PROMISE = "edits and default reads are linearizable";
 
+  private final Witness witness;
   private final Map<String, Long> known = new HashMap<>();
   private final Map<Integer, Map<String, Long>> knownAtCall = new HashMap<>();
 
   /** Of each edit, the attempts that may have caused its outcome, oldest first. */
   private final Map<Tag, List<Call>> attempts = new HashMap<>();
+
+  RealTimeOrder(Witness witness) {
+    this.witness = witness;
+  }
+
+  @Override
+  public void onNameReused(String board) {
+    known.remove(board);
+  }
 
   @Override
   public void onSent(Call call) {
@@ -34,7 +44,7 @@ final class RealTimeOrder implements Observer {
 
   @Override
   public void onAnswered(Call call, Answer answer) {
-    if (call.request() instanceof Request.Edit edit) {
+    if (call.request() instanceof Request.Edit edit && !witness.isBygone(edit)) {
       onEditAnswered(call, attemptsAt(edit), answer);
     }
     for (Event.Snapshot snapshot : Witness.snapshotsIn(answer)) {

@@ -32,7 +32,7 @@ final class TrueAnswers implements Observer {
 
   @Override
   public void onApplied(Copy copy, String board, long seq, Tag edit) {
-    if (witness.isBoard(board)) {
+    if (witness.isCurrent(copy, board)) {
       Set<String> objections = witness.step(board, seq).outcome().objections();
       require(
           objections.isEmpty(),
@@ -48,7 +48,8 @@ final class TrueAnswers implements Observer {
   public void onAnswered(Call call, Answer answer) {
     if (answer instanceof Answer.Rejected rejected
         && !FLEETING.contains(rejected.reason())
-        && call.request() instanceof Request.Edit edit) {
+        && call.request() instanceof Request.Edit edit
+        && !witness.isBygone(edit)) {
       Set<String> objections =
           witness
               .plan(rejected.board(), rejected.seq())

@@ -44,6 +44,11 @@ final class TrueHolds implements Observer {
   }
 
   @Override
+  public void onOpened(Copy copy) {
+    holdsNow.remove(copy);
+  }
+
+  @Override
   public void onHolding(Copy copy, long seq, List<Tag> holds) {
     holdsNow.put(copy, holds);
     momentsOfSeq
@@ -90,7 +95,9 @@ final class TrueHolds implements Observer {
   @Override
   public void onAnswered(Call call, Answer answer) {
     Witness.snapshotsIn(answer).forEach(snapshot -> checkSnapshot(call, snapshot));
-    if (answer instanceof Answer.Rejected rejected && call.request() instanceof Request.Edit edit) {
+    if (answer instanceof Answer.Rejected rejected
+        && call.request() instanceof Request.Edit edit
+        && !witness.isBygone(edit)) {
       checkRejection(call, edit, rejected);
     } else if (answer instanceof Answer.Refused refused
         && refused.reason() == Answer.Refused.Reason.IN_DOUBT) {

@@ -51,6 +51,13 @@ public final class Witness implements Observer {
   private final Map<String, NaivePlan> initialPlans = new HashMap<>();
   private final Map<String, Copy> founders = new HashMap<>();
   private final Map<GroupId, Past> pasts = new HashMap<>();
+
+  /** The groups of the deleted boards that have borne a name. */
+  private final Map<String, List<GroupId>> forebears = new HashMap<>();
+
+  /** Edits that were first sent to a board whose name has been reused since. */
+  private final Set<Tag> bygones = new HashSet<>();
+
   private final Set<StateHash> tampered = new HashSet<>();
 
   @Override
@@ -65,7 +72,20 @@ public final class Witness implements Observer {
   @Override
   public void onCreated(Copy copy, String board) {
     // A founding that was given up may still get this far, but its group has a lower number.
-    founders.merge(board, copy, (a, b) -> a.group().number() >= b.group().number() ? a : b);
+    if (forebearsOf(board).stream().allMatch(old -> old.number() < copy.group().number())) {
+      founders.merge(board, copy, (a, b) -> a.group().number() >= b.group().number() ? a : b);
+    }
+  }
+
+  @Override
+  public void onNameReused(String board) {
+    forebears
+        .computeIfAbsent(board, unused -> new ArrayList<>())
+        .add(requireNonNull(founders.remove(board)).group());
+    sent.values().stream()
+        .filter(edit -> boardsOf(edit).contains(board))
+        .map(Tag::of)
+        .forEach(bygones::add);
   }
 
   @Override
@@ -137,9 +157,28 @@ public final class Witness implements Observer {
     return past(board).steps.subList(0, (int) seq);
   }
 
-  /** Whether the board had applied the edit by that {@code seq}. */
+  /**
+   * Whether the board had applied the edit by that {@code seq}, or a deleted one of its name has.
+   */
   boolean shows(String board, long seq, Tag edit) {
-    return past(board).seqByTag.getOrDefault(edit, Long.MAX_VALUE) <= seq;
+    return past(board).seqByTag.getOrDefault(edit, Long.MAX_VALUE) <= seq
+        || forebearsOf(board).stream().anyMatch(old -> past(old).seqByTag.containsKey(edit));
+  }
+
+  /** Whether the replica is of the board that bears the name now. */
+  boolean isCurrent(Copy copy, String board) {
+    return isBoard(board) && group(board).equals(Optional.of(copy.group()));
+  }
+
+  /** If so, nothing says which of two boards of one name a {@code seq} in its answer is of. */
+  boolean isBygone(Request.Edit edit) {
+    return bygones.contains(Tag.of(edit));
+  }
+
+  /** Whether some roster of the board has been without the server. */
+  boolean hasEverLacked(String board, ServerId server) {
+    return !requireNonNull(founders.get(board)).roster().contains(server)
+        || past(board).rosters.values().stream().anyMatch(roster -> !roster.contains(server));
   }
 
   /** The first attempt at an edit. Others differ from it in their {@code at} at most. */
@@ -189,6 +228,10 @@ public final class Witness implements Observer {
         .findFirst()
         .orElseThrow()
         .opsJson();
+  }
+
+  private List<GroupId> forebearsOf(String board) {
+    return forebears.getOrDefault(board, List.of());
   }
 
   private Past past(String board) {

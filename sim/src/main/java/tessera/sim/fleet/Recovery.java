@@ -3,16 +3,23 @@ package tessera.sim.fleet;
 import static tessera.sim.check.Violation.require;
 
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import tessera.api.Command;
+import tessera.api.Report;
+import tessera.base.ServerId;
 import tessera.sim.world.ObservedReplica;
 
 /**
  * Progress once faults stop: every board takes edits again, every replica is a member with the same
- * state, every multi-board edit is finished and forgotten, and then the fleet goes quiet.
+ * state, every multi-board edit is finished and forgotten, every change that an operator ordered is
+ * made, no replica is left where it does not belong, and then the fleet goes quiet.
  */
 final class Recovery {
   private static final String PROMISE = "once faults stop, the fleet recovers";
@@ -24,6 +31,9 @@ final class Recovery {
   private final SimulatedFleet fleet;
   private final Supplier<Optional<String>> clientsComplaint;
   private final long limitNanos;
+
+  /** The servers that are removed, and so are never ready. */
+  private Set<ServerId> removed = Set.of();
 
   Recovery(SimulatedFleet fleet, Supplier<Optional<String>> clientsComplaint) {
     this.fleet = fleet;
@@ -60,11 +70,14 @@ final class Recovery {
     }
     List<Long> views;
     do {
+      await(this::unfinishedChanges);
       await(() -> fleetsComplaint().or(clientsComplaint).or(this::unstableBytes));
       require(fleet.world().nanos() < limitNanos, PROMISE, "views keep changing");
       views = viewNumbers();
       fleet.runFor(QUIET);
-    } while (!views.equals(viewNumbers()) || fleetsComplaint().isPresent());
+    } while (!views.equals(viewNumbers())
+        || unfinishedChanges().isPresent()
+        || fleetsComplaint().isPresent());
     replicas()
         .forEach(
             replica ->
@@ -89,10 +102,48 @@ final class Recovery {
       }
     }
     return fleet.servers().stream()
-        .filter(server -> !server.service().isReady())
+        .filter(server -> !server.service().isReady() && !removed.contains(server.id()))
         .findFirst()
         .map(server -> server.id() + " is not ready")
-        .or(this::unfinishedMoves);
+        .or(this::unfinishedMoves)
+        .or(this::strays);
+  }
+
+  /** Asks as an operator would, and holds what the directory says against what the groups did. */
+  private Optional<String> unfinishedChanges() {
+    if (!(fleet.ask(new Command.Status(), SimulatedFleet.A) instanceof Report.Fleet status)
+        || !(fleet.ask(new Command.ListBoards(), SimulatedFleet.A)
+            instanceof Report.Boards listed)) {
+      return Optional.of("the fleet's status cannot be had");
+    }
+    removed = new HashSet<>(fleet.serverIds());
+    status.servers().forEach(server -> removed.remove(server.name()));
+    if (status.moving() > 0 || !status.changes().isEmpty()) {
+      return Optional.of(
+          "changes are unfinished: " + status.changes() + " " + status.moves() + diagnosis());
+    }
+    var rosters = new TreeMap<String, List<ServerId>>();
+    listed.boards().forEach(entry -> rosters.put(entry.board(), entry.roster()));
+    rosters.put(fleet.directory().name(), status.directory());
+    return complainUnless(
+        listed.boards().stream().allMatch(entry -> entry.size() == entry.roster().size())
+            && rosters.equals(
+                groups().stream()
+                    .collect(Collectors.toMap(SimulatedBoard::name, SimulatedBoard::roster))),
+        () ->
+            "the directory has "
+                + rosters
+                + ", and the groups "
+                + groups().stream().map(SimulatedBoard::roster).toList());
+  }
+
+  private Optional<String> strays() {
+    List<ObservedReplica> wanted = replicas().toList();
+    return fleet.servers().stream()
+        .flatMap(server -> server.replicas().stream())
+        .filter(replica -> !wanted.contains(replica))
+        .findFirst()
+        .map(stray -> stray.copy() + " is left over, and goes by " + stray.group().roster());
   }
 
   private Optional<String> unfinishedMoves() {

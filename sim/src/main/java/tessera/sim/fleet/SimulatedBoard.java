@@ -121,6 +121,10 @@ public final class SimulatedBoard {
     return creation().isCreated();
   }
 
+  public boolean isDeleted() {
+    return !equals(fleet.directory()) && !fleet.boards().contains(this);
+  }
+
   /** Its group, once one has made it. Until it is created, a later founding may take over. */
   public Optional<GroupId> group() {
     return group.get();
@@ -129,6 +133,11 @@ public final class SimulatedBoard {
   /** Empty until it has a {@link #group}. */
   public List<ServerId> roster() {
     return roster.get();
+  }
+
+  /** How far its {@link #roster} is along the chain. */
+  public long epoch() {
+    return group().flatMap(fleet.witness()::roster).map(Roster::epoch).orElse(0L);
   }
 
   /** The furthest that any replica has ever come. */

@@ -18,6 +18,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
+import tessera.api.Command;
 import tessera.api.Request;
 import tessera.base.ServerId;
 import tessera.sim.check.Promises;
@@ -43,14 +45,20 @@ public final class SimulatedFleet {
   /** How long anything that is bound to happen may take, in simulated time. */
   static final long PATIENCE_NANOS = 60 * SECONDS;
 
+  private static final Duration COMMAND_TIMEOUT = Duration.ofMillis(1_500);
+
   private final World world;
+  private final Layout layout;
   private final Witness witness = new Witness();
   private final SimulatedNetwork network;
   private final Map<ServerId, SimulatedServer> servers = new TreeMap<>();
   private final Map<String, Planner> planners = new HashMap<>();
   private final List<SimulatedBoard> boards = new ArrayList<>();
+  private final Map<String, SimulatedBoard> deleted = new HashMap<>();
+  private final Map<String, Long> reusedAtNanos = new HashMap<>();
   private final SimulatedBoard directory;
   private @Nullable Submission init;
+  private int boardsRequested;
   private long lapsedNanos;
 
   /** Three servers, started. With the property {@code tessera.trace}, all is printed. */
@@ -65,6 +73,7 @@ public final class SimulatedFleet {
 
   public SimulatedFleet(World world, Layout layout) {
     this.world = world;
+    this.layout = layout;
     this.network = new SimulatedNetwork(world);
     Promises.checkers(witness, world::nanos).forEach(world::observe);
     for (int index = 0; index < layout.servers(); index++) {
@@ -96,9 +105,14 @@ public final class SimulatedFleet {
     return List.copyOf(servers.keySet());
   }
 
-  /** The boards that have been asked for, whether or not they are made yet. */
+  /** The boards that have been asked for, whether or not they are made yet, until deleted. */
   public List<SimulatedBoard> boards() {
     return List.copyOf(boards);
+  }
+
+  /** The deleted ones too. */
+  public int boardsRequested() {
+    return boardsRequested;
   }
 
   /** The directory's group, to be looked at only. */
@@ -147,12 +161,17 @@ public final class SimulatedFleet {
 
   /** Begins to make a berth plan, pinned on these servers if there are any, until that succeeds. */
   public SimulatedBoard requestBoard(String name, int replicas, List<ServerId> pinned) {
+    if (deleted.remove(name) != null) {
+      reusedAtNanos.put(name, stopwatchNanos());
+      world.tell(observer -> observer.onNameReused(name));
+    }
     var request =
         new Request.CreateBoard(name, "berth-plan", replicas, "", pinned, Ops.INIT.getBytes(UTF_8));
     var board =
         SimulatedBoard.named(
             this, name, planner("operator").send(request, pinned.isEmpty() ? A : pinned.get(0)));
     boards.add(board);
+    boardsRequested++;
     return board;
   }
 
@@ -167,6 +186,54 @@ public final class SimulatedFleet {
     SimulatedBoard board = requestBoard(name, roster.length, List.of(roster));
     runUntil(() -> board.isCreated() && board.hasView(roster) && board.hasSequencer(roster[0]));
     return board;
+  }
+
+  /**
+   * Whether a board of that name has been deleted, and another asked for, since that stopwatch
+   * time.
+   */
+  public boolean wasReusedSince(String name, long nanos) {
+    return reusedAtNanos.getOrDefault(name, -1L) >= nanos;
+  }
+
+  // The operator.
+
+  /** Starts one more server, which joins through the seeds. */
+  public SimulatedServer addServer() {
+    var server = new SimulatedServer(world, layout.config(servers.size()), network);
+    servers.put(server.id(), server);
+    server.start();
+    return server;
+  }
+
+  /** Gives a command, at most so many times. Like a fault, it may disturb what is under way. */
+  public Submission order(Command command, ServerId via, int attempts) {
+    world.fault("order " + command + " via " + via);
+    return planner("commander")
+        .withAttempts(attempts)
+        .withTimeout(COMMAND_TIMEOUT)
+        .send(command, via);
+  }
+
+  /** Asks once, and waits for the answer. */
+  public Answer ask(Command command, ServerId via) {
+    Submission question = planner("auditor").withAttempts(1).send(command, via);
+    runUntil(question::isAnswered);
+    return question.lastAnswer();
+  }
+
+  /** Asks until the board is gone, and then drops it from {@link #boards}; or until turned down. */
+  public Submission requestDeletion(SimulatedBoard board, ServerId via) {
+    return order(new Command.Delete(board.name()), via, Integer.MAX_VALUE)
+        .whenOver(
+            order -> {
+              if (!(order.outcome() instanceof Answer.Invalid invalid)
+                  || invalid.reason() == Answer.Invalid.Reason.NO_SUCH_BOARD) {
+                boards.remove(board);
+                deleted.put(board.name(), board);
+                world.tell(observer -> observer.onDeleted(board.name()));
+              }
+            });
   }
 
   // Faults. The network and each server have more.

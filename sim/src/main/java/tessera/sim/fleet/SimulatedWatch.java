@@ -16,12 +16,14 @@ public final class SimulatedWatch {
   private final Planner planner;
   private final SimulatedBoard board;
   private final boolean local;
+  private final long madeNanos;
   private final List<Event> events = new ArrayList<>();
   private OptionalLong seq;
   private @Nullable Connection connection;
   private int generation;
   private int failures;
   private boolean live;
+  private boolean isOver;
   private List<Event.Held> pending = List.of();
 
   SimulatedWatch(
@@ -35,6 +37,7 @@ public final class SimulatedWatch {
     this.board = board;
     this.seq = after;
     this.local = local;
+    this.madeNanos = fleet.stopwatchNanos();
   }
 
   /** All that it has been shown, through any server. */
@@ -47,14 +50,25 @@ public final class SimulatedWatch {
     return pending.stream().map(held -> Tag.firstIn(held.opsJson())).toList();
   }
 
-  /** Whether it is watching, is neither "stalled" nor shown a hold, and has seen every edit. */
+  /**
+   * Whether it is watching, is neither "stalled" nor shown a hold, and has seen every edit. Or else
+   * its board is deleted, and it has been told so.
+   */
   public boolean isUpToDate() {
-    return live && pending.isEmpty() && seq.equals(OptionalLong.of(board.seq()));
+    return isOver
+        || (!board.isDeleted()
+            && live
+            && pending.isEmpty()
+            && seq.equals(OptionalLong.of(board.seq())));
   }
 
   /** Leaves its present server, if it has one, and goes on through this one from where it is. */
   public void reconnect(ServerId server) {
     close();
+    isOver |= fleet.wasReusedSince(board.name(), madeNanos);
+    if (isOver) {
+      return;
+    }
     connection = fleet.server(server).connect(this::onFailed).orElse(null);
     if (connection == null) {
       onFailed();
@@ -78,6 +92,7 @@ public final class SimulatedWatch {
       live = true;
       failures = 0;
     } else {
+      isOver = board.isDeleted() && answer instanceof Answer.Invalid;
       onFailed();
     }
   }
@@ -91,6 +106,9 @@ public final class SimulatedWatch {
       pending = holds.pending();
     } else if (event instanceof Event.Edit edit) {
       seq = OptionalLong.of(edit.seq());
+    } else if (event instanceof Event.Ended) {
+      isOver = local;
+      onFailed();
     } else if (!(event instanceof Event.View)) {
       live = event instanceof Event.Live;
     }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
+import tessera.api.Command;
 import tessera.api.Request;
 import tessera.base.ServerId;
 import tessera.sim.check.Tag;
@@ -79,6 +80,11 @@ public final class Submission {
     return outcome instanceof Answer.Rejected rejected && rejected.reason().equals(reason);
   }
 
+  /** Whether an attempt has ended as {@code unknown}, and so may take effect at any later time. */
+  public boolean mayLinger() {
+    return answers.stream().anyMatch(Answer.Unknown.class::isInstance);
+  }
+
   public boolean isCreated() {
     return outcome instanceof Answer.Created;
   }
@@ -123,7 +129,7 @@ public final class Submission {
   }
 
   private void send(ServerId server, Consumer<Answer> onAnswer) {
-    if (!planner.mayResend(request, fleet.stopwatchNanos() - firstSentNanos)) {
+    if (!planner.mayResend(request, firstSentNanos)) {
       end();
       return;
     }
@@ -148,6 +154,10 @@ public final class Submission {
 
   private boolean isFinal(Answer answer) {
     if (answer instanceof Answer.Invalid invalid) {
+      if (request instanceof Command.Delete
+          && invalid.reason() == Answer.Invalid.Reason.NOT_POSSIBLE) {
+        return !mayLinger(); // Only by seeing it through can the operator know what became of it.
+      }
       // An operator who names servers that have not joined yet waits for them.
       return !(request instanceof Request.CreateBoard
           && invalid.reason() == Answer.Invalid.Reason.MALFORMED);

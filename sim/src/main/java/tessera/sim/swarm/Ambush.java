@@ -11,6 +11,7 @@ import tessera.api.Answer;
 import tessera.base.ServerId;
 import tessera.group.Group;
 import tessera.group.GroupId;
+import tessera.group.Roster;
 import tessera.group.View;
 import tessera.sim.check.Call;
 import tessera.sim.check.Copy;
@@ -45,6 +46,7 @@ final class Ambush implements Observer {
           case VIEW_PROPOSED -> List.of(RarePath.VIEWS_PROPOSED);
           case TOKEN_PASSED -> List.of(RarePath.TOKENS_PASSED);
           case ENTRIES_FETCHED -> List.of(RarePath.TAIL_ENTRIES_FETCHED);
+          case ROSTER_PROPOSED -> List.of(RarePath.ROSTERS_PROPOSED, RarePath.ROSTERS_CARRIED_ON);
           default -> List.of();
         };
   }
@@ -82,6 +84,20 @@ final class Ambush implements Observer {
   @Override
   public void onView(Copy copy, long position, View view) {
     on(Cue.VIEW_DELIVERED, copy.server());
+    if (view.configuration().next() != null) {
+      on(Cue.ROSTER_INSTALLED, copy.server());
+    }
+  }
+
+  @Override
+  public void onIntended(Copy copy, Roster next) {
+    on(Cue.ROSTER_INTENDED, copy.server());
+  }
+
+  @Override
+  public void onRetired(Copy copy, Roster installed) {
+    betweenViews(copy.server()).remove(copy.group());
+    on(Cue.REPLICA_RETIRED, copy.server());
   }
 
   @Override

@@ -22,6 +22,9 @@ final class Amnesia {
 
   static void strike(Stage stage, SimulatedServer victim) {
     List<ServerId> roster = stage.dice.shuffled(stage.boardOf(victim).roster());
+    if (roster.size() == 1) {
+      return; // All that an accepted loss has left.
+    }
     int majority = roster.size() / 2 + 1;
     List<ServerId> keeper = roster.subList(0, 1);
     List<ServerId> ignorant = roster.subList(majority, roster.size());

@@ -1,5 +1,8 @@
 package tessera.sim.swarm;
 
+import java.util.EnumSet;
+import java.util.List;
+
 /**
  * A moment worth aiming at. The steps of a view change take a few hundred microseconds out of
  * seconds, so a fault at a random time almost never falls between two of them.
@@ -21,5 +24,30 @@ enum Cue {
   ENTRIES_FETCHED,
   SNAPSHOT_RESTORED,
   /** A server has just heard of a group, or recovered it. */
-  REPLICA_OPENED
+  REPLICA_OPENED,
+
+  /** A member has just heard what its roster should become. */
+  ROSTER_INTENDED,
+
+  /** A coordinator has just logged a view that brings in a roster, and nobody else has. */
+  ROSTER_PROPOSED,
+
+  /** A member has just delivered such a view. */
+  ROSTER_INSTALLED,
+
+  /** A leaver, or a newcomer that is not wanted after all, has just begun to erase its log. */
+  REPLICA_RETIRED;
+
+  static final List<Cue> OF_VIEWS = List.copyOf(EnumSet.range(WRITE_BETWEEN_VIEWS, REPLICA_OPENED));
+
+  /** A newcomer is opened, and fetches entries or a snapshot, before its roster is proposed. */
+  static final List<Cue> OF_ROSTERS =
+      List.of(
+          ROSTER_INTENDED,
+          REPLICA_OPENED,
+          ENTRIES_FETCHED,
+          ROSTER_PROPOSED,
+          ROSTER_PROPOSED,
+          ROSTER_INSTALLED,
+          REPLICA_RETIRED);
 }

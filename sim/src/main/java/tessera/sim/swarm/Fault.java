@@ -33,14 +33,39 @@ enum Fault {
   CLEAN_PARTITION(Plots::cleanPartition),
   TAMPER(Tampering::tamper),
   CONTAGION(Tampering::contagion),
-  INTERCEPTION(Interception::strike);
+  INTERCEPTION(Interception::strike),
+  NEW_SERVER(Orders::addServer),
+  DRAIN(Orders::drain),
+  UNDRAIN(Orders::undrain),
+  RESIZE(Orders::resize),
+  WRITE_OFF(Orders::writeOff),
+  VOUCHING(Orders::vouch),
+  DELETION(Deletions::strike),
+  CATASTROPHE(Catastrophe::strike),
+  SCHISM(Schism::strike);
+
+  /** What an operator does, with more weight on what changes a roster. */
+  static final List<Fault> ORDERS =
+      List.of(
+          NEW_SERVER,
+          DRAIN,
+          DRAIN,
+          DRAIN,
+          UNDRAIN,
+          RESIZE,
+          RESIZE,
+          RESIZE,
+          WRITE_OFF,
+          VOUCHING,
+          DELETION,
+          DELETION,
+          CATASTROPHE);
 
   /** All that mix well, with more weight on those that test the rules for restarts. */
   static final List<Fault> USUAL =
       Stream.concat(
-              EnumSet.complementOf(
-                  EnumSet.of(TAMPER, CONTAGION, HALF_HEARD_PROPOSAL, BUSY_HANDOVER, INTERCEPTION))
-                  .stream(),
+              EnumSet.range(ISOLATE, CLEAN_PARTITION).stream()
+                  .filter(fault -> fault != HALF_HEARD_PROPOSAL && fault != BUSY_HANDOVER),
               Stream.of(PIVOT, PIVOT, OLD_DISK, WIPED_DISK, ISOLATE))
           .toList();
 

@@ -13,7 +13,6 @@ final class Nemesis {
   private final Swarm swarm;
   private final Dice dice;
   private final Ambush ambush;
-  private boolean stopped;
 
   Nemesis(SimulatedFleet fleet, Swarm swarm, Workload workload) {
     this.stage = new Stage(fleet, swarm, workload);
@@ -35,13 +34,20 @@ final class Nemesis {
 
   /** Ends all faults for good. */
   void stop() {
-    stopped = true;
-    stage.truce(Long.MAX_VALUE / 2);
+    stage.close();
     fleet.servers().forEach(server -> server.setClock(stage.skippedMillis));
   }
 
+  /**
+   * Has the operator do what nobody else can, and waits until it is known which boards there are.
+   */
+  void finishOrders() {
+    Catastrophe.rescueTheHalfEmpty(stage);
+    fleet.runUntil(() -> !stage.deletions.areUnderWay());
+  }
+
   private void onTurn() {
-    if (stopped) {
+    if (stage.isOver()) {
       return;
     }
     if (swarm.faults().contains(Fault.OLD_DISK)) {
@@ -67,7 +73,11 @@ final class Nemesis {
       return;
     }
     Cue cue = dice.pick(swarm.cues());
-    int toLetPass = (int) dice.scaled(1, cue == Cue.TURN_BETWEEN_VIEWS ? 100 : 8) - 1;
+    int toLetPass =
+        (int)
+                dice.scaled(
+                    1, cue == Cue.TURN_BETWEEN_VIEWS ? 100 : cue == Cue.ROSTER_PROPOSED ? 2 : 8)
+            - 1;
     ambush.await(
         cue,
         toLetPass,

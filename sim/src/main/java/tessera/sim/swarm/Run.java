@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
 import tessera.base.ServerId;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedFleet;
@@ -27,6 +28,7 @@ public record Run(
     SortedMap<String, Long> counts,
     @Nullable Throwable failure) {
   private static final int SIEGES_ONE_IN = 6;
+  private static final int ORDEALS_ONE_IN = 4;
 
   /** With {@code traceLines}, everything that happens is told to it. */
   public static Run of(long seed, @Nullable Consumer<String> traceLines) {
@@ -34,6 +36,10 @@ public record Run(
     var dice = new Dice(world.newRandom());
     // Odd seeds spend all their time on the group layer.
     Swarm swarm = seed % 2 == 0 ? Swarm.draw(dice).withMoves(dice) : Swarm.draw(dice);
+    boolean hasOperator = seed % 3 == 0;
+    if (hasOperator) {
+      swarm = swarm.withOrders(dice);
+    }
     if (traceLines != null) {
       traceLines.accept(swarm.toString());
     }
@@ -41,6 +47,11 @@ public record Run(
     Throwable failure = null;
     try {
       play(fleet, swarm, dice);
+      if (hasOperator && dice.oneIn(ORDEALS_ONE_IN)) {
+        new Ordeal(fleet, swarm, dice).undergo();
+      } else if (dice.oneIn(SIEGES_ONE_IN)) {
+        new Siege(fleet, swarm, dice).lay();
+      }
     } catch (SimulationFailure e) {
       failure = e;
     } catch (RuntimeException | AssertionError e) {
@@ -77,6 +88,7 @@ public record Run(
     fleet.runFor(Duration.ofNanos(swarm.durationNanos()));
     nemesis.stop();
     workload.stop();
+    nemesis.finishOrders();
     fleet.settle(workload::complaint);
 
     if (swarm.hasMoves()) {
@@ -84,15 +96,21 @@ public record Run(
           fleet.boards().stream().map(SimulatedBoard::part).toArray(SimulatedBoard.Part[]::new);
       Submission last = fleet.planner("inspector").submit(parts);
       fleet.runUntil(last::isFinal);
-      require(last.isConfirmed(), "a fleet at rest takes an edit of all its boards", "%s", last);
+      // A board that took over a name may have inherited a floor from a clock that was ahead.
+      boolean hasExpired =
+          last.outcome() instanceof Answer.Invalid invalid
+              && invalid.reason() == Answer.Invalid.Reason.EXPIRED
+              && fleet.boards().stream().anyMatch(board -> fleet.wasReusedSince(board.name(), 0));
+      require(
+          last.isConfirmed() || hasExpired,
+          "a fleet at rest takes an edit of all its boards",
+          "%s",
+          last);
     }
 
     if (swarm.blackout()) {
       fleet.restart(fleet.serverIds().toArray(ServerId[]::new));
       fleet.settle(workload::complaint);
-    }
-    if (dice.oneIn(SIEGES_ONE_IN)) {
-      new Siege(fleet, swarm, dice).lay();
     }
   }
 

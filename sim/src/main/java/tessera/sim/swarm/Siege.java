@@ -78,7 +78,7 @@ final class Siege {
   }
 
   /** Asks until one of them answers. */
-  private void demand(
+  void demand(
       SimulatedBoard board,
       List<ServerId> hubs,
       String what,

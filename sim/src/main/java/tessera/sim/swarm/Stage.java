@@ -28,6 +28,7 @@ final class Stage {
   final Dice dice;
   final Workload workload;
   final DiskAssumption disks;
+  final Deletions deletions;
 
   /** The one server whose clock may be wrong by days. */
   final ServerId wildClock;
@@ -37,10 +38,13 @@ final class Stage {
   /** How far all clocks have leapt ahead together. */
   long skippedMillis;
 
+  boolean hasHadCatastrophe;
+
   private final Map<ServerId, List<SimulatedDisk.Image>> images = new HashMap<>();
   private final Ambush lookout;
   private long truceEndNanos;
   private int era;
+  private boolean isOver;
 
   Stage(SimulatedFleet fleet, Swarm swarm, Workload workload) {
     this.fleet = fleet;
@@ -50,7 +54,9 @@ final class Stage {
     this.disks = new DiskAssumption(fleet.directory().roster(), this::matters);
     this.wildClock = dice.pick(fleet.serverIds());
     this.lookout = new Ambush(fleet);
+    this.deletions = new Deletions(fleet);
     fleet.world().observe(disks);
+    fleet.world().observe(deletions);
     fleet.world().observe(lookout);
   }
 
@@ -109,6 +115,21 @@ final class Stage {
         });
   }
 
+  /** Ends all faults and orders for good. */
+  void close() {
+    isOver = true;
+    truce(Long.MAX_VALUE / 2);
+  }
+
+  boolean isOver() {
+    return isOver;
+  }
+
+  /** The directory and the boards. */
+  List<SimulatedBoard> groups() {
+    return Stream.concat(Stream.of(fleet.directory()), fleet.boards().stream()).toList();
+  }
+
   boolean isInTruce() {
     return fleet.world().nanos() < truceEndNanos;
   }
@@ -139,13 +160,14 @@ final class Stage {
   }
 
   boolean isFounding() {
-    return fleet.boards().size() < swarm.replicas().size()
+    return fleet.boardsRequested() < swarm.replicas().size()
         || !fleet.boards().stream().allMatch(SimulatedBoard::isCreated);
   }
 
   private boolean matters(GroupId group) {
     // Nothing tells a founding that was given up from one that may yet succeed, until one has.
-    return Stream.concat(Stream.of(fleet.directory()), fleet.boards().stream())
-        .anyMatch(board -> !board.isCreated() || board.group().equals(Optional.of(group)));
+    return deletions.include(group)
+        || groups().stream()
+            .anyMatch(board -> !board.isCreated() || board.group().equals(Optional.of(group)));
   }
 }

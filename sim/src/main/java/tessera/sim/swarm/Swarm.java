@@ -6,6 +6,7 @@ import static tessera.sim.world.Timeline.SECONDS;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import tessera.fleet.FleetSettings;
 import tessera.sim.fleet.Layout;
 import tessera.sim.world.Weather;
 
@@ -81,7 +82,7 @@ record Swarm(
         0,
         dice.oneIn(2) ? Weather.CALM : weather(dice, 0.1),
         faults,
-        dice.some(dice.between(0, 3), List.of(Cue.values())),
+        dice.some(dice.between(0, 3), Cue.OF_VIEWS),
         faultGapNanos,
         longestOutageNanos,
         dice.oneIn(5));
@@ -117,6 +118,47 @@ record Swarm(
         cues,
         stretch * faultGapNanos,
         stretch * longestOutageNanos,
+        blackout);
+  }
+
+  /**
+   * The same again, with an operator at work and a server or two to spare. Disks go bad in nearly
+   * all of these, since a roster that is changed wrongly does harm only together with a bad disk.
+   */
+  Swarm withOrders(Dice dice) {
+    var all = new ArrayList<>(faults);
+    all.remove(Fault.BUSY_HANDOVER);
+    if (dice.oneIn(5)) {
+      all = new ArrayList<>(List.of(Fault.SCHISM));
+    } else {
+      all.addAll(List.of(Fault.OLD_DISK, Fault.WIPED_DISK));
+      List<Fault> orders = dice.some(dice.between(2, 6), Fault.ORDERS);
+      for (int left = Math.max(orders.size(), all.size() * 2 / 3); left > 0; left--) {
+        all.add(orders.get(left % orders.size()));
+      }
+    }
+    var moreCues = new ArrayList<>(cues);
+    moreCues.addAll(dice.some(dice.between(1, 4), Cue.OF_ROSTERS));
+    // A change takes a second or two, and must have room between the faults.
+    long stretch = durationNanos < LONG_RUN_NANOS ? 2 : 1;
+    var patience = new FleetSettings(dice.scaled(10 * MILLIS, 2 * SECONDS), 500 * MILLIS);
+    return new Swarm(
+        new Layout(
+            Math.max(layout.servers(), dice.between(4, 5)),
+            layout.seeds(),
+            layout.small(),
+            patience),
+        replicas,
+        roughStart,
+        lateBoards,
+        stretch * durationNanos,
+        stretch * requestGapNanos,
+        movePercent,
+        weather,
+        all,
+        moreCues,
+        stretch * faultGapNanos,
+        longestOutageNanos,
         blackout);
   }
 

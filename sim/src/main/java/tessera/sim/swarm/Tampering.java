@@ -61,6 +61,7 @@ final class Tampering {
   private static boolean isEligible(Stage stage, SimulatedBoard board) {
     return stage.fleet.boards().contains(board)
         && board.isCreated()
+        && board.roster().size() >= 3
         && !stage.tamperedBoards.contains(board.name());
   }
 }

@@ -85,6 +85,18 @@ final class Workload {
     }
   }
 
+  /** Requests of every server, from clients who have not heard that the board is deleted. */
+  void haunt(SimulatedBoard board) {
+    for (ServerId server : fleet.serverIds()) {
+      submit(server, planner -> dice.oneIn(2) ? planner.read(board) : planner.submit(board));
+    }
+  }
+
+  /** A server that slept through a deletion would show the old board for the new one. */
+  boolean mayAskForWhatIsOld(SimulatedBoard board) {
+    return !fleet.wasReusedSince(board.name(), 0);
+  }
+
   boolean mayMove() {
     return !stopped && swarm.hasMoves();
   }
@@ -115,7 +127,7 @@ final class Workload {
     int kind = dice.between(0, 99);
     if (kind < 62) {
       edit(server, board);
-    } else if (kind < 80) {
+    } else if (kind < 80 || (!mayAskForWhatIsOld(board) && (kind < 88 || kind >= 94))) {
       submit(server, planner -> planner.read(board));
     } else if (kind < 85) {
       submit(server, planner -> planner.readAtLeast(board, seq));
@@ -123,7 +135,7 @@ final class Workload {
       submit(server, planner -> planner.history(board, seq, dice.between(1, 20)));
     } else if (kind < 94) {
       resendSomeEdit(server);
-    } else if (kind < 95) {
+    } else if (kind < 95 && !swarm.faults().contains(Fault.DELETION)) {
       board.creation().resendVia(server);
     } else {
       watch(server, board, seq);

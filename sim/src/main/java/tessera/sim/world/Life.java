@@ -1,5 +1,6 @@
 package tessera.sim.world;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static tessera.sim.world.Timeline.MICROS;
 
@@ -16,6 +17,7 @@ import tessera.group.Application;
 import tessera.group.Group;
 import tessera.group.GroupId;
 import tessera.group.Host;
+import tessera.group.Roster;
 import tessera.log.UnreadableLogException;
 import tessera.node.Node;
 import tessera.node.NodeConfig;
@@ -44,6 +46,10 @@ final class Life {
   private final List<Runnable> datagrams = new ArrayList<>();
   private final List<Runnable> outbox = new ArrayList<>();
   private final Map<String, Long> tracedCounts = new HashMap<>();
+
+  /** What to tell of erased replicas, once the disk has caught up. */
+  private final List<Runnable> erasures = new ArrayList<>();
+
   private final Node node;
   private long startNanos;
   private long busyUntilNanos;
@@ -78,6 +84,10 @@ final class Life {
 
   @Nullable ObservedReplica replica(GroupId group) {
     return replicas.get(group);
+  }
+
+  List<ObservedReplica> replicas() {
+    return List.copyOf(replicas.values());
   }
 
   /** Has the input run in the next turn. */
@@ -168,6 +178,9 @@ final class Life {
       throw new AssertionError("server " + server.id() + " stopped: " + e, e);
     }
     replicas.values().forEach(replica -> replica.onTurnEnded(disk.isIdle()));
+    if (!erasures.isEmpty() && disk.isIdle() && server.metric("log_disk_full") == 0) {
+      drain(erasures);
+    }
     if (replicas.values().stream().anyMatch(ObservedReplica::isDiverged)) {
       long outvoted = server.count(RarePath.REPLICAS_DIVERGED);
       world.tell(observer -> observer.onOutvoted(server.id(), outvoted));
@@ -231,7 +244,7 @@ final class Life {
 
       @Override
       public void onRetired(GroupId id) {
-        replicas.remove(id);
+        onErased(requireNonNull(replicas.remove(id)), !host.admits(id));
         host.onRetired(id);
       }
     };
@@ -239,11 +252,20 @@ final class Life {
 
   private Application observe(Group group, Host host) {
     var copy = new Copy(server.id(), number, group.id(), group.roster());
-    var board = (Board) host.open(new ObservedGroup(world, copy, group));
-    var replica = new ObservedReplica(world, copy, group, board);
+    var observed = new ObservedGroup(world, copy, group);
+    var replica = new ObservedReplica(world, copy, observed, (Board) host.open(observed));
     replicas.put(group.id(), replica);
     world.tell(observer -> observer.onOpened(copy));
     return replica;
+  }
+
+  private void onErased(ObservedReplica replica, boolean isDissolved) {
+    Roster roster = replica.group().roster();
+    if (!isDissolved) {
+      world.tell(observer -> observer.onRetired(replica.copy(), roster));
+    }
+    long epoch = isDissolved ? Long.MAX_VALUE : roster.epoch();
+    erasures.add(() -> world.tell(observer -> observer.onRemembers(replica.copy(), epoch)));
   }
 
   private void onFatal(String line) {

@@ -30,6 +30,9 @@ record ObservedGroup(World world, Copy copy, Group group) implements Group {
 
   @Override
   public void intend(Roster installed, @Nullable Roster next) {
+    if (next != null) {
+      world.tell(observer -> observer.onIntended(copy, next));
+    }
     group.intend(installed, next);
   }
 
@@ -45,6 +48,7 @@ record ObservedGroup(World world, Copy copy, Group group) implements Group {
 
   @Override
   public void acceptLoss(List<ServerId> survivors) {
+    world.tell(observer -> observer.onDecreed(copy, survivors));
     group.acceptLoss(survivors);
   }
 

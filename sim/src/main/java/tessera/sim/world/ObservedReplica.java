@@ -15,6 +15,7 @@ import tessera.directory.Change;
 import tessera.directory.ServerEntry;
 import tessera.group.Application;
 import tessera.group.Group;
+import tessera.group.Roster;
 import tessera.group.View;
 import tessera.sim.check.Copy;
 import tessera.sim.check.Tag;
@@ -29,6 +30,9 @@ public final class ObservedReplica implements Application {
   private final Group group;
   private final Board board;
   private final List<View> views = new ArrayList<>();
+  private long believedEpoch = -1;
+  private long rememberedEpoch = -1;
+  private long position;
   private int snapshotsRestored;
   private boolean tampered;
   private boolean serving;
@@ -52,6 +56,11 @@ public final class ObservedReplica implements Application {
 
   public long seq() {
     return board.seq();
+  }
+
+  /** Of the last message that it delivered. It may have come further by a snapshot. */
+  public long position() {
+    return position;
   }
 
   public StateHash stateHash() {
@@ -109,6 +118,7 @@ public final class ObservedReplica implements Application {
 
   @Override
   public void onMessage(long position, byte[] message, long ticket) {
+    this.position = position;
     world.tell(observer -> observer.onMessage(copy, position, message));
     boolean wasCreated = board.isCreated();
     long seqBefore = board.seq();
@@ -175,6 +185,7 @@ public final class ObservedReplica implements Application {
 
   /** Clients see nothing before a turn ends, so this is when a replica's status counts. */
   void onTurnEnded(boolean diskIsIdle) {
+    tellRoster(diskIsIdle);
     if (flushed) {
       return;
     }
@@ -190,6 +201,18 @@ public final class ObservedReplica implements Application {
     if (serving && wasMember && diskIsIdle && group.hasRoom()) {
       flushed = true;
       world.tell(observer -> observer.onFlushed(copy));
+    }
+  }
+
+  private void tellRoster(boolean diskIsIdle) {
+    Roster roster = group.roster();
+    if (believedEpoch != roster.epoch()) {
+      believedEpoch = roster.epoch();
+      world.tell(observer -> observer.onBelieves(copy, roster));
+    }
+    if (rememberedEpoch != roster.epoch() && diskIsIdle && group.hasRoom()) {
+      rememberedEpoch = roster.epoch();
+      world.tell(observer -> observer.onRemembers(copy, roster.epoch()));
     }
   }
 

@@ -66,6 +66,9 @@ public final class SimulatedServer {
   public void start() {
     if (life == null) {
       lives++;
+      if (disk.wasDamaged()) {
+        world.tell(observer -> observer.onDiskSpoiled(id()));
+      }
       world.fault("start " + id());
       world.tell(observer -> observer.onStarted(id(), lives));
       TraceLogging.during(
@@ -122,6 +125,7 @@ public final class SimulatedServer {
     crash();
     world.fault("wipe " + id());
     disk.wipe();
+    world.tell(observer -> observer.onDiskSpoiled(id()));
   }
 
   /** Crashes it, and puts back what its disk held earlier. */
@@ -129,6 +133,7 @@ public final class SimulatedServer {
     crash();
     world.fault("give " + id() + " an old disk");
     disk.restore(image);
+    world.tell(observer -> observer.onDiskSpoiled(id()));
   }
 
   public long wallMillis() {
@@ -159,6 +164,11 @@ public final class SimulatedServer {
 
   public Optional<ObservedReplica> replica(GroupId group) {
     return Optional.ofNullable(life).map(current -> current.replica(group));
+  }
+
+  /** Of whatever group, wanted or not. None if it is down. */
+  public List<ObservedReplica> replicas() {
+    return life == null ? List.of() : life.replicas();
   }
 
   /** For looking inside a server that is up. Requests go through {@link #connect}. */

@@ -13,6 +13,7 @@ import tessera.api.Answer;
 import tessera.api.Event;
 import tessera.base.ServerId;
 import tessera.group.Group;
+import tessera.group.Roster;
 import tessera.group.View;
 import tessera.sim.check.Call;
 import tessera.sim.check.Copy;
@@ -125,7 +126,16 @@ public final class Trace implements Observer {
 
   @Override
   public void onView(Copy copy, long position, View view) {
-    note(() -> copy + " delivers " + position + ": view " + view.number() + " " + view.members());
+    note(
+        () ->
+            copy
+                + " delivers "
+                + position
+                + ": view "
+                + view.number()
+                + " "
+                + view.members()
+                + (view.configuration().next() == null ? "" : ", bringing in " + view.roster()));
   }
 
   @Override
@@ -145,6 +155,21 @@ public final class Trace implements Observer {
     if (!holds.isEmpty()) {
       note(() -> copy + " holds " + holds + " at seq " + seq);
     }
+  }
+
+  @Override
+  public void onBelieves(Copy copy, Roster installed) {
+    note(() -> copy + " knows " + installed);
+  }
+
+  @Override
+  public void onIntended(Copy copy, Roster next) {
+    note(() -> copy + " intends " + next);
+  }
+
+  @Override
+  public void onRetired(Copy copy, Roster installed) {
+    note(() -> copy + " retires, left out of " + installed);
   }
 
   @Override

@@ -10,8 +10,10 @@ import static tessera.sim.fleet.SimulatedFleet.E;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tessera.base.ServerId;
+import tessera.group.Configuration;
 import tessera.group.GroupId;
 import tessera.group.Roster;
+import tessera.group.View;
 import tessera.sim.check.Copy;
 
 final class DiskAssumptionTest {
@@ -82,6 +84,54 @@ final class DiskAssumptionTest {
     assertThat(disks.allowsLosing(A)).isTrue();
     assertThat(disks.allowsLosing(B)).isFalse();
     assertThat(disks.allowsLosing(D)).isTrue();
+  }
+
+  @Test
+  void aFormerRosterCountsUntilAllItsServersRememberThatItIsOver() {
+    flush(1, A, B, C, D, E);
+    Roster four = install(new Roster(FIVE), new Roster(FIVE).without(E));
+    Roster three = install(four, four.without(D));
+    remember(three.epoch(), A, B, C);
+
+    assertThat(disks.allowsLosing(D)).isTrue();
+    assertThat(disks.allowsLosing(A)).as("half of the four").isFalse();
+
+    disks.onStarted(D, 2);
+    disks.onRemembers(new Copy(D, 2, DIRECTORY, four), three.epoch());
+    assertThat(disks.allowsLosing(A)).isTrue();
+  }
+
+  @Test
+  void anIntendedRosterCounts() {
+    flush(1, A, B, C, D, E);
+    disks.onIntended(new Copy(A, 1, DIRECTORY, new Roster(FIVE)), new Roster(FIVE).without(E));
+
+    assertThat(disks.allowsLosing(A)).isTrue();
+    assertThat(disks.allowsLosing(B)).isFalse();
+  }
+
+  @Test
+  void anOldDiskCountsOnAServerThatHasLeft() {
+    flush(1, A, B, C, D, E);
+    remember(install(new Roster(FIVE), new Roster(FIVE).without(E)).epoch(), A, B, C, D, E);
+
+    assertThat(disks.allowsAgeing(E)).isTrue();
+    assertThat(disks.allowsAgeing(A)).isFalse();
+    assertThat(disks.allowsLosing(A)).isTrue();
+  }
+
+  private Roster install(Roster former, Roster next) {
+    disks.onView(
+        new Copy(A, 1, DIRECTORY, former),
+        1,
+        new View(2, List.of(), new Configuration(former, next)));
+    return next;
+  }
+
+  private void remember(long epoch, ServerId... servers) {
+    for (ServerId server : servers) {
+      disks.onRemembers(new Copy(server, 1, DIRECTORY, new Roster(FIVE)), epoch);
+    }
   }
 
   private void flush(int life, ServerId... servers) {

@@ -1,0 +1,73 @@
+package tessera.sim.check;
+
+import static tessera.sim.check.Violation.require;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import tessera.api.Answer;
+import tessera.api.Event;
+import tessera.api.Request;
+import tessera.group.GroupId;
+
+/**
+ * Once an operator is told that a board is gone, its group applies nothing new, and no request sent
+ * afterwards is given a default read of it. Only a new board may then answer to the name.
+ */
+final class DeletedForGood implements Observer {
+  private static final String PROMISE = "a deleted board confirms nothing";
+
+  private final Witness witness;
+  private final Map<GroupId, Long> lastSeq = new HashMap<>();
+  private final Set<String> gone = new HashSet<>();
+  private final Map<Integer, Set<String>> goneAtCall = new HashMap<>();
+
+  DeletedForGood(Witness witness) {
+    this.witness = witness;
+  }
+
+  @Override
+  public void onDeleted(String board) {
+    gone.add(board);
+    witness.group(board).ifPresent(group -> lastSeq.put(group, witness.seq(board)));
+  }
+
+  @Override
+  public void onNameReused(String board) {
+    gone.remove(board);
+    goneAtCall.values().forEach(boards -> boards.remove(board));
+  }
+
+  @Override
+  public void onApplied(Copy copy, String board, long seq, Tag edit) {
+    require(
+        seq <= lastSeq.getOrDefault(copy.group(), Long.MAX_VALUE),
+        PROMISE,
+        "%s applied %s at seq %d",
+        copy,
+        edit,
+        seq);
+  }
+
+  @Override
+  public void onSent(Call call) {
+    if (!gone.isEmpty()
+        && !(call.request() instanceof Request.Read read && read.atLeast().isPresent())) {
+      goneAtCall.put(call.id(), new HashSet<>(gone));
+    }
+  }
+
+  @Override
+  public void onAnswered(Call call, Answer answer) {
+    Set<String> boards = goneAtCall.remove(call.id());
+    for (Event.Snapshot shown : Witness.snapshotsIn(answer)) {
+      require(
+          boards == null || !boards.contains(shown.board()),
+          PROMISE,
+          "%s was shown %s",
+          call,
+          shown.board());
+    }
+  }
+}

@@ -1,0 +1,150 @@
+package tessera.sim.check;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static tessera.sim.check.Violation.require;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import tessera.base.Encoder;
+import tessera.base.ServerId;
+import tessera.group.GroupId;
+import tessera.group.Roster;
+import tessera.group.View;
+
+/**
+ * Promise 1 for the view that changes a roster. It is delivered only once a majority of the former
+ * roster and a majority of the next have synced its very bytes, and a newcomer that it rests on
+ * does not erase them. No replica takes a roster for installed before that, unless an operator
+ * decreed it.
+ *
+ * <p>Breaking any of these loses an edit only together with a bad disk and further view changes, so
+ * they are judged here, where they are broken.
+ */
+final class InstalledRosters implements Observer {
+  private static final String JOINT = "a roster is installed by a majority of both";
+  private static final String BELIEVED = "a roster that is taken for installed is installed";
+
+  private record Link(GroupId group, long epoch) {}
+
+  private record Decree(GroupId group, List<ServerId> survivors) {}
+
+  private record Holder(GroupId group, ServerId server) {}
+
+  /** The view that brought a roster in, and the servers that have not erased it. */
+  private record Installation(View view, Set<ServerId> holders) {}
+
+  private final Map<ServerId, List<byte[]>> writes = new HashMap<>();
+
+  /** How many of a server's writes came before it last erased its replica. */
+  private final Map<Holder, Integer> erased = new HashMap<>();
+
+  private final Map<Link, Installation> installations = new HashMap<>();
+
+  /** What these no longer have, they need not have erased. */
+  private final Set<ServerId> spoiled = new HashSet<>();
+
+  private final Set<Decree> decrees = new HashSet<>();
+
+  /** The groups with a decree that no delivered view has taken up yet. */
+  private final Set<GroupId> underDecree = new HashSet<>();
+
+  @Override
+  public void onSynced(ServerId server, byte[] bytes) {
+    writesOf(server).add(bytes);
+  }
+
+  @Override
+  public void onDiskSpoiled(ServerId server) {
+    spoiled.add(server);
+  }
+
+  @Override
+  public void onDecreed(Copy copy, List<ServerId> survivors) {
+    decrees.add(new Decree(copy.group(), survivors));
+    underDecree.add(copy.group());
+  }
+
+  @Override
+  public void onView(Copy copy, long position, View view) {
+    var link = new Link(copy.group(), view.roster().epoch());
+    if (view.configuration().next() == null || installations.containsKey(link)) {
+      return;
+    }
+    Set<ServerId> holders = holdersOf(copy.group(), view);
+    installations.put(link, new Installation(view, holders));
+    if (view.configuration().installed().isDecreed()) {
+      underDecree.remove(copy.group());
+    }
+    require(
+        areEnough(holders, view) || underDecree.contains(copy.group()),
+        JOINT,
+        "%s delivered %s, which only %s have synced",
+        copy,
+        view,
+        holders);
+  }
+
+  @Override
+  public void onBelieves(Copy copy, Roster installed) {
+    require(
+        installed.isDecreed()
+            ? decrees.contains(new Decree(copy.group(), installed.servers()))
+            : installed.epoch() == 0
+                || installations.containsKey(new Link(copy.group(), installed.epoch())),
+        BELIEVED,
+        "%s goes by %s, which no replica has delivered",
+        copy,
+        installed);
+  }
+
+  @Override
+  public void onRetired(Copy copy, Roster installed) {
+    erased.put(new Holder(copy.group(), copy.server()), writesOf(copy.server()).size());
+    require(
+        !installed.contains(copy.server()),
+        JOINT,
+        "%s erased itself, though on %s",
+        copy,
+        installed);
+    Installation next = installations.get(new Link(copy.group(), installed.epoch() + 1));
+    if (next != null && !spoiled.contains(copy.server()) && next.holders().remove(copy.server())) {
+      require(
+          areEnough(next.holders(), next.view()),
+          JOINT,
+          "%s erased %s, which was installed on its word",
+          copy,
+          next.view());
+    }
+  }
+
+  private Set<ServerId> holdersOf(GroupId group, View view) {
+    var out = new Encoder();
+    view.write(out);
+    String record = new String(out.toBytes(), ISO_8859_1);
+    var holders = new TreeSet<ServerId>();
+    for (Roster roster : List.of(view.configuration().installed(), view.roster())) {
+      for (ServerId server : roster.servers()) {
+        if (writesOf(server).stream()
+            .skip(erased.getOrDefault(new Holder(group, server), 0))
+            .anyMatch(bytes -> new String(bytes, ISO_8859_1).contains(record))) {
+          holders.add(server);
+        }
+      }
+    }
+    return holders;
+  }
+
+  private static boolean areEnough(Set<ServerId> holders, View view) {
+    return MajorityViews.isMajority(holders, view.configuration().installed())
+        && MajorityViews.isMajority(holders, view.roster());
+  }
+
+  private List<byte[]> writesOf(ServerId server) {
+    return writes.computeIfAbsent(server, unused -> new ArrayList<>());
+  }
+}
