@@ -108,6 +108,9 @@ public final class Upstream implements Mirror.Listener {
     Directory directory = mirror.directory();
     var sources = new ArrayList<Route>();
     Seat own = directory.seat(self);
+    if (own == null && directory.cluster() != 0 && !directory.roster().contains(self)) {
+      sources.addAll(newcomersSources(directory));
+    }
     int number = own == null || directory.roster().contains(self) ? 0 : own.number();
     while (number >= ROOTS) {
       number = (number - ROOTS) / FAN_OUT;
@@ -126,6 +129,23 @@ public final class Upstream implements Mirror.Listener {
       sources.add(mirrorsOf(guides));
     }
     return sources;
+  }
+
+  /**
+   * For a server that has no place in the tree yet. Thousands may start together, and a replica
+   * serves each that falls behind from its disk, where a mirror does so from memory. So they spread
+   * over the servers that came before them, moving on each time that those have doubled.
+   */
+  private List<Route> newcomersSources(Directory directory) {
+    Route members = mirrorsOf(directory.roster().servers());
+    int choices = Integer.highestOneBit(directory.seats().size());
+    Seat elder =
+        choices < ROOTS
+            ? null
+            : directory.seatNumbered(Math.floorMod(self.name().hashCode(), choices));
+    return elder == null || elder.isDown()
+        ? List.of(members)
+        : List.of(mirrorsOf(List.of(elder.id())), members);
   }
 
   private static Route mirrorsOf(List<ServerId> servers) {
