@@ -60,7 +60,7 @@ final class LoadCommand implements Callable<Integer> {
     var target =
         new Target(namedUrls(tokens.reader()), tokens.admin(), tokens.planners(), tokens.reader());
     try (var recorder = new Recorder(folder, options.seed, List.copyOf(target.urls().keySet()));
-        var load = new Load(target, workload, recorder)) {
+        var load = new Load(target, workload, target.urls().size(), recorder)) {
       Torture.closeOnExit(recorder::close);
       load.start();
       for (int left = options.seconds; left > 0; left -= PROGRESS_SECONDS) {

@@ -32,7 +32,9 @@ public final class Torture implements Callable<Integer> {
   @Mixin private LoadOptions options = new LoadOptions();
   @Mixin private Verdict verdict = new Verdict();
 
-  @Option(names = "--servers", description = "Server processes (${DEFAULT-VALUE}).")
+  @Option(
+      names = "--servers",
+      description = "Server processes at the start; one more joins (${DEFAULT-VALUE}).")
   int servers = 5;
 
   @Option(
@@ -42,6 +44,9 @@ public final class Torture implements Callable<Integer> {
 
   @Option(names = "--subnet", description = "Servers listen on SUBNET.1 and up (${DEFAULT-VALUE}).")
   String subnet = "127.0.8";
+
+  @Option(names = "--port", description = "The port that they listen on (any free one).")
+  int port;
 
   @Option(
       names = "--network-optional",
@@ -72,7 +77,7 @@ public final class Torture implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     var folder = options.newFolder();
-    var cluster = new Cluster(options.launcher, folder.path(), subnet, servers);
+    var cluster = new Cluster(options.launcher, folder.path(), subnet, port, servers);
     try (var firewall = openFirewall(cluster);
         cluster) {
       closeOnExit(cluster::close);
@@ -93,9 +98,9 @@ public final class Torture implements Callable<Integer> {
     var target = cluster.start();
     try (var recorder = new Recorder(folder, options.seed, List.copyOf(target.urls().keySet()))) {
       closeOnExit(recorder::close);
-      var nemesis = new Nemesis(cluster, firewall, target, recorder, options.seed);
-      nemesis.awaitCluster();
-      try (var load = new Load(target, workload, recorder)) {
+      try (var load = new Load(target, workload, servers, recorder)) {
+        var nemesis = new Nemesis(cluster, firewall, target, load, recorder, options.seed);
+        nemesis.awaitCluster();
         load.start();
         nemesis.play(options.seconds, episodes, episode -> showProgress(recorder, load, episode));
         showProgress(recorder, load, "settling and reading back");

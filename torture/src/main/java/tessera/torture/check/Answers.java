@@ -5,6 +5,8 @@ import static tessera.torture.check.Promise.ANSWER_TIME;
 import static tessera.torture.check.Promise.EXPIRY;
 import static tessera.torture.check.Promise.FOUNDING;
 
+import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import tessera.torture.record.Entry;
@@ -34,10 +36,18 @@ final class Answers {
 
   private final Run run;
   private final Findings findings;
+  private long rebornMs = Long.MIN_VALUE;
 
   Answers(Run run, Findings findings) {
     this.run = run;
     this.findings = findings;
+  }
+
+  /** The board reuses a name, so an edit dated before this time was meant for the former one. */
+  void onRebirth(long at) {
+    if (rebornMs == Long.MIN_VALUE) {
+      rebornMs = run.start.unixMs() + at / Time.MILLISECOND;
+    }
   }
 
   void onAttempt(Entry.Attempt attempt) {
@@ -76,7 +86,8 @@ final class Answers {
       }
     } else if (exchange.reason().equals("expired")) {
       boolean outOfReach =
-          ageWhenAnsweredMs > MEMORY_MS - CLOCK_SKEW_MS
+          at < rebornMs
+              || ageWhenAnsweredMs > MEMORY_MS - CLOCK_SKEW_MS
               || -ageWhenSentMs > MAX_AHEAD_MS - CLOCK_SKEW_MS;
       findings.require(
           EXPIRY, outOfReach, "%s was only %s ms old: %s", name, ageWhenAnsweredMs, exchange);
@@ -84,7 +95,7 @@ final class Answers {
       findings.require(
           EXPIRY, name.n() <= attempt.settled(), "%s was not settled: %s", name, exchange);
     } else if (-ageWhenSentMs < MAX_AHEAD_MS - CLOCK_SKEW_MS) {
-      deny(exchange);
+      deny(exchange, attempt.edit().path("boards").propertyNames());
     }
   }
 
@@ -95,10 +106,10 @@ final class Answers {
   }
 
   /** Judges the answer to a read or the like, and says whether it has something to show. */
-  boolean onQuery(Exchange exchange) {
+  boolean onQuery(Exchange exchange, List<String> boards) {
     checkTime(exchange, DEFAULT_TIMEOUT_MS);
     if (exchange.is("invalid")) {
-      deny(exchange);
+      deny(exchange, boards);
     } else {
       findings.require(
           ANSWERS,
@@ -109,10 +120,10 @@ final class Answers {
     return exchange.is("ok");
   }
 
-  void onWatch(boolean local, Exchange exchange) {
+  void onWatch(String board, boolean local, Exchange exchange) {
     // Whether a server may turn down a local watch depends on the roster; Watches judges that.
     if (!(local && exchange.is("invalid"))) {
-      onQuery(exchange);
+      onQuery(exchange, List.of(board));
     }
   }
 
@@ -136,8 +147,11 @@ final class Answers {
     }
   }
 
-  private void deny(Exchange exchange) {
-    findings.require(FOUNDING, false, "a sound request to an existing board: %s", exchange);
+  private void deny(Exchange exchange, Collection<String> boards) {
+    boolean deleted =
+        exchange.reason().equals("no_such_board")
+            && boards.stream().anyMatch(board -> run.mayBeDeleted(board, exchange));
+    findings.require(FOUNDING, deleted, "a sound request to an existing board: %s", exchange);
   }
 
   private static boolean isWellFormed(Exchange exchange) {

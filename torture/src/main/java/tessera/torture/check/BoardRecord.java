@@ -14,6 +14,7 @@ import tessera.torture.plan.Ops;
 import tessera.torture.record.Entry;
 import tessera.torture.record.Exchange;
 import tessera.torture.record.Json;
+import tessera.torture.record.RecordFolder;
 import tools.jackson.databind.JsonNode;
 
 /** One board's file, boiled down as it is read. Rules that need a single line are applied here. */
@@ -25,6 +26,10 @@ final class BoardRecord {
   record Cut(String server, long sent, Map<String, Long> seqs) {}
 
   final String id;
+
+  /** How many boards had this name before. */
+  final int life;
+
   final Run run;
   final Findings findings;
   final Founding founding;
@@ -38,10 +43,11 @@ final class BoardRecord {
   final Map<String, Entry.Replica> lastReports = new HashMap<>();
   private final Answers answers;
 
-  BoardRecord(String id, Run run) {
-    this.id = id;
+  BoardRecord(String file, Run run) {
+    id = RecordFolder.boardOf(file);
+    life = RecordFolder.lifeOf(file);
     this.run = run;
-    findings = new Findings(id);
+    findings = new Findings(file);
     founding = new Founding(findings);
     order = new Order(findings);
     views = new Views(findings);
@@ -69,12 +75,15 @@ final class BoardRecord {
     } else if (entry instanceof Entry.Creation creation) {
       answers.onCreation(creation.exchange());
       founding.onCreation(creation);
+      if (life > 0 && creation.exchange().is("ok")) {
+        answers.onRebirth(creation.exchange().got());
+      }
     } else if (entry instanceof Entry.Roster roster) {
-      founding.onRoster(roster.servers());
+      founding.onRoster(roster);
     } else if (entry instanceof Entry.Watch watch) {
       watches.onWatch(watch);
     } else if (entry instanceof Entry.WatchAnswer answer) {
-      answers.onWatch(watches.onAnswer(answer).local(), answer.exchange());
+      answers.onWatch(id, watches.onAnswer(answer).local(), answer.exchange());
     } else if (entry instanceof Entry.WatchEnd end) {
       watches.onEnd(end);
     }
@@ -107,7 +116,7 @@ final class BoardRecord {
   }
 
   private void onRead(long atLeast, Exchange read) {
-    if (answers.onQuery(read)) {
+    if (answers.onQuery(read, List.of(id))) {
       var kind = atLeast == Json.ABSENT ? Kind.FRESH_READ : Kind.AT_LEAST_READ;
       var shown = onShown(kind, read.server(), read.sent(), read.got(), read.answer());
       if (kind == Kind.AT_LEAST_READ) {
@@ -117,7 +126,7 @@ final class BoardRecord {
   }
 
   private void onCut(List<String> boards, Exchange read) {
-    if (!answers.onQuery(read)) {
+    if (!answers.onQuery(read, boards)) {
       return;
     }
     var parts = read.answer().path("boards");
@@ -131,7 +140,7 @@ final class BoardRecord {
   }
 
   private Sighting onShown(Kind kind, String server, long sent, long got, JsonNode shown) {
-    var sighting = Sighting.of(kind, server, sent, got, shown);
+    var sighting = Sighting.of(founding.app(), kind, server, sent, got, shown);
     boolean whole =
         Json.text(shown, "board").equals(id)
             && sighting.seq() >= 0
@@ -153,7 +162,7 @@ final class BoardRecord {
 
   private void onHistory(Entry.History page) {
     var exchange = page.exchange();
-    if (exchange.http() == 410 || !answers.onQuery(exchange)) {
+    if (exchange.http() == 410 || !answers.onQuery(exchange, List.of(id))) {
       return;
     }
     var events = exchange.answer().path("events");
@@ -177,12 +186,15 @@ final class BoardRecord {
     var report = replica.report();
     boolean member = Json.text(report, "status").equals("member");
     // A replica that is still empty has no state to have a hash of.
-    if (member || Json.number(report, "seq") > 0) {
+    // Nor is it known whose state it has, if its name was used before.
+    if (member || (life == 0 && Json.number(report, "seq") > 0)) {
       sightings.add(
-          Sighting.of(Kind.REPLICA, replica.server(), replica.at(), replica.at(), report));
+          Sighting.of(
+              founding.app(), Kind.REPLICA, replica.server(), replica.at(), replica.at(), report));
     }
     if (member) {
       views.onMembers(replica.server(), report);
+      views.onSequencer(report);
     }
   }
 }

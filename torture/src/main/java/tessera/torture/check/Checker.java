@@ -46,6 +46,7 @@ public final class Checker {
     }
     moves.check(findings);
     run.all(Entry.Probe.class).forEach(new Answers(run, findings)::onProbe);
+    Fleet.check(run, findings);
     Recovery.check(run, findings);
   }
 
@@ -54,15 +55,24 @@ public final class Checker {
     folder.readBoard(id, board::add);
     if (board.findings.require(
         Promise.RECOVERY, board.founding.succeeded(), "could never be made")) {
-      board.founding.check();
-      board.views.check(board);
-      board.watches.checkLocal(board.founding.pinned());
+      var rosters = new Rosters(board);
+      rosters.check();
+      board.founding.check(rosters);
+      board.views.check(board, rosters);
+      board.watches.checkLocal(rosters, board.views);
       Outcomes.check(board);
       Replay.check(board);
       RealTime.check(board);
-      Partitions.check(board);
-      Recovery.check(board);
-      moves.add(board);
+      Partitions.check(board, rosters);
+      Outages.check(board, rosters);
+      Endings.check(board, rosters);
+      if (rosters.deletions().isEmpty()) {
+        Recovery.check(board);
+      }
+      // Only the first board of a name takes part in multi-board edits.
+      if (board.life == 0) {
+        moves.add(board);
+      }
       waits.add(board);
     }
     return board.findings;

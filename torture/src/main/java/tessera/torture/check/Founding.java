@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import tessera.torture.record.Entry;
 import tessera.torture.record.Entry.Creation;
 import tessera.torture.record.Json;
 import tools.jackson.databind.JsonNode;
@@ -15,7 +16,7 @@ import tools.jackson.databind.JsonNode;
 final class Founding {
   private final Findings findings;
   private final List<Creation> creations = new ArrayList<>();
-  private final Set<String> everPlaced = new TreeSet<>();
+  private final List<Entry.Roster> placements = new ArrayList<>();
   private List<String> lastRoster = List.of();
 
   Founding(Findings findings) {
@@ -26,9 +27,9 @@ final class Founding {
     creations.add(creation);
   }
 
-  void onRoster(List<String> servers) {
-    everPlaced.addAll(servers);
-    lastRoster = servers;
+  void onRoster(Entry.Roster roster) {
+    placements.add(roster);
+    lastRoster = roster.servers();
   }
 
   private Optional<Creation> accepted() {
@@ -43,8 +44,13 @@ final class Founding {
     return accepted().orElseThrow().settings();
   }
 
-  int majority() {
-    return (int) Json.number(settings(), "replicas") / 2 + 1;
+  int size() {
+    return (int) Json.number(settings(), "replicas");
+  }
+
+  /** Rivals differ only in their {@code init}. */
+  String app() {
+    return creations.isEmpty() ? "" : Json.text(creations.get(0).settings(), "app");
   }
 
   /** The roster that the board was pinned to; empty if the servers chose. */
@@ -52,16 +58,18 @@ final class Founding {
     return Json.strings(settings().path("servers"));
   }
 
-  /** Every server that placement ever named. */
-  Set<String> everPlaced() {
-    return everPlaced;
+  /** Every server that placement has named since then. */
+  Set<String> placedSince(long time) {
+    var servers = new TreeSet<String>();
+    placements.stream().filter(p -> p.at() >= time).forEach(p -> servers.addAll(p.servers()));
+    return servers;
   }
 
   List<String> lastRoster() {
     return lastRoster;
   }
 
-  void check() {
+  void check(Rosters rosters) {
     var first = accepted().orElseThrow().exchange();
     for (var creation : creations) {
       var later = creation.exchange();
@@ -82,10 +90,10 @@ final class Founding {
     }
     findings.require(
         FOUNDING,
-        lastRoster.size() == Json.number(settings(), "replicas")
-            && (pinned().isEmpty() || pinned().containsAll(everPlaced)),
+        rosters.endsAtItsSize()
+            && placements.stream().allMatch(p -> rosters.allows(p.servers(), p.at())),
         "placed on %s, lastly %s, against %s",
-        everPlaced,
+        placedSince(0),
         lastRoster,
         settings());
   }

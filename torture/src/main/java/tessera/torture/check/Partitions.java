@@ -10,7 +10,6 @@ import static tessera.torture.record.Time.SECOND;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import tessera.torture.record.Entry.Fault;
@@ -29,19 +28,14 @@ final class Partitions {
   private final BoardRecord board;
   private final Findings findings;
   private final Run run;
-  private final int majority;
+  private final Rosters rosters;
   private final List<Sent> bySendTime;
 
-  /** All who ever held the board. If its roster moved this is too many, which only excuses. */
-  private final Set<String> holders = new TreeSet<>();
-
-  private Partitions(BoardRecord board) {
+  private Partitions(BoardRecord board, Rosters rosters) {
     this.board = board;
     findings = board.findings;
     run = board.run;
-    majority = board.founding.majority();
-    holders.addAll(board.founding.everPlaced());
-    holders.addAll(board.views.everMembers());
+    this.rosters = rosters;
     bySendTime =
         board.edits.values().stream()
             .flatMap(edit -> edit.tries.stream().map(attempt -> new Sent(edit, attempt)))
@@ -49,8 +43,8 @@ final class Partitions {
             .toList();
   }
 
-  static void check(BoardRecord board) {
-    var partitions = new Partitions(board);
+  static void check(BoardRecord board, Rosters rosters) {
+    var partitions = new Partitions(board, rosters);
     for (var fault : board.run.faults) {
       if (fault.kind().equals(Fault.PARTITION)) {
         fault.sides().forEach(side -> partitions.checkSide(fault, side));
@@ -63,6 +57,10 @@ final class Partitions {
   }
 
   private void checkSide(Fault partition, List<String> side) {
+    // If the roster moved meanwhile these are too many, which only excuses.
+    var span = rosters.during(partition.from(), partition.to());
+    var holders = span.holders();
+    int majority = span.majority();
     long voters = side.stream().filter(holders::contains).count();
     if (voters < majority) {
       checkNothingDecided(MINORITY, partition, side, partition.from());
@@ -143,8 +141,9 @@ final class Partitions {
   }
 
   private void checkProgress(Fault fault, Collection<String> side) {
-    long outside = holders.stream().filter(holder -> !side.contains(holder)).count();
-    if (board.founding.lastRoster().size() - outside < majority || !run.struckAlone(fault)) {
+    var span = rosters.during(fault.from(), fault.to());
+    long outside = span.holders().stream().filter(holder -> !side.contains(holder)).count();
+    if (span.size() - outside < span.majority() || !run.struckAlone(fault)) {
       return;
     }
     var offered =

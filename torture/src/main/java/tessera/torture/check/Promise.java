@@ -24,12 +24,23 @@ enum Promise {
   HISTORY("history gives the edits asked for"),
   PENDING("pending lists real multi-board edits, and drains"),
   ANSWERS("answers have the contract's form, and bad requests get its errors"),
+  ROSTERS("rosters come to rest as ordered, and pinned ones move only on order"),
+  TOKEN("the token moves within a view, and only to a member"),
+  DELETION("a deleted board decides nothing more, and every watcher is told"),
+  ENDED("ended comes last, and only of a deletion or a move"),
+  REMOVAL("a removed server that returns holds nothing, and stays removed"),
+  UNSAFE("a command that is unsafe, or names nothing, is turned down"),
+  STATUS("status names each stalled board, and whom it waits for"),
+  VOUCH("a board that waits for the operator does so until a confirmed vouch"),
   RECOVERY("no server dies, and everything works once faults stop"),
   COMPLETE("the record is whole enough to be judged"),
   ANSWER_TIME("every request is answered within 5 s or its timeoutMs"),
   REFUSAL_TIME("a minority side refuses within 2 s"),
   STALL_NOTICE("a watcher on a minority side is told within 5 s"),
-  MAJORITY_WORKS("a majority takes edits again within 3 s of a fault");
+  MAJORITY_WORKS("a majority takes edits again within 3 s of a fault"),
+  CALM_DRAIN("no edit fails while a server is drained"),
+  NO_DIRECTORY("without the directory, known boards work through every server"),
+  VOUCH_WORKS("a board goes on once its disk is vouched for");
 
   final String words;
 

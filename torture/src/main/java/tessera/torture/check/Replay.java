@@ -10,7 +10,7 @@ import static tessera.torture.check.Promise.REJECTIONS;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import tessera.torture.plan.Plan;
+import tessera.torture.plan.Model;
 
 /** Runs a board's order through the model, and holds every state and rejection against it. */
 final class Replay {
@@ -38,7 +38,7 @@ final class Replay {
   }
 
   private void run() {
-    var plan = Plan.parse(board.founding.settings().path("init"));
+    var plan = Model.of(board.founding.app(), board.founding.settings().path("init"));
     var untouched = sightings.getOrDefault(0L, List.of());
     if (!untouched.isEmpty()) {
       checkState(plan, 0, untouched.get(0).hash(), untouched.get(0));
@@ -65,13 +65,13 @@ final class Replay {
           slot,
           result.objections(),
           edit);
-      plan = result.plan();
+      plan = result.state();
       checkState(plan, seq, slot.hash(), slot);
       checkRejections(plan, seq);
     }
   }
 
-  private void checkState(Plan plan, long seq, String hash, Object witness) {
+  private void checkState(Model plan, long seq, String hash, Object witness) {
     var state = new State(seq, plan.digest(), hash);
     var sameHash = byHash.computeIfAbsent(hash, unused -> state);
     var sameState = byDigest.computeIfAbsent(state.digest, unused -> state);
@@ -105,7 +105,7 @@ final class Replay {
     }
   }
 
-  private void checkRejections(Plan plan, long seq) {
+  private void checkRejections(Model plan, long seq) {
     for (var edit : rejections.getOrDefault(seq, List.of())) {
       var objections = plan.apply(edit.ops(), seq + 1).objections();
       findings.require(

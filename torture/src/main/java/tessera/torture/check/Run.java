@@ -3,8 +3,11 @@ package tessera.torture.check;
 import java.util.Comparator;
 import java.util.List;
 import tessera.torture.record.Entry;
+import tessera.torture.record.Entry.Command;
 import tessera.torture.record.Entry.Fault;
+import tessera.torture.record.Entry.Rest;
 import tessera.torture.record.Entry.Stage;
+import tessera.torture.record.Exchange;
 
 /** What befell the cluster and the recorder, as the rules ask about it. */
 final class Run {
@@ -12,6 +15,9 @@ final class Run {
 
   final Entry.Start start;
   final List<Fault> faults;
+  final List<Command> commands;
+  final List<Rest> rests;
+  private final List<Entry.Reuse> reuses;
   private final List<Entry> entries;
   private final List<Entry.Late> lates;
   private final List<Entry.Mark> marks;
@@ -22,6 +28,9 @@ final class Run {
     faults = all(Fault.class).stream().sorted(Comparator.comparingLong(Fault::from)).toList();
     lates = all(Entry.Late.class);
     marks = all(Entry.Mark.class);
+    commands = all(Command.class);
+    rests = all(Rest.class);
+    reuses = all(Entry.Reuse.class);
   }
 
   <T extends Entry> List<T> all(Class<T> type) {
@@ -40,6 +49,31 @@ final class Run {
   boolean silenced(String server, long from, long to) {
     return faults.stream()
         .anyMatch(f -> f.silencesServers() && f.servers().contains(server) && f.overlaps(from, to));
+  }
+
+  /** When the name was given up by the board that had it after so many others. */
+  long reusedAt(String board, int life) {
+    return life < 0
+        ? 0
+        : reuses.stream()
+            .filter(reuse -> reuse.board().equals(board))
+            .skip(life)
+            .mapToLong(Entry.Reuse::at)
+            .findFirst()
+            .orElse(NEVER);
+  }
+
+  /** Whether a request may have found the board deleted. */
+  boolean mayBeDeleted(String board, Exchange request) {
+    long born =
+        reuses.stream()
+            .filter(reuse -> reuse.board().equals(board) && reuse.at() < request.sent())
+            .mapToLong(Entry.Reuse::at)
+            .max()
+            .orElse(0);
+    return commands.stream()
+        .filter(command -> command.is(Command.DELETE, board))
+        .anyMatch(c -> born < c.exchange().sent() && c.exchange().sent() < request.got());
   }
 
   /** For how much of the interval the recorder itself stood still. */

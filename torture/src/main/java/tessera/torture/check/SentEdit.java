@@ -50,6 +50,10 @@ final class SentEdit {
   final Name name;
   final List<String> boards;
   final long opsDigest;
+
+  /** Whether it has a short {@code timeoutMs}. */
+  final boolean impatient;
+
   final List<Try> tries = new ArrayList<>(1);
 
   /** Whether every attempt came too late for any board to remember the edit. */
@@ -59,6 +63,7 @@ final class SentEdit {
 
   SentEdit(Name name, String board, JsonNode edit) {
     this.name = name;
+    impatient = edit.has("timeoutMs");
     boards = edit.path("boards").propertyNames().stream().map(String::intern).sorted().toList();
     ops = edit.path("boards").path(board).toString();
     opsDigest = Ops.digest(edit.path("boards").path(board));

@@ -1,7 +1,7 @@
 package tessera.torture.check;
 
 import java.util.OptionalLong;
-import tessera.torture.plan.Plan;
+import tessera.torture.plan.Model;
 import tessera.torture.record.Json;
 import tessera.torture.record.Time;
 import tools.jackson.databind.JsonNode;
@@ -25,7 +25,7 @@ record Sighting(
     REPLICA
   }
 
-  static Sighting of(Kind kind, String server, long sent, long got, JsonNode shown) {
+  static Sighting of(String app, Kind kind, String server, long sent, long got, JsonNode shown) {
     return new Sighting(
         kind,
         server.intern(),
@@ -36,7 +36,7 @@ record Sighting(
         Json.number(shown, "view"),
         kind == Kind.REPLICA
             ? OptionalLong.empty()
-            : OptionalLong.of(Plan.parse(shown.path("state")).digest()));
+            : OptionalLong.of(Model.of(app, shown.path("state")).digest()));
   }
 
   boolean isFresh() {

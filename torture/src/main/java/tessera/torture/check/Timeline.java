@@ -33,7 +33,8 @@ final class Timeline {
           Map.entry(Fault.PARTIAL, "#009e73"),
           Map.entry(Fault.LOSS, "#b8b8b8"),
           Map.entry(Fault.WIPE, "#000000"),
-          Map.entry(Fault.OLD_DISK, "#cc79a7"));
+          Map.entry(Fault.OLD_DISK, "#cc79a7"),
+          Map.entry(Fault.DRAIN, "#7e57c2"));
   private static final List<Map.Entry<String, String>> ANSWER_COLOURS =
       List.of(
           Map.entry("confirmed", "#009e73"),

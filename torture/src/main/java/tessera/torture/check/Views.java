@@ -23,7 +23,8 @@ final class Views {
 
   private final Findings findings;
   private final Map<Long, Claim<Long>> installedAfter = new TreeMap<>();
-  private final Map<Long, Claim<Set<String>>> members = new TreeMap<>();
+  private final TreeMap<Long, Claim<Set<String>>> members = new TreeMap<>();
+  private final Map<Long, String> sequencers = new TreeMap<>();
 
   Views(Findings findings) {
     this.findings = findings;
@@ -51,24 +52,42 @@ final class Views {
         VIEWS, first.value.equals(claim.value), "view %s holds %s, and %s", view, first, claim);
   }
 
-  Set<String> everMembers() {
+  /** Only a token that has moved puts the rule to the test. */
+  void onSequencer(JsonNode report) {
+    String sequencer = Json.text(report, "sequencer");
+    String before = sequencers.put(Json.number(report, "view"), sequencer);
+    if (before != null && !sequencer.isEmpty() && !before.equals(sequencer)) {
+      findings.require(
+          Promise.TOKEN,
+          Json.strings(report.path("members")).contains(sequencer),
+          "the token left the view: %s",
+          report);
+    }
+  }
+
+  /** Everyone in the views above the one number, and up to the other. */
+  Set<String> membersBetween(long after, long upTo) {
     var all = new TreeSet<String>();
-    members.values().forEach(claim -> all.addAll(claim.value));
+    members
+        .subMap(after, false, Math.max(after, upTo), true)
+        .values()
+        .forEach(claim -> all.addAll(claim.value));
     return all;
   }
 
-  void check(BoardRecord board) {
+  void check(BoardRecord board, Rosters rosters) {
     var slots = board.order.slots;
-    var pinned = board.founding.pinned();
     members.forEach(
-        (view, claim) ->
-            findings.require(
-                VIEWS,
-                claim.value.size() >= board.founding.majority()
-                    && (pinned.isEmpty() || pinned.containsAll(claim.value)),
-                "view %s is no majority of the roster: %s",
-                view,
-                claim));
+        (view, claim) -> {
+          var span = rosters.ofView(view);
+          findings.require(
+              VIEWS,
+              claim.value.size() >= span.majority()
+                  && (span.fixed().isEmpty() || span.fixed().containsAll(claim.value)),
+              "view %s is no majority of the roster: %s",
+              view,
+              claim);
+        });
     installedAfter.forEach(
         (view, claim) -> {
           var last = slots.get(claim.value);

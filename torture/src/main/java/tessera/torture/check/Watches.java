@@ -5,7 +5,6 @@ import static tessera.torture.check.Promise.WATCH;
 
 import java.util.Collection;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -22,6 +21,7 @@ final class Watches {
     final Entry.Watch watch;
     long seq;
     long endedAt = Run.NEVER;
+    long toldEndedAt = Run.NEVER;
     private long view = Json.ABSENT;
     private long announcedView = Json.ABSENT;
     private boolean unwatched;
@@ -87,7 +87,14 @@ final class Watches {
     long seq = Json.number(event, "seq");
     long view = Json.number(event, "view");
     findings.require(WATCH, !stream.unwatched, "%s went on after unwatch: %s", stream, event);
+    if (stream.toldEndedAt != Run.NEVER) {
+      findings.require(Promise.ENDED, false, "%s went on after ended: %s", stream, event);
+    }
     switch (Json.text(event, "type")) {
+      case "ended" -> {
+        stream.toldEndedAt = entry.at();
+        stream.endedAt = Math.min(stream.endedAt, entry.at());
+      }
       case "snapshot" -> {
         findings.require(
             WATCH,
@@ -137,11 +144,23 @@ final class Watches {
     return stream.watch;
   }
 
-  /** A local watch is {@code invalid} exactly where the server is not on the roster. */
-  void checkLocal(List<String> pinned) {
+  /**
+   * A local watch is {@code invalid} exactly where the server is not on the roster. A former member
+   * may not have heard that it left, as after an old disk, and ends the watch when it does.
+   */
+  void checkLocal(Rosters rosters, Views views) {
+    long deleted = rosters.deletions().stream().mapToLong(Exchange::sent).min().orElse(Run.NEVER);
     for (var stream : streams.values()) {
       var answer = stream.answer;
-      if (stream.watch.local() && !pinned.isEmpty() && answer != null && !answer.undecided()) {
+      if (!stream.watch.local() || answer == null || answer.undecided() || answer.got() > deleted) {
+        continue;
+      }
+      var pinned = rosters.during(answer.sent(), answer.got()).fixed();
+      boolean former =
+          !pinned.contains(answer.server())
+              && views.membersBetween(-1, Run.NEVER).contains(answer.server())
+              && stream.endedAt != Run.NEVER;
+      if (!pinned.isEmpty() && !former) {
         findings.require(
             WATCH,
             answer.is("ok") == pinned.contains(answer.server()),

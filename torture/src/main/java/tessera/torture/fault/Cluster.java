@@ -31,10 +31,11 @@ public final class Cluster implements AutoCloseable {
   private final Launcher launcher;
   private final Path folder;
 
-  /** Lays out servers at {@code subnet}.1 and up, and starts nothing yet. */
-  public Cluster(Path script, Path folder, String subnet, int size) throws IOException {
-    if (size < SEEDS || size > 254 || !subnet.matches("127\\.\\d+\\.\\d+")) {
-      throw new IllegalArgumentException("--servers must be 3 to 254, and --subnet like 127.0.8");
+  /** Lays out servers at {@code subnet}.1 and up, and one more to join later. Port 0 is any. */
+  public Cluster(Path script, Path folder, String subnet, int wantedPort, int size)
+      throws IOException {
+    if (size < SEEDS || size > 253 || !subnet.matches("127\\.\\d+\\.\\d+")) {
+      throw new IllegalArgumentException("--servers must be 3 to 253, and --subnet like 127.0.8");
     }
     this.folder = folder;
     var random = new SecureRandom();
@@ -44,10 +45,11 @@ public final class Cluster implements AutoCloseable {
     launcher =
         new Launcher(
             script, Files.writeString(folder.resolve("secret"), HexFormat.of().formatHex(secret)));
-    var hosts = IntStream.rangeClosed(1, size).mapToObj(i -> subnet + "." + i).toList();
+    var hosts = IntStream.rangeClosed(1, size + 1).mapToObj(i -> subnet + "." + i).toList();
     port =
-        random
-            .ints(100, FIRST_PORT, FIRST_PORT + PORTS)
+        (wantedPort > 0
+                ? IntStream.of(wantedPort)
+                : random.ints(100, FIRST_PORT, FIRST_PORT + PORTS))
             .filter(candidate -> hosts.stream().allMatch(host -> isFree(host, candidate)))
             .findFirst()
             .orElseThrow(() -> new IOException("cannot listen on " + hosts));
@@ -75,9 +77,13 @@ public final class Cluster implements AutoCloseable {
     return urls;
   }
 
-  /** Starts the servers and founds the cluster. */
+  Server newcomer() {
+    return servers.get(servers.size() - 1);
+  }
+
+  /** Starts the servers, but for the newcomer, and founds the cluster. */
   public Target start() throws IOException, InterruptedException {
-    for (var server : servers) {
+    for (var server : servers.subList(0, servers.size() - 1)) {
       server.start();
     }
     var target = launcher.target(urls());

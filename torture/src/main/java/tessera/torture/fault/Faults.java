@@ -41,6 +41,21 @@ final class Faults {
     };
   }
 
+  Ongoing add(Server newcomer) throws IOException {
+    long from = recorder.now();
+    newcomer.start();
+    return () -> {
+      health.awaitListening(List.of(newcomer));
+      record(Fault.ADD, from, List.of(newcomer), List.of());
+    };
+  }
+
+  /** Records the time of something that is done by other means. */
+  Ongoing note(String kind, List<Server> struck) {
+    long from = recorder.now();
+    return () -> record(kind, from, struck, List.of());
+  }
+
   Ongoing pause(List<Server> victims) throws IOException, InterruptedException {
     long from = recorder.now();
     for (var victim : victims) {
@@ -69,6 +84,13 @@ final class Faults {
     return () -> {
       boolean whole = health.awaitWhole();
       record(old ? Fault.OLD_DISK : Fault.WIPE, from, List.of(victim), List.of());
+      // The swap may have cost a tombstone. Another disk from before that roster ended would be
+      // the second bad one in it.
+      if (health.takeMoved()) {
+        for (var server : all) {
+          server.discardBackup();
+        }
+      }
       if (!whole) {
         throw new Nemesis.NotRecovered();
       }
@@ -116,7 +138,7 @@ final class Faults {
     return all.stream().filter(server -> !some.contains(server)).toList();
   }
 
-  private static List<String> names(List<Server> servers) {
+  static List<String> names(List<Server> servers) {
     return servers.stream().map(server -> server.name).toList();
   }
 }

@@ -1,16 +1,16 @@
 package tessera.torture.fault;
 
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import tessera.torture.load.Http;
 import tessera.torture.load.Target;
 import tessera.torture.record.Entry;
-import tessera.torture.record.Json;
+import tessera.torture.record.Entry.Rest;
 import tessera.torture.record.Recorder;
 import tessera.torture.record.Time;
 
@@ -18,16 +18,25 @@ import tessera.torture.record.Time;
 final class Health {
   private static final long PATIENCE = 60 * Time.SECOND;
 
+  /** The servers that were drained or removed, and so are to hold nothing. */
+  final Set<String> withdrawn = new TreeSet<>();
+
+  /** The size that each resized board is to have. */
+  final Map<String, Integer> sizes = new TreeMap<>();
+
   private final List<Server> servers;
   private final Recorder recorder;
   private final Http http;
   private final String token;
+  private Census census;
+  private boolean moved;
 
   Health(List<Server> servers, Target target, Recorder recorder) {
     this.servers = servers;
     this.recorder = recorder;
     http = new Http(target.urls(), recorder::now);
     token = target.admin();
+    census = new Census(http, token, List.of());
   }
 
   /** Records the servers that ended by themselves, and starts them again. */
@@ -51,59 +60,79 @@ final class Health {
   }
 
   /**
-   * Waits until every server is ready and a member of a working view in each of its groups. A
-   * restarted server gets into a view only by a flush, so no disk then counts as old or lost.
+   * Waits until every server is ready and a member of a working view in each of its groups, and no
+   * board is moving. A restarted server gets into a view only by a flush, so no disk then counts as
+   * old or lost.
    */
   boolean awaitWhole() throws IOException, InterruptedException {
-    boolean whole = await(this::ailments);
+    boolean whole = awaitRest(List.of());
     if (whole) {
       recorder.mark(Entry.Stage.WHOLE);
     }
     return whole;
   }
 
-  /** Each board's roster, by all servers' accounts, since any one may be behind. */
-  Map<String, List<String>> rosters() {
-    var rosters = new TreeMap<String, List<String>>();
-    for (var server : servers) {
-      var boards = http.get(server.name, token, "/v1/placement").join().answer().path("boards");
-      boards.forEachEntry((board, roster) -> rosters.put(board, Json.strings(roster)));
-    }
-    return rosters;
+  void requireWhole() throws IOException, InterruptedException {
+    require(awaitWhole());
   }
 
-  private List<String> ailments() {
-    var ailments = new ArrayList<String>();
-    servers.stream()
-        .filter(s -> !answers(s, "/readyz"))
-        .forEach(s -> ailments.add(s.name + " to be ready"));
-    if (!ailments.isEmpty()) {
-      return ailments;
+  static void require(boolean recovered) throws Nemesis.NotRecovered {
+    if (!recovered) {
+      throw new Nemesis.NotRecovered();
     }
-    var rosters = rosters();
-    for (var server : servers) {
-      var memberOf = new HashSet<String>();
-      for (var replica :
-          http.get(server.name, token, "/v1/replicas").join().answer().path("replicas")) {
-        if (Json.text(replica, "status").equals("member")) {
-          memberOf.add(Json.text(replica, "board"));
-        }
-      }
-      rosters.forEach(
-          (board, roster) -> {
-            if (roster.contains(server.name) && !memberOf.contains(board)) {
-              ailments.add(server.name + " to be a member of " + board);
-            }
-          });
+  }
+
+  /** Waits until the others are whole, and have rebuilt elsewhere what this server must give up. */
+  void requireWholeWithout(Server away) throws IOException, InterruptedException {
+    require(awaitRest(List.of(away.name)));
+  }
+
+  private boolean awaitRest(List<String> away) throws IOException, InterruptedException {
+    var before = census;
+    boolean rested = await(() -> ailments(away));
+    if (rested) {
+      recorder.write(new Rest(recorder.now(), census.seats(), away));
+      moved |= census.movedSince(before);
     }
-    return ailments;
+    return rested;
+  }
+
+  /** Waits until the founders are ready, while the newcomer has not been started. */
+  boolean awaitFounders(Server newcomer) throws IOException, InterruptedException {
+    return await(() -> ailments(List.of(newcomer.name)));
+  }
+
+  /** The fleet as it was when it was last whole. */
+  Census census() {
+    return census;
+  }
+
+  /** Whether any roster has changed or ended since this was last asked. */
+  boolean takeMoved() {
+    boolean was = moved;
+    moved = false;
+    return was;
+  }
+
+  private List<String> ailments(List<String> away) {
+    var present = servers.stream().filter(server -> !away.contains(server.name)).toList();
+    var unready =
+        present.stream()
+            .filter(s -> !answers(s, "/readyz"))
+            .map(s -> s.name + " to be ready")
+            .toList();
+    if (!unready.isEmpty()) {
+      return unready;
+    }
+    census = new Census(http, token, present);
+    return census.ailments(away, withdrawn, sizes);
   }
 
   private boolean answers(Server server, String path) {
     return http.get(server.name, "", path).join().http() == 200;
   }
 
-  private boolean await(Supplier<List<String>> awaited) throws IOException, InterruptedException {
+  boolean await(Supplier<List<String>> awaited) throws IOException, InterruptedException {
     long deadline = recorder.now() + PATIENCE;
     for (var now = awaited.get(); !now.isEmpty(); now = awaited.get()) {
       if (recorder.now() > deadline) {

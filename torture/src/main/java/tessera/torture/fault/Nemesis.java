@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tessera.torture.load.Load;
 import tessera.torture.load.Target;
+import tessera.torture.record.Entry.Rest;
 import tessera.torture.record.Recorder;
 import tessera.torture.record.Time;
 
@@ -18,7 +20,7 @@ public final class Nemesis {
     private static final long serialVersionUID = 1;
   }
 
-  private interface Script {
+  interface Script {
     void play() throws IOException, InterruptedException;
   }
 
@@ -28,55 +30,82 @@ public final class Nemesis {
   private final Recorder recorder;
   private final Health health;
   private final Faults faults;
+  private final Dice dice;
   private final Random random;
+  private final FleetEpisodes fleet;
+  private final Load load;
+  private final Server newcomer;
   private final boolean hasFirewall;
 
   public Nemesis(
-      Cluster cluster, @Nullable Firewall firewall, Target target, Recorder recorder, long seed) {
+      Cluster cluster,
+      @Nullable Firewall firewall,
+      Target target,
+      Load load,
+      Recorder recorder,
+      long seed) {
+    this.load = load;
+    newcomer = cluster.newcomer();
     this.recorder = recorder;
     all = cluster.servers;
     health = new Health(all, target, recorder);
     faults = new Faults(all, firewall, health, recorder);
-    random = new Random(seed);
+    dice = new Dice(all, seed);
+    random = dice.random;
+    fleet =
+        new FleetEpisodes(
+            all, faults, health, new Operator(target, health, dice, recorder), load, dice);
     hasFirewall = firewall != null;
   }
 
   /** The first round keeps this order, so that a short run meets the harshest faults. */
   private List<Episode> episodes() {
     return List.of(
-        new Episode("partition", true, () -> hold(faults.partition(minority()), 6_500, 8_000)),
+        new Episode(
+            "partition", true, () -> dice.hold(faults.partition(dice.minority()), 6_500, 8_000)),
         new Episode("kill all", false, this::killAll),
         new Episode("old disk behind a partition", true, () -> amnesia(true)),
-        new Episode(
-            "pause", false, () -> hold(faults.pause(some(1 + random.nextInt(2))), 300, 5_000)),
-        new Episode("wipe", false, () -> swapDisk(false, some(1))),
+        new Episode("drain and pause", false, () -> fleet.drainDuring(this::pause)),
+        new Episode("wipe", false, () -> swapDisk(false, dice.some(1))),
+        new Episode("drain", false, fleet::drainCalmly),
+        new Episode("resize and kill all", false, () -> fleet.resizeDuring(this::killAll)),
+        new Episode("delete a board and reuse its name", false, fleet::delete),
+        new Episode("directory down", false, fleet::loseDirectory),
+        new Episode("blunder, stall and vouch", false, fleet::vouch),
+        new Episode("remove a server", false, fleet::remove),
+        new Episode("replace a dead server", false, fleet::replace),
+        new Episode("drain and anything", false, () -> fleet.drainDuring(this::anything)),
+        new Episode("resize and anything", false, () -> fleet.resizeDuring(this::anything)),
+        new Episode("pause", false, this::pause),
         new Episode(
             "one-way partition",
             true,
-            () -> hold(faults.oneWay(minority(), random.nextBoolean()), 2_000, 5_000)),
-        new Episode("packet loss", true, () -> hold(lossAnywhere(), 2_000, 6_000)),
+            () -> dice.hold(faults.oneWay(dice.minority(), random.nextBoolean()), 2_000, 5_000)),
+        new Episode("packet loss", true, () -> dice.hold(lossAnywhere(), 2_000, 6_000)),
         new Episode("partial partition", true, this::partial),
-        new Episode("kill one", false, () -> hold(faults.kill(some(1)), 0, 5_000)),
-        new Episode("old disk", false, () -> swapDisk(true, some(1))),
+        new Episode("kill one", false, () -> dice.hold(faults.kill(dice.some(1)), 0, 5_000)),
+        new Episode("old disk", false, () -> swapDisk(true, dice.some(1))),
         new Episode(
             "kill several",
             false,
-            () -> hold(faults.kill(some(2 + random.nextInt(all.size() - 2))), 0, 3_000)),
+            () -> dice.hold(faults.kill(dice.some(2 + random.nextInt(all.size() - 2))), 0, 3_000)),
         new Episode("wipe behind a partition", true, () -> amnesia(false)),
         new Episode("stutter", false, this::stutter),
         new Episode(
             "kill all and swap a disk",
             false,
-            () -> swapDisk(random.nextBoolean(), some(all.size()))),
+            () -> swapDisk(random.nextBoolean(), dice.some(all.size()))),
         new Episode("shifting partitions", true, this::shiftingPartitions),
         new Episode("kills under loss", true, this::killsUnderLoss),
         new Episode(
-            "long partition", true, () -> hold(faults.partition(minority()), 12_000, 25_000)));
+            "long partition",
+            true,
+            () -> dice.hold(faults.partition(dice.minority()), 12_000, 25_000)));
   }
 
-  /** Waits until all servers have joined and are ready. */
+  /** Waits until all servers but the newcomer have joined and are ready. */
   public void awaitCluster() throws IOException, InterruptedException {
-    if (!health.awaitWhole()) {
+    if (!load.spare(newcomer.name) || !health.awaitFounders(newcomer)) {
       throw new IOException("the servers did not become ready; see their logs");
     }
   }
@@ -88,8 +117,10 @@ public final class Nemesis {
     var round = new ArrayList<>(episodes());
     round.removeIf(episode -> episode.needsFirewall && !hasFirewall);
     try {
-      sleep(1_500, 2_000);
-      requireWhole();
+      progress.accept("add a server");
+      dice.hold(faults.add(newcomer), 1_500, 2_000);
+      health.requireWhole();
+      load.welcome(newcomer.name);
       for (int played = 0; played < minEpisodes || recorder.now() < end; played++) {
         if (played > 0 && played % round.size() == 0) {
           Collections.shuffle(round, random);
@@ -100,11 +131,11 @@ public final class Nemesis {
         health.revive();
         // Often the next fault strikes while the cluster is still recovering.
         if (random.nextInt(3) > 0) {
-          requireWhole();
-          sleep(300, 1_500);
+          health.requireWhole();
+          dice.sleep(300, 1_500);
         }
       }
-      requireWhole();
+      health.requireWhole();
     } catch (NotRecovered e) {
       progress.accept("the cluster has not recovered, so the faults end here");
     }
@@ -115,6 +146,30 @@ public final class Nemesis {
     health.revive();
   }
 
+  private void pause() throws IOException, InterruptedException {
+    dice.hold(faults.pause(dice.some(1 + random.nextInt(2))), 300, 5_000);
+  }
+
+  /** Any fault that strikes at once, for the middle of a roster change. */
+  private void anything() throws IOException, InterruptedException {
+    switch (random.nextInt(hasFirewall ? 8 : 4)) {
+      case 0 -> killAll();
+      case 1 -> stutter();
+      case 2 -> dice.hold(faults.kill(dice.some(1 + random.nextInt(2))), 0, 3_000);
+      case 3 -> {
+        var victim = dice.some(1).get(0);
+        var outage = faults.kill(List.of(victim));
+        var swap = faults.swapDisk(victim, victim.hasBackup() && random.nextBoolean());
+        outage.end();
+        swap.end();
+      }
+      case 4 -> dice.hold(faults.partition(dice.minority()), 4_000, 8_000);
+      case 5 -> shiftingPartitions();
+      case 6 -> partial();
+      default -> killsUnderLoss();
+    }
+  }
+
   private void killAll() throws IOException, InterruptedException {
     var outage = faults.kill(all);
     for (var server : all) {
@@ -122,7 +177,7 @@ public final class Nemesis {
         server.backUp();
       }
     }
-    hold(outage, 0, 500);
+    dice.hold(outage, 0, 500);
   }
 
   /** Kills some servers, and swaps the disk of the first. */
@@ -130,10 +185,10 @@ public final class Nemesis {
     prepareSwap(killed.get(0), old);
     var outage = faults.kill(killed);
     var swap = faults.swapDisk(killed.get(0), old);
-    hold(outage, 0, 1_000);
+    dice.hold(outage, 0, 1_000);
     if (random.nextInt(3) == 0) {
       // It dies again in the middle of catching up.
-      sleep(0, 600);
+      dice.sleep(0, 600);
       faults.kill(killed.subList(0, 1)).end();
     }
     swap.end();
@@ -144,7 +199,14 @@ public final class Nemesis {
    * misses. One of the two forgets them, and then meets only the third.
    */
   private void amnesia(boolean old) throws IOException, InterruptedException {
-    var trios = health.rosters().values().stream().filter(roster -> roster.size() == 3).toList();
+    health.requireWhole();
+    var census = health.census();
+    var trios =
+        census.boards().stream()
+            .filter(board -> !board.equals(Rest.DIRECTORY))
+            .map(census::roster)
+            .filter(roster -> roster.size() == 3)
+            .toList();
     var trio = new ArrayList<>(all);
     if (!trios.isEmpty()) {
       var roster = trios.get(random.nextInt(trios.size()));
@@ -156,13 +218,13 @@ public final class Nemesis {
     prepareSwap(forgetful, old);
 
     var first = faults.partition(List.of(behind));
-    sleep(1_200, 2_000);
+    dice.sleep(1_200, 2_000);
     var outage = faults.kill(List.of(forgetful));
     var second = faults.partition(List.of(behind, forgetful));
     first.end();
     var swap = faults.swapDisk(forgetful, old);
     outage.end();
-    hold(second, 2_500, 4_000);
+    dice.hold(second, 2_500, 4_000);
     swap.end();
   }
 
@@ -172,66 +234,40 @@ public final class Nemesis {
       victim.backUp();
       outage.end();
     }
-    requireWhole();
+    health.requireWhole();
   }
 
   private void partial() throws IOException, InterruptedException {
-    var struck = some(2 + random.nextInt(all.size() - 2));
-    hold(faults.partial(struck.get(0), struck.subList(1, struck.size())), 2_000, 6_000);
+    var struck = dice.some(2 + random.nextInt(all.size() - 2));
+    dice.hold(faults.partial(struck.get(0), struck.subList(1, struck.size())), 2_000, 6_000);
   }
 
   /** Pauses about as long as a failure detector waits, so that view changes are interrupted. */
   private void stutter() throws IOException, InterruptedException {
     for (int i = 0; i < 8; i++) {
-      hold(faults.pause(some(1)), 100, 900);
-      sleep(0, 200);
+      dice.hold(faults.pause(dice.some(1)), 100, 900);
+      dice.sleep(0, 200);
     }
   }
 
   private void shiftingPartitions() throws IOException, InterruptedException {
     for (int i = 0; i < 8; i++) {
-      hold(faults.partition(minority()), 150, 1_200);
+      dice.hold(faults.partition(dice.minority()), 150, 1_200);
     }
   }
 
   private void killsUnderLoss() throws IOException, InterruptedException {
     var loss = lossAnywhere();
-    var first = faults.kill(some(1));
-    sleep(100, 700);
-    hold(faults.kill(some(1)), 0, 1_000);
+    var first = faults.kill(dice.some(1));
+    dice.sleep(100, 700);
+    dice.hold(faults.kill(dice.some(1)), 0, 1_000);
     first.end();
-    hold(loss, 1_000, 2_000);
+    dice.hold(loss, 1_000, 2_000);
   }
 
   private Faults.Ongoing lossAnywhere() throws IOException, InterruptedException {
     return random.nextBoolean()
         ? faults.loss(all, random.nextInt(2, 25))
-        : faults.loss(some(1), random.nextInt(20, 70));
-  }
-
-  private void requireWhole() throws IOException, InterruptedException {
-    if (!health.awaitWhole()) {
-      throw new NotRecovered();
-    }
-  }
-
-  private void hold(Faults.Ongoing fault, int minMs, int maxMs)
-      throws IOException, InterruptedException {
-    sleep(minMs, maxMs);
-    fault.end();
-  }
-
-  private void sleep(int minMs, int maxMs) throws InterruptedException {
-    Thread.sleep(random.nextInt(minMs, maxMs));
-  }
-
-  private List<Server> minority() {
-    return some(1 + random.nextInt(all.size() / 2));
-  }
-
-  private List<Server> some(int count) {
-    var shuffled = new ArrayList<>(all);
-    Collections.shuffle(shuffled, random);
-    return List.copyOf(shuffled.subList(0, count));
+        : faults.loss(dice.some(1), random.nextInt(20, 70));
   }
 }

@@ -10,6 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One server process and its disk. */
 final class Server {
+  // In seconds, and so short that boards move unasked in the middle of other faults.
+  private static final String SPREAD_AFTER = "3";
+  private static final String REPLACE_AFTER = "3";
+
   final String name;
   final String host;
   private final List<String> command;
@@ -35,7 +39,11 @@ final class Server {
             "--data",
             data.toString(),
             "--seeds",
-            seeds);
+            seeds,
+            "--spread-after",
+            SPREAD_AFTER,
+            "--replace-after",
+            REPLACE_AFTER);
   }
 
   synchronized void start() throws IOException {
@@ -94,6 +102,10 @@ final class Server {
 
   void restoreBackup() throws IOException, InterruptedException {
     copy(backup, data);
+  }
+
+  void discardBackup() throws IOException, InterruptedException {
+    Shell.run("rm", "-rf", backup.toString());
   }
 
   void wipe() throws IOException, InterruptedException {

@@ -1,33 +1,63 @@
 package tessera.torture.load;
 
 import java.util.List;
+import tessera.torture.plan.Document;
+import tessera.torture.plan.Model;
 import tessera.torture.plan.Plan;
 import tessera.torture.record.Json;
+import tessera.torture.record.RecordFolder;
 import tools.jackson.databind.JsonNode;
 
 /** The clients' latest picture of a board. It only steers the load, so it may be behind. */
 final class Board {
   final String id;
+
+  /** How many boards had this name before. */
+  final int life;
+
   final JsonNode settings;
-  Plan plan;
+  Model state;
   long seq;
   List<String> roster = List.of();
   int openEdits;
 
-  Board(String id, JsonNode settings) {
+  /** Edits and {@code PUT}s on their way, which must not meet the next board of this name. */
+  int unanswered;
+
+  /** It is to be deleted, so that asking for it again would make it again. */
+  boolean doomed;
+
+  /** It is gone, and nothing more is sent to it or recorded of it. */
+  boolean dropped;
+
+  Board(String id, int life, JsonNode settings) {
     this.id = id;
+    this.life = life;
     this.settings = settings;
-    plan = Plan.parse(settings.path("init"));
+    state = Model.of(Json.text(settings, "app"), settings.path("init"));
+  }
+
+  String file() {
+    return RecordFolder.fileOf(id, life);
+  }
+
+  boolean isDocument() {
+    return state instanceof Document;
+  }
+
+  /** Its berth plan; a document has an empty one. */
+  Plan plan() {
+    return state instanceof Plan plan ? plan : Plan.parse(Json.object());
   }
 
   /** Learns from a read, a snapshot or an edit event. */
   void learn(JsonNode shown) {
     long shownSeq = Json.number(shown, "seq");
     if (shown.has("state") && shownSeq > seq) {
-      plan = Plan.parse(shown.path("state"));
+      state = Model.of(Json.text(settings, "app"), shown.path("state"));
       seq = shownSeq;
     } else if (shown.has("ops") && shownSeq == seq + 1) {
-      plan = plan.apply(shown.path("ops"), shownSeq).plan();
+      state = state.apply(shown.path("ops"), shownSeq).state();
       seq = shownSeq;
     }
   }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
+import tessera.torture.record.Entry;
 import tessera.torture.record.Exchange;
 import tessera.torture.record.Json;
 import tessera.torture.record.Recorder;
@@ -79,6 +80,12 @@ final class Clients {
                         }));
   }
 
+  void record(Board board, Entry entry) {
+    if (!board.dropped) {
+      recorder.write(board.file(), entry);
+    }
+  }
+
   long nextWatchId() {
     return ++lastWatchId;
   }
@@ -96,12 +103,16 @@ final class Clients {
     return boards.get((int) (boards.size() * Math.pow(random.nextDouble(), 1.8)));
   }
 
-  /** Distinct boards, as many as asked if there are so many. */
+  /**
+   * Distinct boards, as many as asked if there are so many. None has a name that was used before,
+   * since the rules across boards know each by its name.
+   */
   List<Board> someBoards(int count) {
     var some = new ArrayList<Board>();
-    while (some.size() < Math.min(count, boards.size())) {
+    long eligible = boards.stream().filter(board -> board.life == 0).count();
+    while (some.size() < Math.min(count, eligible)) {
       var board = anyBoard();
-      if (!some.contains(board)) {
+      if (board.life == 0 && !some.contains(board)) {
         some.add(board);
       }
     }

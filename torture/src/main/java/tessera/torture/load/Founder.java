@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import tessera.torture.plan.Document;
 import tessera.torture.record.Entry;
 import tessera.torture.record.Exchange;
 import tessera.torture.record.Json;
@@ -17,76 +18,103 @@ final class Founder {
   private static final long RETRY_MS = 300;
   private static final List<Integer> REPLICAS = List.of(3, 3, 5, 3, 4, 3, 7, 5, 3, 9);
 
+  /** The servers that no new board is pinned to. */
+  final Set<String> spared = new TreeSet<>();
+
   private final Clients clients;
   private final String prefix;
   private final Consumer<Board> onFounded;
   private final Set<String> unfounded = new TreeSet<>();
+  private final int maxReplicas;
   private int count;
 
-  Founder(Clients clients, String prefix, Consumer<Board> onFounded) {
+  Founder(Clients clients, String prefix, int maxReplicas, Consumer<Board> onFounded) {
+    this.maxReplicas = maxReplicas;
     this.clients = clients;
     this.prefix = prefix;
     this.onFounded = onFounded;
   }
 
   void foundAnother() {
-    int replicas = Math.min(clients.servers.size(), REPLICAS.get(count % REPLICAS.size()));
-    var settings = Json.object().put("app", "berth-plan").put("replicas", replicas);
+    var init = Json.object();
+    init.set("berths", Json.array(Operations.BERTHS));
+    init.set("cranes", Json.array(Operations.CRANES));
+    found("berth-plan", init);
+  }
+
+  void foundDocument() {
+    found(Document.APP, Patches.init());
+  }
+
+  private void found(String app, JsonNode init) {
+    var servers = new ArrayList<>(clients.servers);
+    servers.removeAll(spared);
+    int replicas = Math.min(maxReplicas, REPLICAS.get(count % REPLICAS.size()));
+    var settings = Json.object().put("app", app).put("replicas", replicas).set("init", init);
     if (count % 3 == 2) {
       settings.put("affinity", prefix);
     } else {
-      var servers = new ArrayList<>(clients.servers);
       Collections.shuffle(servers, clients.random);
       settings.set("servers", Json.array(servers.subList(0, replicas)));
     }
-    var init = settings.putObject("init");
-    init.set("berths", Json.array(Operations.BERTHS));
-    init.set("cranes", Json.array(Operations.CRANES));
-    String id = "%s-%02d".formatted(prefix, count++);
+    race("%s-%02d".formatted(prefix, count++), 0, settings);
+  }
+
+  /** Gives a deleted board's name to a board that starts from another state, somewhere else. */
+  void reuse(Board deleted) {
+    var settings = rivalOf(rivalOf(deleted.settings)).put("replicas", 3).without("servers");
+    race(deleted.id, deleted.life + 1, settings);
+  }
+
+  private void race(String id, int life, JsonNode settings) {
     unfounded.add(id);
-    insist(id, settings);
+    insist(new Board(id, life, settings));
     if (clients.chance(0.5)) {
-      insist(id, rivalOf(settings));
+      insist(new Board(id, life, rivalOf(settings)));
     }
   }
 
   /** Asks again for a board that exists: a wiped server must not be fooled into founding it. */
   void foundAgain() {
     var board = clients.any(clients.boards);
-    put(board.id, clients.chance(0.5) ? board.settings : rivalOf(board.settings), answer -> {});
+    if (!board.doomed) {
+      put(board, clients.chance(0.5) ? board.settings : rivalOf(board.settings), answer -> {});
+    }
   }
 
   List<String> unfounded() {
     return unfounded.stream().map(id -> "the making of " + id).toList();
   }
 
-  private void insist(String id, JsonNode settings) {
+  private void insist(Board board) {
     put(
-        id,
-        settings,
+        board,
+        board.settings,
         answer -> {
-          if (answer.is("ok") && unfounded.remove(id)) {
-            onFounded.accept(new Board(id, settings));
-          } else if (answer.undecided() && unfounded.contains(id)) {
-            clients.loop.after(RETRY_MS, () -> insist(id, settings));
+          if (answer.is("ok") && unfounded.remove(board.id)) {
+            onFounded.accept(board);
+          } else if (answer.undecided() && unfounded.contains(board.id)) {
+            clients.loop.after(RETRY_MS, () -> insist(board));
           }
         });
   }
 
-  private void put(String id, JsonNode settings, Consumer<Exchange> reply) {
+  private void put(Board board, JsonNode settings, Consumer<Exchange> reply) {
+    board.unanswered++;
     clients.request(
         clients.any(clients.servers),
         clients.target.admin(),
         "PUT",
-        "/v1/boards/" + id,
+        "/v1/boards/" + board.id,
         settings.toString(),
         answer -> {
-          clients.recorder.write(id, new Entry.Creation(settings, answer));
+          board.unanswered--;
+          clients.record(board, new Entry.Creation(settings, answer));
           reply.accept(answer);
         });
   }
 
-  private static JsonNode rivalOf(JsonNode settings) {
+  private static ObjectNode rivalOf(JsonNode settings) {
     var rival = (ObjectNode) settings.deepCopy();
     rival
         .withObjectProperty("init")

@@ -39,7 +39,7 @@ public final class Http {
   }
 
   /** Sends a request; an empty token or body is left out. */
-  CompletableFuture<Exchange> send(
+  public CompletableFuture<Exchange> send(
       String server, String token, String method, String path, String body) {
     var request = HttpRequest.newBuilder(url(server).resolve(path)).timeout(PATIENCE);
     if (body.isEmpty()) {

@@ -76,7 +76,7 @@ final class Inspector {
     for (var board : clients.boards) {
       var report = reports.get(board.id);
       if (report != null) {
-        clients.recorder.write(board.id, new Entry.Replica(answer.server(), answer.got(), report));
+        clients.record(board, new Entry.Replica(answer.server(), answer.got(), report));
       }
     }
   }
@@ -86,7 +86,7 @@ final class Inspector {
       var roster = Json.strings(answer.answer().path("boards").path(board.id));
       if (!roster.isEmpty() && !roster.equals(board.roster)) {
         board.roster = roster;
-        clients.recorder.write(board.id, new Entry.Roster(roster, answer.got()));
+        clients.record(board, new Entry.Roster(roster, answer.got()));
       }
     }
   }

@@ -24,7 +24,7 @@ final class Intruder {
     String forged =
         reader.substring(0, reader.lastIndexOf('.')) + writer.substring(writer.lastIndexOf('.'));
     var edit = Json.object().put("client", "intruder").put("n", ++count);
-    edit.putObject("boards").set(board.id, Operations.harmless());
+    edit.putObject("boards").set(board.id, Operations.harmless(board));
     String sound = edit.toString();
     String oversize = edit.put("padding", "x".repeat(300 * 1024)).toString();
     var requests =

@@ -15,6 +15,10 @@ public final class Load implements AutoCloseable {
   private static final long PATIENCE = 60 * Time.SECOND;
 
   private static final int CLIENTS_PER_SUBJECT = 6;
+  private static final int PLANS_PER_DOCUMENT = 3;
+
+  /** The boards that are never deleted, so that there are always enough for a move. */
+  private static final int LASTING_BOARDS = 3;
 
   private final Clients clients;
   private final Workload workload;
@@ -27,12 +31,13 @@ public final class Load implements AutoCloseable {
   private final Traffic traffic;
   private boolean running;
 
-  public Load(Target target, Workload workload, Recorder recorder) {
+  /** Connects the clients, whose boards will have up to so many replicas. */
+  public Load(Target target, Workload workload, int maxReplicas, Recorder recorder) {
     this.workload = workload;
     clients = new Clients(target, recorder, workload.seed());
     // Names differ from run to run, so that a cluster can be loaded again.
     String prefix = "t" + Long.toString(System.currentTimeMillis() % 60_466_176, 36);
-    founder = new Founder(clients, prefix, this::onFounded);
+    founder = new Founder(clients, prefix, maxReplicas, this::onFounded);
     readers = clients.loop.ask(() -> new Readers(clients));
     inspector = clients.loop.ask(() -> new Inspector(clients));
     traffic = new Traffic(clients, workload, planners, readers);
@@ -64,6 +69,9 @@ public final class Load implements AutoCloseable {
     for (int i = 0; i < workload.boards(); i++) {
       clients.loop.tell(founder::foundAnother);
     }
+    for (int i = 0; i < workload.boards() / PLANS_PER_DOCUMENT; i++) {
+      clients.loop.tell(founder::foundDocument);
+    }
     if (!await(founder::unfounded)) {
       throw new IllegalStateException(
           "the cluster makes no boards; see the record for its answers");
@@ -91,6 +99,65 @@ public final class Load implements AutoCloseable {
     if (running) {
       task.run();
     }
+  }
+
+  /** Pins no more boards to the server, and waits for those that are being made. */
+  public boolean spare(String server) throws InterruptedException {
+    clients.loop.tell(() -> founder.spared.add(server));
+    return await(founder::unfounded);
+  }
+
+  public void welcome(String server) {
+    clients.loop.tell(() -> founder.spared.remove(server));
+  }
+
+  /** Names a board that may now be deleted. It is edited, read and watched as before. */
+  public String doom() throws InterruptedException {
+    var board =
+        clients.loop.ask(
+            () -> {
+              var boards = clients.boards;
+              var doomed = clients.any(boards.subList(LASTING_BOARDS, boards.size()));
+              doomed.doomed = true;
+              return doomed;
+            });
+    // By then every PUT of it has been answered, or given up by its server.
+    Thread.sleep(5_000);
+    return board.id;
+  }
+
+  /** Lets everything end that concerns the deleted board, and makes another of its name. */
+  public boolean reuse() throws InterruptedException {
+    var board =
+        clients.loop.ask(
+            () -> clients.boards.stream().filter(b -> b.doomed).findFirst().orElseThrow());
+    clients.loop.tell(() -> clients.boards.remove(board));
+    boolean ended = await(() -> looseEnds(board));
+    clients.loop.tell(
+        () -> {
+          clients.recorder.write(new Entry.Reuse(board.id, clients.recorder.now()));
+          watchers().forEach(watcher -> watcher.forget(board));
+          founder.reuse(board);
+          if (board.life == 0) {
+            founder.foundAnother();
+          }
+        });
+    return ended;
+  }
+
+  private List<String> looseEnds(Board deleted) {
+    if (deleted.openEdits > 0 || deleted.unanswered > 0) {
+      return List.of("the edits of the deleted " + deleted.id);
+    }
+    if (watchers().anyMatch(watcher -> watcher.isBusyWith(deleted))) {
+      return List.of("the end of the watches of " + deleted.id);
+    }
+    deleted.dropped = true;
+    return List.of();
+  }
+
+  private Stream<Watcher> watchers() {
+    return Stream.concat(localWatchers.stream(), otherWatchers.stream());
   }
 
   /** How many edits have been confirmed so far. */

@@ -24,14 +24,19 @@ final class Operations {
   private static final int HOUR = 3_600;
 
   private final Clients clients;
+  private final Patches patches;
 
   Operations(Clients clients) {
     this.clients = clients;
+    patches = new Patches(clients);
   }
 
   ArrayNode onOneBoard(Board board) {
+    if (board.isDocument()) {
+      return patches.onOneBoard(board, clients.any(SHIPS));
+    }
     var ops = Json.array();
-    var calls = List.copyOf(board.plan.calls().values());
+    var calls = List.copyOf(board.plan().calls().values());
     int dice = clients.random.nextInt(100);
     if (calls.size() < 2 || dice < 12) {
       return ops.add(book(board, clients.chance(0.8) ? absentShip(board) : clients.any(SHIPS)));
@@ -66,7 +71,10 @@ final class Operations {
   }
 
   /** An edit that changes nothing, and so is sure to apply. */
-  static ArrayNode harmless() {
+  static ArrayNode harmless(Board board) {
+    if (board.isDocument()) {
+      return Patches.harmless();
+    }
     var ops = Json.array();
     ops.addObject().put("op", "equip").putArray("addCranes").add("visiting");
     ops.addObject().put("op", "equip").putArray("removeCranes").add("visiting");
@@ -94,7 +102,7 @@ final class Operations {
     }
     var parts = new LinkedHashMap<Board, ArrayNode>();
     for (var board : clients.someBoards(clients.random.nextInt(3, 9))) {
-      var calls = List.copyOf(board.plan.calls().values());
+      var calls = List.copyOf(board.plan().calls().values());
       boolean plain = !calls.isEmpty() && clients.chance(0.8);
       parts.put(
           board,
@@ -106,23 +114,23 @@ final class Operations {
   }
 
   private Map<Board, ArrayNode> move(Board from, Board to, String ship) {
-    var call = from.plan.calls().get(ship);
+    var call = from.plan().calls().get(ship);
     var cancel =
         call == null ? Json.object().put("op", "cancel").put("id", ship) : touch("cancel", call);
     var parts = new LinkedHashMap<Board, ArrayNode>();
-    parts.put(from, Json.array().add(cancel));
-    parts.put(to, Json.array().add(book(to, ship)));
+    parts.put(from, from.isDocument() ? patches.take(from, ship) : Json.array().add(cancel));
+    parts.put(to, to.isDocument() ? patches.put(ship) : Json.array().add(book(to, ship)));
     return parts;
   }
 
   private String shipToMove(Board from, Board to) {
-    var ships = new ArrayList<>(from.plan.calls().keySet());
-    ships.removeAll(to.plan.calls().keySet());
+    var ships = new ArrayList<>(from.plan().calls().keySet());
+    ships.removeAll(to.plan().calls().keySet());
     return clients.any(ships.isEmpty() ? SHIPS : ships);
   }
 
   private String absentShip(Board board) {
-    var absent = SHIPS.stream().filter(ship -> !board.plan.calls().containsKey(ship)).toList();
+    var absent = SHIPS.stream().filter(ship -> !board.plan().calls().containsKey(ship)).toList();
     return clients.any(absent.isEmpty() ? SHIPS : absent);
   }
 
@@ -142,7 +150,7 @@ final class Operations {
       call.put("start", start).put("end", start + (long) HOUR * clients.random.nextInt(1, 4));
       var cranes = IntStream.range(0, clients.random.nextInt(3)).mapToObj(i -> equipment(CRANES));
       call.set("cranes", Json.array(cranes.distinct().toList()));
-      if (board.plan.hasRoomFor(call) || clients.chance(0.3)) {
+      if (board.plan().hasRoomFor(call) || clients.chance(0.3)) {
         return call;
       }
     }

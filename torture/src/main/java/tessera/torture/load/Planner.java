@@ -155,18 +155,20 @@ final class Planner {
 
     private void send(Consumer<Exchange> reply) {
       var server = user.anyServer();
-      if (server.isEmpty()) {
+      if (server.isEmpty() || parts.keySet().stream().anyMatch(board -> board.dropped)) {
         return;
       }
       long clockMs = clients.serverClockMs();
       unanswered++;
+      parts.keySet().forEach(board -> board.unanswered++);
       user.edit(
           server.get(),
           edit,
           exchange -> {
             unanswered--;
+            parts.keySet().forEach(board -> board.unanswered--);
             var attempt = new Entry.Attempt(user.subject, edit, clockMs, settledSent, exchange);
-            parts.keySet().forEach(board -> clients.recorder.write(board.id, attempt));
+            parts.keySet().forEach(board -> clients.record(board, attempt));
             reply.accept(exchange);
           });
     }

@@ -34,7 +34,7 @@ final class ReadBack {
     String task = "a last edit of " + board.id;
     awaited.add(task);
     planner.submit(
-        Map.of(board, Operations.harmless()),
+        Map.of(board, Operations.harmless(board)),
         answer -> {
           if (answer.is("confirmed")) {
             awaited.remove(task);

@@ -46,7 +46,7 @@ final class Readers {
         board.id,
         atLeast,
         read -> {
-          clients.recorder.write(board.id, new Entry.Read(atLeast, read));
+          clients.record(board, new Entry.Read(atLeast, read));
           board.learn(read.answer());
           reply.accept(read);
         });
@@ -74,7 +74,11 @@ final class Readers {
         "POST",
         "/v1/reads",
         body,
-        cut -> ids.forEach(id -> clients.recorder.write(id, new Entry.Cut(ids, cut))));
+        cut -> {
+          if (boards.stream().noneMatch(board -> board.dropped)) {
+            boards.forEach(board -> clients.record(board, new Entry.Cut(ids, cut)));
+          }
+        });
   }
 
   void history(String server, Board board, long after, int limit, Consumer<Exchange> reply) {
@@ -85,7 +89,7 @@ final class Readers {
         "/v1/boards/%s/history?after=%d&limit=%d".formatted(board.id, after, limit),
         "",
         page -> {
-          clients.recorder.write(board.id, new Entry.History(after, limit, page));
+          clients.record(board, new Entry.History(after, limit, page));
           reply.accept(page);
         });
   }

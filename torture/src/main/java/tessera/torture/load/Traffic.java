@@ -74,7 +74,9 @@ final class Traffic {
   private void submit(Map<Board, ArrayNode> parts, int retries) {
     // A board that is down gathers a bounded backlog, and takes nothing from the others.
     int limit = Math.max(MIN_OPEN_EDITS_PER_BOARD, workload.editsPerSecond() / 10);
-    if (!stopped && parts.keySet().stream().allMatch(board -> board.openEdits < limit)) {
+    if (!stopped
+        && parts.keySet().stream()
+            .allMatch(board -> board.openEdits < limit && clients.boards.contains(board))) {
       clients.any(planners).submit(parts, answer -> onEnd(parts, retries, answer));
     }
   }

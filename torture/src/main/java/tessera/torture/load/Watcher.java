@@ -34,6 +34,8 @@ final class Watcher implements Socket.Listener {
     long seq;
     long restUntil;
     boolean stalled;
+    boolean ended;
+    boolean offRoster;
 
     Watch(Board board) {
       this.board = board;
@@ -57,6 +59,16 @@ final class Watcher implements Socket.Listener {
 
   void follow(Board board) {
     watches.put(board.id, new Watch(board));
+  }
+
+  /** Whether a watch of the board is open, or a request about it is unanswered. */
+  boolean isBusyWith(Board board) {
+    var watch = watches.get(board.id);
+    return watch != null && watch.state != State.RESTING;
+  }
+
+  void forget(Board board) {
+    watches.remove(board.id);
   }
 
   /** Ends one watch, which will be resumed shortly. */
@@ -85,7 +97,11 @@ final class Watcher implements Socket.Listener {
   private void renew() {
     long now = clients.recorder.now();
     for (var watch : watches.values()) {
-      if (watch.state == State.RESTING && watch.restUntil <= now && socket.isOpen()) {
+      boolean idle = watch.offRoster && !watch.board.roster.contains(server);
+      if (watch.state == State.RESTING
+          && watch.restUntil + (idle ? OFF_ROSTER_REST : 0) <= now
+          && socket.isOpen()
+          && clients.boards.contains(watch.board)) {
         ask(watch, now);
       }
     }
@@ -104,20 +120,22 @@ final class Watcher implements Socket.Listener {
     watch.id = clients.nextWatchId();
     watch.state = State.ASKING;
     watch.stalled = false;
+    watch.ended = false;
     watch.seq = after == Json.ABSENT ? 0 : after;
-    clients.recorder.write(watch.board.id, new Entry.Watch(watch.id, server, local, after, now));
+    clients.record(watch.board, new Entry.Watch(watch.id, server, local, after, now));
     socket.send("watch", request, answer -> onAnswer(watch, answer));
   }
 
   private void onAnswer(Watch watch, Exchange answer) {
-    clients.recorder.write(watch.board.id, new Entry.WatchAnswer(watch.id, answer));
-    watch.state = answer.is("ok") ? State.OPEN : State.RESTING;
-    watch.restUntil = answer.got() + (answer.is("invalid") ? OFF_ROSTER_REST : REST);
+    clients.record(watch.board, new Entry.WatchAnswer(watch.id, answer));
+    watch.state = answer.is("ok") && !watch.ended ? State.OPEN : State.RESTING;
+    watch.restUntil = answer.got() + REST;
+    watch.offRoster = answer.is("invalid");
   }
 
   private void end(Watch watch, boolean unwatched) {
     long now = clients.recorder.now();
-    clients.recorder.write(watch.board.id, new Entry.WatchEnd(watch.id, unwatched, now));
+    clients.record(watch.board, new Entry.WatchEnd(watch.id, unwatched, now));
     watch.state = State.RESTING;
     watch.restUntil = now + REST;
   }
@@ -128,7 +146,7 @@ final class Watcher implements Socket.Listener {
     if (watch == null) {
       return;
     }
-    clients.recorder.write(watch.board.id, new Entry.Event(watch.id, at, event));
+    clients.record(watch.board, new Entry.Event(watch.id, at, event));
     switch (Json.text(event, "type")) {
       case "edit", "snapshot" -> {
         watch.seq = Json.number(event, "seq");
@@ -136,6 +154,13 @@ final class Watcher implements Socket.Listener {
       }
       case "stalled" -> watch.stalled = true;
       case "live" -> watch.stalled = false;
+      case "ended" -> {
+        watch.ended = true;
+        if (watch.state == State.OPEN) {
+          watch.state = State.RESTING;
+          watch.restUntil = at + REST;
+        }
+      }
       default -> {}
     }
   }

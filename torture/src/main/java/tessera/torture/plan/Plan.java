@@ -14,7 +14,8 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** One state of a board. */
-public record Plan(List<String> berths, List<String> cranes, SortedMap<String, Call> calls) {
+public record Plan(List<String> berths, List<String> cranes, SortedMap<String, Call> calls)
+    implements Model {
   private static final int MAX_CALLS = 10_000;
   private static final int MAX_EQUIPMENT = 1_000;
 
@@ -24,7 +25,12 @@ public record Plan(List<String> berths, List<String> cranes, SortedMap<String, C
    * @param objections every reason that is true of the edit, since the contract does not say which
    *     of several a server gives; empty if it applies
    */
-  public record Result(Plan plan, Set<String> objections) {}
+  public record Result(Plan plan, Set<String> objections) implements Outcome {
+    @Override
+    public Plan state() {
+      return plan;
+    }
+  }
 
   /** Reads a board's {@code state}, or its {@code init}. */
   public static Plan parse(JsonNode state) {
@@ -36,7 +42,7 @@ public record Plan(List<String> berths, List<String> cranes, SortedMap<String, C
     return new Plan(Json.strings(state.path("berths")), Json.strings(state.path("cranes")), calls);
   }
 
-  /** Tries an edit's operations as the edit numbered {@code seq}. */
+  @Override
   public Result apply(JsonNode ops, long seq) {
     var next = new Plan(new ArrayList<>(berths), new ArrayList<>(cranes), new TreeMap<>(calls));
     var objections = new TreeSet<String>();
@@ -124,7 +130,7 @@ public record Plan(List<String> berths, List<String> cranes, SortedMap<String, C
     return Collections.unmodifiableSortedMap(calls);
   }
 
-  /** Stands for the whole state, so that millions of them can be compared. */
+  @Override
   public long digest() {
     var digest = Hashing.komihash5_0().hashStream();
     berths.forEach(digest::putString);

@@ -2,6 +2,7 @@ package tessera.torture.record;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import java.util.Map;
 import tools.jackson.databind.JsonNode;
 
 /** One line of a record. Requests are written when they end, so lines are not in time order. */
@@ -42,8 +43,20 @@ public sealed interface Entry {
     public static final String WIPE = "wipe";
     public static final String OLD_DISK = "old-disk";
 
+    /** A new server, until it listens. */
+    public static final String ADD = "add";
+
+    /** From the order until the server holds nothing. */
+    public static final String DRAIN = "drain";
+
+    /** Any other change of rosters, until it is over. */
+    public static final String RESHAPE = "reshape";
+
+    /** Only time when these servers, a majority of the directory, were surely dead. */
+    public static final String NO_DIRECTORY = "no-directory";
+
     public boolean silencesServers() {
-      return kind.equals(KILL) || kind.equals(POWER_LOSS) || kind.equals(PAUSE);
+      return List.of(KILL, POWER_LOSS, PAUSE, ADD).contains(kind);
     }
 
     public boolean swapsDisk() {
@@ -72,6 +85,60 @@ public sealed interface Entry {
 
   /** A request that must be turned down with the given HTTP status. */
   record Probe(String what, int expected, Exchange exchange) implements Entry {}
+
+  /**
+   * One sending of an operator's command that is meant to be carried out.
+   *
+   * @param subject a server or a board
+   * @param replicas for a resize, the new count
+   */
+  record Command(String verb, String subject, int replicas, Exchange exchange) implements Entry {
+    public static final String DRAIN = "drain";
+    public static final String REMOVE = "remove";
+    public static final String UNDRAIN = "undrain";
+    public static final String RESIZE = "resize";
+    public static final String DELETE = "delete";
+
+    public boolean is(String other, String what) {
+      return verb.equals(other) && subject.equals(what);
+    }
+
+    public boolean withdraws(String server) {
+      return is(DRAIN, server) || is(REMOVE, server);
+    }
+  }
+
+  /** A command that must be turned down, with one of these HTTP statuses. */
+  record Unsafe(String what, List<Integer> expected, Exchange exchange) implements Entry {}
+
+  /**
+   * No board was moving, and the replicas agreed with the directory.
+   *
+   * @param away the servers that were not asked, since they were to be replaced or removed
+   */
+  record Rest(long at, Map<String, Seats> boards, List<String> away) implements Entry {
+    public static final String DIRECTORY = ".directory";
+  }
+
+  /** A board at rest. */
+  record Seats(List<String> roster, long view) {}
+
+  /** What a removed server said of itself some time after it was started again, and another. */
+  record Removed(Exchange ready, Exchange replicas, Exchange cluster) implements Entry {}
+
+  /** {@code GET /v1/status}, while some servers stay dead and others have restarted since. */
+  record Status(List<String> dead, List<String> restarted, Exchange exchange) implements Entry {}
+
+  /**
+   * A true word for the disk of a board that waits.
+   *
+   * @param trial the same command without {@code confirm}, sent a while before
+   * @param until when the missing server was started again
+   */
+  record Vouch(String board, Exchange trial, Exchange confirmed, long until) implements Entry {}
+
+  /** The clients dropped a deleted board. What follows under its name is in the next file. */
+  record Reuse(String board, long at) implements Entry {}
 
   // In a board's file. What names several boards is written to the file of each.
 

@@ -76,6 +76,8 @@ class HonestRecordTest {
                 List.of("s2"),
                 () -> s.send("s3", s.booking(s.north), answer("refused", "no_majority"))));
 
+    runTheFleet();
+
     var checker = new Checker(s.write(folder), true);
 
     assertThat(checker.report()).doesNotContain("untested", "BROKEN").endsWith("PASSED\n");
@@ -124,6 +126,49 @@ class HonestRecordTest {
     Files.writeString(record.faultsFile(), fault + "\n");
 
     assertThat(new Checker(record, true).passed()).isTrue();
+  }
+
+  private void runTheFleet() {
+    s.rest(Story.ROSTER);
+    s.north.report("s1").put("sequencer", "s1").put("view", 50);
+    s.north.report("s1").put("sequencer", "s2").put("view", 50);
+    s.run.add(
+        new Entry.Unsafe(
+            "a drain", List.of(409), s.exchange("s1", 409, answer("invalid", "not_possible"))));
+    s.removed(503, "[]", "s1");
+    s.status(List.of("s3"), List.of());
+    s.status(List.of("s3"), List.of("s2"), "s3");
+    s.vouch(
+        false,
+        () -> s.send("s1", s.booking(s.north), answer("refused", "no_majority")),
+        () -> s.confirm("s1", s.booking(s.north)));
+    s.fault(
+        Fault.NO_DIRECTORY,
+        List.of("s3"),
+        () -> {
+          s.now += 9 * SECOND;
+          for (int i = 0; i < 5; i++) {
+            s.confirm("s4", s.booking(s.north));
+          }
+        });
+
+    // North grows onto s4, and leaves it again.
+    s.command(Entry.Command.RESIZE, "north", 4);
+    s.north.install("['s1','s2','s3','s4']");
+    s.rest(Story.SERVERS);
+    s.command(Entry.Command.RESIZE, "north", 3);
+    s.fault(
+        Fault.DRAIN,
+        List.of("s4"),
+        () -> {
+          s.command(Entry.Command.DRAIN, "s4", 0);
+          s.confirm("s4", s.booking(s.north));
+          s.north.install("['s1','s2']");
+        });
+    s.rest(Story.ROSTER);
+
+    s.delete(s.east, 0, 1, 2);
+    s.send("s1", s.booking(s.east, s.north), answer("invalid", "no_such_board"));
   }
 
   private void answerAfterEightSeconds() {

@@ -35,6 +35,7 @@ final class Story {
     final List<Plan> states = new ArrayList<>(List.of(Plan.parse(json(SETTINGS).path("init"))));
     final List<ObjectNode> history = new ArrayList<>();
     long view = 1;
+    boolean deleted;
 
     Board(String id) {
       this.id = id;
@@ -220,6 +221,55 @@ final class Story {
             kind.equals(Fault.PARTITION) ? List.of(struck, rest) : List.of()));
   }
 
+  /** The fleet comes to rest with north on these servers, and the other boards where they began. */
+  void rest(List<String> roster, String... away) {
+    var seats = new TreeMap<String, Entry.Seats>();
+    boards.forEach((id, b) -> seats.put(id, new Entry.Seats(b == north ? roster : ROSTER, b.view)));
+    run.add(new Entry.Rest(++now, seats, List.of(away)));
+  }
+
+  void command(String verb, String subject, int replicas) {
+    run.add(new Entry.Command(verb, subject, replicas, exchange("s1", 200, json("{}"))));
+  }
+
+  /** Deletes a board, and tells these watches. */
+  void delete(Board board, int... told) {
+    command(Entry.Command.DELETE, board.id, 0);
+    for (int watch : told) {
+      board.tell(watch, json("{'type':'ended'}"));
+    }
+    board.deleted = true;
+  }
+
+  /** Asks for the status, which finds every board waiting for these servers, if for any. */
+  void status(List<String> dead, List<String> restarted, String... awaited) {
+    var answer = json("{'troubles':[]}").set("silent", Json.array(dead));
+    for (String id : awaited.length == 0 ? List.<String>of() : boards.keySet()) {
+      var trouble = json("{'problem':'no_majority'}").put("board", id);
+      answer
+          .withArrayProperty("troubles")
+          .add(trouble.set("waitingFor", Json.array(List.of(awaited))));
+    }
+    run.add(new Entry.Status(dead, restarted, exchange("s4", 200, answer)));
+  }
+
+  void vouch(boolean trialApplies, Runnable before, Runnable after) {
+    var trial = exchange("s1", 200, Json.object().put("applied", trialApplies));
+    before.run();
+    var confirmed = exchange("s1", 200, json("{'applied':true}"));
+    after.run();
+    run.add(new Entry.Vouch(north.id, trial, confirmed, ++now));
+  }
+
+  /** What s4 says when it is back from its removal, and whom s1 then lists. */
+  void removed(int ready, String replicas, String listed) {
+    run.add(
+        new Entry.Removed(
+            exchange("s4", ready, json("{}")),
+            exchange("s4", 200, json("{'replicas':%s}".formatted(replicas))),
+            exchange("s1", 200, json("{'servers':[{'name':'%s'}]}".formatted(listed)))));
+  }
+
   /** Heals, and reads everything back. */
   void end() {
     if (ended) {
@@ -228,6 +278,9 @@ final class Story {
     ended = true;
     run.add(new Entry.Mark(Stage.HEALED, ++now));
     for (var board : boards.values()) {
+      if (board.deleted) {
+        continue;
+      }
       confirm("s1", booking(board));
       SERVERS.forEach(board::read);
       board.install("['s1','s2','s3']");

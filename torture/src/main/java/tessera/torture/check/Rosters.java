@@ -1,0 +1,164 @@
+package tessera.torture.check;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import tessera.torture.record.Entry.Command;
+import tessera.torture.record.Exchange;
+import tessera.torture.record.Time;
+
+/**
+ * Who can have held a board when. No client sees a roster change happen, but the record has the
+ * moments when the fleet was at rest, and between two of those every newcomer shows in a view.
+ */
+final class Rosters {
+  /**
+   * What is known of some stretch of time.
+   *
+   * @param holders everyone who can have been on the roster
+   * @param size the least that the roster can have counted
+   * @param fixed the roster, if it is pinned and no command touched it; otherwise empty
+   */
+  record Span(Set<String> holders, int size, List<String> fixed) {
+    int majority() {
+      return size / 2 + 1;
+    }
+
+    /** Whether the roster stayed the same, and so is the holders. */
+    boolean isStill() {
+      return holders.size() == size;
+    }
+  }
+
+  private record Moment(long at, List<String> roster, long view, List<String> away) {}
+
+  private final BoardRecord board;
+  private final List<Moment> moments = new ArrayList<>();
+  private final List<Command> commands;
+  private final Moment birth;
+  private final long end;
+
+  Rosters(BoardRecord board) {
+    this.board = board;
+    var run = board.run;
+    var pinned = board.founding.pinned();
+    birth = new Moment(run.reusedAt(board.id, board.life - 1), pinned, -1, List.of());
+    end = run.reusedAt(board.id, board.life);
+    commands =
+        run.commands.stream().filter(command -> isInLife(command.exchange().sent())).toList();
+    for (var rest : run.rests) {
+      var seats = rest.boards().get(board.id);
+      if (seats != null && isInLife(rest.at())) {
+
+        moments.add(new Moment(rest.at(), seats.roster(), seats.view(), rest.away()));
+      }
+    }
+  }
+
+  boolean isInLife(long time) {
+    return birth.at <= time && time < end;
+  }
+
+  /** Whether every server had listed the board by then. */
+  boolean wasKnown(long time) {
+    return time < end && !moments.isEmpty() && moments.get(0).at <= time;
+  }
+
+  /** Every sending of the command to delete the board. */
+  List<Exchange> deletions() {
+    return commands.stream()
+        .filter(c -> c.is(Command.DELETE, board.id))
+        .map(Command::exchange)
+        .toList();
+  }
+
+  Span during(long from, long to) {
+    return span(last(moment -> moment.at <= from), first(moment -> moment.at >= to));
+  }
+
+  Span ofView(long view) {
+    return span(last(moment -> moment.view < view), first(moment -> moment.view >= view));
+  }
+
+  private Span span(Moment before, @Nullable Moment after) {
+    long to = after == null ? end : after.at;
+    var holders = new TreeSet<>(before.roster);
+    holders.addAll(after == null ? board.founding.placedSince(before.at) : after.roster);
+    holders.addAll(board.views.membersBetween(before.view, after == null ? Run.NEVER : after.view));
+    int size = sizeAt(before.at);
+    boolean touched = false;
+    for (var command : commands) {
+      long sent = command.exchange().sent();
+      if (before.at <= sent && sent <= to) {
+        size = command.is(Command.RESIZE, board.id) ? Math.min(size, command.replicas()) : size;
+        touched |= touches(command, before.roster);
+      }
+    }
+    // A server that stands in for a drained one is not pinned, and may be replaced unasked.
+    boolean loose = wasTouched(before.at) && holders.size() > size;
+    return new Span(
+        holders, size, touched || loose || birth.roster.isEmpty() ? List.of() : before.roster);
+  }
+
+  /** Whether placement may name these servers. A server's copy of it may be of any age. */
+  boolean allows(List<String> placed, long at) {
+    return birth.roster.isEmpty() || birth.roster.containsAll(placed) || wasTouched(at);
+  }
+
+  private boolean wasTouched(long time) {
+    return commands.stream().anyMatch(c -> c.exchange().sent() < time && touches(c, birth.roster));
+  }
+
+  private boolean touches(Command command, List<String> roster) {
+    return command.is(Command.RESIZE, board.id) || roster.stream().anyMatch(command::withdraws);
+  }
+
+  /** A board that was ever at rest has its size judged there: it may be moving as the run ends. */
+  boolean endsAtItsSize() {
+    return !moments.isEmpty() || board.founding.lastRoster().size() == sizeAt(end);
+  }
+
+  private int sizeAt(long time) {
+    return size(commands, board.id, time, board.founding.size());
+  }
+
+  /** The size that a board had last been told to have. */
+  static int size(List<Command> commands, String board, long time, int first) {
+    return commands.stream()
+        .filter(
+            c -> c.is(Command.RESIZE, board) && c.exchange().is("ok") && c.exchange().got() < time)
+        .reduce((earlier, later) -> later)
+        .map(Command::replicas)
+        .orElse(first);
+  }
+
+  void check() {
+    var fixed = new ArrayList<>(birth.roster);
+    for (var moment : moments) {
+      fixed.removeIf(
+          server ->
+              commands.stream()
+                  .anyMatch(c -> c.exchange().sent() < moment.at && touches(c, List.of(server))));
+      var dead = birth.roster.isEmpty() ? moment.away : List.<String>of();
+      Fleet.checkRest(board.run, board.findings, moment.at, moment.roster, sizeAt(moment.at), dead);
+      board.findings.require(
+          Promise.ROSTERS,
+          moment.roster.containsAll(fixed),
+          "pinned to %s, it had moved unasked to %s by %s",
+          fixed,
+          moment.roster,
+          Time.show(moment.at));
+    }
+  }
+
+  private Moment last(Predicate<Moment> test) {
+    return moments.stream().filter(test).reduce(birth, (earlier, later) -> later);
+  }
+
+  private @Nullable Moment first(Predicate<Moment> test) {
+    return moments.stream().filter(test).findFirst().orElse(null);
+  }
+}

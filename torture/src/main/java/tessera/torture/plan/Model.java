@@ -1,0 +1,25 @@
+package tessera.torture.plan;
+
+import java.util.Set;
+import tools.jackson.databind.JsonNode;
+
+/** One state of a board, whatever its app. */
+public sealed interface Model permits Plan, Document {
+  /** What an edit would lead to, and the reasons for which a server may reject it. */
+  interface Outcome {
+    Model state();
+
+    Set<String> objections();
+  }
+
+  /** Reads a board's {@code state}, or its {@code init}. */
+  static Model of(String app, JsonNode state) {
+    return app.equals(Document.APP) ? new Document(state) : Plan.parse(state);
+  }
+
+  /** Tries an edit's operations as the edit numbered {@code seq}. */
+  Outcome apply(JsonNode ops, long seq);
+
+  /** Stands for the whole state, so that millions of them can be compared. */
+  long digest();
+}
