@@ -43,6 +43,7 @@ Figures are of the code as it was when they were taken.
 - [directory-and-founding](directory-and-founding.md): finding any board, and founding it exactly once.
 - [placement](placement.md): cells that split, and what growing costs.
 - [moving-boards](moving-boards.md): who chooses, who is dead, deleting safely, and a tree of mirrors.
+- [fleet-at-scale](fleet-at-scale.md): 800 simulated servers and 60 real ones, and what is not flat.
 - [routing](routing.md): when a forwarded edit may be called refused.
 - [wrong-name-wrong-folder](wrong-name-wrong-folder.md): two mistakes of operators that must do no harm.
 - [server-threads](server-threads.md): a server's threads, and what a client may cost.

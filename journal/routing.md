@@ -7,7 +7,7 @@ can only be "unknown".
 **Forward only to a server known to be alive.** Servers monitor only those that they have dealt with
 lately. Had they sent to anyone not suspected, a server cut off an hour ago would send its first edit
 into the void. So first contact waits one round trip for a heartbeat, to the whole roster at once,
-and the peers then stay monitored for 30 to 60 s after their last use. A forward that the link has
+and the peers then stay monitored for half a second after their last use ([at first 30 to 60 s](fleet-at-scale.md)). A forward that the link has
 not yet taken is withdrawn, and stays a true refusal.
 
 **One round, then answer.** A request tries each member once and does not linger until its deadline.
