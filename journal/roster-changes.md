@@ -42,6 +42,8 @@ spreads like any other, so it is given to one survivor and works with the direct
   roster without it erases itself, awaited or not, and a member's standing opens it anew (`DecreeTest`).
 - A newcomer that is on the roster and not yet flushed looks just like a wiped member. If one of the other
   three loses its disk then, two of four are intact and the board waits for an operator, with every server
-  up. The fuzzer met that once in some hundreds of runs with bad disks. It is not mended.
+  up. The fuzzer met that once in some hundreds of runs with bad disks. It is mended for the most part: the view now
+  waits up to 200 ms for the newcomer to log it. Requiring that outright would let a newcomer that is alive but cannot
+  flush stop the group, so the wait ends, and the stall now takes a failing newcomer as well as a lost disk.
 - We believed that "old and lost disks are a minority" needed no change. The model showed that it must hold
   of former rosters as well.

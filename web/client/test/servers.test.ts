@@ -77,19 +77,23 @@ test("a berth plan's copy gives the server's verdict on each edit, and its hash"
 test("a JSON document's copy gives the server's verdict on each edit, and its hash", () =>
   agree("json", json, DOCUMENT, patches(["a", "0", "1", "01", "-", "~/", "__proto__", "length"])));
 
-test("a client outlives its first token", async () => {
+test("a token is renewed without a break in the watch", async () => {
   await cluster.create("brief", "json", {});
-  const brief = await cluster.token("ines", "--write=*", "--ttl=3");
-  const expiry = Date.now() + 3_000;
+  // A quarter of its life is left for the renewal, which must do on a busy machine.
+  const brief = await cluster.token("ines", "--write=*", "--ttl=12");
+  const expiry = Date.now() + 12_000;
   const token = vi.fn(() => tokens.ines).mockReturnValueOnce(brief);
-  const client = await user("ines", "s2", { token });
+  const client = await user("ines", "s2", { token, discover: false, silenceMs: 30_000 });
   const board = client.open("brief", json);
-  await board.ready();
+  await eventually(() => expect(board.current().server).toBeDefined());
+  const servers = new Set<string | undefined>();
+  board.subscribe(() => servers.add(board.current().server?.url));
 
-  await eventually(() => expect(Date.now()).toBeGreaterThan(expiry + 500));
+  await new Promise((resolve) => setTimeout(resolve, expiry + 500 - Date.now()));
   const edit = board.edit({ op: "add", path: "/a", value: 1 });
   expect(await edit.outcome).toMatchObject({ status: "confirmed" });
   await eventually(() => expect(board.current().agreed).toEqual({ a: 1 }));
+  await eventually(() => expect(servers).toEqual(new Set([cluster.url("s2")])));
   expect(token).toHaveBeenCalledTimes(2);
 });
 

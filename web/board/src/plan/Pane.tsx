@@ -56,7 +56,7 @@ export function Pane({ board, desk, mayWrite, active, onActivate, onSwitch, onCl
         <Stalled reason={status.reason} waiting={shown.pending.length} />
       )}
       {status.kind === "failed" ? (
-        <Blank icon={SearchX} title="This board can’t be opened">
+        <Blank icon={SearchX} title={seq < 0 ? "This board can’t be opened" : "This board is gone"}>
           <p>
             {status.reason === "wrong_model"
               ? "It is not a berth plan."
@@ -77,7 +77,7 @@ export function Pane({ board, desk, mayWrite, active, onActivate, onSwitch, onCl
       ) : (
         <Chart board={board} desk={desk} />
       )}
-      {seq >= 0 && <Provenance shown={shown} />}
+      {seq >= 0 && status.kind !== "failed" && <Provenance shown={shown} />}
     </section>
   );
 }

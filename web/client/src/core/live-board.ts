@@ -82,6 +82,10 @@ export class LiveBoard<State, Op> implements FeedOwner {
       this.presence.onEvent(event);
       return;
     }
+    if (event.type === "ended") {
+      this.onFailed({ reason: "no_such_board", message: `board ${this.#id} has been deleted` });
+      return;
+    }
     if (event.type === "edit") {
       this.#onEdit(event as Applied<unknown> as Applied<Op>);
     } else if (event.type === "snapshot") {
@@ -103,6 +107,7 @@ export class LiveBoard<State, Op> implements FeedOwner {
 
   onFailed({ reason, message }: { reason: string; message: string }): void {
     this.#failure ??= { kind: "failed", reason, message };
+    if (reason === "no_such_board") this.#outbox.forget(this.#id);
     this.#feed.close();
     this.presence.close();
     this.#unsubscribe();

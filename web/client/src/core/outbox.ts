@@ -95,6 +95,11 @@ export class Outbox implements Names {
     if (seq > this.seen(board)) this.#seen.set(board, seq);
   }
 
+  /** The board is deleted, and another of its name would start from 0. */
+  forget(board: string): void {
+    this.#seen.delete(board);
+  }
+
   /** The unanswered edit of ours that this event shows, if it is one. */
   find(event: Applied<unknown>): LocalEdit | undefined {
     const mayBeOurs = this.#named.size > 0 && event.subject === this.subject;

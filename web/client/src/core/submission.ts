@@ -83,7 +83,7 @@ export async function submit(
       await fleet.ask(decider, { type: "ping" });
       await backoff.pause();
     } else if (answer.reason === "expired" || answer.reason === "settled") {
-      const outcome = await searchHistory(fleet, edit, name);
+      const outcome = await searchHistory(fleet, edit, name, answer);
       if (outcome !== undefined) return outcome;
       await backoff.pause();
     } else {
@@ -106,8 +106,9 @@ async function searchHistory(
   fleet: Fleet,
   edit: LocalEdit,
   name: Name,
+  why: Denial,
 ): Promise<Outcome | undefined> {
-  const cannotTell = (why: Denial) => (isSetback(why) ? undefined : ended("unknown", why));
+  const cannotTell = (no: Denial) => (isSetback(no) ? undefined : ended("unknown", no));
   const seqs: Record<string, number> = {};
   for (const [index, board] of edit.boards.entries()) {
     const head = await fleet.insist<Snapshot>(board, { type: "read", board });
@@ -126,6 +127,9 @@ async function searchHistory(
       after = last.seq;
     }
     if (found === undefined) {
+      // The board may have been deleted and made again, and then its history is another's.
+      const mayBeAnother = why.reason === "settled" || head.seq < (name.after[index] ?? 0);
+      if (mayBeAnother || index > 0) return ended("unknown", why);
       return ended("failed", { reason: "expired", message: "history shows it was not applied" });
     }
     seqs[board] = found.seq;

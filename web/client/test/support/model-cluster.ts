@@ -110,6 +110,12 @@ export class ModelCluster {
     }
   }
 
+  delete(board: string): void {
+    for (const connection of this.#connections) {
+      if (connection.watches.delete(board)) this.#send(connection, { type: "ended", board });
+    }
+  }
+
   /** As if every watcher of the board had fallen behind. */
   pushSnapshots(board: string): void {
     for (const connection of this.#connections) {

@@ -5,7 +5,12 @@ package tessera.app;
  * is called, once.
  */
 public non-sealed interface Hold extends HoldAttempt {
-  /** Applies the part, exactly as {@link State#apply} would now, and frees what was held. */
+  /**
+   * Applies the part, exactly as {@link State#apply} would now, and frees what was held.
+   *
+   * <p><b>It must not throw.</b> The edit is committed, and its other boards apply their parts, so
+   * it would stay half applied and yet be confirmed. Do all that may fail in {@link State#hold}.
+   */
   void apply(long seq);
 
   /** Frees what was held, and changes nothing else. */

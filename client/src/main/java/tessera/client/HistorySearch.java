@@ -43,9 +43,14 @@ final class HistorySearch {
       String board = boards.get(next);
       await(
           queries.read(board),
-          now ->
-              search(
-                  board, seqsBefore[next], now.seq(), () -> searchNextBoard(boards, seqsBefore)));
+          now -> {
+            if (now.seq() < seqsBefore[next]) {
+              outcome.complete(
+                  new Outcome.Unknown("it expired, and " + board + " was deleted since"));
+            } else {
+              search(board, seqsBefore[next], now.seq(), () -> searchNextBoard(boards, seqsBefore));
+            }
+          });
     }
   }
 

@@ -16,6 +16,11 @@ final class SeenSeqs {
     }
   }
 
+  /** The board is deleted, and another of its name would start from 0. */
+  void forget(String board) {
+    highest.computeIfPresent(board, (unused, seq) -> 0L);
+  }
+
   /** Whether {@link #highest} covers all that the session has seen of the board. */
   boolean knows(String board) {
     return highest.size() < MAX_BOARDS || highest.containsKey(board);

@@ -15,6 +15,8 @@ import org.slf4j.LoggerFactory;
 final class Subscription extends Errand implements Link.Feed {
   static final long FROM_SNAPSHOT = -1;
 
+  private static final String NO_SUCH_BOARD = "no_such_board";
+
   /** Fewer are a failover, which is no news to a watcher. */
   private static final int SETBACKS_BEFORE_STALL = 6;
 
@@ -94,6 +96,9 @@ final class Subscription extends Errand implements Link.Feed {
   @Override
   void giveUp(String reason, String message) {
     if (!ended) {
+      if (reason.equals(NO_SUCH_BOARD)) {
+        seen.forget(board);
+      }
       cancel();
       tell(new Event.Ended(board, reason, message));
     }
@@ -119,6 +124,7 @@ final class Subscription extends Errand implements Link.Feed {
       case "pending" -> tell(new Event.Pending(board, event.pending));
       case "stalled" -> stall(event.reason);
       case "live" -> revive();
+      case "ended" -> giveUp(NO_SUCH_BOARD, "board " + board + " has been deleted");
       default -> {} // Of a later version.
     }
   }

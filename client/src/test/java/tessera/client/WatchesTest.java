@@ -91,6 +91,22 @@ final class WatchesTest {
     assertThat(told).containsExactly("Ended");
   }
 
+  @Test
+  void aDeletedBoardEndsItsWatchAndWhatWasSeenOfIt() {
+    World.Socket socket = accept();
+    socket.say("'type':'snapshot','board':'east','seq':4");
+
+    socket.say("'type':'ended','board':'east'");
+    var unused = world.session.readAtLeast("east", 0);
+
+    assertThat(told).containsExactly("Snapshot", "Ended");
+    World.Request request = world.next();
+    while (!request.is("read")) {
+      request = world.next();
+    }
+    assertThat(request.number("atLeast")).isZero();
+  }
+
   private World.Socket accept() {
     World.Request request = world.next();
     request.answer("'status':'ok'");

@@ -1,13 +1,47 @@
 package tessera.api;
 
+import java.util.List;
+import tessera.base.Decoder;
+import tessera.base.Encoder;
+
 /**
  * Where a deleted board left off. A board that is given its name starts from here, because other
- * boards and clients know it by name alone.
+ * boards and clients know it by name alone: to it, every edit that its predecessor judged is
+ * settled. Otherwise a resend would be applied again, also on the edit's other boards.
  *
  * @param clock the last vote that it gave; a late step for that vote must find no new hold
- * @param floorMillis above the {@code at} of every multi-board edit that it decided, so that a
- *     resend of one is not applied on the other boards a second time
+ * @param floorMillis an edit below this {@code at} may have no mark, so a successor decides none
+ * @param latestAtMillis the latest {@code at} that it judged
  */
-public record Legacy(long clock, long floorMillis) {
-  public static final Legacy NONE = new Legacy(0, 0);
+public record Legacy(long clock, long floorMillis, long latestAtMillis, List<Mark> marks) {
+  public static final Legacy NONE = new Legacy(0, 0, 0, List.of());
+
+  /** The highest {@code n} of one client that had an outcome. */
+  public record Mark(String client, long n) {}
+
+  public static Legacy read(Decoder in) {
+    return new Legacy(
+        in.number(),
+        in.number(),
+        in.number(),
+        in.list(from -> new Mark(from.string(), from.number())));
+  }
+
+  public void write(Encoder out) {
+    out.number(clock).number(floorMillis).number(latestAtMillis);
+    out.list(marks, (mark, to) -> to.string(mark.client()).number(mark.n()));
+  }
+
+  /** About what the marks take as text. */
+  public int chars() {
+    return marks.stream().mapToInt(mark -> mark.client().length() + 32).sum();
+  }
+
+  /**
+   * With a floor in the marks' place. That stops only the multi-board edits that bear their {@code
+   * at}.
+   */
+  public Legacy withoutMarks() {
+    return new Legacy(clock, Math.max(floorMillis, latestAtMillis + 1), latestAtMillis, List.of());
+  }
 }

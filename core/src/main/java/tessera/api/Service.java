@@ -62,7 +62,7 @@ public interface Service {
 
   List<ServerInfo> servers();
 
-  /** Each board's roster as this server knows it, the likely sequencer first. */
+  /** Each board's roster as this server knows it, the likely sequencer first. A copy. */
   Map<String, List<ServerId>> placement();
 
   List<ReplicaInfo> replicas();

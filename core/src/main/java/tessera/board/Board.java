@@ -36,7 +36,7 @@ import tessera.guard.AppFailure;
  */
 public final class Board implements Application {
   private static final Logger LOG = LoggerFactory.getLogger(Board.class);
-  private static final int SNAPSHOT_FORMAT = 3;
+  private static final int SNAPSHOT_FORMAT = 4;
 
   private final Group group;
   private final Shared shared;
@@ -109,7 +109,9 @@ public final class Board implements Application {
 
   /** The multi-board edits that hold something here, oldest first. */
   public List<Event.Held> pending() {
-    return machine == null ? List.of() : machine.claims().pending().map(Claim::toHeld).toList();
+    return machine == null || machine.claims().isEmpty()
+        ? List.of()
+        : machine.claims().pending().map(Claim::toHeld).toList();
   }
 
   /** Whether it has voted for a multi-board edit, and has long been waiting for the outcome. */
@@ -361,7 +363,7 @@ public final class Board implements Application {
   }
 
   /** A sealed board serves no reads: another may have its name by now. */
-  boolean isSealed() {
+  public boolean isSealed() {
     return machine != null && machine.claims().isSealed();
   }
 
@@ -444,6 +446,13 @@ public final class Board implements Application {
       if (stateChanged) {
         watchers.onStateReplaced();
       }
+    }
+
+    /** A watcher that has applied the edit's operations to its own copy is wrong now. */
+    @Override
+    public void onPartLost() {
+      shared.counters().partsLost().increment();
+      onAppFailed(true);
     }
   }
 }

@@ -34,6 +34,9 @@ final class Content {
 
     /** The application threw, and may have left a mark that no edit describes. */
     void onAppFailed(boolean stateChanged);
+
+    /** The edit that was just told of took its {@code seq}, but did not do what it says. */
+    void onPartLost();
   }
 
   private final String name;
@@ -93,7 +96,9 @@ final class Content {
     return new Hold() {
       @Override
       public void apply(long seq) {
-        state.apply(part.opsJson(), seq);
+        if (state.apply(part.opsJson(), seq).isPresent()) {
+          throw new IllegalStateException("the app rejects a part that it had held");
+        }
       }
 
       @Override
@@ -103,7 +108,21 @@ final class Content {
 
   /** The other boards have applied their parts, so this one counts even if the app throws. */
   void apply(Part part, Hold hold) {
-    guarded(() -> hold.apply(seq + 1));
+    try {
+      hold.apply(seq + 1);
+    } catch (RuntimeException e) {
+      LOG.error(
+          "AN EDIT IS HALF APPLIED: app {} broke a hold. {} is on {}, but not on {} at seq {}",
+          app.name(),
+          part.id(),
+          part.with(),
+          name,
+          seq + 1,
+          e);
+      advance(part);
+      observer.onPartLost();
+      return;
+    }
     advance(part);
   }
 

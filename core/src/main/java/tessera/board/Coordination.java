@@ -79,6 +79,7 @@ final class Coordination {
               edit.id(),
               edit.atMillis(),
               boards,
+              board.group().id().number(),
               board.group().view().number(),
               part.opsJson());
       courier.send(ask, VOTE_NANOS, given -> onVote(part.board(), given));
@@ -115,9 +116,10 @@ final class Coordination {
     }
     if (commitment != null) {
       tell(commitment);
-    } else if (decision instanceof Answer.Invalid && hasAsked) {
-      // "Invalid" promises no effect, but even a board whose vote never came may hold its part.
-      finish(new Answer.Unknown("it expired or was settled while under way"));
+    } else if ((decision instanceof Answer.Invalid || decision instanceof Answer.Refused)
+        && hasAsked) {
+      // Those promise no effect, but even a board whose vote never came may hold its part.
+      finish(new Answer.Unknown("it expired, was settled or lost its board while under way"));
     } else {
       finish(decision);
     }
@@ -150,7 +152,14 @@ final class Coordination {
   private void record(Vote vote, long seq) {
     var receipt =
         new Step.Remind(
-            board.name(), edit.id(), edit.atMillis(), vote.board(), vote.timestamp(), seq, 0);
+            board.name(),
+            board.group().id().number(),
+            edit.id(),
+            edit.atMillis(),
+            vote.board(),
+            vote.timestamp(),
+            seq,
+            0);
     steps.multicast(
         new Message.Asked(receipt),
         given -> {

@@ -8,6 +8,7 @@ record Counters(
     Counter applied,
     Counter rejected,
     Counter appFailures,
+    Counter partsLost,
     Counter overloads,
     Counter historyMisses,
     Counter backlogOverflows,
@@ -27,6 +28,9 @@ record Counters(
         metrics.counter("edits_applied_total", "Edits that this server's replicas applied."),
         metrics.counter("edits_rejected_total", "Attempts that they answered with a rejection."),
         metrics.counter("app_failures_total", "Messages on which an application threw."),
+        metrics.counter(
+            "parts_lost_total",
+            "Multi-board edits left half applied, because an app broke a hold."),
         metrics.counter("board_overloads_total", "Requests that a board refused for lack of room."),
         metrics.counter("history_misses_total", "Reads of history that was no longer kept."),
         metrics.counter(

@@ -39,6 +39,10 @@ final class Decisions {
     inheritedFloorMillis = floorMillis;
   }
 
+  long inheritedFloorMillis() {
+    return inheritedFloorMillis;
+  }
+
   boolean willHaveExpired(Message.Edit edit) {
     return edit.atMillis() < inheritedFloorMillis
         || outcomes.willHaveExpired(edit.atMillis(), edit.floors());
@@ -128,9 +132,13 @@ final class Decisions {
     return Answer.Verdict.commitAt(commitment.timestamp());
   }
 
-  /** The voter is about to let go, so no attempt that carries its vote may ever commit. */
+  /**
+   * The voter is about to let go, so no attempt that carries its vote may ever commit. On a sealed
+   * board none can.
+   */
   private void abortUnlessDecided(Step.Remind remind) {
     if (remind.seq() == 0
+        && !claims.isSealed()
         && outcomes.recall(remind.id(), remind.atMillis(), content.name()) == null
         && remind.atMillis() >= inheritedFloorMillis) {
       Answer aborted =

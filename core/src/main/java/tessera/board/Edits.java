@@ -76,6 +76,9 @@ final class Edits {
     if (machine.outcomes().isSettled(edit.id()) && machine.decisions().find(edit.id()) == null) {
       return Outcomes.settled(edit.id());
     }
+    if (board.isSealed() && machine.decisions().find(edit.id()) == null) {
+      return Refusals.sealed();
+    }
     if (!tickets.hasRoom()) {
       shared.counters().overloads().increment();
       return Refusals.overloaded("too many edits await this board, or its disks are full");

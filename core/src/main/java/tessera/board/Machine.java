@@ -17,7 +17,6 @@ final class Machine {
   private final Claims claims;
   private final Decisions decisions;
   private final Consumer<Claim> onTurn;
-  private long latestDecidedAtMillis;
 
   /** The listener is told of each claim whose turn came, while the state is as that left it. */
   Machine(Content content, Outcomes outcomes, Consumer<Claim> onTurn) {
@@ -47,13 +46,13 @@ final class Machine {
   void inherit(Legacy legacy) {
     claims.startAt(legacy.clock());
     decisions.inherit(legacy.floorMillis());
-    latestDecidedAtMillis = legacy.floorMillis() - 1;
+    outcomes.inherit(legacy);
   }
 
   /** Null until the board is sealed, and no other board needs anything more of it. */
   @Nullable Legacy legacy() {
     return claims.isSealed() && claims.all().isEmpty() && decisions.size() == 0
-        ? new Legacy(claims.clock(), latestDecidedAtMillis + 1)
+        ? outcomes.bequeath(claims.clock(), decisions.inheritedFloorMillis())
         : null;
   }
 
@@ -70,9 +69,7 @@ final class Machine {
       if (earlier instanceof Answer.Verdict) {
         return new Answer.Unknown("a multi-board edit of this name is under way");
       }
-      if (earlier == null && claims.isSealed()) {
-        return Refusals.sealed();
-      }
+
       return earlier != null ? earlier : apply(edit, position);
     }
     if (message instanceof Message.Seal) {
@@ -80,9 +77,7 @@ final class Machine {
       return new Answer.Reached(content.seq());
     }
     if (message instanceof Message.Decide decide) {
-      if (!claims.isSealed()) {
-        latestDecidedAtMillis = Math.max(latestDecidedAtMillis, decide.own().atMillis());
-      }
+
       Answer earlier = judgedBefore(decide.own());
       return earlier != null ? earlier : decisions.decide(decide, position);
     }
@@ -94,14 +89,13 @@ final class Machine {
     outcomes.write(out);
     claims.write(out);
     decisions.write(out);
-    out.number(latestDecidedAtMillis);
   }
 
   static Machine read(Content content, Decoder in, Consumer<Claim> onTurn) {
     var machine = new Machine(content, Outcomes.read(in), onTurn);
     machine.claims.read(in);
     machine.decisions.read(in);
-    machine.latestDecidedAtMillis = in.number();
+
     return machine;
   }
 
@@ -112,6 +106,10 @@ final class Machine {
       return Answer.Verdict.commitAt(commitment.timestamp());
     }
     Answer earlier = outcomes.recall(edit.id(), edit.atMillis(), content.name());
+    if (earlier == null && claims.isSealed()) {
+      // Not even a rejection: the legacy may have been taken, and a successor would not know of it.
+      return Refusals.sealed();
+    }
     return earlier == null && outcomes.mayHaveForgottenSince(edit.floors().seenMillis())
         ? new Answer.Unknown("it was under way for longer than the board remembers")
         : earlier;

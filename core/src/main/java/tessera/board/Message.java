@@ -28,8 +28,7 @@ sealed interface Message {
   static Message read(byte[] bytes) {
     var in = new Decoder(bytes);
     return switch (in.choice(Kind.ALL)) {
-      case CREATE ->
-          new Create(in.string(), in.string(), in.bytes(), new Legacy(in.number(), in.number()));
+      case CREATE -> new Create(in.string(), in.string(), in.bytes(), Legacy.read(in));
       case SEAL -> new Seal();
 
       case EDIT -> Edit.read(in);
@@ -47,7 +46,8 @@ sealed interface Message {
     @Override
     public byte[] toBytes() {
       Encoder out = new Encoder().choice(Kind.CREATE).string(name).string(app).bytes(initJson);
-      return out.number(legacy.clock()).number(legacy.floorMillis()).toBytes();
+      legacy.write(out);
+      return out.toBytes();
     }
   }
 

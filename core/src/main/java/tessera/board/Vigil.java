@@ -114,6 +114,7 @@ final class Vigil {
     var remind =
         new Step.Remind(
             decider.board(),
+            decider.group(),
             claim.part().id(),
             decider.atMillis(),
             board.name(),

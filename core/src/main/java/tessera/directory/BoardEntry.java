@@ -91,11 +91,14 @@ public record BoardEntry(
     return new BoardEntry(name, settings, group, roster, replicas, target, founding, true);
   }
 
+  boolean isTarget(Roster other) {
+    return other.size() == target.size() && target.containsAll(other.servers());
+  }
+
   /** A target that is reached is dropped, and so is one that was chosen before a decree. */
   BoardEntry at(Roster installed) {
-    boolean isReached =
-        installed.size() == target.size() && target.containsAll(installed.servers());
-    List<ServerId> left = isReached || installed.isDecreed() ? List.of() : target;
+
+    List<ServerId> left = isTarget(installed) || installed.isDecreed() ? List.of() : target;
     return new BoardEntry(name, settings, group, installed, replicas, left, founding, isClosing);
   }
 }

@@ -102,7 +102,7 @@ record BoardRules(Directory directory, Loads loads, Placement placement, Reshapi
     List<Member> founders =
         (up.size() >= roster.majority() ? up : seats)
             .stream().map(seat -> seat.server().member()).toList();
-    var founding = new BoardEntry.Founding(founders, initJson, directory.legacyOf(name));
+    var founding = new BoardEntry.Founding(founders, initJson, directory.graves().legacyOf(name));
     GroupId group = directory.takeGroup();
     return put(
         new BoardEntry(name, settings, group, roster, roster.size(), List.of(), founding, false));
@@ -147,7 +147,7 @@ record BoardRules(Directory directory, Loads loads, Placement placement, Reshapi
       return Objection.STALE.because("that board is not being deleted");
     }
     directory.remove(old);
-    directory.put(new Directory.Grave(old.name(), old.group(), forget.legacy()));
+    directory.graves().add(new Graveyard.Grave(old.name(), old.group(), forget.legacy()));
     return Optional.empty();
   }
 

@@ -3,19 +3,18 @@ package tessera.directory;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import tessera.api.Legacy;
 import tessera.app.HoldAttempt;
 import tessera.app.Rejection;
 import tessera.app.State;
 import tessera.app.StateHash;
 import tessera.base.ServerId;
+import tessera.directory.Graveyard.Grave;
 import tessera.group.GroupId;
 import tessera.group.Roster;
 
@@ -24,14 +23,9 @@ import tessera.group.Roster;
  * and {@link BoardRules} say how they may change.
  */
 public final class Directory implements State {
-  /** So many deleted boards are remembered, the latest by group number. */
-  static final int MAX_GRAVES = 65_536;
 
   /** The part of the state that is neither a server nor a board. */
   record Header(long cluster, int nextGroup) {}
-
-  /** What is left of a deleted board. */
-  record Grave(String name, GroupId group, Legacy legacy) {}
 
   record Document(Header header, List<Seat> seats, List<BoardEntry> boards, List<Grave> graves) {}
 
@@ -45,7 +39,7 @@ public final class Directory implements State {
   private Header header = new Header(0, DirectoryApp.GROUP.number());
   private final TreeMap<ServerId, Seat> seats = new TreeMap<>();
   private final TreeMap<String, BoardEntry> boards = new TreeMap<>();
-  private final TreeMap<Integer, Grave> graves = new TreeMap<>();
+  private final Graveyard graves = new Graveyard();
 
   // All that follows is derived from the above.
 
@@ -55,7 +49,7 @@ public final class Directory implements State {
   private final BitSet numbersTaken = new BitSet();
 
   private final Map<GroupId, BoardEntry> boardsByGroup = new HashMap<>();
-  private final Map<String, Grave> latestGraves = new HashMap<>();
+
   private final Loads loads = new Loads();
   private final Placement placement = new Placement(loads);
   private final Reshaping reshaping = new Reshaping(loads, placement);
@@ -71,7 +65,7 @@ public final class Directory implements State {
     directory.header = document.header();
     document.seats().forEach(directory::put);
     document.boards().forEach(directory::put);
-    document.graves().forEach(directory::put);
+    document.graves().forEach(directory.graves::add);
     return directory;
   }
 
@@ -151,7 +145,7 @@ public final class Directory implements State {
   }
 
   public boolean wasDeleted(GroupId group) {
-    return graves.containsKey(group.number());
+    return graves.contains(group);
   }
 
   /** Whether a {@link Change.Review} under this mandate would change the board's target. */
@@ -159,19 +153,9 @@ public final class Directory implements State {
     return reshaping.targetFor(board, mandate) != null;
   }
 
-  /**
-   * The board's roster one step nearer to its target, or null if it is there. A newcomer comes
-   * before a leaver goes, so the board never has fewer copies than it should, nor two too many.
-   */
+  /** The board's roster one step nearer to its target, or null if it is there. */
   public @Nullable Roster nextRoster(BoardEntry board) {
-    Roster roster = board.roster();
-    if (!board.newcomers().isEmpty() && roster.size() <= board.target().size()) {
-      return roster.with(board.newcomers().get(0));
-    }
-    return board.leavers().stream()
-        .max(Comparator.comparing(server -> loads.of(server).isDown))
-        .map(roster::without)
-        .orElse(null);
+    return reshaping.nextRoster(board);
   }
 
   /** Says why the servers on record cannot hold such a board, if they cannot. */
@@ -207,14 +191,13 @@ public final class Directory implements State {
 
   @Override
   public StateHash hash() {
-    return entriesHash.plus(Json.hash(header));
+    return entriesHash.plus(graves.hash()).plus(Json.hash(header));
   }
 
   @Override
   public byte[] toJson() {
     return Json.write(
-        new Document(
-            header, List.copyOf(seats()), List.copyOf(boards()), List.copyOf(graves.values())));
+        new Document(header, List.copyOf(seats()), List.copyOf(boards()), graves.all()));
   }
 
   void setObserver(Observer observer) {
@@ -234,9 +217,8 @@ public final class Directory implements State {
     return foundingChars;
   }
 
-  Legacy legacyOf(String name) {
-    Grave grave = latestGraves.get(name);
-    return grave == null ? Legacy.NONE : grave.legacy();
+  Graveyard graves() {
+    return graves;
   }
 
   void put(Seat seat) {
@@ -265,17 +247,6 @@ public final class Directory implements State {
 
   void remove(BoardEntry board) {
     replace(boards.remove(board.name()), null);
-  }
-
-  void put(Grave grave) {
-    graves.put(grave.group().number(), grave);
-    latestGraves.put(grave.name(), grave);
-    rehash(null, grave);
-    if (graves.size() > MAX_GRAVES) {
-      Grave oldest = graves.pollFirstEntry().getValue();
-      latestGraves.remove(oldest.name(), oldest);
-      rehash(oldest, null);
-    }
   }
 
   private Optional<Rejection> foundCluster(Change.FoundCluster found) {

@@ -29,7 +29,7 @@ final class Loads {
     /** Replicas that it will hold once all boards are at rest. */
     int replicas;
 
-    /** Rosters that it leads, and whose ordering token it therefore holds at rest. */
+    /** Rosters that it will lead at rest, and whose ordering token it will therefore hold. */
     int homes;
 
     int arriving;
@@ -131,7 +131,7 @@ final class Loads {
         change(load.cell, sign, unused -> {});
       }
     }
-    of(board.roster().server(0)).homes += sign;
+    of(board.intended().get(0)).homes += sign;
     board.newcomers().forEach(server -> of(server).arriving += sign);
     board.leavers().forEach(server -> of(server).departing += sign);
     List<Load> involved = of(board.involved());

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.base.ServerId;
 import tessera.directory.Loads.Cell;
 import tessera.directory.Loads.Load;
+import tessera.group.Roster;
 
 /**
  * Says where a board should go next. It is a function of the directory alone, and compares what is
@@ -49,11 +50,51 @@ final class Reshaping {
     }
     List<Load> fit = holders.stream().filter(load -> mayStay(load, board, mandate)).toList();
     if (fit.size() != holders.size() || fit.size() != board.replicas()) {
-      return paced(holders, mended(board, holders, fit), 1);
+      return homeFirst(board, paced(holders, mended(board, holders, fit), 1));
     }
     return mandate.maySpread() && up == holders.size() && board.settings().pinned().isEmpty()
-        ? paced(holders, improved(board, holders), SPREADING_DIVISOR)
+        ? homeFirst(board, paced(holders, improved(board, holders), SPREADING_DIVISOR))
         : null;
+  }
+
+  /**
+   * A newcomer comes before a leaver goes, so the board never has fewer copies than it should, nor
+   * two too many. The target's first server leads from the last step on.
+   */
+  @Nullable Roster nextRoster(BoardEntry board) {
+    Roster roster = board.roster();
+    Roster next =
+        !board.newcomers().isEmpty() && roster.size() <= board.target().size()
+            ? roster.with(board.newcomers().get(0))
+            : board.leavers().stream()
+                .max(Comparator.comparing(server -> loads.of(server).isDown))
+                .map(roster::without)
+                .orElse(null);
+    return next != null && board.isTarget(next) && isHomeFree(board)
+        ? next.ledBy(board.target().get(0))
+        : next;
+  }
+
+  /**
+   * A move is the time to find the token a new home. If newcomers simply went last, new servers
+   * would order next to nothing. A pinned board keeps the order that it was given.
+   */
+  private @Nullable List<ServerId> homeFirst(BoardEntry board, @Nullable List<ServerId> target) {
+    if (target == null || !isHomeFree(board)) {
+      return target;
+    }
+    ServerId present = board.roster().server(0);
+
+    Load home =
+        Collections.min(
+            loads.of(target),
+            Comparator.<Load, Boolean>comparing(load -> load.isDown)
+                .thenComparingInt(load -> load.homes - (load.id.equals(present) ? 1 : 0)));
+    return new Roster(target).ledBy(home.id).servers();
+  }
+
+  private static boolean isHomeFree(BoardEntry board) {
+    return !board.isDirectory() && board.settings().pinned().isEmpty();
   }
 
   /**

@@ -25,6 +25,8 @@ import tessera.directory.Mirror;
 import tessera.directory.Objection;
 import tessera.routing.Deadlines;
 import tessera.routing.Refusals;
+import tessera.routing.Route;
+import tessera.routing.Router;
 
 /**
  * Answers {@link Request.CreateBoard}: enters the board in the directory, and awaits its founding.
@@ -40,11 +42,13 @@ public final class BoardCreations implements Mirror.Listener {
   static final int MAX_ENTRY_BYTES = 384 << 10;
 
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(100);
+  private static final long BOARD_NANOS = MILLISECONDS.toNanos(1_000);
 
   private final List<App> apps;
   private final AppVersions versions;
   private final Mirror mirror;
   private final DirectoryClient directory;
+  private final Router router;
   private final Foundings foundings;
   private final Sentry sentry;
   private final Deadlines deadlines;
@@ -56,6 +60,7 @@ public final class BoardCreations implements Mirror.Listener {
       AppVersions versions,
       Mirror mirror,
       DirectoryClient directory,
+      Router router,
       Foundings foundings,
       Sentry sentry,
       Deadlines deadlines) {
@@ -63,6 +68,7 @@ public final class BoardCreations implements Mirror.Listener {
     this.versions = versions;
     this.mirror = mirror;
     this.directory = directory;
+    this.router = router;
     this.foundings = foundings;
     this.sentry = sentry;
     this.deadlines = deadlines;
@@ -81,7 +87,7 @@ public final class BoardCreations implements Mirror.Listener {
       var creation = new Creation(request, deadlineNanos, answer);
       open++;
       byBoard.computeIfAbsent(request.board(), unused -> new ArrayList<>(1)).add(creation);
-      creation.step();
+      creation.begin();
     }
   }
 
@@ -167,6 +173,33 @@ public final class BoardCreations implements Mirror.Listener {
       this.patienceNanos = (deadlines.nanos() + deadlineNanos) / 2;
     }
 
+    /**
+     * A board that the mirror knows can say itself that it is not deleted, and needs no directory.
+     * If it cannot, the directory is asked.
+     */
+    void begin() {
+      BoardEntry board = mirror.directory().board(request.board());
+      if (board != null && board.founding() == null && board.settings().equals(settings)) {
+        asking = true;
+        router.submit(
+            new Route(board.name(), board.group(), board.roster()),
+            new Request.Barrier(board.name()),
+            Math.min(patienceNanos, deadlines.nanos() + BOARD_NANOS),
+            reply -> onBoardAnswered(reply.answer()));
+      } else {
+        step();
+      }
+    }
+
+    private void onBoardAnswered(Answer given) {
+      asking = false;
+      if (given instanceof Answer.Reached) {
+        finish(new Answer.Created(false));
+      } else {
+        step();
+      }
+    }
+
     void step() {
       if (done || asking) {
         return;
@@ -235,6 +268,7 @@ public final class BoardCreations implements Mirror.Listener {
     }
 
     private void fail(Answer failure) {
+
       boolean mayTakeEffect = asking || fresh || inDoubt;
       finish(
           mayTakeEffect && failure instanceof Answer.Refused refused

@@ -3,16 +3,19 @@ package tessera.fleet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.api.Command;
 import tessera.api.Report;
+import tessera.app.StateHash;
 import tessera.base.Counter;
 import tessera.base.Member;
 import tessera.base.Metrics;
 import tessera.base.ServerId;
 import tessera.board.Board;
 import tessera.board.Boards;
+import tessera.directory.Assignments;
 import tessera.group.Group;
 import tessera.group.GroupId;
 
@@ -21,13 +24,23 @@ public final class Checkup {
   private static final Logger LOG = LoggerFactory.getLogger(Checkup.class);
 
   private final ServerId self;
+  private final Assignments assignments;
   private final Boards boards;
+  private final Consumer<Runnable> afterSync;
   private final Pulse pulse;
   private final Counter viewsInstalled;
 
-  public Checkup(ServerId self, Boards boards, Pulse pulse, Metrics metrics) {
+  public Checkup(
+      ServerId self,
+      Assignments assignments,
+      Boards boards,
+      Consumer<Runnable> afterSync,
+      Pulse pulse,
+      Metrics metrics) {
     this.self = self;
+    this.assignments = assignments;
     this.boards = boards;
+    this.afterSync = afterSync;
     this.pulse = pulse;
     this.viewsInstalled = metrics.counter("views_installed_total", "");
   }
@@ -45,6 +58,11 @@ public final class Checkup {
         replicas.add(describe(board));
       }
     }
+    for (GroupId id : assignments.groups()) {
+      if ((group == Command.Survey.TROUBLED || group == id.number()) && boards.get(id) == null) {
+        replicas.add(missing(id));
+      }
+    }
     var vitals =
         new Report.Vitals(
             self, tokens, pulse.editsPerSecond(), pulse.p99Micros(), viewsInstalled.value());
@@ -53,8 +71,10 @@ public final class Checkup {
 
   /**
    * A replica that has gone back to work since the survey, or on to another roster, is left alone.
+   * The answer waits for the disk, so that a crash cannot take back a decree that was reported
+   * done.
    */
-  Report rescue(Command.Rescue rescue) {
+  void rescue(Command.Rescue rescue, Consumer<Report> done) {
     int rescued = 0;
     for (Command.Rescue.Order order : rescue.orders()) {
       Board board = boards.get(new GroupId(order.group()));
@@ -68,12 +88,30 @@ public final class Checkup {
       }
     }
     LOG.info("{} takes an operator's word for {} stalled boards", self, rescued);
-    return new Report.Accepted("done");
+    afterSync.accept(() -> done.accept(new Report.Accepted("done")));
   }
 
   private static boolean isWorking(Board board) {
     Group.Status status = board.group().status();
     return status == Group.Status.MEMBER || status == Group.Status.CHANGING_VIEW;
+  }
+
+  /** A wiped server hears of a group from its other members, unless they are gone too. */
+  private Report.Replica missing(GroupId id) {
+    return new Report.Replica(
+        self,
+        "",
+        id.number(),
+        "catching_up",
+        0,
+        List.of(),
+        null,
+        0,
+        StateHash.ZERO.toString(),
+        0,
+        List.of(),
+        List.of(self),
+        List.of());
   }
 
   private Report.Replica describe(Board board) {

@@ -75,7 +75,7 @@ public final class Commands {
     if (command instanceof Command.Survey survey) {
       surveys.gather(survey, answer::accept);
     } else if (command instanceof Command.Rescue rescue) {
-      answer.accept(checkup.rescue(rescue));
+      checkup.rescue(rescue, answer::accept);
     }
   }
 

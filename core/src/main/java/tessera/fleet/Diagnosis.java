@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Report;
 import tessera.base.ServerId;
@@ -27,6 +28,14 @@ final class Diagnosis {
       return replicas.stream()
           .mapToLong(Report.Replica::epoch)
           .reduce(board.roster().epoch(), Math::max);
+    }
+
+    /** The roster, and any newcomer without whom a change of roster cannot be finished. */
+    List<ServerId> needed() {
+      return Stream.concat(
+              roster.stream(), replicas.stream().flatMap(replica -> replica.waitingFor().stream()))
+          .distinct()
+          .toList();
     }
   }
 
@@ -76,7 +85,7 @@ final class Diagnosis {
     var troubles = new ArrayList<Report.Trouble>();
     for (Stall stall : stalls()) {
       List<String> awaited =
-          stall.roster().stream().filter(id -> isAwaited(id, stall)).map(ServerId::name).toList();
+          stall.needed().stream().filter(id -> isAwaited(id, stall)).map(ServerId::name).toList();
       troubles.add(
           new Report.Trouble(stall.board().name(), "no_majority", stall.roster(), awaited));
     }

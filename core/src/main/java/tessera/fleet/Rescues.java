@@ -63,7 +63,8 @@ final class Rescues {
       List<ServerId> silent = survivors.stream().filter(id -> !diagnosis.hasAnswered(id)).toList();
       Optional<Report.Replica> furthest =
           stall.replicas().stream()
-              .filter(replica -> survivors.contains(replica.server()))
+              .filter(
+                  replica -> survivors.contains(replica.server()) && !replica.roster().isEmpty())
               .max(
                   Comparator.comparingLong(Report.Replica::epoch)
                       .thenComparingLong(Report.Replica::seq));
@@ -90,7 +91,7 @@ final class Rescues {
   private List<Stall> stalls(String board, List<ServerId> servers) {
     return diagnosis.stalls().stream()
         .filter(stall -> board.equals(Command.ALL_BOARDS) || stall.board().name().equals(board))
-        .filter(stall -> !Collections.disjoint(stall.roster(), servers))
+        .filter(stall -> !Collections.disjoint(stall.needed(), servers))
         .toList();
   }
 

@@ -1,5 +1,7 @@
 package tessera.group;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import tessera.log.Log;
 
 /**
@@ -12,6 +14,13 @@ import tessera.log.Log;
  * to each message's sender, which spares the waiting client a hop.
  */
 final class Acknowledgements {
+  /**
+   * A newcomer counts as a lost disk until it has logged a view, so one that is on the roster
+   * before that leaves a group of four no loss to spare. Its view therefore waits for it, but no
+   * longer than a failover would take. Nothing but progress depends on this.
+   */
+  private static final long NEWCOMER_NANOS = MILLISECONDS.toNanos(200);
+
   private final Seats seats;
   private final Transcript transcript;
   private final Log log;
@@ -20,6 +29,7 @@ final class Acknowledgements {
   private final long[] toldSynced;
   private final long[] toldSafe;
   private final long[] awaited;
+  private final long impatientNanos;
   private long syncAskedThrough;
   private long safe;
 
@@ -32,6 +42,7 @@ final class Acknowledgements {
     this.toldSynced = new long[seats.count()];
     this.toldSafe = new long[seats.count()];
     this.awaited = new long[seats.count()];
+    this.impatientNanos = waker.nowNanos() + NEWCOMER_NANOS;
   }
 
   void onProgress(int seat, ViewMessage.Progress progress) {
@@ -82,6 +93,13 @@ final class Acknowledgements {
 
   private boolean isSyncedByQuorum(long position) {
     int holders = seats.where(seat -> synced[seat] >= position);
-    return safe == 0 ? seats.canInstall(holders) : seats.isMajority(holders);
+    if (safe == 0) {
+      // Without the newcomer, the word of a member that has restarted since is not enough.
+      return seats.hasNewcomersAmong(holders)
+          ? seats.canInstall(holders)
+          : waker.isPast(impatientNanos)
+              && seats.canInstall(holders & seats.where(seats::isPresent));
+    }
+    return seats.isMajority(holders);
   }
 }

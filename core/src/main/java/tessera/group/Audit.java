@@ -176,6 +176,13 @@ final class Audit {
     onVouched(snapshot.position(), snapshot.digest());
   }
 
+  /** The state, hashed anew, is not what its kept hash says. That needs no witness. */
+  void onSpoilt() {
+    conclude(Finding.DIVERGED);
+    counters.diverged.increment();
+    LOG.error("GROUP {} DOES NOT MATCH ITS OWN HASH, and will be rebuilt", id.number());
+  }
+
   private void onVouched(long position, long digest) {
     if (position >= vouchedPosition) {
       vouchedPosition = position;

@@ -152,7 +152,14 @@ final class Checkpoints {
     return new Snapshot(transcript.delivered(), application.digest(), application.snapshot());
   }
 
+  /** A flipped bit need not show in a hash that is kept by sums, and is then vouched for. */
   private void log(Snapshot snapshot) {
+    if (site.scrubbing().affords(snapshot.state().length, waker.nowNanos())
+        && application.digestOf(snapshot.state()) != snapshot.digest()) {
+      dropDraft();
+      audit.onSpoilt();
+      return;
+    }
     transcript.checkpoint(snapshot);
     onLogged(snapshot);
   }

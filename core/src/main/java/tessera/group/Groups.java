@@ -57,6 +57,7 @@ public final class Groups {
             memory,
             new Permits(MAX_CATCH_UPS),
             new Pace(),
+            new Scrubbing(),
             new Balancer(settings.busyEntries(), liveness, clock, metrics));
     metrics.gauge(
         "group_unstable_bytes", "Messages held in memory to be logged or sent.", memory::used);

@@ -3,6 +3,7 @@ package tessera.group;
 import static tessera.base.Invariants.invariant;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
@@ -73,6 +74,16 @@ public record Roster(long epoch, List<ServerId> servers, boolean isDecreed) {
         epoch + 1, servers.stream().filter(each -> !each.equals(leaver)).toList(), false);
   }
 
+  /** With that server first, if it is here. The ranks of an installed roster are fixed. */
+  public Roster ledBy(ServerId home) {
+    if (rankOf(home) <= 0) {
+      return this;
+    }
+    var ranked = new ArrayList<>(servers);
+    Collections.rotate(ranked.subList(0, rankOf(home) + 1), 1);
+    return new Roster(epoch, ranked, isDecreed);
+  }
+
   /** Whether this roster may come straight after that one. */
   boolean follows(Roster former) {
     return epoch == former.epoch + 1
@@ -80,7 +91,7 @@ public record Roster(long epoch, List<ServerId> servers, boolean isDecreed) {
         && (servers.containsAll(former.servers) || former.servers.containsAll(servers));
   }
 
-  Roster orLater(Roster other) {
+  public Roster orLater(Roster other) {
     return other.epoch > epoch ? other : this;
   }
 

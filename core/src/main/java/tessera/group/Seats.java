@@ -103,6 +103,11 @@ final class Seats {
         && Integer.bitCount(seats & formerVoters) >= view.configuration().installed().majority();
   }
 
+  /** Whether every member that this view brings onto the roster is among these. */
+  boolean hasNewcomersAmong(int seats) {
+    return (voters & ~formerVoters & ~seats) == 0;
+  }
+
   int own() {
     return own;
   }

@@ -19,4 +19,5 @@ record Site(
     MemoryBudget memory,
     Permits catchUps,
     Pace optionalChanges,
+    Scrubbing scrubbing,
     Balancer balancer) {}

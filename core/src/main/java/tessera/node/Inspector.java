@@ -1,19 +1,20 @@
 package tessera.node;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
+import tessera.api.Event;
 import tessera.api.Service;
 import tessera.base.Member;
 import tessera.base.ServerId;
 import tessera.board.Board;
 import tessera.board.Boards;
 import tessera.cluster.Enrolment;
+import tessera.directory.Assignments;
 import tessera.directory.BoardEntry;
 import tessera.directory.Directory;
 import tessera.directory.DirectoryApp;
@@ -21,59 +22,67 @@ import tessera.directory.Mirror;
 import tessera.directory.Seat;
 import tessera.group.Group;
 import tessera.group.GroupId;
+import tessera.group.Roster;
 import tessera.routing.Neighbours;
 import tessera.routing.Route;
 import tessera.routing.Router;
+import tessera.runtime.Clock;
 
 /** Describes the cluster as this server sees it, asking nobody. */
 final class Inspector implements Mirror.Listener {
+  private static final long RECOUNT_NANOS = SECONDS.toNanos(1);
+
   private final ServerId self;
   private final Enrolment enrolment;
   private final Mirror mirror;
+  private final Assignments assignments;
   private final Boards boards;
+  private final Resolver resolver;
   private final Router router;
   private final Neighbours neighbours;
+  private final Clock clock;
 
-  /** The founded groups that the mirror says this server holds, and is to go on holding. */
-  private final Set<GroupId> held = new LinkedHashSet<>();
+  private long caughtUpUntilNanos;
 
   Inspector(
       ServerId self,
       Enrolment enrolment,
       Mirror mirror,
+      Assignments assignments,
       Boards boards,
+      Resolver resolver,
       Router router,
-      Neighbours neighbours) {
+      Neighbours neighbours,
+      Clock clock) {
     this.self = self;
 
     this.enrolment = enrolment;
     this.mirror = mirror;
+    this.assignments = assignments;
     this.boards = boards;
+    this.resolver = resolver;
     this.router = router;
     this.neighbours = neighbours;
+    this.clock = clock;
     mirror.addListener(this);
+    boards.addListener(unused -> caughtUpUntilNanos = 0);
   }
 
   @Override
-  public void onBoardChanged(BoardEntry board) {
-    if (board.founding() == null
-        && board.roster().contains(self)
-        && !board.leavers().contains(self)) {
-      held.add(board.group());
-    } else {
-      held.remove(board.group());
-    }
+  public void onAdvanced(Event event) {
+    caughtUpUntilNanos = 0;
   }
 
-  @Override
-  public void onBoardGone(BoardEntry board) {
-    held.remove(board.group());
-  }
-
+  /** Anyone may ask, without a token, so a yes is not worked out again while nothing changes. */
   boolean isReady() {
-    return enrolment.hasJoined()
-        && !enrolment.isRemoved()
-        && held.stream().allMatch(this::isCaughtUpIn);
+    if (!enrolment.hasJoined() || enrolment.isRemoved()) {
+      return false;
+    }
+    if (clock.nanos() >= caughtUpUntilNanos
+        && assignments.groups().stream().allMatch(this::isCaughtUpIn)) {
+      caughtUpUntilNanos = clock.nanos() + RECOUNT_NANOS;
+    }
+    return clock.nanos() < caughtUpUntilNanos;
   }
 
   private boolean isCaughtUpIn(GroupId group) {
@@ -103,35 +112,27 @@ final class Inspector implements Mirror.Listener {
     return server.equals(self) || neighbours.isAlive(server) ? "up" : "unknown";
   }
 
+  /** Every client asks, so this is one pass that copies only the rosters that are out of order. */
   Map<String, List<ServerId>> placement() {
-    var rosters = new TreeMap<String, List<ServerId>>();
-    for (Board replica : boards.all()) {
-      if (isClients(replica)
-          && replica.seq() > 0
-          && replica.group().roster().contains(self)
-          && !mirror.directory().wasDeleted(replica.group().id())) {
-        rosters.put(
-            replica.name(),
-            sequencerFirst(
-                new Route(replica.name(), replica.group().id(), replica.group().roster())));
-      }
-    }
+    var rosters = new LinkedHashMap<String, List<ServerId>>(2 * mirror.directory().boards().size());
     for (BoardEntry board : mirror.directory().boards()) {
       if (board.founding() == null && !board.isDirectory()) {
-        rosters.computeIfAbsent(
-            board.name(), name -> sequencerFirst(new Route(name, board.group(), board.roster())));
+        rosters.put(
+            board.name(), sequencerFirst(new Route(board.name(), board.group(), board.roster())));
       }
     }
+    resolver.unlistedRoutes().forEach(route -> rosters.put(route.board(), sequencerFirst(route)));
     return rosters;
   }
 
   private List<ServerId> sequencerFirst(Route route) {
     Board replica = boards.get(route.group());
-    ServerId sequencer = replica == null ? null : replica.group().sequencer();
-    var servers = new ArrayList<>(route.roster().servers());
-    int rank = servers.indexOf(sequencer != null ? sequencer : router.likelySequencer(route));
-    Collections.rotate(servers.subList(0, rank + 1), 1);
-    return servers;
+    if (replica == null) {
+      return route.roster().ledBy(router.likelySequencer(route)).servers();
+    }
+    Roster roster = route.roster().orLater(replica.group().roster());
+    ServerId sequencer = replica.group().sequencer();
+    return (sequencer == null ? roster : roster.ledBy(sequencer)).servers();
   }
 
   List<Service.ReplicaInfo> replicas() {

@@ -30,6 +30,7 @@ import tessera.cluster.Identity;
 import tessera.cluster.MirrorStore;
 import tessera.cluster.Seeds;
 import tessera.cluster.Upstream;
+import tessera.directory.Assignments;
 import tessera.directory.DirectoryApp;
 import tessera.directory.Mirror;
 import tessera.directory.ServerEntry;
@@ -152,7 +153,8 @@ public final class Node {
     var steward = new Steward(name, mirror, directory, boards, clock);
     var tenants = new Tenants(mirror, groups, boards, steward, clock);
     var pulse = new Pulse(clock);
-    var checkup = new Checkup(name, boards, pulse, metrics);
+    var assignments = new Assignments(name, mirror);
+    var checkup = new Checkup(name, assignments, boards, log::afterSync, pulse, metrics);
     var surveys = new Surveys(name, checkup, router, deadlines);
     this.commands = new Commands(name, mirror, directory, sentry, surveys, checkup, deadlines);
     mirror.addListener(new Reviewer(config.fleet(), mirror, directory, boards, clock));
@@ -167,7 +169,7 @@ public final class Node {
             new MultiBoardRequests(self, resolver, courier, new Apps(apps), deadlines),
             boards,
             new BoardCreations(
-                config.apps(), versions, mirror, directory, foundings, sentry, deadlines),
+                config.apps(), versions, mirror, directory, router, foundings, sentry, deadlines),
             (deadlineNanos, answer) ->
                 new ClusterCreation(
                         seeds,
@@ -181,7 +183,8 @@ public final class Node {
                     .step(),
             commands,
             pulse,
-            new Inspector(name, enrolment, mirror, boards, router, neighbours),
+            new Inspector(
+                name, enrolment, mirror, assignments, boards, resolver, router, neighbours, clock),
             new Rooms(name, links, resolver::rosterOf, neighbours::mayBeUp, clock, metrics),
             deadlines);
 

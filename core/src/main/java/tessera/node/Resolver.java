@@ -54,6 +54,13 @@ final class Resolver {
               unlisted.remove(board.name(), board.group());
             }
           }
+
+          @Override
+          public void onBoardGone(BoardEntry board) {
+            if (known(board.name()) == null) {
+              unlisted.remove(board.name(), board.group());
+            }
+          }
         });
   }
 
@@ -70,6 +77,11 @@ final class Resolver {
     return replica != null && replica.seq() > 0
         ? new Route(name, replica.group().id(), replica.group().roster())
         : null;
+  }
+
+  /** The routes that this server knows by its replicas alone. */
+  List<Route> unlistedRoutes() {
+    return unlisted.keySet().stream().sorted().map(this::known).filter(Objects::nonNull).toList();
   }
 
   /** The same group's route by the latest roster known here, or null if its board is deleted. */
@@ -185,7 +197,8 @@ final class Resolver {
   private void onReplicaChanged(Board replica) {
     GroupId group = replica.group().id();
     BoardEntry board = mirror.directory().boardOf(group);
-    boolean isListed = board != null && board.founding() == null;
+    boolean isListed =
+        board != null ? board.founding() == null : mirror.directory().wasDeleted(group);
     if (replica.isCreated() && !isListed && !group.equals(DirectoryApp.GROUP)) {
       unlisted.merge(replica.name(), group, (a, b) -> a.number() > b.number() ? a : b);
     }

@@ -89,7 +89,15 @@ final class Replicas {
     Runnable stalled =
         () -> answer.accept(Refusals.noMajority(self + " is out of touch with a majority"));
     if (isWorking(board)) {
-      board.group().afterBarrier(() -> answer.accept(new Answer.Reached(board.seq())), stalled);
+      board
+          .group()
+          .afterBarrier(
+              () ->
+                  answer.accept(
+                      board.isSealed()
+                          ? Refusals.catchingUp("the board is being deleted")
+                          : new Answer.Reached(board.seq())),
+              stalled);
     } else if (isStalled(board)) {
       stalled.run();
     } else {

@@ -6,6 +6,7 @@ import static tessera.board.Answers.brief;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import tessera.api.Answer;
 import tessera.api.EditId;
@@ -89,6 +90,21 @@ final class MachineTest {
     assertThat(restored.board.digest()).isEqualTo(north.board.digest());
   }
 
+  @Test
+  void watchersAreGivenASnapshotAfterAPartThatDidNotApply() {
+    north.applyEdits(1, "5");
+    var hold = (Answer.Voted) deliver(ask(1, "-5"));
+    north.applyEdits(1, "wreck");
+    var restored = new ScriptedReplica();
+    restored.installSnapshotOf(north);
+    List<String> seen = restored.watch(OptionalLong.of(1));
+    restored.settle();
+
+    restored.ask(new Step.Commit("north", hold.timestamp(), hold.timestamp()));
+
+    assertThat(seen).containsSequence("edit 2", "snapshot 2");
+  }
+
   private Answer deliver(Message message) {
     return north.board.machine().deliver(message, north.position());
   }
@@ -96,7 +112,8 @@ final class MachineTest {
   /** North is asked by east, which decides. */
   private Message ask(long n, String ops) {
     return new Message.Asked(
-        new Step.Ask("north", id(n), nowMillis, List.of("east", "north"), 1, ops.getBytes(UTF_8)));
+        new Step.Ask(
+            "north", id(n), nowMillis, List.of("east", "north"), 1, 1, ops.getBytes(UTF_8)));
   }
 
   /** North decides an edit that adds one to its tally. */
@@ -106,7 +123,7 @@ final class MachineTest {
   }
 
   private static Message remind(long n, long atMillis, long vote, long seq) {
-    return new Message.Asked(new Step.Remind("north", id(n), atMillis, "south", vote, seq, 0));
+    return new Message.Asked(new Step.Remind("north", 1, id(n), atMillis, "south", vote, seq, 0));
   }
 
   private static EditId id(long n) {

@@ -31,6 +31,33 @@ class ReshapingTest {
   }
 
   @Test
+  void tokensFindHomesOnNewServersAndStayEvenThroughADrainAndADeath() {
+    fleet.growTo(9);
+    fleet.makeBoards(2_000, 0);
+    fleet.growTo(18);
+    fleet.settle();
+    assertHomesAreEven();
+
+    fleet.assign(name(4), Seat.Duty.DRAINED);
+    fleet.kill(name(5));
+    fleet.settle();
+    assertHomesAreEven();
+  }
+
+  private void assertHomesAreEven() {
+    var homes =
+        fleet.servers.stream()
+            .filter(id -> fleet.seat(id).isActive() && !fleet.seat(id).isDown())
+            .mapToLong(
+                id ->
+                    fleet.directory.boards().stream()
+                        .filter(board -> board.roster().rankOf(id) == 0)
+                        .count())
+            .summaryStatistics();
+    assertThat(homes.getMax()).as("%s", homes).isLessThan(homes.getMin() * 5 / 4);
+  }
+
+  @Test
   void aMoveWhoseNewcomerDiesIsCancelledAndPlannedAgain() {
     fleet.growTo(7);
     String board = pin(3, 4, 5);

@@ -1,5 +1,6 @@
 package tessera.fleet;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.B;
@@ -21,6 +22,7 @@ import tessera.api.Command;
 import tessera.api.Event;
 import tessera.api.Request;
 import tessera.base.ServerId;
+import tessera.sim.fleet.Ops;
 import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.fleet.Submission;
 
@@ -134,6 +136,27 @@ class DeletionTest extends FleetStory {
       await(() -> replicasOn(D) + replicasOn(E) + replicasOn(F) == 0);
       assertGoneOn(D);
     }
+  }
+
+  @Test
+  void aRepeatedPutNeedsNoDirectoryAndIsNotFooledByAnOldMirror() {
+    begin(5, 7);
+    fleet.createBoard("north", D, E, F);
+    fleet.runFor(Duration.ofSeconds(1));
+    var put =
+        new Request.CreateBoard(
+            "north", "berth-plan", 3, "", List.of(D, E, F), Ops.INIT.getBytes(UTF_8));
+
+    fleet.pause(A, B, C);
+    assertThat(ask(put, G)).isEqualTo(new Answer.Created(false));
+    fleet.resume(A, B, C);
+
+    for (ServerId seed : List.of(A, B, C)) {
+      Stream.of(E, F, G).forEach(server -> fleet.network().cut(seed, server));
+    }
+    fleet.runFor(Duration.ofSeconds(3));
+    order(new Command.Delete("north"), A);
+    assertThat(ask(put, G)).isNotInstanceOf(Answer.Created.class);
   }
 
   private void assertGoneOn(ServerId server) {

@@ -9,14 +9,37 @@ import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
 import static tessera.sim.fleet.SimulatedFleet.G;
 
+import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import tessera.api.Command;
 import tessera.api.Report;
 import tessera.base.ServerId;
 import tessera.sim.fleet.SimulatedBoard;
 
 /** What the fleet does unasked. */
 class RepairTest extends FleetStory {
+  @Test
+  void aDiskThatIsLostJustAsANewcomerIsLetInStallsNothing() {
+    begin(11, 7);
+    var board = fleet.createBoard("north", D, E, F);
+    confirm(board, D);
+    fleet.runFor(Duration.ofSeconds(1));
+    long proposed = fleet.server(D).metric("views_proposed_total");
+    fleet.planner("admin").send(new Command.Resize("north", 4), A);
+    fleet.runUntil(() -> fleet.server(D).metric("views_proposed_total") > proposed);
+
+    ServerId newcomer = Stream.of(A, B, C, G).filter(board::isOn).findFirst().orElseThrow();
+    fleet.pause(newcomer);
+    fleet.runFor(Duration.ofMillis(60));
+    fleet.wipe(E);
+    fleet.restart(E, newcomer);
+
+    confirm(board, D);
+    awaitRoster(board, 4);
+  }
+
   @Test
   void aSeedThatStaysDeadIsReplacedInItsBoardsAndInTheDirectory() {
     begin(1, 9);

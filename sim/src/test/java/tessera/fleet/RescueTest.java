@@ -12,10 +12,12 @@ import static tessera.sim.fleet.SimulatedFleet.G;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
+import tessera.base.ServerId;
 
 /** The status of boards in trouble, and the two ways out. */
 class RescueTest extends FleetStory {
@@ -61,6 +63,68 @@ class RescueTest extends FleetStory {
     confirm(board, G);
     await(() -> status(G).directory().size() == 3 && !status(G).directory().contains(A));
     fleet.createBoard("south", D, E, F);
+  }
+
+  @Test
+  void aDecreeThatWasReportedDoneOutlivesACrash() {
+    begin(6, 7);
+    var board = fleet.createBoard("north", D, E, F);
+    confirm(board, D);
+    fleet.crash(E, F);
+    fleet.runFor(Duration.ofSeconds(3));
+    fleet.server(D).stallDisk(true);
+
+    var order =
+        fleet
+            .planner("admin")
+            .withAttempts(1)
+            .send(new Command.AcceptLoss(List.of(E, F), "north", true), D);
+    fleet.runUntil(order::isAnswered);
+
+    assertThat(order.lastAnswer()).isInstanceOf(Answer.Unknown.class);
+  }
+
+  @Test
+  void aLoneSurvivorWhoseNewcomerDiesHalfWayIsRescuedAgain() {
+    begin(7, 7);
+    var board = fleet.createBoard("north", D, E, F);
+    confirm(board, D);
+    fleet.crash(E, F);
+    fleet.runFor(Duration.ofSeconds(3));
+    order(new Command.AcceptLoss(List.of(E, F), "north", true), A);
+
+    fleet.runUntil(() -> board.hasView(D));
+    long proposed = fleet.server(D).metric("views_proposed_total");
+    fleet.runUntil(() -> fleet.server(D).metric("views_proposed_total") > proposed);
+    ServerId newcomer = Stream.of(A, B, C, G).filter(board::isOn).findFirst().orElseThrow();
+    fleet.server(newcomer).stallDisk(true);
+    fleet.runFor(Duration.ofMillis(50));
+    fleet.crash(newcomer);
+    fleet.runFor(Duration.ofSeconds(3));
+
+    assertThat(status(D).troubles())
+        .containsExactly(
+            new Report.Trouble("north", "no_majority", List.of(D), List.of(newcomer.name())));
+    order(new Command.AcceptLoss(List.of(newcomer), "north", true), D);
+    confirm(board, D);
+  }
+
+  @Test
+  void theStatusNamesABoardWhoseServersHaveAllLostIt() {
+    begin(8, 6);
+    fleet.createBoard("north", D, E, F);
+    fleet.wipe(D, E, F);
+    fleet.restart(D, E, F);
+    fleet.runFor(Duration.ofSeconds(3));
+
+    assertThat(status(A).troubles())
+        .containsExactly(
+            new Report.Trouble("north", "no_majority", List.of(D, E, F), List.of("D", "E", "F")));
+    assertTurnedDown(
+        new Command.AcceptLoss(List.of(D, E), "north", true),
+        A,
+        Answer.Invalid.Reason.NOT_POSSIBLE,
+        "no copy left");
   }
 
   @Test

@@ -80,6 +80,22 @@ class DivergenceTest extends Story {
   }
 
   @Test
+  void aStateThatIsNotWhatItsHashSaysIsRebuiltInsteadOfCheckpointed() {
+    begin(THREE.withSmallSettings());
+    SimulatedBoard filler = fleet.createBoard("filler", A, B, E);
+    confirmManyVia(D, 3);
+    fleet.runFor(MOMENT);
+    board.on(E).replica().tamperBehindTheHash();
+    for (int i = 0; i < EDITS_THAT_LAP_THE_LOG; i++) {
+      fleet.runUntil(fleet.planner("bulk").via(A).submit(filler)::isConfirmed);
+    }
+
+    recover();
+    assertThat(board.on(E).replica().isTampered()).isFalse();
+    assertOnlyOutvoted(E);
+  }
+
+  @Test
   void aWrongStateIsNotCheckpointedWhenTheLogWantsItsSegmentsBack() {
     begin(THREE.withSmallSettings());
     SimulatedBoard filler = fleet.createBoard("filler", A, B, D);

@@ -237,8 +237,9 @@ final class Routes {
     void placement() {
       Rights rights = bearer().rights();
       inspect(
-          service -> new LinkedHashMap<>(service.placement()),
-          rosters -> {
+          Service::placement,
+          all -> {
+            var rosters = new LinkedHashMap<>(all);
             rosters.keySet().removeIf(id -> !rights.mayRead(id));
             return Responses.ok(json -> Wire.placement(json, rosters));
           });

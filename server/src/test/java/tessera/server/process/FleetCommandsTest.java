@@ -46,8 +46,8 @@ class FleetCommandsTest {
       assertThat(fail("board show north")).contains("there is no board north");
 
       assertThat(run("board create north")).isEqualTo("north is made.\n");
-      // The new north remembers no outcomes, and south would take its part a second time.
-      assertThat(sendMove().field("reason")).isEqualTo("expired");
+      // If the new north judged it afresh, south would take its part a second time.
+      assertThat(sendMove().field("reason")).isEqualTo("settled");
       assertThat(edit(3)).isOne();
       run("board delete south");
       loseTwoOfThree();

@@ -32,17 +32,17 @@ public final class HonestErrors implements Observer {
   private final Map<String, Set<List<Object>>> settingsAsked = new HashMap<>();
   private final Set<String> announced = new HashSet<>();
 
-  /** The boards that an operator has asked to delete, which may therefore be gone. */
-  private final Set<String> doomed = new HashSet<>();
+  /** By board, the requests to delete it that may have taken effect. */
+  private final Map<String, Integer> deletions = new HashMap<>();
 
   private final Map<Object, Set<String>> announcedWhenAsked = new HashMap<>();
   private final Map<String, Long> settledByClient = new HashMap<>();
 
-  /** The latest {@code at} of the multi-board edits that a board was to decide. */
-  private final Map<String, Long> latestDecidedAt = new HashMap<>();
+  /** By board and client, the highest {@code n} that the board was to judge. */
+  private final Map<String, Map<String, Long>> highestSent = new HashMap<>();
 
-  /** A board cannot tell an edit up to this {@code at} from one that its forebear decided. */
-  private final Map<String, Long> inheritedFloors = new HashMap<>();
+  /** The same for its forebears, whose edits are settled to it. */
+  private final Map<String, Map<String, Long>> inherited = new HashMap<>();
 
   private long slowestClockMillis;
   private long fastestClockMillis;
@@ -60,23 +60,23 @@ public final class HonestErrors implements Observer {
 
   @Override
   public void onNameReused(String board) {
-    doomed.remove(board);
+    deletions.remove(board);
     announced.remove(board);
     announcedWhenAsked.values().forEach(boards -> boards.remove(board));
-    inheritedFloors.put(board, latestDecidedAt.getOrDefault(board, 0L));
+    inherited.put(board, new HashMap<>(highestSent.getOrDefault(board, Map.of())));
   }
 
   @Override
   public void onSent(Call call) {
     if (call.request() instanceof Command.Delete delete) {
-      doomed.add(delete.board());
+      deletions.merge(delete.board(), 1, Integer::sum);
     }
     announcedWhenAsked.put(call.id(), new HashSet<>(announced));
     if (call.request() instanceof Request.Edit edit) {
       settledByClient.merge(edit.client(), edit.settled(), Math::max);
-      if (edit.parts().size() > 1) {
-        latestDecidedAt.merge(Collections.min(Witness.boardsOf(edit)), edit.atMillis(), Math::max);
-      }
+      highestSent
+          .computeIfAbsent(judgeOf(edit), unused -> new HashMap<>())
+          .merge(edit.client(), edit.n(), Math::max);
     } else if (call.request() instanceof Request.CreateBoard create) {
       settingsAsked
           .computeIfAbsent(create.board(), unused -> new HashSet<>())
@@ -96,6 +96,11 @@ public final class HonestErrors implements Observer {
 
   @Override
   public void onAnswered(Call call, Answer answer) {
+    if (call.request() instanceof Command.Delete delete
+        && (answer instanceof Answer.Refused || answer instanceof Answer.Invalid)) {
+      // It had no effect, and so excuses nothing: not even its own 404.
+      deletions.computeIfPresent(delete.board(), (unused, count) -> Math.max(0, count - 1));
+    }
     Set<String> boards = boundToExist(call.id());
     if (answer instanceof Answer.Created && call.request() instanceof Request.CreateBoard create) {
       announced.add(create.board());
@@ -123,7 +128,7 @@ public final class HonestErrors implements Observer {
 
   private Set<String> boundToExist(Object asker) {
     var boards = new HashSet<>(requireNonNullElse(announcedWhenAsked.remove(asker), announced));
-    boards.removeAll(doomed);
+    boards.removeIf(board -> deletions.getOrDefault(board, 0) > 0);
     return boards;
   }
 
@@ -133,14 +138,17 @@ public final class HonestErrors implements Observer {
   }
 
   private boolean isSettled(Request.Edit edit) {
-    return edit.n() <= settledByClient.getOrDefault(edit.client(), 0L);
+    return edit.n() <= settledByClient.getOrDefault(edit.client(), 0L)
+        || edit.n()
+            <= inherited.getOrDefault(judgeOf(edit), Map.of()).getOrDefault(edit.client(), 0L);
+  }
+
+  private static String judgeOf(Request.Edit edit) {
+    return Collections.min(Witness.boardsOf(edit));
   }
 
   private boolean mayHaveExpired(Request.Edit edit) {
-    return edit.atMillis() + REMEMBERED_MILLIS <= millisAt(nanos.getAsLong()) + fastestClockMillis
-        || (edit.parts().size() > 1
-            && edit.atMillis()
-                <= inheritedFloors.getOrDefault(Collections.min(Witness.boardsOf(edit)), 0L));
+    return edit.atMillis() + REMEMBERED_MILLIS <= millisAt(nanos.getAsLong()) + fastestClockMillis;
   }
 
   private boolean isDeserved(Call call, Answer.Invalid.Reason reason, Set<String> boards) {
@@ -168,9 +176,7 @@ public final class HonestErrors implements Observer {
     }
     if (call.request() instanceof Command command) {
       // Whether the fleet could have carried it out is for each story to say.
-      return !(notFound
-          && command instanceof Command.Resize resize
-          && boards.contains(resize.board()));
+      return !notFound || !boards.contains(boardOf(command));
     }
     return call.request() instanceof Request.CreateBoard create
         && switch (reason) {
@@ -179,6 +185,15 @@ public final class HonestErrors implements Observer {
           case CONFLICT -> settingsAsked.getOrDefault(create.board(), Set.of()).size() > 1;
           default -> false;
         };
+  }
+
+  private static String boardOf(Command command) {
+    if (command instanceof Command.Resize resize) {
+      return resize.board();
+    } else if (command instanceof Command.Delete delete) {
+      return delete.board();
+    }
+    return command instanceof Command.Describe describe ? describe.board() : "";
   }
 
   private static long millisAt(long nanos) {

@@ -74,7 +74,10 @@ final class MajorityViews implements Observer {
     Roster former = view.configuration().installed();
     long epoch = view.roster().epoch();
     require(
-        epoch - former.epoch() <= 1 && (previous == null || previous.getValue() <= epoch),
+        epoch - former.epoch() <= 1
+            && (previous == null
+                || (previous.getValue() <= epoch
+                    && (former.isDecreed() || epoch <= previous.getValue() + 1))),
         PROMISE,
         "%s delivered %s after position=epoch %s",
         copy,
