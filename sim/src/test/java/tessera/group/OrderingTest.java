@@ -210,13 +210,13 @@ final class OrderingTest extends Story {
     begin(THREE.withSmallSettings());
     fleet.wipe(F);
     confirmManyVia(D, 40);
-    // With two edits in flight, E has sent its last digest before D's goes wrong, and so notices
-    // alone.
+    // While an edit waits for D's disk, E sends its last digest. So it notices alone.
+    fleet.runFor(MOMENT);
+    fleet.server(D).stallDisk(true);
     submitVia(D);
-    fleet.runFor(Duration.ofNanos(100_000));
-    submitVia(D);
-    fleet.runUntil(() -> board.on(D).seq() > 40);
+    fleet.runFor(MOMENT);
     board.on(D).replica().tamper();
+    fleet.server(D).stallDisk(false);
     fleet.runUntil(() -> board.on(E).status() == Group.Status.DIVERGED);
     assertThat(board.on(D).status()).isEqualTo(Group.Status.MEMBER);
 
