@@ -99,13 +99,17 @@ final class Steps {
         : Refusals.overloaded("too many edits await this board, or its disks are full");
   }
 
-  /** While the view stands, whoever asked for the vote is probably just waiting for the others. */
+  /**
+   * While the view stands, whoever asked for the vote is probably just waiting for the others. Not
+   * so if its client has settled the edit: that ask was a late copy, from a server that slept.
+   */
   private boolean isBeingDecided(Step.Remind remind) {
     Machine machine = board.machine();
     return remind.seq() == 0
         && remind.patientInView() >= board.group().view().number()
         && machine.decisions().find(remind.id()) == null
-        && machine.outcomeOf(remind.id()) == null;
+        && machine.outcomeOf(remind.id()) == null
+        && !machine.outcomes().isSettled(remind.id());
   }
 
   /** Waits first, since the turn may come in the very delivery of the commit. */

@@ -38,9 +38,26 @@ final class Availability {
       return Group.Status.MEMBER;
     }
     boolean hasHope = !peers.self().isSuspected() && peers.isMajority(peer -> !peer.isSuspected());
-    return hasHope && !waker.isPast(troubledSinceNanos + PATIENCE_NANOS)
+    return hasHope && !isLeftOut() && !waker.isPast(troubledSinceNanos + PATIENCE_NANOS)
         ? Group.Status.CHANGING_VIEW
         : Group.Status.STALLED;
+  }
+
+  /** Getting back in is paced, and may take seconds. Meanwhile the others can serve at once. */
+  private boolean isLeftOut() {
+    if (!peers.self().standing().mood().isSeeking()) {
+      return false;
+    }
+    for (Peer peer : peers.all()) {
+      Entry.ViewStart theirs = peer.standing().workingIn();
+      if (theirs != null
+          && theirs.viewNumber() > peers.self().standing().lastView()
+          && peer.standing().mood().isSatisfied()
+          && !theirs.view().members().contains(peers.identity())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   List<ServerId> waitingFor() {

@@ -67,10 +67,21 @@ final class Fetcher {
     }
   }
 
+  /**
+   * As {@link #fetchView}, for a member that nobody waits for. It takes its turn with the
+   * catch-ups, or a slow server would have its donors read and hold an answer for every one of its
+   * boards.
+   */
+  void trail(List<Peer> donors, long view) {
+    if (!donors.isEmpty() && site.catchUps().tryAcquire(waker)) {
+      begin(donors, view, false).hasPermit = true;
+    }
+  }
+
   /** Fetches what is delivered, in the background. A diverged replica gets a snapshot this way. */
   void catchUp(List<Peer> donors) {
     if (!donors.isEmpty() && site.catchUps().tryAcquire(waker)) {
-      begin(donors, TransferMessage.Fetch.DELIVERED, delivery.needsSnapshot());
+      begin(donors, TransferMessage.Fetch.DELIVERED, delivery.needsSnapshot()).hasPermit = true;
     }
   }
 
@@ -115,19 +126,23 @@ final class Fetcher {
   }
 
   /** Each failure moves on to the next donor. */
-  private void begin(List<Peer> donors, long view, boolean needsSnapshot) {
+  private Transfer begin(List<Peer> donors, long view, boolean needsSnapshot) {
     invariant(transfer == null, "a replica makes one transfer at a time");
-    var begun = new Transfer(donors.get(Math.floorMod(failures, donors.size())), view);
+    List<Peer> brisk = donors.stream().filter(donor -> !donor.isSlow()).toList();
+    List<Peer> choice = brisk.isEmpty() ? donors : brisk;
+    var begun = new Transfer(choice.get(Math.floorMod(failures, choice.size())), view);
     transfer = begun;
     // Only what is delivered, or was logged in that very view, is sure to be in the donor's log.
     boolean isOnView = transcript.lastView() == view;
     long after = isOnView && !needsSnapshot ? transcript.last() : transcript.deliveredPosition();
     request(begun, after, needsSnapshot);
+    return begun;
   }
 
   private void request(Transfer current, long after, boolean needsSnapshot) {
     current.deadlineNanos = waker.nowNanos() + SILENCE_NANOS;
-    boolean needsEntries = current.hasHadSnapshot || delivery.isDisputed();
+    current.askedNanos = waker.nowNanos();
+boolean needsEntries = current.hasHadSnapshot || delivery.isDisputed();
     Need need = needsSnapshot ? Need.SNAPSHOT : needsEntries ? Need.ENTRIES : Need.ANYTHING;
     current.donor.request(
         new TransferMessage.Fetch(++lastId, after, current.view, need, current.batches));
@@ -155,7 +170,9 @@ final class Fetcher {
     }
     if (tail.more()) {
       // One batch a round trip may be less than the traffic, and the group may need this member.
-      current.batches = Math.min(2 * current.batches, TransferMessage.Fetch.MAX_BATCHES);
+      // But an answer that takes as long as a silence would be given up, and sent in vain.
+ boolean wasPrompt = waker.nowNanos() - current.askedNanos < SILENCE_NANOS / 4;
+ current.batches = wasPrompt ? Math.min(2 * current.batches, TransferMessage.Fetch.MAX_BATCHES) : Math.max(current.batches / 2, 1);
       requestAfterSync(current, position);
     } else {
       end();
@@ -207,7 +224,7 @@ final class Fetcher {
   }
 
   private void end() {
-    if (transfer != null && transfer.view == TransferMessage.Fetch.DELIVERED) {
+    if (transfer != null && transfer.hasPermit) {
       site.catchUps().release();
     }
     transfer = null;
@@ -219,9 +236,11 @@ final class Fetcher {
     final long view;
     final @Nullable Member incarnation;
     final List<byte[]> chunks = new ArrayList<>();
-    long deadlineNanos;
+    long askedNanos;
+long deadlineNanos;
     int batches = 1;
     boolean hasHadSnapshot;
+    boolean hasPermit;
 
     Transfer(Peer donor, long view) {
       this.donor = donor;

@@ -61,6 +61,7 @@ final class Neighbours {
     private Liveness.Verdict verdict = Liveness.Verdict.UNKNOWN;
     private boolean steady;
     private boolean room;
+    private boolean slow;
 
     private Neighbour(ServerId server) {
       this.server = server;
@@ -83,6 +84,10 @@ final class Neighbours {
 
     boolean isSteady() {
       return steady;
+    }
+
+    boolean isSlow() {
+      return slow;
     }
 
     boolean hasRoom() {
@@ -109,6 +114,7 @@ final class Neighbours {
       verdict = liveness.verdict(server);
       steady = liveness.isSteady(server);
       room = liveness.hasRoom(server);
+      slow = liveness.isSlow(server);
     }
   }
 }

@@ -116,12 +116,12 @@ final class OrderedMulticast {
 
   /**
    * How far entries are of no more use in memory. The sequencer keeps them until they are stable
-   * among the members that are present; the others can always turn to their logs.
+   * among the members that are present and keep up; the others can always turn to their logs.
    */
   long stablePosition() {
     long stable = Long.MAX_VALUE;
     for (int seat = 0; seat < seats.count(); seat++) {
-      if (seat != seats.own() && seats.isPresent(seat)) {
+      if (seat != seats.own() && seats.isPresent(seat) && !seats.isStraggler(seat)) {
         if (sequencer.holdsToken()) {
           stable = Math.min(stable, acknowledgements.syncedBy(seat));
         } else if (sequencer.owes(seat)) {

@@ -99,6 +99,10 @@ final class Peer {
     return neighbour.isSteady();
   }
 
+  boolean isSlow() {
+    return neighbour.isSlow();
+  }
+
   boolean hasRoom() {
     return neighbour.hasRoom();
   }

@@ -55,7 +55,11 @@ final class Repair {
               .filter(seat -> held[seat] > last && seats.isPresent(seat))
               .mapToObj(seats::peer)
               .toList();
-      fetcher.fetchView(holders, seats.viewNumber());
+      if (seats.isStraggler(seats.own())) {
+        fetcher.trail(holders, seats.viewNumber());
+      } else {
+        fetcher.fetchView(holders, seats.viewNumber());
+      }
     }
   }
 }

@@ -26,6 +26,7 @@ final class Seats {
   private int restarted;
   private int present;
   private int listening;
+  private int brisk;
   private boolean hasRoom;
 
   Seats(View view, Peers roster) {
@@ -56,6 +57,7 @@ final class Seats {
                 seat ->
                     !peers[seat].isSuspected() && peers[seat].standing().promise() <= viewNumber);
     listening = where(seat -> seat != own && peers[seat].standing().workingView() == viewNumber);
+    brisk = present & where(seat -> !peers[seat].isSlow());
     hasRoom = peers[own].hasRoom();
   }
 
@@ -142,6 +144,11 @@ final class Seats {
   /** Whether the member may still be counted on: not suspected, restarted or wedged. */
   boolean isPresent(int seat) {
     return contains(present, seat);
+  }
+
+  /** Whether the member is slow, and those that are not make a majority. */
+  boolean isStraggler(int seat) {
+    return !contains(brisk, seat) && isMajority(brisk);
   }
 
   /** Whether another member has logged the view. What it is sent before that, it would drop. */

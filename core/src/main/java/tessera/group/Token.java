@@ -9,8 +9,9 @@ import tessera.base.ServerId;
 /**
  * Decides whether a sequencer keeps the ordering token, and to whom it goes if not.
  *
- * <p>It leaves a server that is full or leaving. Otherwise a quiet group's token belongs at home,
- * on the roster's first server, and a busy one's wherever the {@link Balancer} finds room for it.
+ * <p>It leaves a server that is full, slow or leaving. Otherwise a quiet group's token belongs at
+ * home, on the roster's first server, and a busy one's wherever the {@link Balancer} finds room for
+ * it.
  */
 final class Token implements Balancer.Burden {
   /** A member this near to the end of the order can take the token without a pause. */
@@ -51,11 +52,14 @@ final class Token implements Balancer.Burden {
     boolean mustGo = !self.hasRoom() || holdings.succession().isLeaving(self);
     boolean isSettled = true;
     for (Peer peer : holdings.peers().all()) {
+      boolean isRelief = self.isSlow() && peer.isSteady();
       if (isFit(peer)
           && (mustGo
+              || isRelief
               || peer.equals(lighter)
               || (peer.rank() == 0 && peer.isSteady() && waker.isPast(stayUntilNanos)))) {
-        if (isLevel(peer)) {
+        // A slow server hears acknowledgements late, so that nobody ever looks level to it.
+        if (isLevel(peer) || (isRelief && multicast.syncedBy(seats.of(peer)) >= tokenPosition)) {
           multicast.passToken(seats.of(peer));
           site.counters().tokensPassed.increment();
           waker.wake();

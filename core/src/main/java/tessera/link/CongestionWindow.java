@@ -1,5 +1,8 @@
 package tessera.link;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import tessera.runtime.Network;
 
 /**
@@ -8,6 +11,10 @@ import tessera.runtime.Network;
  * <p>This is NewReno (RFC 9002, section 7) with a floor. NewReno takes every loss for congestion,
  * and at a steady 5% would keep under ten datagrams in flight. Here light loss can't push the
  * window below {@link #LIGHT_LOSS_FLOOR_BYTES}; heavy loss can.
+ *
+ * <p>On a short path even the least window is tens of megabytes a second. A narrower path then
+ * drops nearly every full datagram, and carries nothing but probes. So where most is lost,
+ * datagrams are also spaced out in time.
  */
 final class CongestionWindow {
   private static final int MIN_BYTES = 8 * Network.MAX_DATAGRAM_BYTES;
@@ -17,6 +24,12 @@ final class CongestionWindow {
   private static final double DECREASE = 0.7;
   private static final double HEAVY_LOSS_RATE = 0.15;
 
+  /** Well above any random loss that is worth fighting through. */
+  private static final double HOPELESS_LOSS_RATE = 0.5;
+
+  private static final long MIN_GAP_NANOS = MICROSECONDS.toNanos(100);
+  private static final long MAX_GAP_NANOS = MILLISECONDS.toNanos(100);
+
   /** The loss rate is a moving average over about this many datagrams. */
   private static final int LOSS_RATE_DATAGRAMS = 64;
 
@@ -24,12 +37,23 @@ final class CongestionWindow {
   private long slowStartEndBytes = MAX_BYTES;
   private long inFlightBytes;
   private double lossRate;
+  private long gapNanos;
   private long newestSent;
   private long newestAtDecrease;
   private long newestWhenInUse;
 
   boolean hasRoom() {
     return inFlightBytes < limitBytes;
+  }
+
+  /** The least time between two datagrams with frames. Nearly always zero. */
+  long gapNanos() {
+    return gapNanos;
+  }
+
+  /** Whether it is full, or what it lets through is being lost. */
+  boolean isCongested() {
+    return !hasRoom() || (inFlightBytes > 0 && lossRate >= HEAVY_LOSS_RATE);
   }
 
   boolean wouldFill(int bytes) {
@@ -47,6 +71,7 @@ final class CongestionWindow {
   void onAcked(long number, int bytes) {
     inFlightBytes -= bytes;
     lossRate -= lossRate / LOSS_RATE_DATAGRAMS;
+    gapNanos = gapNanos < MIN_GAP_NANOS ? 0 : gapNanos - gapNanos / 8;
     // A window that was not in use has not been shown to be too small.
     if (number > newestAtDecrease && number <= newestWhenInUse) {
       boolean slowStart = limitBytes < slowStartEndBytes;
@@ -63,6 +88,9 @@ final class CongestionWindow {
       newestAtDecrease = newestSent;
       limitBytes = Math.max((long) (limitBytes * DECREASE), Math.min(limitBytes, floorBytes()));
       slowStartEndBytes = limitBytes;
+      if (gapNanos > 0 || lossRate >= HOPELESS_LOSS_RATE) {
+        gapNanos = Math.max(MIN_GAP_NANOS, Math.min(gapNanos + gapNanos / 4, MAX_GAP_NANOS));
+      }
     }
   }
 

@@ -12,6 +12,7 @@ import tessera.runtime.Network;
 
 /** A server's links over datagrams. It sorts what arrives, and is flushed at the end of a turn. */
 public final class DatagramLinks implements Links {
+  private final Clock clock;
   private final Endpoint endpoint;
   private final Listeners listeners;
   private final Handshakes handshakes;
@@ -28,6 +29,7 @@ public final class DatagramLinks implements Links {
       RandomGenerator random,
       Metrics metrics) {
     var keys = new Keys(secret);
+    this.clock = clock;
     endpoint = new Endpoint(self, advertised, network, new LinkMetrics(metrics));
     listeners = new Listeners(endpoint.metrics.malformedMessages);
     handshakes = new Handshakes(endpoint, keys, listeners, clock, random);
@@ -66,6 +68,12 @@ public final class DatagramLinks implements Links {
   /** Has a signal ride on the next datagram that goes to {@code peer} for some other reason. */
   public void offerSignal(ServerId peer) {
     peers.linkTo(peer).offerSignal();
+  }
+
+  /** Whether what is meant for {@code peer} is waiting on it, just now. */
+  public boolean isBehind(ServerId peer) {
+    Session session = peers.sessionWith(peer);
+    return session != null && session.isBehind(clock.nanos());
   }
 
   /** Takes anything that arrived. {@code from} is never taken to tell who sent it. */

@@ -50,6 +50,11 @@ final class Recovery {
     this.window = window;
   }
 
+  /** Of the datagrams in flight, or {@link Clock#NEVER}. */
+  long oldestSentNanos() {
+    return flights.isEmpty() ? Clock.NEVER : flights.getFirst().sentNanos();
+  }
+
   long highestAcked() {
     return highestAcked;
   }
@@ -106,6 +111,11 @@ final class Recovery {
     return !repairs.isEmpty();
   }
 
+  /** When the next datagram with frames may leave. */
+  long pacedUntilNanos() {
+    return lastSentNanos + window.gapNanos();
+  }
+
   boolean isProbeDue(long nowNanos) {
     return probeDueNanos() <= nowNanos;
   }
@@ -146,6 +156,7 @@ final class Recovery {
     int doublings = Math.max(0, probes - STEADY_PROBES);
     return flights.isEmpty()
         ? Clock.NEVER
-        : lastSentNanos + roundTrip.probeTimeoutNanos(ackDelayNanos, doublings);
+        : lastSentNanos
+            + roundTrip.probeTimeoutNanos(ackDelayNanos + 2 * window.gapNanos(), doublings);
   }
 }

@@ -1,5 +1,7 @@
 package tessera.link;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.util.ArrayList;
 import java.util.List;
 import tessera.base.Address;
@@ -23,6 +25,9 @@ final class Session {
   /** With less room than this, a datagram counts as full. */
   private static final int MIN_PIECE_BYTES = 32;
 
+  /** Longer than a round trip between regions, or the turn of a server that is merely busy. */
+  private static final long BEHIND_NANOS = MILLISECONDS.toNanos(150);
+
   private final Member peer;
   private final Address address;
   private final SessionCipher cipher;
@@ -38,6 +43,7 @@ final class Session {
   private long nextNumber = 1;
   private long highestPrompted;
   private long unansweredSinceNanos = Clock.NEVER;
+  private long heldUntilNanos = Clock.NEVER;
   private Signal signal = Signal.NONE;
 
   Session(
@@ -84,9 +90,16 @@ final class Session {
     return unansweredSinceNanos;
   }
 
+  /** Whether the peer is late in acknowledging, or its path takes less than there is to send. */
+  boolean isBehind(long nowNanos) {
+    return recovery.oldestSentNanos() <= nowNanos - BEHIND_NANOS
+        || window.isCongested()
+        || heldUntilNanos != Clock.NEVER;
+  }
+
   /** When {@link #flush} will have something to do by the mere passing of time. */
   long dueNanos() {
-    return Math.min(arrivals.ackDueNanos(), recovery.dueNanos());
+    return Math.min(Math.min(arrivals.ackDueNanos(), recovery.dueNanos()), heldUntilNanos);
   }
 
   void ask(Signal wanted) {
@@ -138,7 +151,12 @@ final class Session {
    */
   void flush(long nowNanos) {
     recovery.detectLosses(nowNanos);
+    heldUntilNanos = Clock.NEVER;
     while (window.hasRoom()) {
+      if (recovery.pacedUntilNanos() > nowNanos) {
+        heldUntilNanos = recovery.pacedUntilNanos();
+        break;
+      }
       List<Sent> frames = fill(nowNanos);
       if (frames.isEmpty()) {
         break;

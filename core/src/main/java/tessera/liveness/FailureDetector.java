@@ -53,6 +53,7 @@ public final class FailureDetector implements Liveness {
   private final Counter suspicions;
   private final Counter pauses;
   private final Reputation own = new Reputation();
+  private final Slowness slowness = new Slowness();
   private final List<Consumer<ServerId>> listeners = new ArrayList<>();
 
   /** One for each link at most. */
@@ -61,6 +62,7 @@ public final class FailureDetector implements Liveness {
   private final Map<ServerId, Neighbour> monitored = new LinkedHashMap<>();
   private final Set<ServerId> restarted = new LinkedHashSet<>();
   private long tickDueNanos;
+  private long tickNanos;
   private long listeningUntilNanos;
   private boolean hadRoom = true;
   private long ownLoad;
@@ -80,6 +82,8 @@ public final class FailureDetector implements Liveness {
     this.suspicions = metrics.counter("suspicions_total", "Times that a server became suspected.");
     this.pauses = metrics.counter("pauses_total", "Times that this server found itself paused.");
     metrics.gauge("neighbours", "Servers that this one monitors.", monitored::size);
+    metrics.gauge(
+        "slow", "1 while this server keeps work away from itself.", () -> isSlow(self) ? 1 : 0);
     links.register(new Heartbeats());
     own.onAlive(clock.nanos());
     // Servers that start together should not beat together.
@@ -114,9 +118,15 @@ public final class FailureDetector implements Liveness {
   public boolean isSteady(ServerId server) {
     Neighbour neighbour = known.get(server);
     if (neighbour != null) {
-      return neighbour.reputation().isSteady();
+      return neighbour.reputation().isSteady() && !neighbour.isSlow();
     }
-    return server.equals(self) && own.isSteady();
+    return server.equals(self) && own.isSteady() && !slowness.isSlow();
+  }
+
+  @Override
+  public boolean isSlow(ServerId server) {
+    Neighbour neighbour = known.get(server);
+    return neighbour != null ? neighbour.isSlow() : server.equals(self) && slowness.isSlow();
   }
 
   @Override
@@ -177,9 +187,12 @@ public final class FailureDetector implements Liveness {
     }
     var changed = new LinkedHashSet<>(restarted);
     restarted.clear();
-    // The others hold such a pause against this server, so it should not put itself forward.
-    boolean ownNews =
-        nowNanos - tickDueNanos >= Neighbour.SUSPECT_AFTER_NANOS && own.flap(nowNanos);
+    boolean ownNews = false;
+if (nowNanos - tickDueNanos >= Neighbour.SUSPECT_AFTER_NANOS) {
+      // The others hold such a pause against this server, so it should not put itself forward.
+      ownNews = own.flap(nowNanos);
+slowness.onWoken(nowNanos);
+    }
     ownNews |= judgeSelf();
     if (ownNews) {
       changed.add(self);
@@ -204,16 +217,23 @@ public final class FailureDetector implements Liveness {
   private boolean judgeSelf() {
     boolean roomChanged = hadRoom != disk.hasRoom();
     hadRoom ^= roomChanged;
+    boolean paceChanged = slowness.judge(monitored.values(), clock.nanos());
+    
     boolean stalled = disk.pendingForNanos() >= DISK_STALL_NANOS;
     boolean judged = stalled ? miss(self, own) : credit(self, own);
-    return judged || roomChanged;
+    return judged || roomChanged || paceChanged;
   }
 
   private boolean judge(Neighbour neighbour) {
     long nowNanos = clock.nanos();
     Reputation reputation = neighbour.reputation();
+    neighbour
+        .lag()
+        .observe(
+            reputation.verdict() == Verdict.ALIVE && links.isBehind(neighbour.server()), tickNanos);
     boolean stumbled =
-        nowNanos >= listeningUntilNanos && reputation.setLate(neighbour.isLate(nowNanos), nowNanos);
+        nowNanos >= listeningUntilNanos
+            && reputation.setLate(neighbour.isLate(nowNanos) , nowNanos);
     boolean judged =
         neighbour.isMissed(nowNanos)
             ? miss(neighbour.server(), reputation)
@@ -241,6 +261,7 @@ public final class FailureDetector implements Liveness {
 
   private void tickAfter(long delayNanos) {
     tickDueNanos = clock.nanos() + delayNanos;
+    tickNanos = delayNanos;
     timer.setAfter(delayNanos);
   }
 
@@ -272,7 +293,7 @@ public final class FailureDetector implements Liveness {
     public byte[] compose(Member peer) {
       boolean stalled = own.verdict() != Verdict.ALIVE;
       return neighbour(peer.server())
-          .compose(clock.nanos(), clock.wallMillis(), stalled, disk.hasRoom(), ownLoad)
+          .compose(clock.nanos(), clock.wallMillis(), stalled, disk.hasRoom(), ownLoad, slowness)
           .toBytes();
     }
 
@@ -280,6 +301,7 @@ public final class FailureDetector implements Liveness {
     public void onSignal(Member from, byte[] signal) {
       Neighbour neighbour = neighbour(from.server());
       boolean neighbourHadRoom = neighbour.hasRoom();
+      boolean wasSlow = neighbour.isSlow();
       if (neighbour.onHeartbeat(Heartbeat.read(signal), clock.nanos())) {
         links.sendSignal(from.server());
       }
@@ -287,7 +309,7 @@ public final class FailureDetector implements Liveness {
           neighbour.isMonitored()
               && neighbour.isAlive(clock.nanos())
               && credit(from.server(), neighbour.reputation());
-      if (improved || neighbourHadRoom != neighbour.hasRoom()) {
+      if (improved || neighbourHadRoom != neighbour.hasRoom() || wasSlow != neighbour.isSlow()) {
         announce(from.server());
       }
     }

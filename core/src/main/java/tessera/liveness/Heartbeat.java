@@ -9,6 +9,7 @@ import tessera.base.Encoder;
  * @param stampNanos the sender's clock, which means nothing to anyone else
  * @param echoNanos the recipient's latest stamp that the sender has seen, or {@link #NO_STAMP}
  * @param heldNanos how long ago the sender saw it
+ * @param complains the recipient has long been behind with what the sender has for it
  */
 record Heartbeat(
     Kind kind,
@@ -18,7 +19,9 @@ record Heartbeat(
     long wallMillis,
     boolean diskStalled,
     boolean hasRoom,
-    long load) {
+    long load,
+    boolean isSlow,
+    boolean complains) {
 
   static final long NO_STAMP = -1;
 
@@ -44,7 +47,9 @@ record Heartbeat(
         in.number(),
         in.flag(),
         in.flag(),
-        in.number());
+        in.number(),
+        in.flag(),
+        in.flag());
   }
 
   byte[] toBytes() {
@@ -57,6 +62,8 @@ record Heartbeat(
         .flag(diskStalled)
         .flag(hasRoom)
         .number(load)
+        .flag(isSlow)
+        .flag(complains)
         .toBytes();
   }
 }

@@ -29,6 +29,12 @@ public interface Liveness {
   boolean isSteady(ServerId server);
 
   /**
+   * Whether it last said that it can't keep up with what it is sent, or has just woken from a
+   * pause. It still counts for majorities, but is not steady, and gets no work that another can do.
+   */
+  boolean isSlow(ServerId server);
+
+  /**
    * Whether a heartbeat of its has gone missing. That is too little for a verdict, and no listener
    * is told.
    */
@@ -52,6 +58,6 @@ public interface Liveness {
    */
   long latestStampNanos(ServerId server);
 
-  /** The listener is told of each change in a server's verdict, steadiness or room. */
+  /** The listener is told of each change in a server's verdict, steadiness, slowness or room. */
   void addListener(Consumer<ServerId> listener);
 }

@@ -26,6 +26,7 @@ final class Neighbour {
 
   private final ServerId server;
   private final Reputation reputation = new Reputation();
+  private final Lag lag = new Lag();
   private int monitors;
 
   /** When it was last known to be in touch, or else when monitoring began. */
@@ -48,6 +49,10 @@ final class Neighbour {
 
   Reputation reputation() {
     return reputation;
+  }
+
+  Lag lag() {
+    return lag;
   }
 
   boolean isMonitored() {
@@ -75,6 +80,15 @@ final class Neighbour {
     return true;
   }
 
+  boolean isSlow() {
+    return latest != null && latest.isSlow();
+  }
+
+  /** The last word of one that has since fallen silent does not count. */
+  boolean complains() {
+    return latest != null && latest.complains() && reputation.verdict() == Verdict.ALIVE;
+  }
+
   long load() {
     return latest == null ? 0 : latest.load();
   }
@@ -94,9 +108,9 @@ final class Neighbour {
     return latest == null ? 0 : latest.stampNanos();
   }
 
-  /** True if that changed its steadiness or room. */
+  /** True if that changed its steadiness, slowness or room. */
   boolean onSession(long nowNanos) {
-    boolean changed = !hasRoom();
+    boolean changed = !hasRoom() || isSlow();
     changed |= hadSession && reputation.flap(nowNanos);
     hadSession = true;
     reputation.onRestarted();
@@ -161,14 +175,28 @@ final class Neighbour {
   }
 
   Heartbeat compose(
-      long nowNanos, long wallMillis, boolean diskStalled, boolean hasRoom, long load) {
+      long nowNanos,
+      long wallMillis,
+      boolean diskStalled,
+      boolean hasRoom,
+      long load,
+      Slowness own) {
     Kind kind = !isMonitored() ? Kind.ANSWER : probing ? Kind.PROBE : Kind.BEAT;
     probing = false;
     sentNanos = nowNanos;
     long echoNanos = latest == null ? Heartbeat.NO_STAMP : latest.stampNanos();
     long heldNanos = Math.min(nowNanos - heardNanos, BEAT_NANOS);
     return new Heartbeat(
-        kind, nowNanos, echoNanos, heldNanos, wallMillis, diskStalled, hasRoom, load);
+        kind,
+        nowNanos,
+        echoNanos,
+        heldNanos,
+        wallMillis,
+        diskStalled,
+        hasRoom,
+        load,
+        own.isSlow(),
+        own.mayComplain() && lag.isChronic());
   }
 
   private long patienceNanos(long nowNanos) {

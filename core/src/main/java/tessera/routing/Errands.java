@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Reply;
 import tessera.api.Request;
+import tessera.api.Step;
 import tessera.base.Counter;
 import tessera.base.Metrics;
 import tessera.base.ServerId;
@@ -69,6 +70,7 @@ final class Errands {
     private final Deadlines.Deadline deadline;
     private @Nullable Round round;
     private Calls.@Nullable Call call;
+    private boolean isLocalUntried;
     private boolean withLocalReplica;
     private boolean done;
 
@@ -87,12 +89,23 @@ final class Errands {
 
     void start() {
       // A server whose own disk has stalled does better to ask the others.
-      if (route.roster().rankOf(self) >= 0 && !neighbours.isDown(self)) {
-        withLocalReplica = true;
-        replicas.serve(route.group(), request, local -> onReply(self, local));
+      isLocalUntried = route.roster().rankOf(self) >= 0 && !neighbours.isDown(self);
+      if (isLocalUntried && !(neighbours.isSlow(self) && needsTheOrder())) {
+        serveLocally();
       } else {
         run();
       }
+    }
+
+    /** A slow replica may be seconds behind, and answers these only when it has caught up. */
+    private boolean needsTheOrder() {
+      return request instanceof Request.Edit || request instanceof Step;
+    }
+
+    private void serveLocally() {
+      isLocalUntried = false;
+      withLocalReplica = true;
+      replicas.serve(route.group(), request, local -> onReply(self, local));
     }
 
     /** Makes the next attempt, waits until one can be made, or gives up. */
@@ -104,14 +117,16 @@ final class Errands {
       if (round == null) {
         round = new Round(route.roster(), likelySequencerRank(route), self, neighbours);
       }
-      ServerId peer = round.next();
+      ServerId peer = isLocalUntried ? round.nextBrisk() : round.next();
       while (peer != null
           && request instanceof Request.Edit
           && !replicas.mayTakeEdits(route.group(), peer)) {
-        peer = round.next();
+        peer = isLocalUntried ? round.nextBrisk() : round.next();
       }
       if (peer != null) {
         forwardTo(peer);
+      } else if (isLocalUntried) {
+        serveLocally();
       } else if (round.isOver()) {
         fail(
             failure != null

@@ -54,12 +54,14 @@ final class Lane implements Links.Source {
 
   private final Links.Channel channel;
   private final Counter allQueuedBytes;
+  private final boolean isUrgent;
   private final ArrayDeque<Parcel> queue = new ArrayDeque<>();
   private long queuedBytes;
   private @Nullable ByteArrayOutputStream arriving;
 
   Lane(Links links, ServerId peer, int stream, Counter allQueuedBytes) {
     this.allQueuedBytes = allQueuedBytes;
+    this.isUrgent = stream == Lanes.CALLS;
     this.channel = links.channel(peer, Links.Protocol.ROUTING, stream, this);
   }
 
@@ -72,7 +74,12 @@ final class Lane implements Links.Source {
     var parcel = new Parcel(message, expendable);
     queue.add(parcel);
     account(message.length);
-    channel.wake();
+    if (isUrgent) {
+      // Every call shares this one lane, which on a full link would wait behind each group in turn.
+      channel.wakeUrgently();
+    } else {
+      channel.wake();
+    }
     return parcel;
   }
 

@@ -68,6 +68,10 @@ public final class Neighbours {
     return liveness.verdict(server) == Verdict.ALIVE;
   }
 
+  boolean isSlow(ServerId server) {
+    return liveness.isSlow(server);
+  }
+
   /** Whether it is believed down. One that is not being judged is neither alive nor down. */
   public boolean isDown(ServerId server) {
     Verdict verdict = liveness.verdict(server);

@@ -2,6 +2,7 @@ package tessera.routing;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tessera.base.ServerId;
 import tessera.group.Roster;
@@ -33,8 +34,18 @@ final class Round {
   @Nullable ServerId next() {
     // All at once, so that a dead roster takes one timeout to find out and not one each.
     untried.forEach(neighbours::use);
+    ServerId brisk = nextBrisk();
+    return brisk != null ? brisk : take(neighbours::isAlive);
+  }
+
+  /** As {@link #next}, but never one that is slow. */
+  @Nullable ServerId nextBrisk() {
+    return take(server -> neighbours.isAlive(server) && !neighbours.isSlow(server));
+  }
+
+  private @Nullable ServerId take(Predicate<ServerId> test) {
     for (int i = 0; i < untried.size(); i++) {
-      if (neighbours.isAlive(untried.get(i))) {
+      if (test.test(untried.get(i))) {
         return untried.remove(i);
       }
     }

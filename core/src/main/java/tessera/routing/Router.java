@@ -88,6 +88,9 @@ public final class Router {
         lanes.forEach(peer, Lane::shed);
         responder.onGone(peer);
       }
+    } else if (neighbours.isSlow(peer)) {
+      calls.onLost(peer);
+      remoteFeeds.onLost(peer);
     }
   }
 

@@ -44,6 +44,11 @@ final class SkewedClocks implements Liveness {
   }
 
   @Override
+  public boolean isSlow(ServerId server) {
+    return false;
+  }
+
+  @Override
   public boolean isOverdue(ServerId server) {
     return false;
   }

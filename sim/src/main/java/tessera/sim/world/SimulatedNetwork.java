@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import tessera.base.Address;
 import tessera.base.ServerId;
 import tessera.runtime.Network;
@@ -35,10 +36,33 @@ public final class SimulatedNetwork {
     boolean holding;
     long delayNanos;
     long lastArrivalNanos;
+    @Nullable Policer policer;
 
     Wire(SimulatedServer from, SimulatedServer to) {
       this.from = from;
       this.to = to;
+    }
+  }
+
+  /** Drops what comes faster than a rate, as a firewall's limit does. */
+  private static final class Policer {
+    private static final long BURST_NANOS = 100 * MILLIS;
+
+    private final long bytesPerSecond;
+    private long spentUntilNanos;
+
+    Policer(long bytesPerSecond) {
+      this.bytesPerSecond = bytesPerSecond;
+    }
+
+    boolean admits(int bytes, long nowNanos) {
+      long untilNanos =
+          Math.max(spentUntilNanos, nowNanos - BURST_NANOS) + bytes * SECONDS / bytesPerSecond;
+      if (untilNanos > nowNanos) {
+        return false;
+      }
+      spentUntilNanos = untilNanos;
+      return true;
     }
   }
 
@@ -91,6 +115,13 @@ public final class SimulatedNetwork {
     wire(from, to).delayNanos = delayNanos;
   }
 
+  /** Lets only so much into a server, from all others together, until the wires are mended. */
+  public void narrow(ServerId to, long bytesPerSecond) {
+    world.fault("narrow the way into " + to + " to " + bytesPerSecond + " bytes a second");
+    var policer = new Policer(bytesPerSecond);
+    wires.stream().filter(wire -> wire.to.id().equals(to)).forEach(wire -> wire.policer = policer);
+  }
+
   /** Keeps what arrives in one direction, until that is mended. */
   public void hold(ServerId from, ServerId to) {
     world.fault("hold " + from + " > " + to);
@@ -124,7 +155,9 @@ public final class SimulatedNetwork {
   /** Whether nothing is cut, delayed, held or lost. */
   public boolean isClear() {
     return weather.equals(Weather.CALM)
-        && wires.stream().noneMatch(wire -> wire.cut || wire.holding || wire.delayNanos > 0);
+        && wires.stream()
+            .noneMatch(
+                wire -> wire.cut || wire.holding || wire.delayNanos > 0 || wire.policer != null);
   }
 
   /** Wires a server to all others, and returns its way of sending. */
@@ -177,7 +210,8 @@ public final class SimulatedNetwork {
   }
 
   private void arrive(Wire wire, byte[] datagram) {
-    if (wire.cut) {
+    if (wire.cut
+        || (wire.policer != null && !wire.policer.admits(datagram.length, world.nanos()))) {
       return;
     }
     if (!wire.holding) {
@@ -190,6 +224,7 @@ public final class SimulatedNetwork {
   private void mend(Wire wire) {
     wire.cut = false;
     wire.holding = false;
+    wire.policer = null;
     wire.delayNanos = 0;
     wire.lastArrivalNanos = 0;
     wire.held.forEach(datagram -> world.after(0, () -> arrive(wire, datagram)));

@@ -1,0 +1,63 @@
+package tessera.liveness;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.Collection;
+
+/**
+ * Decides whether this server is <em>slow</em>: alive, but in no state to have others wait for it.
+ * Only its senders can see that, so they complain to it, and it tells everyone what it makes of
+ * that. All of a group's members thus act on one opinion, and one bad link makes nobody slow.
+ */
+final class Slowness {
+  /** Relief ends the complaints, so this is what keeps the work from coming straight back. */
+  private static final long AFTER_COMPLAINTS_NANOS = SECONDS.toNanos(10);
+
+  /** That time doubles each time that it proves too short, up to 80 s. */
+  private static final int MAX_RELAPSES = 3;
+
+  private static final long FORGIVE_NANOS = SECONDS.toNanos(60);
+
+  /** It has all its boards to catch up on, and may not know yet which it was dropped from. */
+  private static final long AFTER_PAUSE_NANOS = SECONDS.toNanos(3);
+
+  private static final int MIN_COMPLAINTS = 2;
+
+  private long awakeNanos;
+  private long relievedNanos = -FORGIVE_NANOS;
+ private int relapses;
+private boolean isSlow;
+  private boolean mayComplain;
+
+  boolean isSlow() {
+    return isSlow;
+  }
+
+  /** False if most neighbours lag, since the fault is then this server's own or the network's. */
+  boolean mayComplain() {
+    return mayComplain;
+  }
+
+  void onWoken(long nowNanos) {
+    awakeNanos = nowNanos + AFTER_PAUSE_NANOS;
+  }
+
+  /** True if the opinion changed. */
+  boolean judge(Collection<Neighbour> neighbours, long nowNanos) {
+    int lagging = 0;
+    int complaints = 0;
+    for (Neighbour neighbour : neighbours) {
+      lagging += neighbour.lag().isBuilding() ? 1 : 0;
+      complaints += neighbour.complains() ? 1 : 0;
+    }
+    mayComplain = lagging <= neighbours.size() / 2;
+    if (complaints >= Math.max(MIN_COMPLAINTS, neighbours.size() / 4)) {
+      if (nowNanos >= relievedNanos) {
+ relapses = nowNanos - relievedNanos < FORGIVE_NANOS ? Math.min(relapses + 1, MAX_RELAPSES) : 0; }
+ relievedNanos = nowNanos + (AFTER_COMPLAINTS_NANOS << relapses);
+    }
+    boolean wasSlow = isSlow;
+    isSlow = nowNanos < Math.max(awakeNanos, relievedNanos);
+    return isSlow != wasSlow;
+  }
+}

@@ -1,0 +1,132 @@
+package tessera.group;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.fleet.Ops.annotate;
+import static tessera.sim.fleet.Ops.book;
+import static tessera.sim.fleet.SimulatedFleet.A;
+import static tessera.sim.fleet.SimulatedFleet.D;
+import static tessera.sim.fleet.SimulatedFleet.E;
+import static tessera.sim.fleet.SimulatedFleet.F;
+import static tessera.sim.world.RarePath.VIEWS_INSTALLED;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import tessera.base.ServerId;
+import tessera.sim.world.Weather;
+
+/** A server that answers its heartbeats, but can't keep up, or has just woken. */
+final class SlowServerTest extends Story {
+  /** A tenth of what {@link #keepBusy} sends. */
+  private static final long NARROW_BYTES = 40_000;
+
+  private static final Duration GAP = ofMillis(10);
+
+  @Test
+  void itGivesUpItsTokenUntilItHasLongBeenWell() {
+    beginWithNarrow(D);
+    assertThat(board.hasSequencer(D)).isFalse();
+    long views = count(VIEWS_INSTALLED);
+
+    fleet.runFor(ofSeconds(8));
+    assertThat(board.hasSequencer(D)).isFalse();
+
+    network.heal();
+    fleet.runUntil(() -> board.hasSequencer(D));
+    assertThat(count(VIEWS_INSTALLED)).isEqualTo(views);
+    recover();
+  }
+
+  @Test
+  void editsAreForwardedPastIt() {
+    beginWithNarrow(D);
+
+    assertThat(timeOf(() -> confirmVia(A))).isLessThan(MOMENT);
+  }
+
+  @Test
+  void nothingIsKeptInMemoryForIt() {
+    beginWithNarrow(D);
+
+    keepBusy(ofSeconds(1));
+
+    ServerId sequencer = board.sequencer().orElseThrow();
+    assertThat(fleet.server(sequencer).metric("group_unstable_bytes")).isLessThan(100_000);
+  }
+
+  @Test
+  void itsSendersDoNotFloodIt() {
+    beginWithNarrow(D);
+    long before = fleet.counts().get("resent_bytes_total");
+
+    keepBusy(ofSeconds(2));
+
+    assertThat(fleet.counts().get("resent_bytes_total") - before).isLessThan(4 * NARROW_BYTES);
+  }
+
+  @Test
+  void itStillMakesAMajority() {
+    beginWithNarrow(D);
+    fleet.crash(F);
+
+    confirmVia(E);
+
+    recover();
+  }
+
+  @Test
+  void lossEverywhereMakesNobodySlow() {
+    begin(THREE);
+    confirmVia(D, book("aurora", "B1", 0, 10));
+    network.setWeather(Weather.losing(0.25));
+
+    for (int second = 0; second < 3; second++) {
+      keepBusy(ofSeconds(1));
+      assertThat(fleet.servers()).allMatch(server -> server.metric("slow") == 0);
+    }
+  }
+
+  @Test
+  void oneThatWakesFarBehindForwardsEdits() {
+    begin(THREE);
+    confirmVia(D, book("aurora", "B1", 0, 10));
+    fleet.pause(F);
+    keepBusy(ofSeconds(3));
+    network.narrow(F, 10 * NARROW_BYTES);
+    fleet.resume(F);
+    fleet.runFor(MOMENT);
+
+    assertThat(timeOf(() -> confirmVia(F))).isLessThan(ofMillis(500));
+  }
+
+  @Test
+  void oneThatIsLeftOutOfTheViewDoesNotSitOnEdits() {
+    begin(THREE);
+    confirmVia(D, book("aurora", "B1", 0, 10));
+    fleet.pause(D);
+    keepBusy(ofSeconds(3));
+    network.narrow(D, 10 * NARROW_BYTES);
+    // It takes this one before it finds out that it has slept.
+    var edit = attemptVia(D);
+    fleet.runFor(MOMENT);
+    fleet.resume(D);
+
+    assertThat(timeOf(() -> fleet.runUntil(edit::isConfirmed))).isLessThan(ofMillis(500));
+  }
+
+  private void beginWithNarrow(ServerId server) {
+    begin(THREE);
+    confirmVia(D, book("aurora", "B1", 0, 10));
+    network.narrow(server, NARROW_BYTES);
+    keepBusy(ofSeconds(4));
+  }
+
+  private void keepBusy(Duration duration) {
+    for (long i = 0; i < duration.dividedBy(GAP); i++) {
+      ServerId via = i % 2 == 0 || !fleet.server(F).isRunning() ? E : F;
+      fleet.planner("ines").via(via).withAttempts(1).submit(board, annotate("aurora", 3_900));
+      fleet.runFor(GAP);
+    }
+  }
+}
