@@ -9,7 +9,7 @@ import tessera.base.MalformedException;
  * in order. A message begins with its tag, and a tag is never given a second meaning.
  */
 sealed interface GroupMessage
-    permits Standing, Standing.Query, ChangeMessage, ViewMessage, TransferMessage {
+    permits Standing, Standing.Query, Standing.Update, ChangeMessage, ViewMessage, TransferMessage {
   void write(Encoder out);
 
   static GroupMessage fromBytes(byte[] bytes) {
@@ -17,7 +17,8 @@ sealed interface GroupMessage
     int tag = in.int31();
     return switch (tag) {
       case Standing.TAG -> Standing.read(in);
-      case Standing.Query.TAG -> new Standing.Query();
+      case Standing.Update.TAG -> Standing.Update.read(in);
+case Standing.Query.TAG -> new Standing.Query();
       case ChangeMessage.Propose.TAG -> new ChangeMessage.Propose(in.number());
       case ChangeMessage.Report.TAG ->
           new ChangeMessage.Report(

@@ -224,7 +224,10 @@ public final class Groups {
       if (replica == null && message instanceof Standing standing) {
         replica = onStandingOfUnheld(from.server(), new GroupId(stream), standing);
       }
-      if (replica == null) {
+      if (replica == null && message instanceof Standing.Update) {
+ tombstones.find(new GroupId(stream)).ifPresent(unused -> lodging.sendNotice(from.server(), new GroupId(stream)));
+ }
+ if (replica == null) {
         site.counters().staleMessages.increment();
       } else if (message instanceof ViewMessage traffic) {
         replica.onTraffic(neighbours.find(from.server()), traffic);

@@ -125,13 +125,13 @@ final class Membership implements Phase.Next {
   private void publish() {
     succession.step();
     Prefix logged = holdings.transcript().logged();
-    peers.publish(
+    Entry.ViewStart start = phase instanceof Working working ? working.start() : null;
+peers.publish(
         new Standing(
             succession.announced(),
             credentials.promise(),
             phase.mood(),
-            phase instanceof Working working ? working.start() : null,
-            logged.view().number(),
+            start == null ? 0 : start.viewNumber(), start, logged.view().number(),
             new QuorumRule.Witness(credentials.trust(), logged.hasMessages()),
             Reach.of(peers)));
   }

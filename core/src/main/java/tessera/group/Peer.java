@@ -23,7 +23,18 @@ final class Peer {
   private int rank = -1;
   private boolean isClosed;
   private Standing standing;
-  private boolean isOwedStanding;
+  private boolean isHeard;
+
+ /** The configuration that it was last told, or null if its next standing must be whole. */
+ private @Nullable Configuration toldConfiguration;
+
+ /** The last view that was spelled out to it, if it has been told of no other since. */
+ private long toldView;
+
+ /** A view of which it has been told only the number, or 0. */
+ private long unnamedView;
+
+ private boolean isOwedStanding;
   private boolean isOwedQuery;
   private @Nullable ChangeMessage change;
   private TransferMessage.@Nullable Fetch request;
@@ -108,13 +119,18 @@ final class Peer {
   }
 
   void onStanding(Standing standing) {
-    this.standing = standing;
-    isOwedQuery = false;
-  }
+    this.standing = standing; isHeard = true; isOwedQuery = false;
+ if (unnamedView != 0 && !isBoundFor(unnamedView)) {
+ // It may have lost its coordinator, and then needs another member's invitation.
+ oweUpdate(); } }
+
+ /** False until a whole standing has come, for updates to apply to. */
+ boolean isHeard() { return isHeard; }
 
   /** A new incarnation knows nothing of what the last one said or asked. */
   void onSession() {
     standing = Standing.unheard(standing.roster());
+ isHeard = false;
     change = null;
     request = null;
     dropDonation();
@@ -132,7 +148,10 @@ final class Peer {
     waker.wake();
   }
 
-  void oweStanding() {
+  /** For one that may know nothing of this replica. */
+ void oweStanding() { toldConfiguration = null; oweUpdate(); }
+
+ void oweUpdate() {
     isOwedStanding = true;
     wakeUrgently();
   }
@@ -172,10 +191,10 @@ final class Peer {
   }
 
   /** The most pressing message that is owed. A standing goes before whatever presumes it. */
-  GroupMessage poll(Standing own) {
+  GroupMessage poll(Peer self) {
     GroupMessage next;
     if (isOwedStanding) {
-      next = own;
+      next = tell(self.standing(), self.server());
       isOwedStanding = false;
     } else if (isOwedQuery) {
       next = new Standing.Query();
@@ -206,6 +225,30 @@ final class Peer {
     dropDonation();
     neighbour.remove(this);
   }
+
+  private GroupMessage tell(Standing own, ServerId self) {
+    long view = own.workingView();
+    boolean knowsView = view == 0 || view == toldView;
+    boolean isBrief =
+        own.configuration().equals(toldConfiguration)
+            && own.configuration().equals(standing.configuration())
+            && standing.lastView() > 0
+            && (knowsView || (isBoundFor(view) && !awaitsWordFrom(own, self)));
+    toldConfiguration = own.configuration();
+    unnamedView = isBrief && !knowsView ? view : 0;
+    toldView = unnamedView == 0 ? view : 0;
+    return isBrief ? own.asUpdate() : own;
+  }
+
+  /** Whether it works in that view, or waits to hear of it from its coordinator. */
+  private boolean isBoundFor(long view) {
+    return standing.workingView() == view
+        || (standing.promise() == view && standing.mood() == Standing.Mood.CHANGING);
+  }
+
+  /** A coordinator is its view's first member. */
+ private boolean awaitsWordFrom(Standing own, ServerId self) {
+ return standing.workingView() != own.workingView() && requireNonNull(own.workingIn()).view().members().get(0).server().equals(self); }
 
   private void wakeUrgently() {
     if (channel != null) {

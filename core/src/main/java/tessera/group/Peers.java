@@ -114,7 +114,7 @@ final class Peers {
   void publish(Standing own) {
     if (!own.equals(self.standing())) {
       self.onStanding(own);
-      all.forEach(Peer::oweStanding);
+      all.forEach(Peer::oweUpdate);
     }
   }
 }

@@ -114,7 +114,7 @@ final class Replica implements Group {
 
   void onMessage(ServerId sender, GroupMessage message) {
     routine = null;
-    boolean isUnaware = message instanceof Standing.Query;
+    boolean isUnaware = message instanceof Standing.Query || message instanceof Standing.Update;
     if (message instanceof Standing standing) {
       succession.learn(standing.roster());
       isUnaware = standing.roster().epoch() < roster().epoch();
@@ -157,7 +157,10 @@ final class Replica implements Group {
   private void dispatch(Peer from, GroupMessage message) {
     if (message instanceof Standing standing) {
       succession.onStanding(from, standing);
-    } else if (message instanceof Standing.Query) {
+    } else if (message instanceof Standing.Update update) {
+ // Otherwise this replica is newer than the sender knows, and has asked for a whole standing.
+ if (from.isHeard()) { succession.onStanding(from, update.appliedTo(from.standing())); }
+ } else if (message instanceof Standing.Query) {
       from.oweStanding();
     } else if (message instanceof ChangeMessage change) {
       membership.onChangeMessage(from, change);
@@ -256,7 +259,7 @@ final class Replica implements Group {
     if (peer.isClosed()) {
       return null;
     }
-    GroupMessage message = peer.isOwed() ? peer.poll(peers.self().standing()) : null;
+    GroupMessage message = peer.isOwed() ? peer.poll(peers.self()) : null;
     Working working = working();
     if (message == null && working != null) {
       message = working.poll(peer);

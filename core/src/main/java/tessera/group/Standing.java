@@ -10,14 +10,15 @@ import tessera.base.Encoder;
  * a cut, and the request to join. It holds no position, so a working group never sends it.
  *
  * @param configuration the roster, and the next one that the replica has logged or intends
- * @param workingIn the view that the replica has logged and is not wedged in, if any
+ * @param workingView the view that the replica has logged and is not wedged in, or 0
+ * @param workingIn that view's first entry, unless an {@link Update} has left it out
  * @param lastView the view of its last entry
  */
 record Standing(
     Configuration configuration,
     long promise,
     Mood mood,
-    Entry.@Nullable ViewStart workingIn,
+    long workingView, Entry.@Nullable ViewStart workingIn,
     long lastView,
     QuorumRule.Witness witness,
     Reach reach)
@@ -58,16 +59,37 @@ record Standing(
     }
   }
 
+  /**
+   * A standing without its roster and its view, which are nine tenths of it. Every member tells every
+   * other several in each view change, and one server's failure brings thousands of those.
+   */
+  record Update(long promise, Mood mood, long workingView, long lastView, QuorumRule.Witness witness, Reach reach) implements GroupMessage {
+    static final int TAG = 21;
+
+    static Update read(Decoder in) {
+      return new Update(in.number(), in.choice(MOODS), in.number(), in.number(), QuorumRule.Witness.read(in), in.choice(REACHES));
+    }
+
+    Standing appliedTo(Standing last) {
+      return new Standing(last.configuration(), promise, mood, workingView, workingView == last.workingView() ? last.workingIn() : null, lastView, witness, reach);
+    }
+
+    @Override
+    public void write(Encoder out) {
+      witness.write(out.number(TAG).number(promise).choice(mood).number(workingView).number(lastView));
+      out.choice(reach);
+    }
+  }
+
   private static final Mood[] MOODS = Mood.values();
   private static final Reach[] REACHES = Reach.values();
 
   static Standing read(Decoder in) {
-    return new Standing(
-        Configuration.read(in),
-        in.number(),
-        in.choice(MOODS),
-        in.flag() && Entry.read(in) instanceof Entry.ViewStart start ? start : null,
-        in.number(),
+    Configuration configuration = Configuration.read(in);
+ long promise = in.number();
+ Mood mood = in.choice(MOODS);
+ Entry.ViewStart start = in.flag() && Entry.read(in) instanceof Entry.ViewStart entry ? entry : null;
+ return new Standing(configuration, promise, mood, start == null ? 0 : start.viewNumber(), start, in.number(),
         QuorumRule.Witness.read(in),
         in.choice(REACHES));
   }
@@ -87,9 +109,7 @@ record Standing(
     return new Standing(
         configuration,
         promise,
-        mood,
-        null,
-        lastView,
+        mood, 0, null, lastView,
         new QuorumRule.Witness(Trust.NONE, true),
         Reach.NO_MAJORITY);
   }
@@ -98,10 +118,7 @@ record Standing(
     return configuration.installed();
   }
 
-  /** The number of the view that it works in, or 0. */
-  long workingView() {
-    return workingIn == null ? 0 : workingIn.viewNumber();
-  }
+  Update asUpdate() { return new Update(promise, mood, workingView, lastView, witness, reach); }
 
   @Override
   public void write(Encoder out) {
