@@ -142,7 +142,7 @@ final class Fetcher {
   private void request(Transfer current, long after, boolean needsSnapshot) {
     current.deadlineNanos = waker.nowNanos() + SILENCE_NANOS;
     current.askedNanos = waker.nowNanos();
-boolean needsEntries = current.hasHadSnapshot || delivery.isDisputed();
+    boolean needsEntries = current.hasHadSnapshot || delivery.isDisputed();
     Need need = needsSnapshot ? Need.SNAPSHOT : needsEntries ? Need.ENTRIES : Need.ANYTHING;
     current.donor.request(
         new TransferMessage.Fetch(++lastId, after, current.view, need, current.batches));
@@ -171,8 +171,11 @@ boolean needsEntries = current.hasHadSnapshot || delivery.isDisputed();
     if (tail.more()) {
       // One batch a round trip may be less than the traffic, and the group may need this member.
       // But an answer that takes as long as a silence would be given up, and sent in vain.
- boolean wasPrompt = waker.nowNanos() - current.askedNanos < SILENCE_NANOS / 4;
- current.batches = wasPrompt ? Math.min(2 * current.batches, TransferMessage.Fetch.MAX_BATCHES) : Math.max(current.batches / 2, 1);
+      boolean wasPrompt = waker.nowNanos() - current.askedNanos < SILENCE_NANOS / 4;
+      current.batches =
+          wasPrompt
+              ? Math.min(2 * current.batches, TransferMessage.Fetch.MAX_BATCHES)
+              : Math.max(current.batches / 2, 1);
       requestAfterSync(current, position);
     } else {
       end();
@@ -237,7 +240,7 @@ boolean needsEntries = current.hasHadSnapshot || delivery.isDisputed();
     final @Nullable Member incarnation;
     final List<byte[]> chunks = new ArrayList<>();
     long askedNanos;
-long deadlineNanos;
+    long deadlineNanos;
     int batches = 1;
     boolean hasHadSnapshot;
     boolean hasPermit;

@@ -18,7 +18,7 @@ sealed interface GroupMessage
     return switch (tag) {
       case Standing.TAG -> Standing.read(in);
       case Standing.Update.TAG -> Standing.Update.read(in);
-case Standing.Query.TAG -> new Standing.Query();
+      case Standing.Query.TAG -> new Standing.Query();
       case ChangeMessage.Propose.TAG -> new ChangeMessage.Propose(in.number());
       case ChangeMessage.Report.TAG ->
           new ChangeMessage.Report(

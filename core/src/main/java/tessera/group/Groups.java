@@ -225,9 +225,11 @@ public final class Groups {
         replica = onStandingOfUnheld(from.server(), new GroupId(stream), standing);
       }
       if (replica == null && message instanceof Standing.Update) {
- tombstones.find(new GroupId(stream)).ifPresent(unused -> lodging.sendNotice(from.server(), new GroupId(stream)));
- }
- if (replica == null) {
+        tombstones
+            .find(new GroupId(stream))
+            .ifPresent(unused -> lodging.sendNotice(from.server(), new GroupId(stream)));
+      }
+      if (replica == null) {
         site.counters().staleMessages.increment();
       } else if (message instanceof ViewMessage traffic) {
         replica.onTraffic(neighbours.find(from.server()), traffic);

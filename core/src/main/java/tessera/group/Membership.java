@@ -126,12 +126,14 @@ final class Membership implements Phase.Next {
     succession.step();
     Prefix logged = holdings.transcript().logged();
     Entry.ViewStart start = phase instanceof Working working ? working.start() : null;
-peers.publish(
+    peers.publish(
         new Standing(
             succession.announced(),
             credentials.promise(),
             phase.mood(),
-            start == null ? 0 : start.viewNumber(), start, logged.view().number(),
+            start == null ? 0 : start.viewNumber(),
+            start,
+            logged.view().number(),
             new QuorumRule.Witness(credentials.trust(), logged.hasMessages()),
             Reach.of(peers)));
   }

@@ -25,16 +25,16 @@ final class Peer {
   private Standing standing;
   private boolean isHeard;
 
- /** The configuration that it was last told, or null if its next standing must be whole. */
- private @Nullable Configuration toldConfiguration;
+  /** The configuration that it was last told, or null if its next standing must be whole. */
+  private @Nullable Configuration toldConfiguration;
 
- /** The last view that was spelled out to it, if it has been told of no other since. */
- private long toldView;
+  /** The last view that was spelled out to it, if it has been told of no other since. */
+  private long toldView;
 
- /** A view of which it has been told only the number, or 0. */
- private long unnamedView;
+  /** A view of which it has been told only the number, or 0. */
+  private long unnamedView;
 
- private boolean isOwedStanding;
+  private boolean isOwedStanding;
   private boolean isOwedQuery;
   private @Nullable ChangeMessage change;
   private TransferMessage.@Nullable Fetch request;
@@ -119,18 +119,24 @@ final class Peer {
   }
 
   void onStanding(Standing standing) {
-    this.standing = standing; isHeard = true; isOwedQuery = false;
- if (unnamedView != 0 && !isBoundFor(unnamedView)) {
- // It may have lost its coordinator, and then needs another member's invitation.
- oweUpdate(); } }
+    this.standing = standing;
+    isHeard = true;
+    isOwedQuery = false;
+    if (unnamedView != 0 && !isBoundFor(unnamedView)) {
+      // It may have lost its coordinator, and then needs another member's invitation.
+      oweUpdate();
+    }
+  }
 
- /** False until a whole standing has come, for updates to apply to. */
- boolean isHeard() { return isHeard; }
+  /** False until a whole standing has come, for updates to apply to. */
+  boolean isHeard() {
+    return isHeard;
+  }
 
   /** A new incarnation knows nothing of what the last one said or asked. */
   void onSession() {
     standing = Standing.unheard(standing.roster());
- isHeard = false;
+    isHeard = false;
     change = null;
     request = null;
     dropDonation();
@@ -149,9 +155,12 @@ final class Peer {
   }
 
   /** For one that may know nothing of this replica. */
- void oweStanding() { toldConfiguration = null; oweUpdate(); }
+  void oweStanding() {
+    toldConfiguration = null;
+    oweUpdate();
+  }
 
- void oweUpdate() {
+  void oweUpdate() {
     isOwedStanding = true;
     wakeUrgently();
   }
@@ -247,8 +256,10 @@ final class Peer {
   }
 
   /** A coordinator is its view's first member. */
- private boolean awaitsWordFrom(Standing own, ServerId self) {
- return standing.workingView() != own.workingView() && requireNonNull(own.workingIn()).view().members().get(0).server().equals(self); }
+  private boolean awaitsWordFrom(Standing own, ServerId self) {
+    return standing.workingView() != own.workingView()
+        && requireNonNull(own.workingIn()).view().members().get(0).server().equals(self);
+  }
 
   private void wakeUrgently() {
     if (channel != null) {

@@ -158,9 +158,11 @@ final class Replica implements Group {
     if (message instanceof Standing standing) {
       succession.onStanding(from, standing);
     } else if (message instanceof Standing.Update update) {
- // Otherwise this replica is newer than the sender knows, and has asked for a whole standing.
- if (from.isHeard()) { succession.onStanding(from, update.appliedTo(from.standing())); }
- } else if (message instanceof Standing.Query) {
+      // Otherwise this replica is newer than the sender knows, and has asked for a whole standing.
+      if (from.isHeard()) {
+        succession.onStanding(from, update.appliedTo(from.standing()));
+      }
+    } else if (message instanceof Standing.Query) {
       from.oweStanding();
     } else if (message instanceof ChangeMessage change) {
       membership.onChangeMessage(from, change);

@@ -18,7 +18,8 @@ record Standing(
     Configuration configuration,
     long promise,
     Mood mood,
-    long workingView, Entry.@Nullable ViewStart workingIn,
+    long workingView,
+    Entry.@Nullable ViewStart workingIn,
     long lastView,
     QuorumRule.Witness witness,
     Reach reach)
@@ -60,23 +61,45 @@ record Standing(
   }
 
   /**
-   * A standing without its roster and its view, which are nine tenths of it. Every member tells every
-   * other several in each view change, and one server's failure brings thousands of those.
+   * A standing without its roster and its view, which are nine tenths of it. Every member tells
+   * every other several in each view change, and one server's failure brings thousands of those.
    */
-  record Update(long promise, Mood mood, long workingView, long lastView, QuorumRule.Witness witness, Reach reach) implements GroupMessage {
+  record Update(
+      long promise,
+      Mood mood,
+      long workingView,
+      long lastView,
+      QuorumRule.Witness witness,
+      Reach reach)
+      implements GroupMessage {
     static final int TAG = 21;
 
     static Update read(Decoder in) {
-      return new Update(in.number(), in.choice(MOODS), in.number(), in.number(), QuorumRule.Witness.read(in), in.choice(REACHES));
+      return new Update(
+          in.number(),
+          in.choice(MOODS),
+          in.number(),
+          in.number(),
+          QuorumRule.Witness.read(in),
+          in.choice(REACHES));
     }
 
     Standing appliedTo(Standing last) {
-      return new Standing(last.configuration(), promise, mood, workingView, workingView == last.workingView() ? last.workingIn() : null, lastView, witness, reach);
+      return new Standing(
+          last.configuration(),
+          promise,
+          mood,
+          workingView,
+          workingView == last.workingView() ? last.workingIn() : null,
+          lastView,
+          witness,
+          reach);
     }
 
     @Override
     public void write(Encoder out) {
-      witness.write(out.number(TAG).number(promise).choice(mood).number(workingView).number(lastView));
+      witness.write(
+          out.number(TAG).number(promise).choice(mood).number(workingView).number(lastView));
       out.choice(reach);
     }
   }
@@ -86,10 +109,17 @@ record Standing(
 
   static Standing read(Decoder in) {
     Configuration configuration = Configuration.read(in);
- long promise = in.number();
- Mood mood = in.choice(MOODS);
- Entry.ViewStart start = in.flag() && Entry.read(in) instanceof Entry.ViewStart entry ? entry : null;
- return new Standing(configuration, promise, mood, start == null ? 0 : start.viewNumber(), start, in.number(),
+    long promise = in.number();
+    Mood mood = in.choice(MOODS);
+    Entry.ViewStart start =
+        in.flag() && Entry.read(in) instanceof Entry.ViewStart entry ? entry : null;
+    return new Standing(
+        configuration,
+        promise,
+        mood,
+        start == null ? 0 : start.viewNumber(),
+        start,
+        in.number(),
         QuorumRule.Witness.read(in),
         in.choice(REACHES));
   }
@@ -109,7 +139,10 @@ record Standing(
     return new Standing(
         configuration,
         promise,
-        mood, 0, null, lastView,
+        mood,
+        0,
+        null,
+        lastView,
         new QuorumRule.Witness(Trust.NONE, true),
         Reach.NO_MAJORITY);
   }
@@ -118,7 +151,9 @@ record Standing(
     return configuration.installed();
   }
 
-  Update asUpdate() { return new Update(promise, mood, workingView, lastView, witness, reach); }
+  Update asUpdate() {
+    return new Update(promise, mood, workingView, lastView, witness, reach);
+  }
 
   @Override
   public void write(Encoder out) {

@@ -130,6 +130,11 @@ public final class FailureDetector implements Liveness {
   }
 
   @Override
+  public boolean isSwamped() {
+    return slowness.isSwamped(clock.nanos());
+  }
+
+  @Override
   public boolean isOverdue(ServerId server) {
     Neighbour neighbour = known.get(server);
     return neighbour != null && neighbour.isOverdue(clock.nanos());
@@ -188,10 +193,10 @@ public final class FailureDetector implements Liveness {
     var changed = new LinkedHashSet<>(restarted);
     restarted.clear();
     boolean ownNews = false;
-if (nowNanos - tickDueNanos >= Neighbour.SUSPECT_AFTER_NANOS) {
+    if (nowNanos - tickDueNanos >= Neighbour.SUSPECT_AFTER_NANOS) {
       // The others hold such a pause against this server, so it should not put itself forward.
       ownNews = own.flap(nowNanos);
-slowness.onWoken(nowNanos);
+      slowness.onWoken(nowNanos);
     }
     ownNews |= judgeSelf();
     if (ownNews) {
@@ -218,7 +223,7 @@ slowness.onWoken(nowNanos);
     boolean roomChanged = hadRoom != disk.hasRoom();
     hadRoom ^= roomChanged;
     boolean paceChanged = slowness.judge(monitored.values(), clock.nanos());
-    
+
     boolean stalled = disk.pendingForNanos() >= DISK_STALL_NANOS;
     boolean judged = stalled ? miss(self, own) : credit(self, own);
     return judged || roomChanged || paceChanged;
@@ -232,8 +237,7 @@ slowness.onWoken(nowNanos);
         .observe(
             reputation.verdict() == Verdict.ALIVE && links.isBehind(neighbour.server()), tickNanos);
     boolean stumbled =
-        nowNanos >= listeningUntilNanos
-            && reputation.setLate(neighbour.isLate(nowNanos) , nowNanos);
+        nowNanos >= listeningUntilNanos && reputation.setLate(neighbour.isLate(nowNanos), nowNanos);
     boolean judged =
         neighbour.isMissed(nowNanos)
             ? miss(neighbour.server(), reputation)

@@ -34,6 +34,9 @@ public interface Liveness {
    */
   boolean isSlow(ServerId server);
 
+  /** Whether this server is slow because it can't keep up, so that even answers reach it late. */
+  boolean isSwamped();
+
   /**
    * Whether a heartbeat of its has gone missing. That is too little for a verdict, and no listener
    * is told.

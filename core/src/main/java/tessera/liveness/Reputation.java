@@ -82,8 +82,8 @@ final class Reputation {
   }
 
   /**
-   * Says whether it is silent for the usual timeout. That is a flap even if patience
-   * spares it the suspicion, so that tokens keep away from it. True if its steadiness changed.
+   * Says whether it is silent for the usual timeout. That is a flap even if patience spares it the
+   * suspicion, so that tokens keep away from it. True if its steadiness changed.
    */
   boolean setLate(boolean late, long nowNanos) {
     boolean changed = late && !isLate && flap(nowNanos);

@@ -25,12 +25,16 @@ final class Slowness {
 
   private long awakeNanos;
   private long relievedNanos = -FORGIVE_NANOS;
- private int relapses;
-private boolean isSlow;
+  private int relapses;
+  private boolean isSlow;
   private boolean mayComplain;
 
   boolean isSlow() {
     return isSlow;
+  }
+
+  boolean isSwamped(long nowNanos) {
+    return nowNanos < relievedNanos;
   }
 
   /** False if most neighbours lag, since the fault is then this server's own or the network's. */
@@ -51,10 +55,14 @@ private boolean isSlow;
       complaints += neighbour.complains() ? 1 : 0;
     }
     mayComplain = lagging <= neighbours.size() / 2;
-    if (complaints >= Math.max(MIN_COMPLAINTS, neighbours.size() / 4)) {
-      if (nowNanos >= relievedNanos) {
- relapses = nowNanos - relievedNanos < FORGIVE_NANOS ? Math.min(relapses + 1, MAX_RELAPSES) : 0; }
- relievedNanos = nowNanos + (AFTER_COMPLAINTS_NANOS << relapses);
+    // Once its work has gone elsewhere, few may have enough for it to notice.
+    int enough = isSwamped(nowNanos) ? 1 : Math.max(MIN_COMPLAINTS, neighbours.size() / 4);
+    if (complaints >= enough) {
+      if (!isSwamped(nowNanos)) {
+        relapses =
+            nowNanos - relievedNanos < FORGIVE_NANOS ? Math.min(relapses + 1, MAX_RELAPSES) : 0;
+      }
+      relievedNanos = nowNanos + (AFTER_COMPLAINTS_NANOS << relapses);
     }
     boolean wasSlow = isSlow;
     isSlow = nowNanos < Math.max(awakeNanos, relievedNanos);

@@ -130,6 +130,13 @@ final class Resolver {
   }
 
   void submit(Route route, Request request, long deadlineNanos, Consumer<Reply> reply) {
+    ServerId relief = request instanceof Request.Edit ? router.reliefFor(route) : null;
+    if (relief != null) {
+      // Were it forwarded, the answer would have to come back in by the way that is jammed.
+      reply.accept(
+          new Reply(Refusals.catchingUp("this server can't keep up; ask another"), relief));
+      return;
+    }
     router.submit(
         route,
         request,

@@ -74,6 +74,17 @@ public final class Router {
     return subscriptions.watch(route, latest, after, deadlineNanos, answer, events);
   }
 
+  /** A member to send the board's clients to, if this server is swamped and that one is well. */
+  public @Nullable ServerId reliefFor(Route route) {
+    if (!liveness.isSwamped()) {
+      return null;
+    }
+    return route.roster().servers().stream()
+        .filter(server -> neighbours.isAlive(server) && !neighbours.isSlow(server))
+        .findFirst()
+        .orElse(null);
+  }
+
   /** Who held the board's token when this server last forwarded to it, or else its home. */
   public ServerId likelySequencer(Route route) {
     return route.roster().server(errands.likelySequencerRank(route));

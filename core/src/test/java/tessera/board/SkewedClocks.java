@@ -49,6 +49,11 @@ final class SkewedClocks implements Liveness {
   }
 
   @Override
+  public boolean isSwamped() {
+    return false;
+  }
+
+  @Override
   public boolean isOverdue(ServerId server) {
     return false;
   }

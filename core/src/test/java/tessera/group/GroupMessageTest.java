@@ -23,8 +23,16 @@ final class GroupMessageTest {
   private static final List<GroupMessage> ONE_OF_EACH =
       List.of(
           new Standing.Query(),
-          new Standing(CHANGE, 11, Standing.Mood.CONTENT, START.viewNumber(), START, 9, WITNESS, Reach.STARVED),
- new Standing.Update(11, Standing.Mood.CONTENT, 10, 9, WITNESS, Reach.STARVED),
+          new Standing(
+              CHANGE,
+              11,
+              Standing.Mood.CONTENT,
+              START.viewNumber(),
+              START,
+              9,
+              WITNESS,
+              Reach.STARVED),
+          new Standing.Update(11, Standing.Mood.CONTENT, 10, 9, WITNESS, Reach.STARVED),
           new ChangeMessage.Propose(12),
           new ChangeMessage.Report(12, new Point(9, 400), true, WITNESS, 3),
           new ChangeMessage.Recheck(12, 2),

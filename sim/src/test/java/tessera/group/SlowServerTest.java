@@ -13,6 +13,7 @@ import static tessera.sim.world.RarePath.VIEWS_INSTALLED;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import tessera.api.Answer;
 import tessera.base.ServerId;
 import tessera.sim.world.Weather;
 
@@ -46,6 +47,16 @@ final class SlowServerTest extends Story {
   }
 
   @Test
+  void itSendsItsOwnClientsElsewhereAtOnce() {
+    beginWithNarrow(D);
+
+    var edit = attemptVia(D);
+    fleet.runFor(MOMENT);
+
+    assertThat(edit.answers()).singleElement().isInstanceOf(Answer.Refused.class);
+  }
+
+  @Test
   void nothingIsKeptInMemoryForIt() {
     beginWithNarrow(D);
 
@@ -69,8 +80,10 @@ final class SlowServerTest extends Story {
   void itStillMakesAMajority() {
     beginWithNarrow(D);
     fleet.crash(F);
+    network.narrow(D, 10 * NARROW_BYTES);
 
     confirmVia(E);
+    assertThat(fleet.server(D).metric("slow")).isOne();
 
     recover();
   }
@@ -125,7 +138,7 @@ final class SlowServerTest extends Story {
   private void keepBusy(Duration duration) {
     for (long i = 0; i < duration.dividedBy(GAP); i++) {
       ServerId via = i % 2 == 0 || !fleet.server(F).isRunning() ? E : F;
-      fleet.planner("ines").via(via).withAttempts(1).submit(board, annotate("aurora", 3_900));
+      fleet.planner("crew").via(via).withAttempts(1).submit(board, annotate("aurora", 3_900));
       fleet.runFor(GAP);
     }
   }
