@@ -106,6 +106,7 @@ final class Fetcher {
       return;
     }
     current.deadlineNanos = waker.nowNanos() + SILENCE_NANOS;
+    current.bytes += answer.weight();
     if (answer instanceof TransferMessage.Tail tail) {
       onTail(current, tail);
     } else if (answer instanceof TransferMessage.Chunk chunk) {
@@ -228,7 +229,7 @@ final class Fetcher {
 
   private void end() {
     if (transfer != null && transfer.hasPermit) {
-      site.catchUps().release();
+      site.catchUps().release(transfer.bytes);
     }
     transfer = null;
   }
@@ -240,6 +241,7 @@ final class Fetcher {
     final @Nullable Member incarnation;
     final List<byte[]> chunks = new ArrayList<>();
     long askedNanos;
+    long bytes;
     long deadlineNanos;
     int batches = 1;
     boolean hasHadSnapshot;

@@ -55,7 +55,7 @@ public final class Groups {
             random,
             new GroupCounters(metrics),
             memory,
-            new Permits(MAX_CATCH_UPS),
+            new Permits(MAX_CATCH_UPS, clock),
             new Pace(),
             new Scrubbing(),
             new Balancer(settings.busyEntries(), liveness, clock, metrics));

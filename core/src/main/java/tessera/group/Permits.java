@@ -1,33 +1,61 @@
 package tessera.group;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.util.LinkedHashSet;
 import java.util.Set;
+import tessera.runtime.Clock;
 
-/** Paces work that can wait, so that 10,000 replicas do not all begin it at once. */
+/**
+ * Paces catch-ups, so that 10,000 replicas do not all begin theirs at once.
+ *
+ * <p>Their number bounds the memory that they take. They also begin evenly, the further apart the
+ * more they have lately fetched: a donor makes each snapshot between two turns of its own boards,
+ * which can wait for one but not for a dozen.
+ */
 final class Permits {
+  private static final long BYTES_A_SECOND = 32 << 20;
+
+  /** The usual size is a moving average over about this many. */
+  private static final int AVERAGED = 16;
+
+  /** So that the turns' own beat does not slow the pace. */
+  private static final long SLACK_NANOS = MILLISECONDS.toNanos(1);
+
+  private final Clock clock;
+  private final Clock.Timer timer;
   private final Set<Waker> waiting = new LinkedHashSet<>();
   private int free;
+  private long usualBytes;
+  private long nextNanos;
 
-  Permits(int count) {
+  Permits(int count, Clock clock) {
     this.free = count;
+    this.clock = clock;
+    this.timer = clock.timer(this::wakeNext);
   }
 
   /** If there is none to be had, the replica is woken to try again when there is. */
   boolean tryAcquire(Waker replica) {
-    if (free == 0) {
+    if (!isOnOffer()) {
       waiting.add(replica);
       return false;
     }
     free--;
+    nextNanos =
+        Math.max(nextNanos, clock.nanos() - SLACK_NANOS)
+            + SECONDS.toNanos(usualBytes) / BYTES_A_SECOND;
     return true;
   }
 
-  void release() {
+  void release(long fetchedBytes) {
+    usualBytes += (fetchedBytes - usualBytes) / AVERAGED;
     free++;
   }
 
   boolean canWakeNext() {
-    return free > 0 && !waiting.isEmpty();
+    return !waiting.isEmpty() && isOnOffer();
   }
 
   /** One at a time, since the one that is woken may have lost interest. */
@@ -37,5 +65,14 @@ final class Permits {
       waiting.remove(next);
       next.wake();
     }
+  }
+
+  /** If it is only too early, there will be a turn when it no longer is. */
+  private boolean isOnOffer() {
+    if (free > 0 && clock.nanos() < nextNanos) {
+      timer.setWithin(nextNanos - clock.nanos());
+      return false;
+    }
+    return free > 0;
   }
 }

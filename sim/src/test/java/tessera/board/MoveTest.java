@@ -44,6 +44,24 @@ final class MoveTest extends MoveStory {
   }
 
   @Test
+  void aHoldForAMoveThatItsClientHasSettledGoesAtTheFirstReminder() {
+    begin();
+    Planner planner = fleet.planner("omar").settling();
+    fleet.pause(G); // With the ask in its socket.
+    var move = planner.submit(east.part(), west.part());
+    fleet.runUntil(move::isConfirmed);
+    fleet.runFor(MOMENT);
+    fleet.runUntil(planner.submit(east)::isConfirmed);
+
+    fleet.resume(G);
+    runUntilHeld(west, move);
+    fleet.runFor(Duration.ofMillis(500));
+
+    assertThat(holds(west, move)).isFalse();
+    recover();
+  }
+
+  @Test
   void onlyTheBoardsNamedTakePart() {
     begin();
     fleet.crash(A, B, C); // With them go the directory and the third board.

@@ -14,6 +14,7 @@ import static tessera.sim.world.RarePath.TOKENS_PASSED;
 import static tessera.sim.world.RarePath.VIEWS_INSTALLED;
 import static tessera.sim.world.RarePath.VIEWS_PROPOSED;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -57,6 +58,24 @@ final class FailoverTest extends Story {
     fleet.runUntil(() -> fleet.boards().stream().allMatch(each -> each.hasView(E, F)));
 
     assertThat(fleet.server(E).metric("log_syncs_total") - syncs).isLessThan(25);
+  }
+
+  @Test
+  void aFailoverSpellsOutEachViewOnlyOnceToEachMember() {
+    begin(FIVE);
+    ServerId[] roster = board.roster().toArray(ServerId[]::new);
+    IntStream.range(1, 100).forEach(number -> fleet.createBoard("board-" + number, roster));
+    fleet.runFor(ofSeconds(1));
+    fleet.crash(D);
+    fleet.runFor(ofMillis(200));
+    long bytes = fleet.counts().get("sent_bytes_total");
+
+    fleet.runUntil(
+        () ->
+            fleet.boards().stream()
+                .allMatch(each -> each.hasView(Arrays.copyOfRange(roster, 1, 5))));
+
+    assertThat((fleet.counts().get("sent_bytes_total") - bytes) / 100).isLessThan(1);
   }
 
   @Test

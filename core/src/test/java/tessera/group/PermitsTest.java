@@ -1,0 +1,73 @@
+package tessera.group;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tessera.runtime.Clock;
+
+final class PermitsTest {
+  private static final int REPLICAS = 1_000;
+
+  private final Clock clock = new Clock();
+  private final Permits permits = new Permits(64, clock);
+  private final ArrayDeque<Waker> awake = new ArrayDeque<>();
+  private final List<Long> begunNanos = new ArrayList<>();
+
+  @Test
+  void catchUpsThatFetchMuchBeginApart() {
+    catchUpAll(32 << 10);
+
+    assertThat(begunNanos).hasSize(REPLICAS);
+    assertThat(clock.nanos()).isBetween(MILLISECONDS.toNanos(900), MILLISECONDS.toNanos(1_100));
+    for (int i = 100; i < REPLICAS; i++) {
+      assertThat(begunNanos.get(i)).isGreaterThan(begunNanos.get(i - 1));
+    }
+  }
+
+  @Test
+  void thoseThatFetchNothingDoNotWait() {
+    catchUpAll(0);
+
+    assertThat(begunNanos).hasSize(REPLICAS).containsOnly(0L);
+  }
+
+  /** Each takes no time, so that only the permits' own timer moves things on. */
+  private void catchUpAll(long bytes) {
+    for (int i = 0; i < REPLICAS; i++) {
+      new CatchUp(bytes).waker.wake();
+    }
+    while (true) {
+      while (!awake.isEmpty() || permits.canWakeNext()) {
+        if (awake.isEmpty()) {
+          permits.wakeNext();
+        }
+        awake.remove().step();
+      }
+      if (clock.nextDueNanos() == Clock.NEVER) {
+        return;
+      }
+      clock.advance(clock.nextDueNanos(), 0);
+      clock.runDueTimers();
+    }
+  }
+
+  private final class CatchUp {
+    final Waker waker = new Waker(clock, awake, this::step);
+    private final long bytes;
+
+    CatchUp(long bytes) {
+      this.bytes = bytes;
+    }
+
+    private void step() {
+      if (permits.tryAcquire(waker)) {
+        begunNanos.add(clock.nanos());
+        permits.release(bytes);
+      }
+    }
+  }
+}
