@@ -20,6 +20,8 @@ Figures are of the code as it was when they were taken.
 - [standstills](standstills.md): ways to stop for good without breaking a promise, and those that are left.
 - [witnesses](witnesses.md): keeping a wrong state from getting a second vote.
 - [flush-storms](flush-storms.md): view changes that fed on themselves when processors were short.
+- [slow-servers](slow-servers.md): a server that answers its heartbeats and nothing else in time.
+- [flush-bytes](flush-bytes.md): what a failover sends for each board, and a target that is missed.
 - [stragglers](stragglers.md): a view change waits for a quorum and nobody else.
 - [roster-changes](roster-changes.md): one server at a time, and a newcomer that takes no orders.
 - [log](log.md): torn tails, damage and reclaiming in one log for all groups.

@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 
-/** Running the patches in {@code bench/undefended} takes long, so a build only keeps them from rotting. */
+/**
+ * Running the patches in {@code bench/undefended} takes long, so a build only keeps them from
+ * rotting.
+ */
 final class UndefendedTest {
   @Test
   void eachStillApplies() throws IOException, InterruptedException {

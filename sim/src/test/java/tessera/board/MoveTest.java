@@ -47,6 +47,8 @@ final class MoveTest extends MoveStory {
   void aHoldForAMoveThatItsClientHasSettledGoesAtTheFirstReminder() {
     begin();
     Planner planner = fleet.planner("omar").settling();
+    confirm(east.part(), west.part()); // So that D knows G to be alive.
+    fleet.runFor(MOMENT);
     fleet.pause(G); // With the ask in its socket.
     var move = planner.submit(east.part(), west.part());
     fleet.runUntil(move::isConfirmed);

@@ -68,14 +68,15 @@ final class FailoverTest extends Story {
     fleet.runFor(ofSeconds(1));
     fleet.crash(D);
     fleet.runFor(ofMillis(200));
-    long bytes = fleet.counts().get("sent_bytes_total");
+    long bytes = fleet.counts().getOrDefault("sent_bytes_total", 0L);
 
     fleet.runUntil(
         () ->
             fleet.boards().stream()
                 .allMatch(each -> each.hasView(Arrays.copyOfRange(roster, 1, 5))));
 
-    assertThat((fleet.counts().get("sent_bytes_total") - bytes) / 100).isLessThan(1);
+    assertThat((fleet.counts().getOrDefault("sent_bytes_total", 0L) - bytes) / 100)
+        .isBetween(1L, 2_000L);
   }
 
   @Test

@@ -10,12 +10,12 @@ import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
 import static tessera.sim.world.RarePath.VIEWS_INSTALLED;
+import static tessera.sim.world.Timeline.MILLIS;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import tessera.api.Answer;
 import tessera.base.ServerId;
-import tessera.sim.world.Weather;
 
 /** A server that answers its heartbeats, but can't keep up, or has just woken. */
 final class SlowServerTest extends Story {
@@ -69,11 +69,11 @@ final class SlowServerTest extends Story {
   @Test
   void itsSendersDoNotFloodIt() {
     beginWithNarrow(D);
-    long before = fleet.counts().get("resent_bytes_total");
+    long before = resentBytes();
 
     keepBusy(ofSeconds(2));
 
-    assertThat(fleet.counts().get("resent_bytes_total") - before).isLessThan(4 * NARROW_BYTES);
+    assertThat(resentBytes() - before).isLessThan(4 * NARROW_BYTES);
   }
 
   @Test
@@ -89,13 +89,15 @@ final class SlowServerTest extends Story {
   }
 
   @Test
-  void lossEverywhereMakesNobodySlow() {
-    begin(THREE);
-    confirmVia(D, book("aurora", "B1", 0, 10));
-    network.setWeather(Weather.losing(0.25));
+  void aNetworkThatIsSlowEverywhereMakesNobodySlow() {
+    begin(FIVE);
+    for (ServerId from : board.roster()) {
+      board.roster().forEach(to -> network.delay(from, to, 110 * MILLIS));
+    }
 
-    for (int second = 0; second < 3; second++) {
-      keepBusy(ofSeconds(1));
+    for (int i = 0; i < 200; i++) {
+      board.roster().forEach(this::attemptVia);
+      fleet.runFor(MOMENT);
       assertThat(fleet.servers()).allMatch(server -> server.metric("slow") == 0);
     }
   }
@@ -126,6 +128,10 @@ final class SlowServerTest extends Story {
     fleet.resume(D);
 
     assertThat(timeOf(() -> fleet.runUntil(edit::isConfirmed))).isLessThan(ofMillis(500));
+  }
+
+  private long resentBytes() {
+    return fleet.servers().stream().mapToLong(server -> server.metric("resent_bytes_total")).sum();
   }
 
   private void beginWithNarrow(ServerId server) {
