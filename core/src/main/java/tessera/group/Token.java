@@ -52,7 +52,8 @@ final class Token implements Balancer.Burden {
     boolean mustGo = !self.hasRoom() || holdings.succession().isLeaving(self);
     boolean isSettled = true;
     for (Peer peer : holdings.peers().all()) {
-      boolean isRelief = self.isSlow() && peer.isSteady();
+      boolean isRelief =
+          self.isSlow() && (peer.isSteady() || (!peer.isSlow() && !hasSteadyTaker()));
       if (isFit(peer)
           && (mustGo
               || isRelief
@@ -91,6 +92,13 @@ final class Token implements Balancer.Burden {
   public void moveTo(ServerId taker) {
     lighter = holdings.peers().find(taker);
     holdings.waker().wake();
+  }
+
+  /**
+   * After a bad spell there may be none for a minute, and any other is then better than a slow one.
+   */
+  private boolean hasSteadyTaker() {
+    return holdings.peers().all().stream().anyMatch(peer -> isFit(peer) && peer.isSteady());
   }
 
   private boolean isFit(Peer peer) {

@@ -13,6 +13,7 @@ import static tessera.sim.world.RarePath.VIEWS_INSTALLED;
 import static tessera.sim.world.Timeline.MILLIS;
 
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import tessera.api.Answer;
 import tessera.base.ServerId;
@@ -37,6 +38,23 @@ final class SlowServerTest extends Story {
     fleet.runUntil(() -> board.hasSequencer(D));
     assertThat(count(VIEWS_INSTALLED)).isEqualTo(views);
     recover();
+  }
+
+  @Test
+  void itGivesUpItsTokenEvenIfNobodyIsSteady() {
+    begin(THREE);
+    confirmVia(D, book("aurora", "B1", 0, 10));
+    for (ServerId follower : List.of(E, F)) {
+      fleet.pause(follower);
+      fleet.runFor(ofMillis(500));
+      fleet.resume(follower);
+      fleet.runFor(ofMillis(500));
+    }
+
+    network.narrow(D, NARROW_BYTES);
+    keepBusy(ofSeconds(4));
+
+    assertThat(board.hasSequencer(D)).isFalse();
   }
 
   @Test
