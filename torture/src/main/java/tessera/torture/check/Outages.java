@@ -187,12 +187,12 @@ final class Outages {
     }
   }
 
-  /** Those that were answered in the interval, of edits that were new in it. */
+  /** Those that were answered in the interval, of edits that can have had no effect before. */
   private List<Try> singleBoardAttempts(long from, long to) {
-    return firstSentIn(from, to).stream()
-        .filter(edit -> !edit.isMultiBoard())
+    return board.edits.values().stream()
+        .filter(edit -> !edit.isMultiBoard() && edit.effectiveFrom() > from)
         .flatMap(edit -> edit.tries.stream())
-        .filter(attempt -> attempt.got() < to && !attempt.is("invalid"))
+        .filter(attempt -> from < attempt.sent() && attempt.got() < to)
         .toList();
   }
 

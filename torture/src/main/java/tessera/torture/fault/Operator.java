@@ -100,11 +100,22 @@ final class Operator {
   }
 
   /** Vouches for a disk, first only as a trial, and gives the board time to go on. */
-  void vouch(String board, Server server, List<Server> dead) throws InterruptedException {
+  void vouch(String board, Server server, List<Server> dead)
+      throws IOException, InterruptedException {
     var disks = List.of(server.name);
-    var trial = send(dice.anyBut(dead), "POST", "/v1/vouch", wayOut(board, disks, false));
+    var through = dice.anyBut(dead);
+    // A server listens before it has read its log, and can't be vouched for until then.
+    health.await(
+        () -> {
+          var status = get(through, "/v1/status");
+          boolean heard =
+              status.is("ok")
+                  && Faults.names(dead).containsAll(Json.strings(status.answer().path("silent")));
+          return heard ? List.of() : List.of(through.name + " to hear from " + server.name);
+        });
+    var trial = send(through, "POST", "/v1/vouch", wayOut(board, disks, false));
     dice.sleep(1_500, 2_000);
-    var confirmed = send(dice.anyBut(dead), "POST", "/v1/vouch", wayOut(board, disks, true));
+    var confirmed = send(through, "POST", "/v1/vouch", wayOut(board, disks, true));
     dice.sleep(5_000, 6_000);
     recorder.write(new Entry.Vouch(board, trial, confirmed, recorder.now()));
   }
