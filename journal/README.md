@@ -67,3 +67,4 @@ Figures are of the code as it was when they were taken.
 - [simulating-moves](simulating-moves.md): judging edits on several boards, and what that found.
 - [planted-bugs](planted-bugs.md): the bugs that the simulator must catch, and how soon it does.
 - [promise-checker](promise-checker.md): judging real processes by what their clients saw.
+- [torturing-rosters](torturing-rosters.md): judging from outside a roster that moves.
