@@ -1,5 +1,6 @@
 package tessera.api;
 
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -62,8 +63,12 @@ public interface Service {
 
   List<ServerInfo> servers();
 
-  /** Each board's roster as this server knows it, the likely sequencer first. A copy. */
-  Map<String, List<ServerId>> placement();
+  /**
+   * Each board's roster as this server knows it, the likely sequencer first. It comes in slices, to
+   * be taken in different turns, since all at once would hold up every edit.
+   */
+  Iterator<Map<String, List<ServerId>>> placement();
 
-  List<ReplicaInfo> replicas();
+  /** In slices too. */
+  Iterator<List<ReplicaInfo>> replicas();
 }

@@ -3,10 +3,14 @@ package tessera.node;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import tessera.api.Event;
 import tessera.api.Service;
 import tessera.base.Member;
@@ -30,6 +34,7 @@ import tessera.runtime.Clock;
 
 /** Describes the cluster as this server sees it, asking nobody. */
 final class Inspector implements Mirror.Listener {
+  private static final int BOARDS_PER_SLICE = 512;
   private static final long RECOUNT_NANOS = SECONDS.toNanos(1);
 
   private final ServerId self;
@@ -112,16 +117,37 @@ final class Inspector implements Mirror.Listener {
     return server.equals(self) || neighbours.isAlive(server) ? "up" : "unknown";
   }
 
-  /** Every client asks, so this is one pass that copies only the rosters that are out of order. */
-  Map<String, List<ServerId>> placement() {
-    var rosters = new LinkedHashMap<String, List<ServerId>>(2 * mirror.directory().boards().size());
-    for (BoardEntry board : mirror.directory().boards()) {
+  Iterator<Map<String, List<ServerId>>> placement() {
+    return inSlices(mirror.directory().boards(), this::placementOf);
+  }
+
+  Iterator<List<Service.ReplicaInfo>> replicas() {
+    return inSlices(boards.all(), this::describe);
+  }
+
+  /** At least one slice, each described only when it is taken. */
+  private static <T, R> Iterator<R> inSlices(Collection<T> all, Function<List<T>, R> describe) {
+    var items = new ArrayList<>(all);
+    return IntStream.rangeClosed(0, items.size() / BOARDS_PER_SLICE)
+        .map(slice -> slice * BOARDS_PER_SLICE)
+        .mapToObj(
+            from ->
+                describe.apply(
+                    items.subList(from, Math.min(items.size(), from + BOARDS_PER_SLICE))))
+        .iterator();
+  }
+
+  private Map<String, List<ServerId>> placementOf(List<BoardEntry> slice) {
+    var rosters = new LinkedHashMap<String, List<ServerId>>();
+    for (BoardEntry board : slice) {
       if (board.founding() == null && !board.isDirectory()) {
         rosters.put(
             board.name(), sequencerFirst(new Route(board.name(), board.group(), board.roster())));
       }
     }
-    resolver.unlistedRoutes().forEach(route -> rosters.put(route.board(), sequencerFirst(route)));
+    if (slice.size() < BOARDS_PER_SLICE) { // The last.
+      resolver.unlistedRoutes().forEach(route -> rosters.put(route.board(), sequencerFirst(route)));
+    }
     return rosters;
   }
 
@@ -135,15 +161,16 @@ final class Inspector implements Mirror.Listener {
     return (sequencer == null ? roster : roster.ledBy(sequencer)).servers();
   }
 
-  List<Service.ReplicaInfo> replicas() {
+  private List<Service.ReplicaInfo> describe(List<Board> slice) {
     var replicas = new ArrayList<Service.ReplicaInfo>();
-    for (Board replica : boards.all()) {
+    for (Board replica : slice) {
       Group group = replica.group();
       BoardEntry board = mirror.directory().boardOf(group.id());
       // A replica that is still empty does not know its own name.
       String name = board != null ? board.name() : replica.name();
       if ((board != null ? !board.isDirectory() : isClients(replica))
-          && !mirror.directory().isOrphan(group.id())) {
+          && !mirror.directory().isOrphan(group.id())
+          && replica.equals(boards.get(group.id()))) {
         replicas.add(
             new Service.ReplicaInfo(
                 name,

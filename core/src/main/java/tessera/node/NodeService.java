@@ -2,6 +2,7 @@ package tessera.node;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -157,12 +158,12 @@ final class NodeService implements Service {
   }
 
   @Override
-  public Map<String, List<ServerId>> placement() {
+  public Iterator<Map<String, List<ServerId>>> placement() {
     return inspector.placement();
   }
 
   @Override
-  public List<ReplicaInfo> replicas() {
+  public Iterator<List<ReplicaInfo>> replicas() {
     return inspector.replicas();
   }
 }

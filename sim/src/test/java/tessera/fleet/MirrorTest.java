@@ -12,6 +12,7 @@ import static tessera.sim.fleet.SimulatedFleet.H;
 import static tessera.sim.fleet.SimulatedFleet.I;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -102,7 +103,7 @@ class MirrorTest extends FleetStory {
     fleet.restart(A, B);
 
     assertThat(ask(new Request.FoundCluster(), A)).isEqualTo(new Answer.Created(false));
-    assertThat(fleet.server(A).service().placement()).containsOnlyKeys("north");
+    assertThat(fleet.server(A).service().placement().next()).containsOnlyKeys("north");
     assertThat(replicasOn(A) + replicasOn(B) + replicasOn(C)).isZero();
   }
 
@@ -122,7 +123,7 @@ class MirrorTest extends FleetStory {
 
     assertThat(fleet.servers())
         .filteredOn(SimulatedServer::isUp)
-        .allMatch(server -> server.service().placement().containsKey("b0"));
+        .allMatch(server -> server.service().placement().next().containsKey("b0"));
     assertThat(status(B).silent()).containsExactly(parents.get(0).id());
   }
 
@@ -135,5 +136,20 @@ class MirrorTest extends FleetStory {
     fleet.runFor(Duration.ofSeconds(1));
     assertThat(status(G).directory()).containsExactlyInAnyOrder(D, E, F);
     return board;
+  }
+
+  @Test
+  void manyBoardsAreListedInSlicesThatLeaveNoneOut() {
+    begin(9, 3);
+    makeBoards(600);
+    fleet.runFor(Duration.ofSeconds(1));
+    var rosters = new ArrayList<Integer>();
+    var replicas = new ArrayList<Integer>();
+
+    fleet.server(A).service().placement().forEachRemaining(slice -> rosters.add(slice.size()));
+    fleet.server(A).service().replicas().forEachRemaining(slice -> replicas.add(slice.size()));
+
+    // The directory is first in both, and is not listed.
+    assertThat(rosters).containsExactly(511, 89).isEqualTo(replicas);
   }
 }

@@ -74,7 +74,7 @@ class BoardFoundingTest {
 
     fleet.restart(D);
     fleet.runUntil(fleet.server(D).service()::isReady);
-    assertThat(fleet.server(D).service().replicas())
+    assertThat(fleet.server(D).service().replicas().next())
         .map(Service.ReplicaInfo::board)
         .containsExactly("north");
   }

@@ -79,7 +79,7 @@ class ClusterFoundingTest {
     fleet.restart(A);
 
     assertThat(init(fleet, A)).isEqualTo(new Answer.Created(false));
-    assertThat(fleet.server(A).service().placement()).containsOnlyKeys(board.name());
+    assertThat(fleet.server(A).service().placement().next()).containsOnlyKeys(board.name());
   }
 
   @Test

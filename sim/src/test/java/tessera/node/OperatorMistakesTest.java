@@ -84,7 +84,7 @@ class OperatorMistakesTest {
 
     assertThat(stray.lastWords).singleElement().asString().contains("another cluster");
     assertThat(wiped.isReady()).isTrue();
-    assertThat(wiped.node.service().replicas())
+    assertThat(wiped.node.service().replicas().next())
         .singleElement()
         .returns("member", Service.ReplicaInfo::status);
     assertThat(wiped.ask(new Request.Read("north", OptionalLong.of(0))))

@@ -13,11 +13,14 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -236,10 +239,11 @@ final class Routes {
 
     void placement() {
       Rights rights = bearer().rights();
-      inspect(
+      var rosters = new LinkedHashMap<String, List<ServerId>>();
+      gather(
           Service::placement,
-          all -> {
-            var rosters = new LinkedHashMap<>(all);
+          rosters::putAll,
+          () -> {
             rosters.keySet().removeIf(id -> !rights.mayRead(id));
             return Responses.ok(json -> Wire.placement(json, rosters));
           });
@@ -247,7 +251,11 @@ final class Routes {
 
     void replicas() {
       bearer().requireAdmin("list this server's replicas");
-      inspect(Service::replicas, replicas -> Responses.ok(json -> Wire.replicas(json, replicas)));
+      var replicas = new ArrayList<Service.ReplicaInfo>();
+      gather(
+          Service::replicas,
+          replicas::addAll,
+          () -> Responses.ok(json -> Wire.replicas(json, replicas)));
     }
 
     void metrics() {
@@ -330,6 +338,29 @@ final class Routes {
     private void submit(Request request, Message message) {
       desk.submit(
           request, Admission.timeoutMillis(message), reply -> respond.accept(Responses.of(reply)));
+    }
+
+    /** Goes back to the service for each slice, so that it serves edits in between. */
+    private <T> void gather(
+        Function<Service, Iterator<T>> slices,
+        Consumer<T> collect,
+        Supplier<FullHttpResponse> show) {
+      desk.ask(
+          service -> {
+            Iterator<T> rest = slices.apply(service);
+            return rest.hasNext()
+                ? Optional.of(Map.entry(rest.next(), rest))
+                : Optional.<Map.Entry<T, Iterator<T>>>empty();
+          },
+          slice -> {
+            if (slice.isEmpty()) {
+              respond.accept(show.get());
+            } else {
+              collect.accept(slice.get().getKey());
+              gather(unused -> slice.get().getValue(), collect, show);
+            }
+          },
+          refusal -> respond.accept(Responses.of(refusal)));
     }
 
     private <T> void inspect(Function<Service, T> question, Function<T, FullHttpResponse> show) {

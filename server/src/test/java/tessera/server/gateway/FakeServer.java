@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -155,13 +156,17 @@ final class FakeServer implements Service, ServiceThread, AutoCloseable {
   }
 
   @Override
-  public Map<String, List<ServerId>> placement() {
-    return Map.of("north", List.of(S1), "south", List.of(S1), "west", List.of(S1));
+  public Iterator<Map<String, List<ServerId>>> placement() {
+    Map<String, List<ServerId>> all =
+        Map.of("north", List.of(S1), "south", List.of(S1), "west", List.of(S1));
+    return List.of(all).iterator();
   }
 
   @Override
-  public List<ReplicaInfo> replicas() {
-    return List.of(new ReplicaInfo("north", 3, List.of(S1), null, 7, StateHash.ZERO, 0, "member"));
+  public Iterator<List<ReplicaInfo>> replicas() {
+    List<ReplicaInfo> all =
+        List.of(new ReplicaInfo("north", 3, List.of(S1), null, 7, StateHash.ZERO, 0, "member"));
+    return List.of(all).iterator();
   }
 
   @Override

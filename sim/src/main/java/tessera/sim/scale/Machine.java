@@ -67,6 +67,12 @@ final class Machine {
     return node;
   }
 
+  List<Service.ReplicaInfo> replicas() {
+    var all = new ArrayList<Service.ReplicaInfo>();
+    node().service().replicas().forEachRemaining(all::addAll);
+    return all;
+  }
+
   boolean isRunning() {
     return state == State.RUNNING;
   }

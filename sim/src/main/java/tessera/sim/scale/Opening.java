@@ -2,6 +2,7 @@ package tessera.sim.scale;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import tessera.api.Answer;
@@ -38,7 +39,8 @@ final class Opening {
       }
     }
     awaitReady();
-    Map<String, List<ServerId>> rosters = fleet.machines().get(0).node().service().placement();
+    Map<String, List<ServerId>> rosters = new HashMap<>();
+    fleet.machines().get(0).node().service().placement().forEachRemaining(rosters::putAll);
     for (Quay quay : quays) {
       quay.roster = requireNonNull(rosters.get(quay.name)).stream().map(fleet::machine).toList();
     }

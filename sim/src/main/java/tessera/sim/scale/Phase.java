@@ -91,7 +91,7 @@ final class Phase {
   private static Map<String, Long> views(Lockstep fleet) {
     var views = new HashMap<String, Long>();
     for (Machine machine : fleet.running()) {
-      for (Service.ReplicaInfo replica : machine.node().service().replicas()) {
+      for (Service.ReplicaInfo replica : machine.replicas()) {
         views.merge(replica.board(), replica.view(), Math::max);
       }
     }

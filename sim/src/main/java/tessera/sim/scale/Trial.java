@@ -136,7 +136,7 @@ final class Trial {
   private boolean areReplicasLevel() {
     Map<String, List<Service.ReplicaInfo>> byBoard =
         fleet.running().stream()
-            .flatMap(machine -> machine.node().service().replicas().stream())
+            .flatMap(machine -> machine.replicas().stream())
             .collect(Collectors.groupingBy(Service.ReplicaInfo::board));
     for (Quay quay : harbour.quays()) {
       List<Service.ReplicaInfo> replicas = byBoard.getOrDefault(quay.name, List.of());
