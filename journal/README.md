@@ -24,6 +24,7 @@ Figures are of the code as it was when they were taken.
 - [flush-bytes](flush-bytes.md): what a failover sends for each board, and a target that is missed.
 - [stragglers](stragglers.md): a view change waits for a quorum and nobody else.
 - [roster-changes](roster-changes.md): one server at a time, and a newcomer that takes no orders.
+- [random-roster-changes](random-roster-changes.md): an operator among the faults, six bugs, and a fix that Spin refuted.
 - [log](log.md): torn tails, damage and reclaiming in one log for all groups.
 
 **Boards**

@@ -3,13 +3,13 @@
 ## The problem
 
 A simulator that passes says little until it is known to fail. So `sim/bugs` holds bugs as patches,
-sixteen in the group layer and ten in multi-board edits, and `sim/bugs/run` plants each in a copy of
+sixteen in the group layer, ten in multi-board edits and six in roster changes, and `sim/bugs/run` plants each in a copy of
 the tree and runs random seeds from 1 on, until five have failed. Patches, and not flags, keep them
 out of production code; a test sees that they still apply.
 
 ## Results
 
-The random simulator catches all twenty-six; the group layer's come first. Any change to the core or
+The random simulator catches all thirty-two; the group layer's come first. Any change to the core or
 the faults moves the seeds, and five failures give only a rough share. The last column is from an earlier
 run, and counts how many of the 72 named scenarios that the group layer had then failed too.
 
@@ -100,3 +100,19 @@ one of the move's boards and a stranger.
 **`commit-any-vote`: 0 of 4,000 at first, because it was no bug.** The first patch accepted any vote
 up to the commit's timestamp. A duplicate's hold is made after the commit has moved the clock, so
 its vote is always above that.
+
+## Roster changes
+
+Only every third seed changes a roster. These hunts ended at three failures or 900 seeds.
+
+| Bug | First seed | Seeds failing | First caught by |
+| --- | ---: | ---: | --- |
+| `judge-by-uninstalled` | 6 | 3 of 12 | a roster is taken for installed, and is not |
+| `no-joint-majority` | 6 | 3 of 26 | a majority of both |
+| `no-tombstone` | 6 | 3 of 30 | a server stops |
+| `half-made-change-dropped` | 42 | 3 of 48 | promise 5 |
+| `second-change-early` | 45 | 3 of 219 | a roster is taken for installed, and is not |
+| `newcomer-erases-early` | 612 | 1 of 900 | a majority of both |
+
+Four are caught first by `InstalledRosters`, which judges the rule itself. We have not measured whether the
+seeds would also carry them as far as a lost edit.

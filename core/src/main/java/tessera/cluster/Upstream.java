@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +56,7 @@ public final class Upstream implements Mirror.Listener {
 
   private Service.@Nullable Watch watch;
   private @Nullable Route watched;
+  private int replicasShunned;
 
   public Upstream(
       ServerId self, Seeds seeds, Router router, Mirror mirror, Clock clock, Metrics metrics) {
@@ -121,10 +123,10 @@ public final class Upstream implements Mirror.Listener {
     }
     sources.add(route());
     // The directory may have left the seeds, and even every server that an old mirror knows it on.
-    List<ServerId> guides =
-        seeds.answered().servers().stream()
-            .filter(seed -> !seed.equals(self) && !directory.roster().contains(seed))
-            .toList();
+    // Those may be the seeds themselves. They take turns, since one of them may be as far behind.
+    var guides = new ArrayList<>(seeds.answered().servers());
+    guides.remove(self);
+    Collections.rotate(guides, replicasShunned);
     if (!guides.isEmpty()) {
       sources.add(mirrorsOf(guides));
     }
@@ -195,6 +197,7 @@ public final class Upstream implements Mirror.Listener {
   }
 
   private void shun(Route source) {
+    replicasShunned += source.group().equals(DirectoryApp.GROUP) ? 1 : 0;
     boolean isMirror = source.group().equals(Concierge.GROUP) && mirror.seq() > 0;
     shunned.put(source, clock.nanos() + (isMirror ? SHUN_MIRROR_NANOS : SHUN_REPLICAS_NANOS));
     chooser.setWithin(RETRY_NANOS);

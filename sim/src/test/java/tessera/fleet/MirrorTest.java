@@ -93,6 +93,22 @@ class MirrorTest extends FleetStory {
   }
 
   @Test
+  void aFormerSeedWhoseOldDiskShowsTheDirectoryOnTheSeedsFindsItThroughThem() {
+    begin(4, 6);
+    fleet.runFor(Duration.ofSeconds(2));
+    var image = fleet.server(A).disk().image();
+    Stream.of(A, B, C).forEach(seed -> order(new Command.Drain(seed), D));
+    await(() -> replicasOn(A) + replicasOn(B) + replicasOn(C) == 0);
+    fleet.runFor(Duration.ofSeconds(1));
+
+    fleet.server(A).restoreDisk(image);
+    fleet.restart(A);
+
+    await(() -> fleet.server(A).service().isReady());
+    assertThat(status(A).directory()).containsExactlyInAnyOrder(D, E, F);
+  }
+
+  @Test
   void formerSeedsThatWereWipedFoundNoSecondCluster() {
     moveTheDirectoryOffTheSeeds();
     fleet.wipe(C);

@@ -143,33 +143,37 @@ final class RosterChangeTest extends Story {
   }
 
   @Test
-void anAcceptedLossThatArrivesLateDoesNotBefallALaterRoster() {
-fleet.wipe(D, E);
-fleet.runFor(AGES);
-var loss = new Command.AcceptLoss(List.of(D, E), board.name(), true);
-fleet.ask(new Command.Status(), G);
-network.hold(G, A);
-fleet.order(loss, G, 1);
-fleet.runFor(MOMENT);
-network.hold(G, F); // F has answered the survey, which still waits for A. The order sticks here.
-fleet.runFor(AGES);
-network.mend(G, A);
-order(loss);
-fleet.restart(D, E);
-fleet.runUntil(() -> board.roster().size() == 3 && board.isLevel());
-long epoch = board.epoch();
+  void anAcceptedLossThatArrivesLateDoesNotBefallALaterRoster() {
+    fleet.wipe(D, E);
+    fleet.runFor(AGES);
+    var loss = new Command.AcceptLoss(List.of(D, E), board.name(), true);
+    fleet.ask(new Command.Status(), G);
+    network.hold(G, A);
+    fleet.order(loss, G, 1);
+    fleet.runFor(MOMENT);
+    network.hold(
+        G, F); // F has answered the survey, which still waits for A. The order sticks here.
+    fleet.runFor(AGES);
+    network.mend(G, A);
+    order(loss);
+    fleet.restart(D, E);
+    fleet.runUntil(() -> board.roster().size() == 3 && board.isLevel());
+    long epoch = board.epoch();
 
-board.roster().stream().filter(other -> !other.equals(F)).forEach(other -> network.cut(F, other));
-confirmVia(board.roster().get(1));
-fleet.runUntil(() -> board.on(F).status() == Group.Status.STALLED);
-network.mend(G, F);
-fleet.runFor(AGES);
+    board.roster().stream()
+        .filter(other -> !other.equals(F))
+        .forEach(other -> network.cut(F, other));
+    confirmVia(board.roster().get(1));
+    fleet.runUntil(() -> board.on(F).status() == Group.Status.STALLED);
+    network.mend(G, F);
+    fleet.runFor(AGES);
 
-assertThat(board.on(F).replica().group().roster().epoch()).isEqualTo(epoch);
-recover();
-}
+    assertThat(board.on(F).replica().group().roster().epoch()).isEqualTo(epoch);
+    recover();
+  }
 
-@Test void aSoleSurvivorsWrongClockExpiresNothing() {
+  @Test
+  void aSoleSurvivorsWrongClockExpiresNothing() {
     fleet.server(F).setClock(Duration.ofDays(1).toMillis());
     fleet.wipe(D, E);
     fleet.runFor(AGES);

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import tessera.api.Command;
 import tessera.base.Encoder;
 import tessera.base.ServerId;
 import tessera.group.GroupId;
@@ -20,7 +21,8 @@ import tessera.group.View;
  * Promise 1 for the view that changes a roster. It is delivered only once a majority of the former
  * roster and a majority of the next have synced its very bytes, and a newcomer that it rests on
  * does not erase them. No replica takes a roster for installed before that, unless an operator
- * decreed it.
+ * decreed it. No sound disk goes back to a roster that it knew to be over, even once its replica is
+ * erased.
  *
  * <p>Breaking any of these loses an edit only together with a bad disk and further view changes, so
  * they are judged here, where they are broken.
@@ -28,6 +30,8 @@ import tessera.group.View;
 final class InstalledRosters implements Observer {
   private static final String JOINT = "a roster is installed by a majority of both";
   private static final String BELIEVED = "a roster that is taken for installed is installed";
+
+  private static final String REMEMBERED = "a server remembers that a roster is over";
 
   private record Link(GroupId group, long epoch) {}
 
@@ -43,15 +47,25 @@ final class InstalledRosters implements Observer {
   /** How many of a server's writes came before it last erased its replica. */
   private final Map<Holder, Integer> erased = new HashMap<>();
 
+  private final Map<Holder, Long> rememberedEpochs = new HashMap<>();
   private final Map<Link, Installation> installations = new HashMap<>();
 
   /** What these no longer have, they need not have erased. */
   private final Set<ServerId> spoiled = new HashSet<>();
 
+  /** Their tombstones are dropped, and a stale peer may open them again for a while. */
+  private final Set<GroupId> deleted = new HashSet<>();
+
   private final Set<Decree> decrees = new HashSet<>();
 
   /** The groups with a decree that no delivered view has taken up yet. */
   private final Set<GroupId> underDecree = new HashSet<>();
+
+  private final Witness witness;
+
+  InstalledRosters(Witness witness) {
+    this.witness = witness;
+  }
 
   @Override
   public void onSynced(ServerId server, byte[] bytes) {
@@ -61,6 +75,13 @@ final class InstalledRosters implements Observer {
   @Override
   public void onDiskSpoiled(ServerId server) {
     spoiled.add(server);
+  }
+
+  @Override
+  public void onSent(Call call) {
+    if (call.request() instanceof Command.Delete delete) {
+      witness.group(delete.board()).ifPresent(deleted::add);
+    }
   }
 
   @Override
@@ -100,6 +121,28 @@ final class InstalledRosters implements Observer {
         "%s goes by %s, which no replica has delivered",
         copy,
         installed);
+  }
+
+  @Override
+  public void onRemembers(Copy copy, long epoch) {
+
+    rememberedEpochs.put(new Holder(copy.group(), copy.server()), epoch);
+  }
+
+  @Override
+  public void onOpened(Copy copy) {
+    long remembered = rememberedEpochs.getOrDefault(new Holder(copy.group(), copy.server()), 0L);
+    boolean isGivenUp = remembered == Long.MAX_VALUE;
+    require(
+        copy.roster().epoch() >= remembered
+            || isGivenUp
+            || spoiled.contains(copy.server())
+            || deleted.contains(copy.group()),
+        REMEMBERED,
+        "%s goes by %s, though it knew of epoch %d",
+        copy,
+        copy.roster(),
+        remembered);
   }
 
   @Override

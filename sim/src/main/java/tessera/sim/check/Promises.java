@@ -16,7 +16,7 @@ public final class Promises {
         new NoDuplicates(),
         new ViewSynchrony(),
         new MajorityViews(),
-        new InstalledRosters(),
+        new InstalledRosters(witness),
         new FoundedOnce(),
         new DeletedForGood(witness),
         witness,

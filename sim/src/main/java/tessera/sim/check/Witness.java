@@ -43,6 +43,9 @@ public final class Witness implements Observer {
     final TreeMap<Long, Installed> views = new TreeMap<>();
     final Map<Long, StateHash> hashBySeq = new HashMap<>();
     final TreeMap<Long, Roster> rosters = new TreeMap<>();
+
+    /** Those too, and decrees, which are in force before any view has them. */
+    final Set<Roster> believed = new HashSet<>();
   }
 
   private static final String PROMISE = "a board applies the edits sent to it, one seq at a time";
@@ -113,6 +116,11 @@ public final class Witness implements Observer {
   }
 
   @Override
+  public void onBelieves(Copy copy, Roster installed) {
+    past(copy.group()).believed.add(installed);
+  }
+
+  @Override
   public void onState(Copy copy, long seq, StateHash hash) {
     past(copy.group()).hashBySeq.putIfAbsent(seq, hash);
   }
@@ -177,8 +185,7 @@ public final class Witness implements Observer {
 
   /** Whether some roster of the board has been without the server. */
   boolean hasEverLacked(String board, ServerId server) {
-    return !requireNonNull(founders.get(board)).roster().contains(server)
-        || past(board).rosters.values().stream().anyMatch(roster -> !roster.contains(server));
+    return past(board).believed.stream().anyMatch(roster -> !roster.contains(server));
   }
 
   /** The first attempt at an edit. Others differ from it in their {@code at} at most. */

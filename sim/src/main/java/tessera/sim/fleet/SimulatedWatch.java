@@ -52,7 +52,7 @@ public final class SimulatedWatch {
 
   /**
    * Whether it is watching, is neither "stalled" nor shown a hold, and has seen every edit. Or else
-   * its board is deleted, and it has been told so.
+   * it has been told that its board, or its local replica, is gone.
    */
   public boolean isUpToDate() {
     return isOver

@@ -162,6 +162,13 @@ final class DiskAssumption implements Observer {
     lineage(copy.group()).install(view.roster());
   }
 
+  @Override
+  public void onBelieves(Copy copy, Roster installed) {
+    if (installed.isDecreed()) {
+      lineage(copy.group()).add(installed);
+    }
+  }
+
   /** An old copy of a sole survivor would be a whole roster by itself, however much later. */
   @Override
   public void onDecreed(Copy copy, List<ServerId> survivors) {

@@ -102,7 +102,9 @@ final class Moves {
   /** A cut that takes in all of an edit's boards is put behind it by their clocks alone. */
   private List<SimulatedBoard> withAStranger(SimulatedBoard board, List<SimulatedBoard> boards) {
     SimulatedBoard other = dice.pick(fleet.boards());
-    return boards.contains(other) ? List.of(board) : List.of(board, other);
+    return boards.stream().anyMatch(each -> each.name().equals(other.name()))
+        ? List.of(board)
+        : List.of(board, other);
   }
 
   private void moveShip(ServerId server, SimulatedBoard from, SimulatedBoard to) {

@@ -61,7 +61,7 @@ final class Tampering {
   private static boolean isEligible(Stage stage, SimulatedBoard board) {
     return stage.fleet.boards().contains(board)
         && board.isCreated()
-        && board.roster().size() >= 3
+        && !stage.hasHadCatastrophe // A sole survivor has nobody to outvote it.
         && !stage.tamperedBoards.contains(board.name());
   }
 }

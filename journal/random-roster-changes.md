@@ -1,0 +1,57 @@
+# An operator among the faults
+
+**Problem.** Roster changes had a model and scenarios, but no random seed ever changed a roster. And
+[the model](roster-model.md) said that chance alone would do badly: its broken variants lose an edit only
+with a bad disk, an edit and three view changes together.
+
+## Choices
+
+**Judge a rule where it is broken.** Waiting for a lost edit needs all three coincidences. So
+`InstalledRosters` looks for the joint view's very bytes on the disks, and holds each replica's belief
+against what was delivered. Most of [the planted roster bugs](planted-bugs.md#roster-changes) then fall within 50 seeds.
+
+**Every third seed**, so that the others are drawn as before. These runs are twice as long, since a change
+takes a second or two. A build now runs 2,100 seeds instead of 3,000, to take about the time that it did.
+
+**A loss that loses nothing.** Checkers that forgave a lost edit after `accept-loss` would forgive bugs too.
+`Catastrophe` waits until a survivor of every group has delivered all that anyone has, and then wipes a majority.
+
+**A name is reused only when no call or watch of the old board is open**, since the checkers know boards by
+name. Dated multi-board edits are still resent across that moment. The new board gets no `atLeast` reads,
+history or watches: a replica that slept through the deletion would answer them with the old board, and
+nothing in the API tells the two apart.
+
+## What was found
+
+Each fix has a scenario that was seen to fail without it.
+
+| Bug | Found by |
+| --- | --- |
+| After a loss was accepted, a sole survivor's clock was "a majority". It ran 35 minutes ahead, and the board expired every edit. The floor now needs two clocks. | a seed |
+| A drain was accepted for a server that a board was not on yet, but would need. The earlier drain then never ended. | a seed |
+| A local watch of a replica that was erased while still empty ended with a nameless `ended`. | seeds |
+| The directory had left the seeds, and an old disk's mirror showed it on them. The fallback to the seeds' mirrors left out those on that roster, which was all of them. So the mirror never moved again, and nor did the boards whose sequencer was there. | seed 12,189 of the first 15,000 |
+| An `accept-loss` that stuck on a wire arrived after the board had grown whole again. It found that server cut off, and decreed it the board a second time: two orders. A rescue now names its roster. | reading, while writing the plot |
+| A board that took over a name inherited its forebear's floor for all edits, so one move dated by a fast clock made it expire them. It now binds only the moves that it decides. | a wrong guess at the first bug's cause |
+
+Four more of the first 15,000 seeds failed by the simulator's own fault: it tampered with a sole survivor, wiped
+one, read a board twice in one cut, and did not know that a decree takes a server off the roster at once.
+
+## A fix that Spin refuted
+
+Three servers take in a fourth, which dies before it logs the view. Then one disk is lost. That is within the
+assumption, but only two of four are intact, and the board waits for ever. The first 300 seeds stuck on half
+of four several times, there because `Catastrophe` had wiped exactly half.
+
+Two of four meet every majority of three, so we let the whole roster's answer count with half of it intact. The
+seeds passed, and so did the quick searches. The deep search with three lost disks and none old broke `numbersRise`
+after 3.7 million states, where the old rule holds. We did not read the trail. Our guess is that four have become
+three, whose majority is just the two that are lost. Lost disks alone must never give a wrong answer, so the rule
+is as it was, and the board waits. The simulated operator accepts the loss in that one case, and the checkers
+see that it loses nothing.
+
+## Limits that the seeds keep clear of
+
+- **Every seed is wiped** after the directory has left them. An empty server believes only its seeds, so they
+  never rejoin. One seed found this; now one of them always keeps its disk.
+- **An old disk on a sole survivor** would be a whole roster by itself, however much later. That is by argument.
