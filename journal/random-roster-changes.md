@@ -36,6 +36,7 @@ Each fix has a scenario that was seen to fail without it.
 
 Four more of the first 15,000 seeds failed by the simulator's own fault: it tampered with a sole survivor, wiped
 one, read a board twice in one cut, and did not know that a decree takes a server off the roster at once.
+So did four of the second 15,000: three waited for a removed server to be ready, and one pinned a board on a drained one.
 
 ## A fix that Spin refuted
 

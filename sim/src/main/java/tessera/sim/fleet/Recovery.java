@@ -102,11 +102,25 @@ final class Recovery {
       }
     }
     return fleet.servers().stream()
-        .filter(server -> !server.service().isReady() && !removed.contains(server.id()))
+        .filter(server -> !server.service().isReady() && !isRemoved(server.id()))
         .findFirst()
         .map(server -> server.id() + " is not ready")
         .or(this::unfinishedMoves)
         .or(this::strays);
+  }
+
+  /** The server that was asked last may not have heard of the removal yet. */
+  private boolean isRemoved(ServerId server) {
+    if (!removed.contains(server)
+        && fleet.ask(new Command.Status(), SimulatedFleet.A) instanceof Report.Fleet status) {
+      noteRemoved(status);
+    }
+    return removed.contains(server);
+  }
+
+  private void noteRemoved(Report.Fleet status) {
+    removed = new HashSet<>(fleet.serverIds());
+    status.servers().forEach(server -> removed.remove(server.name()));
   }
 
   /** Asks as an operator would, and holds what the directory says against what the groups did. */
@@ -116,8 +130,7 @@ final class Recovery {
             instanceof Report.Boards listed)) {
       return Optional.of("the fleet's status cannot be had");
     }
-    removed = new HashSet<>(fleet.serverIds());
-    status.servers().forEach(server -> removed.remove(server.name()));
+    noteRemoved(status);
     if (status.moving() > 0 || !status.changes().isEmpty()) {
       return Optional.of(
           "changes are unfinished: " + status.changes() + " " + status.moves() + diagnosis());

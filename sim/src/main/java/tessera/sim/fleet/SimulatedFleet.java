@@ -58,7 +58,7 @@ public final class SimulatedFleet {
   private final Map<String, Long> reusedAtNanos = new HashMap<>();
   private final SimulatedBoard directory;
   private @Nullable Submission init;
-  private int boardsRequested;
+
   private long lapsedNanos;
 
   /** Three servers, started. With the property {@code tessera.trace}, all is printed. */
@@ -110,9 +110,9 @@ public final class SimulatedFleet {
     return List.copyOf(boards);
   }
 
-  /** The deleted ones too. */
+  /** How many names have been asked for, those of deleted boards too. */
   public int boardsRequested() {
-    return boardsRequested;
+    return boards.size() + deleted.size();
   }
 
   /** The directory's group, to be looked at only. */
@@ -171,7 +171,7 @@ public final class SimulatedFleet {
         SimulatedBoard.named(
             this, name, planner("operator").send(request, pinned.isEmpty() ? A : pinned.get(0)));
     boards.add(board);
-    boardsRequested++;
+
     return board;
   }
 
