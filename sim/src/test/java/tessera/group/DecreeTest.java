@@ -18,25 +18,27 @@ final class DecreeTest extends Story {
     begin(THREE);
     fleet.restart(D);
     fleet.runUntil(() -> board.hasView(D, E, F) && !board.hasSequencer(D));
-    network.cut(D, F);
-    network.cut(E, F);
+    ServerId passer = board.sequencer().orElseThrow();
+    ServerId survivor = passer.equals(E) ? F : E;
+    network.cut(D, survivor);
+    network.cut(passer, survivor);
     fleet.runUntil(() -> board.hasSequencer(D));
-    fleet.runFor(MOMENT); // D and E have delivered a pass of the token, and F never hears of it.
+    fleet.runFor(MOMENT); // A pass of the token is delivered, and the survivor never hears of it.
 
-    fleet.crash(E);
+    fleet.crash(passer);
     network.partition(List.of(D));
-    groupOn(F).acceptLoss(List.of(F));
-    fleet.runUntil(() -> board.hasView(F));
-    Submission edit = confirmVia(F);
+    groupOn(survivor).acceptLoss(List.of(survivor));
+    fleet.runUntil(() -> board.hasView(survivor));
+    Submission edit = confirmVia(survivor);
     fleet.runFor(AGES);
 
     // The first that D hears of the decree is that the directory wants it back.
-    fleet.restart(F);
+    fleet.restart(survivor);
     fleet.runFor(AGES);
-    network.mend(D, F);
+    network.mend(D, survivor);
     fleet.runFor(ofSeconds(2));
 
-    assertThat(board.hasView(D, F)).isTrue();
+    assertThat(board.hasView(D, survivor)).isTrue();
     assertThat(board.on(D).appliedEdits()).containsExactly(edit.id());
   }
 
