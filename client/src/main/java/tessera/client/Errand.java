@@ -47,6 +47,9 @@ abstract class Errand implements Link.Call {
     // These two are the board's troubles more than the server's: asking around would add to them.
     boolean moves =
         setback && !answer.reason.equals("overloaded") && !answer.reason.equals("in_doubt");
+    if (moves && answer.status.equals("refused")) {
+      link.onRefused();
+    }
     if (moves && !links.isClosed()) {
       links.fleet.moveOn(board, link.server(), links.environment.nanos());
     } else if (!answer.sooner.isEmpty()) {

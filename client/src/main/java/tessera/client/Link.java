@@ -32,6 +32,7 @@ final class Link implements Environment.Listener {
   private static final int OVERDUE_TICKS = 140;
 
   private static final long DISUSED_NANOS = SECONDS.toNanos(10);
+  private static final long SHUNNED_NANOS = SECONDS.toNanos(5);
   private static final long UNHEEDED_REF = 0;
   private static final Logger LOG = LoggerFactory.getLogger(Link.class);
 
@@ -66,6 +67,7 @@ final class Link implements Environment.Listener {
 
   private boolean ticking;
   private long idleSinceNanos;
+  private long shunnedUntilNanos;
   private long ticks;
   private int quietTicks;
 
@@ -76,6 +78,7 @@ final class Link implements Environment.Listener {
     this.server = server;
     this.environment = environment;
     this.onClosed = onClosed;
+    this.shunnedUntilNanos = environment.nanos();
     this.connection = environment.connect(server.url(), this);
   }
 
@@ -85,6 +88,15 @@ final class Link implements Environment.Listener {
 
   boolean isSilent() {
     return pingedTicks >= SILENT_TICKS;
+  }
+
+  void onRefused() {
+    shunnedUntilNanos = environment.nanos() + SHUNNED_NANOS;
+  }
+
+  /** A server that can't keep up answers every ping, and sends every edit elsewhere. */
+  boolean hasRefusedLately() {
+    return environment.nanos() - shunnedUntilNanos < 0;
   }
 
   boolean isDisused() {

@@ -82,12 +82,12 @@ final class Links {
     return open.size() >= maxLinks;
   }
 
-  /** A server that answers, and if possible one that holds the board and so need not forward. */
+  /** A server that serves, and if possible one that holds the board and so need not forward. */
   private Link standIn(String board) {
     var choices = new ArrayList<Link>(open.size());
     int best = 0;
     for (Link link : open.values()) {
-      int merit = link.isSilent() ? 0 : fleet.holds(link.server(), board) ? 2 : 1;
+      int merit = meritOf(link, board);
       if (merit > best) {
         best = merit;
         choices.clear();
@@ -97,6 +97,13 @@ final class Links {
       }
     }
     return choices.get(environment.random().nextInt(choices.size()));
+  }
+
+  private int meritOf(Link link, String board) {
+    if (link.isSilent()) {
+      return 0;
+    }
+    return (link.hasRefusedLately() ? 1 : 3) + (fleet.holds(link.server(), board) ? 1 : 0);
   }
 
   private Link connect(Server server) {

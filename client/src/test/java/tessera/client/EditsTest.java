@@ -211,6 +211,20 @@ final class EditsTest {
   }
 
   @Test
+  void aFullSessionDoesNotFallBackOnAServerThatHasJustRefused() {
+    var full = new World(2);
+    var unused = full.session.edit(EAST);
+    full.next().fail("refused", "catching_up");
+
+    for (int seq = 1; seq <= 20; seq++) {
+      World.Request request = full.next();
+      assertThat(request.server()).isEqualTo("s2");
+      request.answer("'status':'confirmed','seqs':{'east':" + seq + "},'try':'s3'");
+      unused = full.session.edit(EAST);
+    }
+  }
+
+  @Test
   void aBadTokenFailsAnEditAtOnce() {
     world.server("s1").helloAnswer = "'status':'invalid','reason':'unauthorized'";
 

@@ -32,14 +32,15 @@ final class Round {
 
   /** The next member to try, or null if none of those left is known to be alive. */
   @Nullable ServerId next() {
-    // All at once, so that a dead roster takes one timeout to find out and not one each.
-    untried.forEach(neighbours::use);
+
     ServerId brisk = nextBrisk();
     return brisk != null ? brisk : take(neighbours::isAlive);
   }
 
   /** As {@link #next}, but never one that is slow. */
   @Nullable ServerId nextBrisk() {
+    // All at once, so that a dead roster takes one timeout to find out and not one each.
+    untried.forEach(neighbours::use);
     return take(server -> neighbours.isAlive(server) && !neighbours.isSlow(server));
   }
 

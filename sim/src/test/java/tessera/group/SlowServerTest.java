@@ -5,7 +5,6 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.Ops.annotate;
 import static tessera.sim.fleet.Ops.book;
-import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
@@ -55,13 +54,6 @@ final class SlowServerTest extends Story {
     keepBusy(ofSeconds(4));
 
     assertThat(board.hasSequencer(D)).isFalse();
-  }
-
-  @Test
-  void editsAreForwardedPastIt() {
-    beginWithNarrow(D);
-
-    assertThat(timeOf(() -> confirmVia(A))).isLessThan(MOMENT);
   }
 
   @Test

@@ -1,0 +1,57 @@
+# A server that answers its heartbeats, and nothing else in time
+
+**The problem.** Heartbeats pass every queue, so a server with a tenth of the bandwidth or CPU that it
+needs can stay alive, keep its tokens, and be sent every step of a move. We gave one of nine simulated
+servers (1,000 boards, 5,500 edits/s, 5% moves) a tenth of its incoming bytes. Within six seconds edits
+had waited 5.8 s, forwarded requests had gone from 500 a second to 50,000, and the fleet sent five times
+its calm bytes.
+
+## Options
+
+- **Suspect it.** That needs no new state. But when all servers are overloaded all would be suspected,
+  and a slow server is still better than none for a majority. Not built.
+- **Each sender judges for itself.** The slow server then does not know, and only it can pass its tokens
+  without a flush. Not built.
+- **Senders complain, and the server announces its own opinion.** Chosen (`Lag`, `Slowness`). A sender
+  that finds most of its links behind complains of none, so that a bad network makes nobody slow.
+
+A slow server passes its tokens, comes last for forwarding, feeds and fetches, has no entries kept for it,
+and fetches its boards 64 at a time. All of that lapses where nobody else is well.
+
+## What else it took
+
+| found | change |
+| --- | --- |
+| The least congestion window is still far too much on a short path. Full datagrams were nearly all dropped: the server fetched 57 to 173 entries in 4 s. | Where over half is lost, datagrams are spaced out in time. It then fetched 658 to 798. In `SlowServerTest`, 4.8 MB resent in 2 s became under 160 kB. |
+| We first had it forward its clients' edits. The answers have to come back in through the jam: on real processes edits waited 15 s. | It refuses them, and names a member that is well. The Java client does not fall back on it. |
+| We first passed tokens only to steady members. On a busy machine nobody was steady, no token left, and edits waited 30 s. | Any member that is not slow will do, if none is steady. |
+| After a 3 s pause a move waited 1,401 ms. We put that down to a hold made for a late ask, whose outcome the decider had forgotten. | A settled edit is not "being decided". A woken server is slow for 3 s, and a replica that was left out of the view turns edits away at once. The longest wait after waking was then 253 and 305 ms, on two seeds. |
+
+## Where it stands
+
+The same simulation, whose client gives a silent server 300 ms. The calm p99 is 4.0 ms.
+
+| fault | longest wait | bystanders' p99 |
+| --- | --- | --- |
+| paused for 3 s, or killed, and back | 401 ms | 6.1 ms in the worst second |
+| deaf | 483 ms | 6.5 ms |
+| disk stalled | 20 ms: the others make the majority | 5.6 ms |
+| narrow link | 2.0 s, in the first seconds | 514 ms in its second second, and at most 6.2 ms after |
+| 1%, 5% loss | 9, 15 ms; no view change | 4.6, 5.1 ms |
+| 30% loss for 2 s | 31 ms; the busiest sender sent 1.4 times its calm bytes | 4.2 ms in the second after |
+
+On real processes, on a machine too busy for its p99 to mean much:
+
+| | longest wait | held for resending | caught up after |
+| --- | --- | --- | --- |
+| `slow-receiver`, 800 boards, 2,000 edits/s, 45 s | 2.8 s | 1.6 MiB | 1.1 s |
+| `narrow-link`, 1,600 boards, 7,500 edits/s, 30 s | 3.1 s | 1.1 MiB | 3.1 s |
+
+The two bad runs above were at 2,000 edits/s, where a tenth of a server's bytes is little more than its
+heartbeats. Rerunning at that rate would be the fair comparison, and was not done.
+
+**Not solved.** It takes a second or more to be found slow, and an edit that the server has taken by then
+waits out its attempt. Watchers that are connected to a slow server stay there, and fall behind.
+
+**Catch-ups** now also begin evenly, at 32 MiB a second (`Permits`), so that a donor makes one snapshot at a
+time. That is reasoned and not measured: a simulated turn takes no time.
