@@ -55,3 +55,6 @@ waits out its attempt. Watchers that are connected to a slow server stay there, 
 
 **Catch-ups** now also begin evenly, at 32 MiB a second (`Permits`), so that a donor makes one snapshot at a
 time. That is reasoned and not measured: a simulated turn takes no time.
+
+**The spacing was retuned** after the tables were taken, when its scenario resent 205 kB. The gap now doubles
+while over half is lost, shrinks by a twelfth in place of an eighth, and probes carry no frames meanwhile.

@@ -71,7 +71,7 @@ final class CongestionWindow {
   void onAcked(long number, int bytes) {
     inFlightBytes -= bytes;
     lossRate -= lossRate / LOSS_RATE_DATAGRAMS;
-    gapNanos = gapNanos < MIN_GAP_NANOS ? 0 : gapNanos - gapNanos / 8;
+    gapNanos = gapNanos < MIN_GAP_NANOS ? 0 : gapNanos - gapNanos / 12;
     // A window that was not in use has not been shown to be too small.
     if (number > newestAtDecrease && number <= newestWhenInUse) {
       boolean slowStart = limitBytes < slowStartEndBytes;
@@ -89,7 +89,9 @@ final class CongestionWindow {
       limitBytes = Math.max((long) (limitBytes * DECREASE), Math.min(limitBytes, floorBytes()));
       slowStartEndBytes = limitBytes;
       if (gapNanos > 0 || lossRate >= HOPELESS_LOSS_RATE) {
-        gapNanos = Math.max(MIN_GAP_NANOS, Math.min(gapNanos + gapNanos / 4, MAX_GAP_NANOS));
+        // Boldly while it is far too short, and then gently, or it would never come to rest.
+        long growth = lossRate < HOPELESS_LOSS_RATE ? gapNanos / 4 : gapNanos;
+        gapNanos = Math.max(MIN_GAP_NANOS, Math.min(gapNanos + growth, MAX_GAP_NANOS));
       }
     }
   }

@@ -122,7 +122,8 @@ final class Recovery {
 
   /** Counts a probe as sent, and gives the frames that it should repeat. */
   List<Sent> probe(long nowNanos) {
-    List<Sent> frames = probes < LOADED_PROBES ? flights.getFirst().frames() : List.of();
+    List<Sent> frames =
+        probes < LOADED_PROBES && window.gapNanos() == 0 ? flights.getFirst().frames() : List.of();
     probes = Math.min(probes + 1, STEADY_PROBES + MAX_DOUBLINGS);
     lastSentNanos = nowNanos;
     return frames;
