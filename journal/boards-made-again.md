@@ -20,4 +20,16 @@ of outcomes can be millions of entries, and its `seq`s would mislead.
 must fit a message, so beyond about 600 clients the floor takes its place, which stops only multi-board edits with `at`. A
 sealed board gives no new outcome. Asks and reminders name the decider's group.
 
-**Left.** A watch that resumes with `after` cannot be told from one of the old board, as the API names no generation.
+**Then closed further.** Two ways to a wrong answer remained, which the swarm avoids.
+
+- Beyond 600 clients a resend could apply again. Such a name now rests for ten minutes, twice the resend window
+  (`RestingNames`), and its floor stops edits of one board too. The directory has no clock, so the server that asks
+  counts on its monotonic one, and names the group that it has outwaited. The price: after a fast clock, such a
+  successor expires every edit until that time comes.
+- A `seq` does not say which board of a name it counts. A generation would, in every snapshot, read, watch and history
+  request and in both libraries, but would protect no client that ignores it. So a deleted name is retired, and
+  reuse needs a flag. That protects every client, and a late `PUT` no longer brings a deleted board back.
+
+**Left.** With `reuse`, an old `seq` is still taken for one of the new board. A name is forgotten after 65,536 later
+deletions. An edit of one board that the old board had already forgotten is stopped only by the successor's own floor,
+so by its wall clock.

@@ -32,7 +32,7 @@ public sealed interface Command extends Request {
 
   record Resize(String board, int replicas) implements Command {}
 
-  /** Is answered once the board is gone, and its name is free. */
+  /** Is answered once the board is gone. */
   record Delete(String board) implements Command {}
 
   /**

@@ -12,9 +12,11 @@ import tessera.base.Encoder;
  * @param clock the last vote that it gave; a late step for that vote must find no new hold
  * @param floorMillis an edit below this {@code at} may have no mark, so a successor decides none
  * @param latestAtMillis the latest {@code at} that it judged
+ * @param isAbridged whether the marks were dropped for lack of room
  */
-public record Legacy(long clock, long floorMillis, long latestAtMillis, List<Mark> marks) {
-  public static final Legacy NONE = new Legacy(0, 0, 0, List.of());
+public record Legacy(
+    long clock, long floorMillis, long latestAtMillis, List<Mark> marks, boolean isAbridged) {
+  public static final Legacy NONE = new Legacy(0, 0, 0, List.of(), false);
 
   /** The highest {@code n} of one client that had an outcome. */
   public record Mark(String client, long n) {}
@@ -24,12 +26,13 @@ public record Legacy(long clock, long floorMillis, long latestAtMillis, List<Mar
         in.number(),
         in.number(),
         in.number(),
-        in.list(from -> new Mark(from.string(), from.number())));
+        in.list(from -> new Mark(from.string(), from.number())),
+        in.flag());
   }
 
   public void write(Encoder out) {
     out.number(clock).number(floorMillis).number(latestAtMillis);
-    out.list(marks, (mark, to) -> to.string(mark.client()).number(mark.n()));
+    out.list(marks, (mark, to) -> to.string(mark.client()).number(mark.n())).flag(isAbridged);
   }
 
   /** About what the marks take as text. */
@@ -38,10 +41,11 @@ public record Legacy(long clock, long floorMillis, long latestAtMillis, List<Mar
   }
 
   /**
-   * With a floor in the marks' place. That stops only the multi-board edits that bear their {@code
-   * at}.
+   * With a floor in the marks' place. That stops only the edits that bear their {@code at}, so the
+   * name must also rest until no other can be resent.
    */
   public Legacy withoutMarks() {
-    return new Legacy(clock, Math.max(floorMillis, latestAtMillis + 1), latestAtMillis, List.of());
+    return new Legacy(
+        clock, Math.max(floorMillis, latestAtMillis + 1), latestAtMillis, List.of(), true);
   }
 }

@@ -152,12 +152,15 @@ final class Outcomes {
             .map(client -> new Legacy.Mark(client.name(), client.highest()))
             .toList();
     var legacy =
-        new Legacy(clock, Math.max(floorMillis, inheritedFloorMillis), latestAtMillis, marks);
+        new Legacy(
+            clock, Math.max(floorMillis, inheritedFloorMillis), latestAtMillis, marks, false);
     return legacy.chars() <= MAX_LEGACY_CHARS ? legacy : legacy.withoutMarks();
   }
 
   void inherit(Legacy legacy) {
-
+    if (legacy.isAbridged()) {
+      floorMillis = legacy.floorMillis(); // Nothing else stops a resend if our clocks are slow.
+    }
     latestAtMillis = legacy.latestAtMillis();
     for (Legacy.Mark mark : legacy.marks()) {
       var client = new ClientOutcomes(mark.client());

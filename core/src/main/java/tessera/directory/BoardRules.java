@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.Optional;
+import tessera.api.Legacy;
 import tessera.app.Rejection;
 import tessera.base.Member;
 import tessera.base.ServerId;
@@ -64,20 +65,32 @@ record BoardRules(Directory directory, Loads loads, Placement placement, Reshapi
           ? Objection.STALE.because("the board exists")
           : Objection.CONFLICT.because("the board exists with other settings");
     }
+    GroupId deleted = directory.lastDeleted(create.board());
+    Legacy legacy = directory.graves().legacyOf(create.board());
+    if (deleted != null && !create.reuse()) {
+      return Objection.RETIRED.because("a board of that name was deleted");
+    } else if (deleted != null && legacy.isAbridged() && !deleted.equals(create.rested())) {
+      return Objection.RESTING.because("its edits might yet be resent");
+    }
     if (directory.boards().size() >= MAX_BOARDS) {
       return Objection.FULL.because("a cluster has at most " + MAX_BOARDS + " boards");
     }
     if (directory.foundingChars() + create.initJson().length() > MAX_FOUNDING_CHARS) {
       return Objection.BUSY.because("too many boards are being founded");
     }
-    return place(create.board(), create.settings(), create.initJson(), create.down());
+    return place(create.board(), create.settings(), create.initJson(), legacy, create.down());
   }
 
   private Optional<Rejection> refound(Change.Refound refound) {
     BoardEntry old = directory.boardOf(refound.group());
     return old == null || old.founding() == null
         ? Objection.STALE.because("that founding is over")
-        : place(old.name(), old.settings(), old.founding().initJson(), refound.down());
+        : place(
+            old.name(),
+            old.settings(),
+            old.founding().initJson(),
+            old.founding().legacy(),
+            refound.down());
   }
 
   private Optional<Rejection> markFounded(Change.MarkFounded mark) {
@@ -89,7 +102,7 @@ record BoardRules(Directory directory, Loads loads, Placement placement, Reshapi
   }
 
   private Optional<Rejection> place(
-      String name, BoardSettings settings, String initJson, List<ServerId> down) {
+      String name, BoardSettings settings, String initJson, Legacy legacy, List<ServerId> down) {
     Optional<String> obstacle = obstacleTo(settings);
     if (obstacle.isPresent()) {
       return Objection.UNPLACEABLE.because(obstacle.get());
@@ -102,7 +115,7 @@ record BoardRules(Directory directory, Loads loads, Placement placement, Reshapi
     List<Member> founders =
         (up.size() >= roster.majority() ? up : seats)
             .stream().map(seat -> seat.server().member()).toList();
-    var founding = new BoardEntry.Founding(founders, initJson, directory.graves().legacyOf(name));
+    var founding = new BoardEntry.Founding(founders, initJson, legacy);
     GroupId group = directory.takeGroup();
     return put(
         new BoardEntry(name, settings, group, roster, roster.size(), List.of(), founding, false));

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import tessera.api.Legacy;
 import tessera.app.StateHash;
 import tessera.group.GroupId;
@@ -50,6 +51,11 @@ final class Graveyard {
 
   boolean contains(GroupId group) {
     return graves.containsKey(group);
+  }
+
+  /** The group of the board that was last deleted under this name. */
+  @Nullable GroupId groupOf(String name) {
+    return latest.get(name);
   }
 
   Legacy legacyOf(String name) {

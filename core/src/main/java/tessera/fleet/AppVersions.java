@@ -53,7 +53,8 @@ public final class AppVersions implements Mirror.Listener {
         request.replicas(),
         request.affinity(),
         request.servers(),
-        request.initJson());
+        request.initJson(),
+        request.reuse());
   }
 
   /** Why the board cannot be made yet, or null. */

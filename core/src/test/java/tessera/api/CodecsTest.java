@@ -55,7 +55,7 @@ class CodecsTest {
             new Request.Read("north", OptionalLong.empty()),
             new Request.Barrier("north"),
             new Request.History("north", 4, 100),
-            new Request.CreateBoard("north", "berth-plan", 5, "rotterdam", SERVERS, JSON),
+            new Request.CreateBoard("north", "berth-plan", 5, "rotterdam", SERVERS, JSON, true),
             new Request.FoundCluster(),
             new Command.Status(),
             new Command.ListBoards(),

@@ -85,6 +85,17 @@ final class SuccessorTest {
     assertThat(brief(deliver(succeed(succeed(old)), decide(1, nowMillis)))).isEqualTo("expired");
   }
 
+  @Test
+  void withTooManyClientsAnEditOfOneBoardIsNotAppliedToBothThoughTheClockStandsStill() {
+    Request.Edit edit = old.edit(1, "5");
+    old.ask(edit);
+    for (int client = 0; client < 2_000; client++) {
+      old.ask(old.edit("client " + client, 1, 0, "1"));
+    }
+
+    assertThat(brief(succeed(old).ask(edit))).isEqualTo("expired");
+  }
+
   private static void seal(ScriptedReplica replica) {
     replica.board.seal();
     replica.deliverAll();

@@ -25,14 +25,14 @@ class GraveyardTest {
 
   @Test
   void oldMarksGiveWayToAFloorAlikeInACopy() {
-    var legacy = new Legacy(1, 0, 99, List.of(new Legacy.Mark("c".repeat(40_000), 7)));
+    var legacy = new Legacy(1, 0, 99, List.of(new Legacy.Mark("c".repeat(40_000), 7)), false);
     for (int i = 0; i < 40; i++) {
       graves.add(new Grave("b" + i, new GroupId(i), legacy));
     }
     var copy = new Graveyard();
     graves.all().forEach(grave -> copy.add(Json.read(Json.write(grave), Grave.class)));
 
-    assertThat(graves.legacyOf("b0")).isEqualTo(new Legacy(1, 100, 99, List.of()));
+    assertThat(graves.legacyOf("b0")).isEqualTo(new Legacy(1, 100, 99, List.of(), true));
     assertThat(copy.legacyOf("b39")).isEqualTo(legacy);
     assertThat(copy.hash()).isEqualTo(graves.hash());
   }

@@ -143,9 +143,7 @@ class DeletionTest extends FleetStory {
     begin(5, 7);
     fleet.createBoard("north", D, E, F);
     fleet.runFor(Duration.ofSeconds(1));
-    var put =
-        new Request.CreateBoard(
-            "north", "berth-plan", 3, "", List.of(D, E, F), Ops.INIT.getBytes(UTF_8));
+    Request put = put(false);
 
     fleet.pause(A, B, C);
     assertThat(ask(put, G)).isEqualTo(new Answer.Created(false));
@@ -157,6 +155,63 @@ class DeletionTest extends FleetStory {
     fleet.runFor(Duration.ofSeconds(3));
     order(new Command.Delete("north"), A);
     assertThat(ask(put, G)).isNotInstanceOf(Answer.Created.class);
+  }
+
+  @Test
+  void aNameIsNotUsedAgainUnlessThatIsAskedForSoAnOldSeqFindsNoBoard() {
+    begin(8, 6);
+    var board = fleet.createBoard("north", D, E, F);
+    confirm(board, D);
+    fleet.runUntil(fleet.requestDeletion(board, B)::isFinal);
+    fleet.restart(fleet.serverIds().toArray(ServerId[]::new));
+    fleet.foundCluster();
+
+    fleet.serverIds().forEach(via -> assertWithheld(false, via, "was deleted"));
+
+    for (Request old :
+        List.of(
+            new Request.Read("north", OptionalLong.of(1)), new Request.History("north", 0, 9))) {
+      assertThat(ask(old, D)).isInstanceOf(Answer.Invalid.class);
+    }
+    confirm(fleet.createBoard("north", D, E, F), D);
+    assertThat(ask(put(false), A)).isEqualTo(new Answer.Created(false));
+  }
+
+  @Test
+  void theNameOfACrowdedBoardRestsForTenMinutesWhateverTheWallClocksSay() {
+    begin(9, 6);
+    var board = fleet.createBoard("north", D, E, F);
+    for (int client = 0; client < 1_000; client++) {
+      edits.add(fleet.planner("a planner with a long name, " + client).submit(board));
+    }
+    await(() -> edits.stream().allMatch(Submission::isConfirmed));
+    fleet.runUntil(fleet.requestDeletion(board, B)::isFinal);
+
+    fleet.runFor(Duration.ofMillis(589_500));
+    fleet.server(D).setClock(3_600_000);
+    assertWithheld(true, D, "again in 11 s");
+    fleet.server(D).setClock(0);
+    fleet.restart(E);
+    fleet.foundCluster();
+    fleet.runFor(Duration.ofSeconds(11));
+
+    assertWithheld(true, E, "ask this server again");
+    confirm(fleet.createBoard("north", D, E, F), D);
+  }
+
+  private void assertWithheld(boolean reuse, ServerId via, String words) {
+    assertThat(ask(put(reuse), via))
+        .isInstanceOfSatisfying(
+            Answer.Invalid.class,
+            invalid -> {
+              assertThat(invalid.reason()).isEqualTo(Answer.Invalid.Reason.NOT_POSSIBLE);
+              assertThat(invalid.message()).contains(words);
+            });
+  }
+
+  private static Request put(boolean reuse) {
+    return new Request.CreateBoard(
+        "north", "berth-plan", 3, "", List.of(D, E, F), Ops.INIT.getBytes(UTF_8), reuse);
   }
 
   private void assertGoneOn(ServerId server) {

@@ -152,7 +152,8 @@ record Admission(Rights rights) {
         (int) replicas,
         affinity,
         servers.stream().map(ServerId::new).toList(),
-        message.initJson == null ? "{}".getBytes(UTF_8) : withSortedKeys(message.initJson));
+        message.initJson == null ? "{}".getBytes(UTF_8) : withSortedKeys(message.initJson),
+        message.reuse);
   }
 
   String readable(@Nullable String id) {

@@ -45,7 +45,8 @@ class FleetCommandsTest {
       }
       assertThat(fail("board show north")).contains("there is no board north");
 
-      assertThat(run("board create north")).isEqualTo("north is made.\n");
+      assertThat(fail("board create north")).contains("was deleted", "--reuse");
+      assertThat(run("board create north --reuse")).isEqualTo("north is made.\n");
       // If the new north judged it afresh, south would take its part a second time.
       assertThat(sendMove().field("reason")).isEqualTo("settled");
       assertThat(edit(3)).isOne();

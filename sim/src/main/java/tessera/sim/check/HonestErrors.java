@@ -26,6 +26,7 @@ public final class HonestErrors implements Observer {
   private static final String PROMISE = "a request is invalid only for a true reason";
   private static final long REMEMBERED_MILLIS = 300_000;
   private static final long AHEAD_MILLIS = 60_000;
+  private static final int CROWD = 600;
 
   private final Witness witness;
   private final LongSupplier nanos;
@@ -183,8 +184,17 @@ public final class HonestErrors implements Observer {
           // It may ask for servers that have not joined yet.
           case MALFORMED -> !boards.contains(create.board());
           case CONFLICT -> settingsAsked.getOrDefault(create.board(), Set.of()).size() > 1;
+          case NOT_POSSIBLE -> mayBeWithheld(create);
           default -> false;
         };
+  }
+
+  /**
+   * A deleted board's name is given only to one who asks for that, and after a crowd not at once.
+   */
+  private boolean mayBeWithheld(Request.CreateBoard create) {
+    return deletions.getOrDefault(create.board(), 0) > 0
+        && (!create.reuse() || highestSent.getOrDefault(create.board(), Map.of()).size() > CROWD);
   }
 
   private static String boardOf(Command command) {

@@ -161,12 +161,14 @@ public final class SimulatedFleet {
 
   /** Begins to make a berth plan, pinned on these servers if there are any, until that succeeds. */
   public SimulatedBoard requestBoard(String name, int replicas, List<ServerId> pinned) {
-    if (deleted.remove(name) != null) {
+    boolean reuse = deleted.remove(name) != null;
+    if (reuse) {
       reusedAtNanos.put(name, stopwatchNanos());
       world.tell(observer -> observer.onNameReused(name));
     }
     var request =
-        new Request.CreateBoard(name, "berth-plan", replicas, "", pinned, Ops.INIT.getBytes(UTF_8));
+        new Request.CreateBoard(
+            name, "berth-plan", replicas, "", pinned, Ops.INIT.getBytes(UTF_8), reuse);
     var board =
         SimulatedBoard.named(
             this, name, planner("operator").send(request, pinned.isEmpty() ? A : pinned.get(0)));

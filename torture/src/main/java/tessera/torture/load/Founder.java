@@ -100,13 +100,17 @@ final class Founder {
   }
 
   private void put(Board board, JsonNode settings, Consumer<Exchange> reply) {
+    var body = (ObjectNode) settings.deepCopy();
+    if (board.life > 0) {
+      body.put("reuse", true);
+    }
     board.unanswered++;
     clients.request(
         clients.any(clients.servers),
         clients.target.admin(),
         "PUT",
         "/v1/boards/" + board.id,
-        settings.toString(),
+        body.toString(),
         answer -> {
           board.unanswered--;
           clients.record(board, new Entry.Creation(settings, answer));
