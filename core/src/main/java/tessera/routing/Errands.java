@@ -74,6 +74,9 @@ final class Errands {
     private boolean withLocalReplica;
     private boolean done;
 
+    /** Whether the call under way is a {@link #probe}, which leaves no doubt however it ends. */
+    private boolean isProbing;
+
     /** Whether an attempt that has ended may yet take effect. */
     private boolean inDoubt;
 
@@ -123,7 +126,9 @@ final class Errands {
           && !replicas.mayTakeEdits(route.group(), peer)) {
         peer = isLocalUntried ? round.nextBrisk() : round.next();
       }
-      if (peer != null) {
+      if (peer != null && request instanceof Request.Edit && !seesMajority()) {
+        probe(peer);
+      } else if (peer != null) {
         forwardTo(peer);
       } else if (isLocalUntried) {
         serveLocally();
@@ -137,8 +142,44 @@ final class Errands {
       }
     }
 
+    private boolean seesMajority() {
+      int alive = 0;
+      for (ServerId server : route.roster().servers()) {
+        if (server.equals(self) || neighbours.isAlive(server)) {
+          alive++;
+        }
+      }
+      return alive > route.roster().size() / 2;
+    }
+
+    /**
+     * Has the peer show, by a barrier, that it reaches a majority which this server does not. Were
+     * it cut off with us, and fell silent with the edit in its hands, a sure "refused" would have
+     * become an "unknown".
+     */
+    private void probe(ServerId peer) {
+      isProbing = true;
+      send(peer, new Request.Barrier(route.board()));
+    }
+
+    private void onProbed(ServerId peer, Answer answer) {
+      isProbing = false;
+      if (answer instanceof Answer.Reached) {
+        forwardTo(peer);
+        return;
+      }
+      if (failure == null && answer instanceof Answer.Refused) {
+        failure = answer;
+      }
+      run();
+    }
+
     private void forwardTo(ServerId peer) {
-      call = calls.call(peer, route.group(), request, remote -> onReply(peer, remote));
+      send(peer, request);
+    }
+
+    private void send(ServerId peer, Request sent) {
+      call = calls.call(peer, route.group(), sent, remote -> onReply(peer, remote));
       if (call == null) {
         onReply(peer, new Reply(Refusals.overloaded("too much is queued for " + peer), null));
       }
@@ -151,7 +192,9 @@ final class Errands {
       withLocalReplica = false;
       call = null;
       Answer answer = given.answer();
-      if (answer instanceof Answer.Unknown) {
+      if (isProbing) {
+        onProbed(from, answer);
+      } else if (answer instanceof Answer.Unknown) {
         inDoubt = true;
         run();
       } else if (answer instanceof Answer.Refused) {
@@ -185,7 +228,7 @@ final class Errands {
     private void onDeadline() {
       timedOut.increment();
       neighbours.stopAwaiting(this);
-      inDoubt |= withLocalReplica || (call != null && !call.withdraw());
+      inDoubt |= withLocalReplica || (call != null && !call.withdraw() && !isProbing);
       fail(Refusals.noMajority(route.board() + " did not answer in time"));
     }
 

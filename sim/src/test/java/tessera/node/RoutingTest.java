@@ -119,6 +119,28 @@ class RoutingTest {
   }
 
   @Test
+  void aCutOffServerRefusesThoughTheMemberOnItsSideFallsSilent() {
+    await(ines.submit(board));
+    fleet.isolate(G, F);
+    fleet.runFor(Duration.ofSeconds(2));
+    await(ines.submit(board));
+
+    fleet.pause(F);
+
+    assertThat(await(ines.submit(board))).isInstanceOf(Answer.Refused.class);
+  }
+
+  @Test
+  void aServerThatReachesOneMemberEditsThroughItIfThatReachesTheRest() {
+    fleet.network().cut(G, D);
+    fleet.network().cut(G, E);
+    fleet.runFor(Duration.ofSeconds(2));
+
+    assertThat(await(ines.submit(board))).isInstanceOf(Answer.Confirmed.class);
+    assertThat(await(ines.submit(board))).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
   void aLocalWatcherIsToldWhenARestartedReplicaCannotCatchUp() {
     fleet.crash(F);
     fleet.isolate(D, E);

@@ -25,6 +25,9 @@ import tools.jackson.databind.json.JsonMapper;
  * WebSocket both come through here, so they can't differ on form or on rights.
  */
 record Admission(Rights rights) {
+  /** What {@link #timeoutMillis} gives for a request that names no timeout. */
+  static final long USUAL_MILLIS = timeoutMillis(new Message());
+
   private static final int MAX_BOARDS = 8;
   private static final int MAX_CLIENT_CHARS = 64;
   private static final int MAX_AFFINITY_CHARS = 256;
@@ -36,14 +39,11 @@ record Admission(Rights rights) {
   private static final long DEFAULT_TIMEOUT_MILLIS = 5_000;
   private static final long MAX_TIMEOUT_MILLIS = 300_000;
 
-  /** Apart, so that Jackson's data binding is loaded only when a board is made. */
-  private static final class Sorter {
-    static final JsonMapper JSON =
-        JsonMapper.builder()
-            .enable(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
-            .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-            .build();
-  }
+  private static final JsonMapper SORTER =
+      JsonMapper.builder()
+          .enable(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
+          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+          .build();
 
   static Admission of(Tokens tokens, String token) {
     try {
@@ -199,7 +199,7 @@ record Admission(Rights rights) {
 
   private static byte[] withSortedKeys(byte[] json) {
     try {
-      return Sorter.JSON.writeValueAsBytes(Sorter.JSON.readValue(json, Object.class));
+      return SORTER.writeValueAsBytes(SORTER.readValue(json, Object.class));
     } catch (JacksonException | NumberFormatException e) {
       throw malformed("\"init\" holds a number or a string that cannot be represented");
     }

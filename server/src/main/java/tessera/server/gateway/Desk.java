@@ -3,11 +3,12 @@ package tessera.server.gateway;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
+import tessera.api.Command;
 import tessera.api.Event;
 import tessera.api.Reply;
 import tessera.api.Request;
@@ -21,10 +22,15 @@ import tessera.server.runtime.ServiceThread;
  */
 final class Desk {
   private static final int RETRY_AFTER_MILLIS = 100;
+  private static final Reply NO_OUTCOME =
+      new Reply(
+          new Answer.Unknown("this server is too far behind to tell the outcome: send it again"),
+          null);
 
   private final ServiceThread thread;
   private final Executor loop;
   private final Shared shared;
+  private final Timekeeper timekeeper;
 
   /** Owned by the service's thread. */
   private List<Runnable> batch = new ArrayList<>();
@@ -38,10 +44,11 @@ final class Desk {
 
   private record Encoded(Event event, byte[] json) {}
 
-  Desk(ServiceThread thread, Executor loop, Shared shared) {
+  Desk(ServiceThread thread, ScheduledExecutorService loop, Shared shared) {
     this.thread = thread;
     this.loop = loop;
     this.shared = shared;
+    this.timekeeper = new Timekeeper(loop);
   }
 
   ServiceThread thread() {
@@ -58,11 +65,42 @@ final class Desk {
     }
   }
 
+  /** For a call that changes nothing, and so may be refused even while the service has it. */
+  Ticket ticket(Consumer<Reply> expired) {
+    return new Ticket(timekeeper, Admission.USUAL_MILLIS, wasTaken -> expired.accept(behind()));
+  }
+
+  Ticket ticket(Request request, long timeoutMillis, Consumer<Reply> expired) {
+    boolean onlyReads = onlyReads(request);
+    return new Ticket(
+        timekeeper,
+        timeoutMillis,
+        wasTaken -> expired.accept(wasTaken && !onlyReads ? NO_OUTCOME : behind()));
+  }
+
+  private static boolean onlyReads(Request request) {
+    return request instanceof Request.Read
+        || request instanceof Request.ReadCut
+        || request instanceof Request.History
+        || request instanceof Command.Status
+        || request instanceof Command.ListBoards
+        || request instanceof Command.Describe;
+  }
+
   /** Tells {@code reply} exactly once, on the loop. For HTTP, which has one answer at a time. */
   void submit(Request request, long timeoutMillis, Consumer<Reply> reply) {
-    long sentNanos = System.nanoTime();
-    Consumer<Reply> answer = given -> post(() -> reply.accept(ifAffordable(given)));
-    call(service -> submitInTime(service, request, timeoutMillis, sentNanos, answer), reply);
+    Ticket ticket = ticket(request, timeoutMillis, reply);
+    Consumer<Reply> once = unlessAnswered(ticket, given -> reply.accept(ifAffordable(given)));
+    Consumer<Reply> answer = given -> post(() -> once.accept(given));
+    call(service -> submitInTime(service, request, timeoutMillis, ticket, answer), once);
+  }
+
+  static <T> Consumer<T> unlessAnswered(Ticket ticket, Consumer<T> answer) {
+    return given -> {
+      if (ticket.redeem()) {
+        answer.accept(given);
+      }
+    };
   }
 
   /** Only reads have large answers, and a read may be refused even after it was done. */
@@ -74,12 +112,15 @@ final class Desk {
 
   /** Asks the service's thread a question, and tells {@code answer} or {@code refused}. */
   <T> void ask(Function<Service, T> question, Consumer<T> answer, Consumer<Reply> refused) {
+    Ticket ticket = ticket(refused);
     call(
         service -> {
-          T value = question.apply(service);
-          post(() -> answer.accept(value));
+          if (ticket.take()) {
+            T value = question.apply(service);
+            post(() -> unlessAnswered(ticket, answer).accept(value));
+          }
         },
-        refused);
+        unlessAnswered(ticket, refused));
   }
 
   /** From the service's thread: runs {@code delivery} on the loop, in the order posted. */
@@ -95,15 +136,19 @@ final class Desk {
     batch = new ArrayList<>();
     loop.execute(
         () -> {
-          try {
-            deliveries.forEach(Runnable::run);
-            latest = null;
-          } catch (RuntimeException | Error e) {
-            // Netty would log it and carry on, and the batch's other watchers would see a gap.
-            Thread self = Thread.currentThread();
-            self.getUncaughtExceptionHandler().uncaughtException(self, e);
-          }
+          orCrash(() -> deliveries.forEach(Runnable::run));
+          latest = null;
         });
+  }
+
+  /** Netty would log a bug and carry on, and clients would miss answers or see gaps. */
+  static void orCrash(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException | Error e) {
+      Thread self = Thread.currentThread();
+      self.getUncaughtExceptionHandler().uncaughtException(self, e);
+    }
   }
 
   /** On the loop. */
@@ -130,13 +175,17 @@ final class Desk {
    * half of it there is refused: the client can safely go elsewhere, and the queue drains.
    */
   void submitInTime(
-      Service service, Request request, long timeoutMillis, long sentNanos, Consumer<Reply> reply) {
-    long waitedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - sentNanos);
-    if (waitedMillis > timeoutMillis / 2) {
-      reply.accept(overloaded("this server is too far behind to answer in time; try another"));
+      Service service, Request request, long timeoutMillis, Ticket ticket, Consumer<Reply> reply) {
+    long waitedMillis = ticket.waitedMillis();
+    if (waitedMillis > timeoutMillis / 2 || !ticket.take()) {
+      reply.accept(behind());
     } else {
       service.submit(request, timeoutMillis - waitedMillis, reply);
     }
+  }
+
+  private Reply behind() {
+    return overloaded("this server is too far behind to answer in time; try another");
   }
 
   static Reply refusal(Answer.Refused.Reason reason, String message) {

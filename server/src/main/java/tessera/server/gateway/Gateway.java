@@ -6,6 +6,7 @@ import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
@@ -17,7 +18,6 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import tessera.base.Address;
 import tessera.server.auth.Tokens;
@@ -31,7 +31,7 @@ public final class Gateway implements AutoCloseable {
   private static final int MAX_HEADER_BYTES = 32 << 10;
 
   private final Shared shared = new Shared();
-  private final Map<Executor, Desk> desks = new ConcurrentHashMap<>();
+  private final Map<EventLoop, Desk> desks = new ConcurrentHashMap<>();
   private final Page page;
   private final Tokens tokens;
   private final ServiceThread thread;
@@ -43,6 +43,7 @@ public final class Gateway implements AutoCloseable {
     this.page = page;
     this.tokens = tokens;
     this.thread = thread;
+    Rehearsal.run(tokens);
     loops =
         new MultiThreadIoEventLoopGroup(
             threads,

@@ -68,15 +68,19 @@ final class Sender {
     }
   }
 
-  void postAnswer(String ref, Reply reply) {
+  void postAnswer(String ref, Ticket ticket, Reply reply) {
     Reply sent =
         reply.answer() instanceof Answer.Found && !hasRoomForBoard() ? backlogged() : reply;
     long charge = Wire.bytes(sent.answer());
     if (tryCharge(charge)) {
       desk.post(
           () -> {
-            outbox.add(charge, desk.encode(json -> Wire.reply(head(json, ref), sent)));
-            outbox.flushSoon();
+            if (ticket.redeem()) {
+              outbox.add(charge, desk.encode(json -> Wire.reply(head(json, ref), sent)));
+              outbox.flushSoon();
+            } else {
+              unsent.release(charge);
+            }
           });
     }
   }

@@ -44,10 +44,7 @@ final class Watches {
     byBoard.put(board, subscription);
     desk.call(
         service -> subscription.start(service, after, local),
-        refusal -> {
-          byBoard.remove(board);
-          sender.answer(ref, refusal);
-        });
+        Desk.unlessAnswered(subscription.ticket, subscription::refuse));
   }
 
   void cancel(String board) {
@@ -65,6 +62,7 @@ final class Watches {
   private final class Subscription {
     private final String ref;
     private final String board;
+    private final Ticket ticket = desk.ticket(this::onExpired);
     private volatile boolean cancelled;
 
     // Owned by the service's thread.
@@ -77,6 +75,9 @@ final class Watches {
     }
 
     void start(Service service, OptionalLong after, boolean local) {
+      if (!ticket.take()) {
+        return;
+      }
       if (!sender.hasRoomForBoard()) {
         answer(sender.backlogged());
       } else {
@@ -89,12 +90,22 @@ final class Watches {
 
     private void answer(Reply reply) {
       answered = true;
-      sender.postAnswer(ref, reply);
+      sender.postAnswer(ref, ticket, reply);
       if (!(reply.answer() instanceof Answer.Watching)) {
         desk.post(() -> byBoard.remove(board, this));
       } else if (cancelled) {
         desk.thread().execute(this::stop);
       }
+    }
+
+    void refuse(Reply refusal) {
+      byBoard.remove(board, this);
+      sender.answer(ref, refusal);
+    }
+
+    private void onExpired(Reply refusal) {
+      cancel();
+      refuse(refusal);
     }
 
     void cancel() {

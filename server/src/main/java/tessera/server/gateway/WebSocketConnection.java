@@ -155,21 +155,22 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
     }
     int bytes = message.bytes + REQUEST_OVERHEAD_BYTES;
     inFlight.charge(bytes);
-    long sentNanos = System.nanoTime();
+    Ticket ticket = desk.ticket(request, timeoutMillis, late -> sender.answer(ref, late));
     Consumer<Reply> postAnswer =
         reply -> {
           inFlight.release(bytes);
-          sender.postAnswer(ref, reply);
+          sender.postAnswer(ref, ticket, reply);
         };
     desk.call(
         service -> {
           if (!(request instanceof Request.Edit) && !sender.hasRoomForBoard()) {
             postAnswer.accept(sender.backlogged());
           } else {
-            desk.submitInTime(service, request, timeoutMillis, sentNanos, postAnswer);
+            desk.submitInTime(service, request, timeoutMillis, ticket, postAnswer);
           }
         },
         refusal -> {
+          ticket.redeem();
           inFlight.release(bytes);
           sender.answer(ref, refusal);
         });

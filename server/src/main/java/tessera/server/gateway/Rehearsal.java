@@ -1,0 +1,33 @@
+package tessera.server.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.List;
+import java.util.Map;
+import tessera.api.Answer;
+import tessera.api.Reply;
+import tessera.server.auth.Rights;
+import tessera.server.auth.Tokens;
+
+/**
+ * Goes through a token, two requests and an answer before the port opens, and submits nothing. The
+ * first of each loads a library, and on an event loop that would hold up all its connections.
+ */
+final class Rehearsal {
+  private static final long TOKEN_MILLIS = 3_600_000;
+  private static final String EDIT = "{\"client\":\"c\",\"n\":1,\"boards\":{\"b\":[{}]}}";
+  private static final String CREATE = "{\"app\":\"a\",\"init\":{\"k\":[1.5]}}";
+
+  private Rehearsal() {}
+
+  static void run(Tokens tokens) {
+    long nowMillis = System.currentTimeMillis();
+    var rights = new Rights("rehearsal", true, List.of(), List.of(), nowMillis + TOKEN_MILLIS);
+    Admission bearer = Admission.of(tokens, tokens.issue(rights));
+    bearer.edit(JsonReader.readBody(EDIT.getBytes(UTF_8)), nowMillis);
+    Message create = JsonReader.readBody(CREATE.getBytes(UTF_8));
+    create.board = "b";
+    bearer.create(create);
+    Responses.of(new Reply(new Answer.Confirmed(Map.of("b", 1L)), null)).release();
+  }
+}
