@@ -58,6 +58,9 @@ long decided, and made a hold for each. Their deciders' views had not changed, s
 before they were overdue, and later moves on that busy board queued behind them. A request for a vote that
 is older than the decider's patience is now refused. The longest wait of the pause fell from 1,400 to 390 ms.
 
+The directory's recent edits, of which a server keeps up to 1 MiB for other mirrors, were then counted in the
+first row of MiB. They now count in the second.
+
 **3,200 servers that started together never finished joining.** All watched the directory's replicas until
 they saw their own registration. Their feeds overflowed at about the 325th, and each then read the rest from
 the replica's disk, an edit at a time; after 60 s they still had not all joined. A server with no place in

@@ -11,7 +11,7 @@ with a bad disk, an edit and three view changes together.
 against what was delivered. Most of [the planted roster bugs](planted-bugs.md#roster-changes) then fall within 50 seeds.
 
 **Every third seed**, so that the others are drawn as before. These runs are twice as long, since a change
-takes a second or two. A build now runs 2,100 seeds instead of 3,000, to take about the time that it did.
+takes a second or two. A build still runs 3,000 seeds: with fewer, it would miss more of the rarest planted bugs.
 
 **A loss that loses nothing.** Checkers that forgave a lost edit after `accept-loss` would forgive bugs too.
 `Catastrophe` waits until a survivor of every group has delivered all that anyone has, and then wipes a majority.

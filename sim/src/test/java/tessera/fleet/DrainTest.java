@@ -48,6 +48,21 @@ class DrainTest extends FleetStory {
     assertThat(local.events()).last().isEqualTo(new Event.Ended("north"));
   }
 
+  @Test
+  void aNewcomerTakesALocalWatchBeforeTheDirectoryHasHeardThatItIsIn() {
+    begin(1, 7);
+    var board = fleet.createBoard("north", D, E, F);
+    order(new Command.Drain(D), B);
+    fleet.runUntil(() -> board.hasView(D, E, F, G));
+    fleet.network().partition(List.of(A, B, C));
+    fleet.runFor(Duration.ofSeconds(5));
+
+    var local = fleet.planner("lena").via(G).watch(board, OptionalLong.empty(), true);
+    fleet.runFor(Duration.ofMillis(10));
+
+    assertThat(local.isUpToDate()).isTrue();
+  }
+
   /** The drain takes about two seconds, and the crash falls ever later in it. */
   @ParameterizedTest
   @ValueSource(strings = {"A", "D", "E", "G", "ABC", "ABCDEFG"})

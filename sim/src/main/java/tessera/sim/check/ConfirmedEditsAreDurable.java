@@ -23,25 +23,21 @@ final class ConfirmedEditsAreDurable implements Observer {
   private final Map<ServerId, BitSet> synced = new HashMap<>();
   private final Map<GroupId, Roster> rosters = new HashMap<>();
 
-  /**
-   * The survivors of a decree that no view has taken up yet. They may deliver what only they hold.
-   */
-  private final Map<GroupId, List<ServerId>> decreed = new HashMap<>();
+  /** Until a view takes a decree up, its survivors may deliver what only they hold. */
+  private final Map<GroupId, Roster> decrees = new HashMap<>();
 
   private final Map<GroupId, Long> furthestSeq = new HashMap<>();
 
   @Override
   public void onView(Copy copy, long position, View view) {
-    Roster before = rosters.getOrDefault(copy.group(), view.roster());
-    rosters.merge(copy.group(), view.roster(), (a, b) -> a.epoch() >= b.epoch() ? a : b);
-    if (view.configuration().installed().isDecreed() && view.roster().epoch() > before.epoch()) {
-      decreed.remove(copy.group());
-    }
+    rosters.merge(copy.group(), view.roster(), Roster::orLater);
   }
 
   @Override
-  public void onDecreed(Copy copy, List<ServerId> survivors) {
-    decreed.put(copy.group(), survivors);
+  public void onBelieves(Copy copy, Roster installed) {
+    if (installed.isDecreed()) {
+      decrees.merge(copy.group(), installed, Roster::orLater);
+    }
   }
 
   @Override
@@ -55,9 +51,7 @@ final class ConfirmedEditsAreDurable implements Observer {
       return;
     }
     furthestSeq.put(copy.group(), seq);
-    List<ServerId> roster =
-        decreed.getOrDefault(
-            copy.group(), rosters.getOrDefault(copy.group(), copy.roster()).servers());
+    List<ServerId> roster = rosterOf(copy).servers();
     List<ServerId> holders =
         roster.stream().filter(server -> syncedOn(server).get(edit.number())).toList();
     require(
@@ -74,6 +68,12 @@ final class ConfirmedEditsAreDurable implements Observer {
   public void onAtRest(Copy copy, long seq) {
     long furthest = furthestSeq.getOrDefault(copy.group(), 0L);
     require(seq == furthest, PROMISE, "%s came to rest at seq %d of %d", copy, seq, furthest);
+  }
+
+  private Roster rosterOf(Copy copy) {
+    Roster installed = rosters.getOrDefault(copy.group(), copy.roster());
+    Roster decree = decrees.get(copy.group());
+    return decree != null && decree.contains(copy.server()) ? installed.orLater(decree) : installed;
   }
 
   private BitSet syncedOn(ServerId server) {

@@ -14,6 +14,10 @@ import java.util.function.LongSupplier;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Request;
+import tessera.base.ServerId;
+import tessera.group.Group;
+import tessera.group.GroupId;
+import tessera.group.Roster;
 
 /**
  * {@code invalid} tells a client to give up, so it must be deserved. Simulated requests are all
@@ -27,6 +31,8 @@ public final class HonestErrors implements Observer {
   private static final long REMEMBERED_MILLIS = 300_000;
   private static final long AHEAD_MILLIS = 60_000;
   private static final int CROWD = 600;
+
+  private record Seat(ServerId server, GroupId group) {}
 
   private final Witness witness;
   private final LongSupplier nanos;
@@ -44,6 +50,8 @@ public final class HonestErrors implements Observer {
 
   /** The same for its forebears, whose edits are settled to it. */
   private final Map<String, Map<String, Long>> inherited = new HashMap<>();
+
+  private final Set<Seat> members = new HashSet<>();
 
   private long slowestClockMillis;
   private long fastestClockMillis;
@@ -91,6 +99,26 @@ public final class HonestErrors implements Observer {
   }
 
   @Override
+  public void onStatus(Copy copy, Group.Status status) {
+    var seat = new Seat(copy.server(), copy.group());
+    if (status == Group.Status.MEMBER) {
+      members.add(seat);
+    } else {
+      members.remove(seat);
+    }
+  }
+
+  @Override
+  public void onRetired(Copy copy, Roster installed) {
+    members.remove(new Seat(copy.server(), copy.group()));
+  }
+
+  @Override
+  public void onCrashed(ServerId server) {
+    members.removeIf(seat -> seat.server().equals(server));
+  }
+
+  @Override
   public void onWatch(Watcher watcher) {
     announcedWhenAsked.put(watcher, new HashSet<>(announced));
   }
@@ -120,11 +148,18 @@ public final class HonestErrors implements Observer {
             case NOT_A_REPLICA ->
                 watcher.local()
                     && (!boards.contains(watcher.board())
-                        || witness.hasEverLacked(watcher.board(), watcher.server()));
+                        || mayBeOffRoster(watcher.board(), watcher.server()));
             default -> false;
           };
       require(deserved, PROMISE, "%s got %s", watcher, invalid);
     }
+  }
+
+  /** A server's mirror may show any former roster, but a working member knows better. */
+  private boolean mayBeOffRoster(String board, ServerId server) {
+    return !witness.roster(board).orElseThrow().contains(server)
+        || (!members.contains(new Seat(server, witness.group(board).orElseThrow()))
+            && witness.rostersOf(board).stream().anyMatch(roster -> !roster.contains(server)));
   }
 
   private Set<String> boundToExist(Object asker) {

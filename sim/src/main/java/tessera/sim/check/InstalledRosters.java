@@ -58,8 +58,8 @@ final class InstalledRosters implements Observer {
 
   private final Set<Decree> decrees = new HashSet<>();
 
-  /** The groups with a decree that no delivered view has taken up yet. */
-  private final Set<GroupId> underDecree = new HashSet<>();
+  /** Each group's latest decree. Its survivors may deliver earlier views that only they hold. */
+  private final Map<GroupId, Roster> latestDecrees = new HashMap<>();
 
   private final Witness witness;
 
@@ -87,7 +87,6 @@ final class InstalledRosters implements Observer {
   @Override
   public void onDecreed(Copy copy, List<ServerId> survivors) {
     decrees.add(new Decree(copy.group(), survivors));
-    underDecree.add(copy.group());
   }
 
   @Override
@@ -98,11 +97,11 @@ final class InstalledRosters implements Observer {
     }
     Set<ServerId> holders = holdersOf(copy.group(), view);
     installations.put(link, new Installation(view, holders));
-    if (view.configuration().installed().isDecreed()) {
-      underDecree.remove(copy.group());
-    }
+    Roster decree = latestDecrees.get(copy.group());
+    boolean isSalvaged =
+        decree != null && decree.contains(copy.server()) && link.epoch() < decree.epoch();
     require(
-        areEnough(holders, view) || underDecree.contains(copy.group()),
+        areEnough(holders, view) || isSalvaged,
         JOINT,
         "%s delivered %s, which only %s have synced",
         copy,
@@ -121,11 +120,13 @@ final class InstalledRosters implements Observer {
         "%s goes by %s, which no replica has delivered",
         copy,
         installed);
+    if (installed.isDecreed()) {
+      latestDecrees.merge(copy.group(), installed, Roster::orLater);
+    }
   }
 
   @Override
   public void onRemembers(Copy copy, long epoch) {
-
     rememberedEpochs.put(new Holder(copy.group(), copy.server()), epoch);
   }
 

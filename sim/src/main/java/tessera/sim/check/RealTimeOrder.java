@@ -32,6 +32,7 @@ final class RealTimeOrder implements Observer {
   @Override
   public void onNameReused(String board) {
     known.remove(board);
+    knownAtCall.values().forEach(then -> then.remove(board));
   }
 
   @Override
@@ -44,8 +45,8 @@ final class RealTimeOrder implements Observer {
 
   @Override
   public void onAnswered(Call call, Answer answer) {
-    if (call.request() instanceof Request.Edit edit && !witness.isBygone(edit)) {
-      onEditAnswered(call, attemptsAt(edit), answer);
+    if (call.request() instanceof Request.Edit edit) {
+      onEditAnswered(call, edit, answer);
     }
     for (Event.Snapshot snapshot : Witness.snapshotsIn(answer)) {
       long seq = snapshot.seq();
@@ -63,18 +64,21 @@ final class RealTimeOrder implements Observer {
     }
   }
 
-  private void onEditAnswered(Call call, List<Call> attempts, Answer answer) {
+  private void onEditAnswered(Call call, Request.Edit edit, Answer answer) {
+    List<Call> attempts = attemptsAt(edit);
     if (answer instanceof Answer.Confirmed confirmed) {
       confirmed
           .seqs()
           .forEach(
               (board, seq) -> {
-                requireAfter(attempts.get(0), board, seq - 1);
-                known.merge(board, seq, Math::max);
+                if (!witness.isBygone(edit, board)) {
+                  requireAfter(attempts.get(0), board, seq - 1);
+                  known.merge(board, seq, Math::max);
+                }
               });
     } else if (answer instanceof Answer.Rejected rejected) {
       // An edit that was aborted was judged at no seq.
-      if (!rejected.reason().equals("aborted")) {
+      if (!rejected.reason().equals("aborted") && !witness.isBygone(edit, rejected.board())) {
         requireAfter(attempts.get(0), rejected.board(), rejected.seq());
       }
     } else if (!(answer instanceof Answer.Unknown)) {

@@ -49,7 +49,7 @@ final class TrueAnswers implements Observer {
     if (answer instanceof Answer.Rejected rejected
         && !FLEETING.contains(rejected.reason())
         && call.request() instanceof Request.Edit edit
-        && !witness.isBygone(edit)) {
+        && !witness.isBygone(edit, rejected.board())) {
       Set<String> objections =
           witness
               .plan(rejected.board(), rejected.seq())

@@ -95,9 +95,7 @@ final class TrueHolds implements Observer {
   @Override
   public void onAnswered(Call call, Answer answer) {
     Witness.snapshotsIn(answer).forEach(snapshot -> checkSnapshot(call, snapshot));
-    if (answer instanceof Answer.Rejected rejected
-        && call.request() instanceof Request.Edit edit
-        && !witness.isBygone(edit)) {
+    if (answer instanceof Answer.Rejected rejected && call.request() instanceof Request.Edit edit) {
       checkRejection(call, edit, rejected);
     } else if (answer instanceof Answer.Refused refused
         && refused.reason() == Answer.Refused.Reason.IN_DOUBT) {
@@ -132,6 +130,9 @@ final class TrueHolds implements Observer {
     }
     String board = rejected.board();
     require(Witness.boardsOf(edit).contains(board), EXPLAINED, "%s got %s", call, rejected);
+    if (witness.isBygone(edit, board)) {
+      return;
+    }
     Set<List<Tag>> moments = moments(board, rejected.seq());
     NaivePlan plan = witness.plan(board, rejected.seq());
     Reach reach = plan.reach(Witness.opsOn(board, edit));

@@ -58,8 +58,8 @@ public final class Witness implements Observer {
   /** The groups of the deleted boards that have borne a name. */
   private final Map<String, List<GroupId>> forebears = new HashMap<>();
 
-  /** Edits that were first sent to a board whose name has been reused since. */
-  private final Set<Tag> bygones = new HashSet<>();
+  /** By reused name, the edits that were first sent before the last reuse. */
+  private final Map<String, Set<Tag>> bygones = new HashMap<>();
 
   private final Set<StateHash> tampered = new HashSet<>();
 
@@ -85,10 +85,7 @@ public final class Witness implements Observer {
     forebears
         .computeIfAbsent(board, unused -> new ArrayList<>())
         .add(requireNonNull(founders.remove(board)).group());
-    sent.values().stream()
-        .filter(edit -> boardsOf(edit).contains(board))
-        .map(Tag::of)
-        .forEach(bygones::add);
+    bygones.put(board, new HashSet<>(sent.keySet()));
   }
 
   @Override
@@ -178,14 +175,15 @@ public final class Witness implements Observer {
     return isBoard(board) && group(board).equals(Optional.of(copy.group()));
   }
 
-  /** If so, nothing says which of two boards of one name a {@code seq} in its answer is of. */
-  boolean isBygone(Request.Edit edit) {
-    return bygones.contains(Tag.of(edit));
+  /** Whether a {@code seq} that the edit's answer gives for that name may be a deleted board's. */
+  boolean isBygone(Request.Edit edit, String board) {
+    return bygones.getOrDefault(board, Set.of()).contains(Tag.of(edit))
+        && !past(board).seqByTag.containsKey(Tag.of(edit));
   }
 
-  /** Whether some roster of the board has been without the server. */
-  boolean hasEverLacked(String board, ServerId server) {
-    return past(board).believed.stream().anyMatch(roster -> !roster.contains(server));
+  /** The board's rosters so far, decrees among them. */
+  Set<Roster> rostersOf(String board) {
+    return past(board).believed;
   }
 
   /** The first attempt at an edit. Others differ from it in their {@code at} at most. */

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import org.agrona.UnsafeApi;
 import org.jspecify.annotations.Nullable;
+import tessera.cluster.Downstream;
 import tessera.directory.Directory;
 import tessera.node.Node;
 
@@ -36,14 +37,14 @@ final class Footprint {
 
   private final Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
   private final ArrayDeque<Object> unvisited = new ArrayDeque<>();
-  private final List<Directory> directories = new ArrayList<>();
+  private final List<Object> directories = new ArrayList<>();
   private final long ownBytes;
 
   Footprint(Node node) {
     ownBytes = walk(node);
   }
 
-  /** All but its copies of the directory. */
+  /** All but its copies of the directory, and the recent edits of it that it keeps for others. */
   long ownBytes() {
     return ownBytes;
   }
@@ -82,8 +83,8 @@ final class Footprint {
     if (object == null || isOutside(object) || !seen.add(object)) {
       return;
     }
-    if (object instanceof Directory directory) {
-      directories.add(directory);
+    if (object instanceof Directory || object instanceof Downstream) {
+      directories.add(object);
     } else {
       unvisited.add(object);
     }

@@ -46,7 +46,8 @@ final class Catastrophe {
 
   /**
    * A lost disk beside a newcomer's empty one is within the assumption, and yet may leave too few
-   * that are intact. That, and nothing else, excuses a group that waits for an operator.
+   * that are intact. That, and nothing else, excuses a group that waits for an operator: the disks
+   * that it waits for must still be empty.
    */
   static void rescueTheHalfEmpty(Stage stage) {
     for (SimulatedBoard board : stage.groups()) {
@@ -57,7 +58,8 @@ final class Catastrophe {
             .filter(
                 replica ->
                     replica.status() != Group.Status.MEMBER
-                        && 2 * replica.waitingFor().size() >= replica.roster().size())
+                        && 2 * replica.waitingFor().size() >= replica.roster().size()
+                        && stage.disks.areEmpty(replica.id(), replica.waitingFor()))
             .max(Comparator.comparingLong(replica -> replica.roster().epoch()))
             .ifPresent(
                 stuck ->

@@ -242,6 +242,13 @@ final class DiskAssumption implements Observer {
     return lineage(group).wasHalfEmpty;
   }
 
+  /** Whether none of these servers has been flushed since it joined, or its disk went bad. */
+  boolean areEmpty(GroupId group, List<ServerId> servers) {
+    return servers.stream()
+        .map(lineage(group)::stake)
+        .allMatch(stake -> stake.isSpoiled || !stake.isFlushed);
+  }
+
   boolean leavesASeed(List<ServerId> victims) {
     return !victims.containsAll(soundSeeds);
   }

@@ -5,8 +5,10 @@ import static tessera.sim.world.Timeline.MILLIS;
 import static tessera.sim.world.Timeline.SECONDS;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import tessera.base.ServerId;
+import tessera.group.Group;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.world.SimulatedDisk;
 import tessera.sim.world.SimulatedServer;
@@ -36,7 +38,57 @@ final class Schism {
     stage.interlude(DURATION_NANOS);
     stage.fleet.servers().forEach(server -> schism.before.put(server.id(), server.disk().image()));
     Orders.resize(stage, schism.board);
-    stage.upon(stage.dice.oneIn(3) ? Cue.ROSTER_INSTALLED : Cue.ROSTER_PROPOSED, schism::split);
+    if (stage.dice.oneIn(3)) {
+      stage.upon(Cue.ROSTER_PROPOSED, schism::installUnheard);
+    } else {
+      stage.upon(stage.dice.oneIn(3) ? Cue.ROSTER_INSTALLED : Cue.ROSTER_PROPOSED, schism::split);
+    }
+  }
+
+  /** The others hear only the proposer, so that it alone knows its roster to be installed. */
+  private void installUnheard(ServerId proposer) {
+    List<ServerId> others = stage.others(stage.fleet.server(proposer));
+    for (int i = 0; i < others.size(); i++) {
+      for (ServerId other : others.subList(0, i)) {
+        stage.network().cut(others.get(i), other);
+      }
+    }
+    stage.upon(
+        Cue.ROSTER_INSTALLED,
+        installer -> {
+          stage.network().heal();
+          stage.network().partition(List.of(installer));
+          awaitProposal();
+        });
+  }
+
+  private void awaitProposal() {
+    stage.upon(
+        Cue.VIEW_PROPOSED,
+        server -> {
+          if (board.isOn(server) && isBehind(board.on(server).replica().group())) {
+            breakTheNews(server);
+          } else {
+            awaitProposal();
+          }
+        });
+  }
+
+  private boolean isBehind(Group replica) {
+    return replica.status() != Group.Status.MEMBER && replica.roster().epoch() < board.epoch();
+  }
+
+  /** A coordinator that goes by the former roster hears of the next while it gathers reports. */
+  private void breakTheNews(ServerId coordinator) {
+    SimulatedServer server = stage.fleet.server(coordinator);
+    server.stallDisk(true);
+    stage.network().heal();
+    stage.later(
+        dice.scaled(50 * MILLIS, 400 * MILLIS),
+        () -> {
+          server.stallDisk(false);
+          act();
+        });
   }
 
   /** The server's last words reach some, and their answers may not come back. */

@@ -61,7 +61,12 @@ final class Tampering {
   private static boolean isEligible(Stage stage, SimulatedBoard board) {
     return stage.fleet.boards().contains(board)
         && board.isCreated()
-        && !stage.hasHadCatastrophe // A sole survivor has nobody to outvote it.
+        && (!stage.hasHadCatastrophe || isWholeAgain(stage, board))
         && !stage.tamperedBoards.contains(board.name());
+  }
+
+  /** Until then, the survivors of a loss may be too few to outvote a wrong copy. */
+  private static boolean isWholeAgain(Stage stage, SimulatedBoard board) {
+    return board.roster().size() >= 3 && stage.disks.isSound(board.group().orElseThrow());
   }
 }

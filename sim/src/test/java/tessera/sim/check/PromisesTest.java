@@ -43,6 +43,18 @@ final class PromisesTest {
   }
 
   @Test
+  void anEditThatOnlyTheSurvivorHasSyncedOnceItsDecreeIsOver() {
+    var checker = new ConfirmedEditsAreDurable();
+    checker.onBelieves(copy(A), new Roster(100, List.of(A), true));
+    checker.onView(copy(A), 2, view(new Roster(103, List.of(A, B, C), false), 2, A, B, C));
+    checker.onDecreed(copy(A), List.of(A));
+    var edit = booking(1, 0);
+    checker.onSynced(A, Witness.opsOn(BOARD, edit));
+    caughtBy(
+        ConfirmedEditsAreDurable.class, () -> checker.onApplied(copy(A), BOARD, 1, Tag.of(edit)));
+  }
+
+  @Test
   void aReplicaThatComesToRestWithoutAConfirmedEdit() {
     record.confirm(1);
     record.tell(checker -> checker.onAtRest(copy(A), 1));

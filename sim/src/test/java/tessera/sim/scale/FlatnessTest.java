@@ -33,8 +33,7 @@ class FlatnessTest {
   @Test
   void norMoreNeighboursOrMemory() {
     assertThat(large.get("neighbours.worst")).isLessThan(1.2 * small.get("neighbours.worst"));
-    // The directory's recent edits, of which each server keeps up to 1 MiB, are twice as many.
-    assertThat(large.get("memory_mib.mean")).isLessThan(small.get("memory_mib.mean") + 1);
+    assertThat(large.get("memory_mib.mean")).isLessThan(1.2 * small.get("memory_mib.mean"));
   }
 
   @ParameterizedTest

@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 import tessera.sim.world.RarePath;
 
 final class SwarmTest {
-  private static final int SEEDS = Integer.getInteger("tessera.seeds", 2100);
+  private static final int SEEDS = Integer.getInteger("tessera.seeds", 3000);
 
   /** With fewer seeds than this, the rarest paths may be missed by chance. */
   private static final int ENOUGH_FOR_EVERY_PATH = 1000;
