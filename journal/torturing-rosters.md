@@ -34,6 +34,7 @@ Three alarms were the checker's own, and changed it:
 
 - Boards pinned to a drained server moved again when its stand-in died. The pin holds the servers named.
 - A board that reuses a name called backdated edits `expired`. They were dated before it was made, and so
-  look like the former board's. The rule now allows exactly those.
+  looked like the former board's. The rule allowed those for a while. Since a board inherits marks instead of
+  a floor for single-board edits, it is as strict as it was.
 - A vouch was turned down since the server did not answer. That was true: it had listened for 5 s before
   it finished starting. The run now waits for it.

@@ -36,18 +36,10 @@ final class Answers {
 
   private final Run run;
   private final Findings findings;
-  private long rebornMs = Long.MIN_VALUE;
 
   Answers(Run run, Findings findings) {
     this.run = run;
     this.findings = findings;
-  }
-
-  /** The board reuses a name, so an edit dated before this time was meant for the former one. */
-  void onRebirth(long at) {
-    if (rebornMs == Long.MIN_VALUE) {
-      rebornMs = run.start.unixMs() + at / Time.MILLISECOND;
-    }
   }
 
   void onAttempt(Entry.Attempt attempt) {
@@ -86,8 +78,7 @@ final class Answers {
       }
     } else if (exchange.reason().equals("expired")) {
       boolean outOfReach =
-          at < rebornMs
-              || ageWhenAnsweredMs > MEMORY_MS - CLOCK_SKEW_MS
+          ageWhenAnsweredMs > MEMORY_MS - CLOCK_SKEW_MS
               || -ageWhenSentMs > MAX_AHEAD_MS - CLOCK_SKEW_MS;
       findings.require(
           EXPIRY, outOfReach, "%s was only %s ms old: %s", name, ageWhenAnsweredMs, exchange);

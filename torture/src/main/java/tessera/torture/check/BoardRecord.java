@@ -75,9 +75,6 @@ final class BoardRecord {
     } else if (entry instanceof Entry.Creation creation) {
       answers.onCreation(creation.exchange());
       founding.onCreation(creation);
-      if (life > 0 && creation.exchange().is("ok")) {
-        answers.onRebirth(creation.exchange().got());
-      }
     } else if (entry instanceof Entry.Roster roster) {
       founding.onRoster(roster);
     } else if (entry instanceof Entry.Watch watch) {

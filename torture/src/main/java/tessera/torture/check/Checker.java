@@ -59,7 +59,7 @@ public final class Checker {
       rosters.check();
       board.founding.check(rosters);
       board.views.check(board, rosters);
-      board.watches.checkLocal(rosters, board.views);
+      board.watches.checkLocal(rosters, board.views, run);
       Outcomes.check(board);
       Replay.check(board);
       RealTime.check(board);

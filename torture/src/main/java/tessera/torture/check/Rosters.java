@@ -52,7 +52,6 @@ final class Rosters {
     for (var rest : run.rests) {
       var seats = rest.boards().get(board.id);
       if (seats != null && isInLife(rest.at())) {
-
         moments.add(new Moment(rest.at(), seats.roster(), seats.view(), rest.away()));
       }
     }
@@ -116,9 +115,10 @@ final class Rosters {
     return command.is(Command.RESIZE, board.id) || roster.stream().anyMatch(command::withdraws);
   }
 
-  /** A board that was ever at rest has its size judged there: it may be moving as the run ends. */
+  /** A board that may be moving as the run ends has its size judged at rest, if it ever was. */
   boolean endsAtItsSize() {
-    return !moments.isEmpty() || board.founding.lastRoster().size() == sizeAt(end);
+    boolean mayMove = birth.roster.isEmpty() || wasTouched(end);
+    return (mayMove && !moments.isEmpty()) || board.founding.lastRoster().size() == sizeAt(end);
   }
 
   private int sizeAt(long time) {
@@ -137,21 +137,39 @@ final class Rosters {
 
   void check() {
     var fixed = new ArrayList<>(birth.roster);
+    long since = birth.at;
     for (var moment : moments) {
       fixed.removeIf(
           server ->
               commands.stream()
-                  .anyMatch(c -> c.exchange().sent() < moment.at && touches(c, List.of(server))));
+                  .anyMatch(c -> c.exchange().sent() < moment.at && c.withdraws(server)));
       var dead = birth.roster.isEmpty() ? moment.away : List.<String>of();
       Fleet.checkRest(board.run, board.findings, moment.at, moment.roster, sizeAt(moment.at), dead);
       board.findings.require(
           Promise.ROSTERS,
-          moment.roster.containsAll(fixed),
+          fixed.stream().filter(server -> !moment.roster.contains(server)).count()
+              <= shrinkage(since, moment.at),
           "pinned to %s, it had moved unasked to %s by %s",
           fixed,
           moment.roster,
           Time.show(moment.at));
+      fixed.retainAll(moment.roster);
+      since = moment.at;
     }
+  }
+
+  /** How many servers the resizes of that time can have taken off the roster. */
+  private int shrinkage(long from, long to) {
+    int largest = sizeAt(from);
+    int taken = 0;
+    for (var command : commands) {
+      var exchange = command.exchange();
+      if (command.is(Command.RESIZE, board.id) && from <= exchange.got() && exchange.sent() < to) {
+        taken += Math.max(0, largest - command.replicas());
+        largest = exchange.is("ok") ? command.replicas() : Math.max(largest, command.replicas());
+      }
+    }
+    return taken;
   }
 
   private Moment last(Predicate<Moment> test) {

@@ -51,6 +51,12 @@ final class Run {
         .anyMatch(f -> f.silencesServers() && f.servers().contains(server) && f.overlaps(from, to));
   }
 
+  /** Whether the server had been given an old or empty disk by then. */
+  boolean swappedDisk(String server, long time) {
+    return faults.stream()
+        .anyMatch(f -> f.swapsDisk() && f.servers().contains(server) && f.from() < time);
+  }
+
   /** When the name was given up by the board that had it after so many others. */
   long reusedAt(String board, int life) {
     return life < 0

@@ -146,9 +146,9 @@ final class Watches {
 
   /**
    * A local watch is {@code invalid} exactly where the server is not on the roster. A former member
-   * may not have heard that it left, as after an old disk, and ends the watch when it does.
+   * with an old disk may have forgotten that it left, and ends the watch when it hears again.
    */
-  void checkLocal(Rosters rosters, Views views) {
+  void checkLocal(Rosters rosters, Views views, Run run) {
     long deleted = rosters.deletions().stream().mapToLong(Exchange::sent).min().orElse(Run.NEVER);
     for (var stream : streams.values()) {
       var answer = stream.answer;
@@ -159,6 +159,7 @@ final class Watches {
       boolean former =
           !pinned.contains(answer.server())
               && views.membersBetween(-1, Run.NEVER).contains(answer.server())
+              && run.swappedDisk(answer.server(), answer.got())
               && stream.endedAt != Run.NEVER;
       if (!pinned.isEmpty() && !former) {
         findings.require(

@@ -38,6 +38,27 @@ class DoctoredFleetTest extends Doctoring {
   }
 
   @Test
+  void aPinnedBoardThatMovesUnaskedAfterAResize() {
+    growNorth();
+    s.command(Command.RESIZE, "north", 3);
+    s.rest(ROSTER);
+    s.rest(List.of("s1", "s2", "s4"));
+    caught(Promise.ROSTERS, "moved unasked");
+  }
+
+  @Test
+  void aLocalWatchThatAFormerMemberTakes() {
+    growNorth();
+    s.command(Command.RESIZE, "north", 3);
+    north.install("['s1','s2','s3']");
+    s.rest(ROSTER);
+    north.entries.add(new Entry.Watch(9, "s4", true, 0, ++s.now));
+    north.entries.add(new Entry.WatchAnswer(9, s.exchange("s4", 0, json("{'status':'ok'}"))));
+    north.entries.add(new Entry.WatchEnd(9, true, ++s.now));
+    caught(Promise.WATCH, "with the roster");
+  }
+
+  @Test
   void aDeadServerThatStaysInTheDirectory() {
     s.run.add(new Rest(s.now, Map.of(Rest.DIRECTORY, new Entry.Seats(ROSTER, 1)), List.of("s2")));
     caught(Promise.ROSTERS, "s2 should have left");
