@@ -1,5 +1,8 @@
 package tessera.log;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.function.LongSupplier;
@@ -13,13 +16,21 @@ import tessera.runtime.Disk;
 
 /**
  * Group commit. One write is in flight, and whatever arrives meanwhile goes in the next, so batches
- * grow with the load and nobody waits for one to fill.
+ * grow with the load. Left at that, a loaded server would keep its disk busy all the time with
+ * small writes, and the disk's interrupts would stall whichever thread shares their core. So after
+ * a batch that many shared, the next waits until up to 2 ms have passed.
  *
  * <p>It follows that a batch on disk proves that the one before it was synced. Nothing proves that
  * of the last batch, where damage would pass for a torn write; so a log that falls idle is
  * <em>sealed</em> with a batch that holds nothing.
  */
 final class Writer {
+  /** So few changes in a batch are what one client causes, who must not be kept waiting. */
+  private static final int LONE_CHANGES = 3;
+
+  private static final long REST_PER_CHANGE_NANOS = MICROSECONDS.toNanos(200);
+  private static final long LONGEST_REST_NANOS = MILLISECONDS.toNanos(2);
+
   private record Waiter(long serial, Runnable action) {}
 
   private final Disk disk;
@@ -29,6 +40,7 @@ final class Writer {
   private final Runnable onSynced;
   private final BatchBuilder builder;
   private final Clock.Timer linger;
+  private final Clock.Timer rest;
   private final Counter syncs;
   private final Counter writtenBytes;
 
@@ -37,6 +49,7 @@ final class Writer {
 
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
   private long closedBytes;
+  private int openChanges;
   private boolean writing;
   private long pendingSinceNanos;
   private long changedSerial;
@@ -61,6 +74,7 @@ final class Writer {
     this.onSynced = onSynced;
     this.builder = new BatchBuilder(tail, settings.batchBytes(), oldestPinned, this::onClosed);
     this.linger = clock.timer(() -> urgentSerial = builder.serial());
+    this.rest = clock.timer(() -> {});
     this.syncs = metrics.counter("log_syncs_total", "Batches written and synced.");
     this.writtenBytes = metrics.counter("log_written_bytes_total", "Bytes written in batches.");
     this.syncedSerial = tail.serial() - 1;
@@ -87,6 +101,7 @@ final class Writer {
   Part add(long key, Kind kind, int bounds, long index, byte[] payload) {
     var part = new Part(kind, index, builder.add(key, kind, bounds, index, payload), payload);
     changedSerial = builder.serial();
+    openChanges++;
     if (kind == Kind.RECORD && Key.isOn(key, Shelf.HISTORY)) {
       linger.setWithin(lingerNanos);
     } else {
@@ -107,6 +122,10 @@ final class Writer {
   void flush() {
     runDueWaiters();
     if (mayClose()) {
+      if (openChanges > LONE_CHANGES) {
+        rest.setAfter(Math.min(openChanges * REST_PER_CHANGE_NANOS, LONGEST_REST_NANOS));
+      }
+      openChanges = 0;
       builder.close();
     }
     if (mayWrite()) {
@@ -121,7 +140,7 @@ final class Writer {
   }
 
   private boolean mayClose() {
-    return closed.isEmpty() && urgentSerial == builder.serial();
+    return closed.isEmpty() && urgentSerial == builder.serial() && !rest.isSet();
   }
 
   private boolean mayWrite() {
