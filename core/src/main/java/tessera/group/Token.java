@@ -60,7 +60,10 @@ final class Token implements Balancer.Burden {
               || peer.equals(lighter)
               || (peer.rank() == 0 && peer.isSteady() && waker.isPast(stayUntilNanos)))) {
         // A slow server hears acknowledgements late, so that nobody ever looks level to it.
-        if (isLevel(peer) || (isRelief && multicast.syncedBy(seats.of(peer)) >= tokenPosition)) {
+        boolean isReady =
+            isLevel(peer) || (isRelief && multicast.syncedBy(seats.of(peer)) >= tokenPosition);
+        // One that has just woken listens first: the token may have long been another's.
+        if (isReady && !peer.isOverdue()) {
           multicast.passToken(seats.of(peer));
           site.counters().tokensPassed.increment();
           waker.wake();

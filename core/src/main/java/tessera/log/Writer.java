@@ -41,6 +41,7 @@ final class Writer {
   private final BatchBuilder builder;
   private final Clock.Timer linger;
   private final Clock.Timer rest;
+  private final Counter heldBack;
   private final Counter syncs;
   private final Counter writtenBytes;
 
@@ -75,6 +76,9 @@ final class Writer {
     this.builder = new BatchBuilder(tail, settings.batchBytes(), oldestPinned, this::onClosed);
     this.linger = clock.timer(() -> urgentSerial = builder.serial());
     this.rest = clock.timer(() -> {});
+    this.heldBack =
+        metrics.counter(
+            "log_changes_held_back", "Changes that wait for the rest between two syncs to end.");
     this.syncs = metrics.counter("log_syncs_total", "Batches written and synced.");
     this.writtenBytes = metrics.counter("log_written_bytes_total", "Bytes written in batches.");
     this.syncedSerial = tail.serial() - 1;
@@ -128,6 +132,8 @@ final class Writer {
       openChanges = 0;
       builder.close();
     }
+    heldBack.add(
+        (rest.isSet() && urgentSerial == builder.serial() ? openChanges : 0) - heldBack.value());
     if (mayWrite()) {
       Batch batch = closed.element();
       writing = true;

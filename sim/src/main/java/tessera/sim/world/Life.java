@@ -177,8 +177,11 @@ final class Life {
       }
       throw new AssertionError("server " + server.id() + " stopped: " + e, e);
     }
-    replicas.values().forEach(replica -> replica.onTurnEnded(disk.isIdle()));
-    if (!erasures.isEmpty() && disk.isIdle() && server.metric("log_disk_full") == 0) {
+    // A resting log leaves the disk idle with changes still to be written.
+    boolean isAllSynced =
+        disk.isIdle() && node.metrics().counter("log_changes_held_back", "").value() == 0;
+    replicas.values().forEach(replica -> replica.onTurnEnded(isAllSynced));
+    if (!erasures.isEmpty() && isAllSynced && server.metric("log_disk_full") == 0) {
       drain(erasures);
     }
     if (replicas.values().stream().anyMatch(ObservedReplica::isDiverged)) {
