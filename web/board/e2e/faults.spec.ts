@@ -1,5 +1,5 @@
 import { expect, type Page } from "@playwright/test";
-import { createQuay, disturb, edit, expectCall, hour, SERVERS } from "./cluster.ts";
+import { api, createQuay, disturb, edit, expectCall, hour, SERVERS } from "./cluster.ts";
 import { test } from "./planner.ts";
 import { Wiretap } from "./wiretap.ts";
 
@@ -70,6 +70,39 @@ test("on a minority side the page says so and is read-only, until the cut heals"
   await expectCall(board, "a", { start: hour(5) });
 });
 
+test("moves that wait for another board show which ships they hold, and who made them", async ({
+  open,
+}) => {
+  const board = await createQuay("holding");
+  const tap = new Wiretap();
+  const ada = await open("ada", [board], { prepare: tap.prepare });
+  const tern = { id: "t", vessel: "Tern", berth: "B3", start: hour(4), end: hour(20) };
+  const move = (n: number, op: object) => ({ client: "other", n, subject: "Ben", ops: [op] });
+  const awaited = ada.page.locator(".awaited");
+
+  // A real hold lasts only if its decider fails within a few milliseconds, which no test can aim at.
+  const pending = [move(1, { op: "book", call: tern }), move(2, { op: "cancel", id: "a" })];
+  tap.tell({ type: "pending", board, pending });
+  await expect(awaited).toHaveText([/Tern\s*Moving in\W+Ben/, /Aurora\s*Moving out\W+Ben/]);
+  await expect(ada.pane().getByLabel("Moves")).toHaveText("2 moves under way");
+
+  tap.tell({ type: "pending", board, pending: [] });
+  await expect(awaited).toHaveCount(0);
+  await expect(ada.pane().getByLabel("Moves")).toHaveCount(0);
+});
+
+test("a board that is deleted while it is open says so", async ({ open }) => {
+  const board = await createQuay("doomed");
+  const ada = await open("ada", [board]);
+  await ada.select("Aurora");
+
+  await api("DELETE", `/v1/boards/${board}`);
+
+  await expect(ada.pane()).toContainText("This board is gone");
+  await expect(ada.page.getByRole("button", { name: "Book a call" })).toBeDisabled();
+  await expect(ada.form.getByRole("button", { name: "Cancel call" })).toBeDisabled();
+});
+
 test("a server that freezes with its sockets open is left for another", async ({ open }) => {
   const board = await createQuay("frozen");
   const ada = await open("ada", [board]);
@@ -86,6 +119,8 @@ test("a server is killed in mid-edit: nothing is lost or doubled, and even a rel
 }) => {
   const board = await createQuay("killed", { servers: SERVERS });
   const tap = new Wiretap();
+  // Or the edit would go to whichever server has the token, and s1 would die with nothing in hand.
+  tap.reachable = ["s1"];
   const ada = await open("ada", [board], { prepare: tap.prepare });
   expect(await ada.server()).toBe("s1");
   await ada.page.evaluate(() => navigator.serviceWorker.ready);
@@ -98,6 +133,7 @@ test("a server is killed in mid-edit: nothing is lost or doubled, and even a rel
   await ada.shift("Aurora", 1);
   const { middle } = await ada.hull("Petrel");
   await ada.carry(middle, { ...middle, y: await ada.lane("B3") });
+  tap.reachable = SERVERS;
   await disturb("kill", "s1");
   await ada.drop();
 

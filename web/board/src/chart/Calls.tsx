@@ -21,7 +21,7 @@ const MAX_DETAILED_CALLS = 240;
 /** The ships are laid out afresh only when the chart has scrolled this far. */
 const SHEET_PX = 8192;
 
-export type Mark = "selected" | "lifted" | "hit" | "confirmed" | "held";
+export type Mark = "selected" | "lifted" | "hit" | "confirmed";
 
 /** A rejected call's way home, in pixels. */
 export interface Rebound {
@@ -147,7 +147,15 @@ const Ship = memo(function Ship({ board, call, view, lanes, mark = "", edge, reb
   );
 });
 
-export function Hull({ call, box, edge = 0 }: { call: Call; box: Box; edge?: number }) {
+interface HullProps {
+  readonly call: Call;
+  readonly box: Box;
+  readonly edge?: number;
+  /** Stands in for the cranes and times. */
+  readonly caption?: readonly string[] | undefined;
+}
+
+export function Hull({ call, box, edge = 0, caption }: HullProps) {
   // The label stays in sight while the stern scrolls away.
   const x = Math.max(box.x, edge) + (box.width > 70 ? 10 : 5);
   const room = box.x + box.width - x - Math.min(box.height * 0.3, box.width / 6);
@@ -160,7 +168,7 @@ export function Hull({ call, box, edge = 0 }: { call: Call; box: Box; edge?: num
   const name = isClosure
     ? fit(call.note || "Closed", room, 12.5)
     : fitName(call.vessel, room, 12.5);
-  const detail = name && box.height >= 34 ? fitParts(facts, room, 11) : "";
+  const detail = name && box.height >= 34 ? fitParts(caption ?? facts, room, 11) : "";
   return (
     <>
       {isClosure ? (

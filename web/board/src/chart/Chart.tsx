@@ -2,9 +2,10 @@ import type { Call } from "@tessera/client/berth-plan";
 import { useView } from "@tessera/client/react";
 import { CircleAlert } from "lucide-react";
 import { useEffect, useLayoutEffect, useMemo, useRef } from "react";
+import { awaited } from "../plan/awaited.ts";
 import type { Desk } from "../plan/desk.ts";
 import { onChartKey } from "../plan/keys.ts";
-import { callsNamedBy, type PlanBoard, type PlanView, wantedBy } from "../plan/moves.ts";
+import type { PlanBoard } from "../plan/moves.ts";
 import type { Rejection } from "../plan/outcomes.ts";
 import { titleOf } from "../shell/directory.ts";
 import { useNow, useSize, useThrottled } from "../shell/hooks.ts";
@@ -81,12 +82,12 @@ export function Chart({ board, desk }: { board: PlanBoard; desk: Desk }) {
             <Calls
               {...{ plan, view, lanes, width }}
               board={board.id}
-              marks={marksOf(board.id, shown, desk)}
+              marks={marksOf(board.id, desk)}
               rebound={reboundOf(board, lanes, desk)}
             />
             <rect className="past" width={clamp(xOf(view, now), 0, width)} height={lanes.height} />
-            {awaited(shown).map((call) => (
-              <Ghost key={call.id} kind="awaited" {...{ call, view, lanes }} />
+            {awaited(shown).map(({ call, caption }) => (
+              <Ghost key={call.id} kind="awaited" {...{ call, caption, view, lanes }} />
             ))}
             {rejection?.wanted?.board === board.id && !own && (
               <Ghost kind="refused" call={rejection.wanted.call} {...{ view, lanes }} />
@@ -114,7 +115,7 @@ export function Chart({ board, desk }: { board: PlanBoard; desk: Desk }) {
   );
 }
 
-function marksOf(board: string, shown: PlanView, desk: Desk): ReadonlyMap<string, string> {
+function marksOf(board: string, desk: Desk): ReadonlyMap<string, string> {
   const marks = new Map<string, string>();
   const mark = (id: string | undefined, name: Mark) => {
     if (id !== undefined) marks.set(id, `${marks.get(id) ?? ""} ${name}`);
@@ -125,15 +126,7 @@ function marksOf(board: string, shown: PlanView, desk: Desk): ReadonlyMap<string
   if (sketch?.board === board) mark(sketch.collides?.call, "hit");
   if (rejection?.board === board) mark(rejection.hit?.id, "hit");
   for (const each of confirmed) if (each.board === board) mark(each.id, "confirmed");
-  for (const { ops } of shown.held) for (const id of callsNamedBy(ops)) mark(id, "held");
   return marks;
-}
-
-/** Edits under way that the plan does not show: one's own that no longer fit, and others' moves. */
-function awaited({ state, pending, held }: PlanView): Call[] {
-  const hidden = [...pending.filter((part) => part.conflict), ...held];
-  const wanted = hidden.flatMap(({ ops }) => wantedBy(ops, state) ?? []);
-  return [...new Map(wanted.map((call) => [call.id, call])).values()];
 }
 
 function reboundOf(
@@ -163,13 +156,19 @@ interface Placed {
 }
 
 /** A call where it would be. */
-function Ghost({ call, kind, view, lanes }: Placed & { call: Call; kind: string }) {
+function Ghost({
+  call,
+  kind,
+  caption,
+  view,
+  lanes,
+}: Placed & { call: Call; kind: string; caption?: readonly string[] | undefined }) {
   return (
     <g className={`ghost ${kind}`}>
       {call.cranes.map((crane) => (
         <rect key={crane} className="crane" rx={3} {...craneBox(view, lanes, call, crane)} />
       ))}
-      <Hull call={call} box={hullBox(view, lanes, call)} />
+      <Hull call={call} box={hullBox(view, lanes, call)} caption={caption} />
     </g>
   );
 }

@@ -6,13 +6,12 @@ import {
   type RefObject,
   useEffect,
 } from "react";
-import type { Desk } from "../plan/desk.ts";
+import type { Desk, Surface } from "../plan/desk.ts";
 import { dragged, newCall, type PlanBoard, type Proposal, withCrane } from "../plan/moves.ts";
 import { useLatest } from "../shell/hooks.ts";
 import {
   type Grip,
   gripAt,
-  type Lanes,
   panned,
   type Spot,
   snapOf,
@@ -21,16 +20,6 @@ import {
   zoomed,
 } from "./geometry.ts";
 import type { Whereabouts } from "./Peers.tsx";
-
-/** A chart on the screen. */
-export interface Surface {
-  readonly board: PlanBoard;
-  readonly lanes: Lanes;
-  readonly width: number;
-  readonly frame: HTMLElement;
-  /** The part that holds the lanes. */
-  readonly water: HTMLElement;
-}
 
 interface Point {
   readonly clientX: number;

@@ -1,7 +1,7 @@
 import { CircleCheck } from "lucide-react";
 import { hrefOf, type Route } from "../shell/route.ts";
 import { count } from "../shell/widgets.tsx";
-import type { FleetStatus, Trouble } from "./reports.ts";
+import { DIRECTORY, type FleetStatus, type Trouble } from "./reports.ts";
 import { whole } from "./trend.ts";
 
 const MAX_LISTED = 100;
@@ -22,7 +22,9 @@ export function Troubles({ troubles, route }: { troubles: readonly Trouble[]; ro
           {troubles.slice(0, MAX_LISTED).map(({ board, problem, waitingFor }) => (
             <li key={`${board} ${problem}`}>
               <span>
-                <a href={hrefOf({ ...route, boards: [board] })}>{board}</a>
+                <a href={hrefOf({ ...route, boards: [board] })}>
+                  {board === DIRECTORY ? "The fleet’s directory" : board}
+                </a>
                 {waitingFor.length > 0 && <small>waits for {waitingFor.join(", ")}</small>}
               </span>
               {problem === "in_doubt" ? (

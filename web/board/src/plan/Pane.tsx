@@ -44,6 +44,15 @@ export function Pane({ board, desk, mayWrite, active, onActivate, onSwitch, onCl
             ].join(" · ")}
         </span>
         <Company board={board} />
+        {shown.held.length > 0 && (
+          <output
+            className="pill warn"
+            aria-label="Moves"
+            title="A move waits for its other board. Until then, its ship and its place can’t be changed."
+          >
+            {count(shown.held.length, "move")} under way
+          </output>
+        )}
         {!mayWrite && (
           <span className="pill">
             <Lock size={12} /> View only

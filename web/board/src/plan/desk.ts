@@ -4,13 +4,22 @@ import type { Edit } from "@tessera/client";
 import { type Call, cancel, type PlanOp } from "@tessera/client/berth-plan";
 import { useClient, useOutcomes } from "@tessera/client/react";
 import { useCallback, useState } from "react";
-import { timeAt, type Viewport, xOf } from "../chart/geometry.ts";
-import type { Surface } from "../chart/gestures.ts";
+import { type Lanes, timeAt, type Viewport, xOf } from "../chart/geometry.ts";
 import { useFleeting } from "../shell/hooks.ts";
 import type { Session } from "../shell/session.ts";
 import { callsNamedBy, opsOf, type PlanBoard, type Proposal, partsOf } from "./moves.ts";
 import { culpritsOf, type Notice, type Rejection, troubleOf } from "./outcomes.ts";
 import { useUndo } from "./undo.ts";
+
+/** A chart on the screen. */
+export interface Surface {
+  readonly board: PlanBoard;
+  readonly lanes: Lanes;
+  readonly width: number;
+  readonly frame: HTMLElement;
+  /** The part that holds the lanes. */
+  readonly water: HTMLElement;
+}
 
 export interface Selection {
   readonly board: string;
