@@ -23,6 +23,7 @@ Figures are of the code as it was when they were taken.
 - [slow-servers](slow-servers.md): a server that answers its heartbeats and nothing else in time.
 - [flush-bytes](flush-bytes.md): what a failover sends for each board, and a target that is missed.
 - [stragglers](stragglers.md): a view change waits for a quorum and nobody else.
+- [tokens-and-steps](tokens-and-steps.md): tokens follow load, and most steps skip membership.
 - [roster-changes](roster-changes.md): one server at a time, and a newcomer that takes no orders.
 - [random-roster-changes](random-roster-changes.md): an operator among the faults, six bugs, and a fix that Spin refuted.
 - [log](log.md): torn tails, damage and reclaiming in one log for all groups.
@@ -53,6 +54,7 @@ Figures are of the code as it was when they were taken.
 - [server-threads](server-threads.md): a server's threads, and what a client may cost.
 - [beat](beat.md): what wake-ups and system calls cost, and how a busy server avoids them.
 - [collector](collector.md): which collector, how large a heap, and the compiler on one core.
+- [resting-log](resting-log.md): the tail came from the disk's interrupts.
 - [launcher](launcher.md): builds named by their content.
 - [client-and-bench](client-and-bench.md): one user's edits in order, and offering the peak load.
 - [generator-speed](generator-speed.md): what an edit costs the load generator, and why it was late.

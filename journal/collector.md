@@ -39,3 +39,24 @@ Huge pages and compact headers are on where they exist. We did not measure them 
 | first tier only | 5 | 478 | | |
 
 So machines of one or two cores inline less. An ahead-of-time cache and a warm-up at start were not tried.
+
+## And back to G1
+
+On a quiet machine, nine servers at 50,000 edits/s, the choice did not stand. With the data in memory, so that the
+disk hid nothing, one run each:
+
+| | quiet boards' p99, ms | p99.9 | protocol's thread, user µs per edit | collector, µs per edit | that thread busy |
+| --- | --- | --- | --- | --- | --- |
+| generational Shenandoah | 10.6 | 21.9 | 141 | 28 | 87% |
+| Parallel, 200 MiB young | 10.7 | 17.1 | 109 | 5 | 71% |
+
+The barriers take the slack that the one protocol thread needs, and that costs as much as the pauses did. ZGC was
+worse still (p99 1,008 ms in its one run, on disk). G1 with a 100 MiB young generation cost the same as Parallel,
+and has no full collections, so it is the default, with at most 160 MiB young. Shenandoah was the default from
+`d0e9de5` until the commit "Let a busy log rest".
+
+We then guessed that a large young generation would make pauses rare without making them longer. They became rare,
+five seconds apart, and took 15 to 35 ms in place of 7.
+
+Less inlining is now on everywhere: it halved the compiler's work during a failover. Turning off uncommon traps, so
+that a failover throws no code away, showed no gain that we could tell from the noise.
