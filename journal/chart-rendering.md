@@ -52,5 +52,8 @@ So we did not try a canvas. Scrolling with everything in sight drops one frame i
 
 A second run, after small changes to the labels and at a load average that rose from 55 to 90, was worse:
 60.1, 57.3, 59.9, 46.9, 58.8, 55.4, 49.1 and 52.2 frames a second, in the order above, with a worst p99 of
-67 ms and a longest frame of 83 ms. We have no run on a quiet machine, nor with a GPU. Also not measured:
+67 ms and a longest frame of 83 ms. A third, at a load average that rose from 18 to 35, had 60 frames a second
+and a p99 of 16.8 ms in every row, a longest frame of 33 ms, and 6.5 to 11.7 busy ms a frame.
+
+We have no run on a quiet machine, nor with a GPU. Also not measured:
 continuous zooming, which does redraw every ship in sight, and the time until pixels reach a real screen.
