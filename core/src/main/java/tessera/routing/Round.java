@@ -30,11 +30,18 @@ final class Round {
     }
   }
 
-  /** The next member to try, or null if none of those left is known to be alive. */
+  /**
+   * The next member to try, or null if there is none for now. A slow one is the last resort, so it
+   * waits for the verdicts on the others. Were each taken as it was first heard, the same news that
+   * it is slow would end the attempt, and a round could use up a roster that is all alive.
+   */
   @Nullable ServerId next() {
-
     ServerId brisk = nextBrisk();
-    return brisk != null ? brisk : take(neighbours::isAlive);
+    return brisk != null || !areAllJudged() ? brisk : take(neighbours::isAlive);
+  }
+
+  private boolean areAllJudged() {
+    return untried.stream().allMatch(each -> neighbours.isAlive(each) || neighbours.isDown(each));
   }
 
   /** As {@link #next}, but never one that is slow. */

@@ -8,6 +8,7 @@ import static tessera.sim.fleet.Ops.book;
 import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
+import static tessera.sim.fleet.SimulatedFleet.H;
 import static tessera.sim.world.RarePath.VIEWS_INSTALLED;
 import static tessera.sim.world.Timeline.MILLIS;
 
@@ -16,6 +17,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import tessera.api.Answer;
 import tessera.base.ServerId;
+import tessera.sim.fleet.Layout;
+import tessera.sim.fleet.SimulatedFleet;
 
 /** A server that answers its heartbeats, but can't keep up, or has just woken. */
 final class SlowServerTest extends Story {
@@ -138,6 +141,20 @@ final class SlowServerTest extends Story {
     fleet.resume(D);
 
     assertThat(timeOf(() -> fleet.runUntil(edit::isConfirmed))).isLessThan(ofMillis(500));
+  }
+
+  @Test
+  void aStrangerIsServedThoughItFirstHearsOfEachMemberThatItIsSlow() {
+    fleet = SimulatedFleet.withSeed(7, Layout.of(9));
+    board = fleet.createBoard("north-quay", D, E, F);
+    fleet.runFor(ofSeconds(40));
+    fleet.pause(D, E, F);
+    fleet.runFor(ofSeconds(1));
+    fleet.resume(D, E, F);
+    fleet.runFor(ofSeconds(2));
+    assertThat(board.roster()).allMatch(member -> fleet.server(member).metric("slow") == 1);
+
+    assertThat(answerTo(attemptVia(H))).isInstanceOf(Answer.Confirmed.class);
   }
 
   private long resentBytes() {
