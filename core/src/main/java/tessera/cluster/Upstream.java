@@ -72,11 +72,17 @@ public final class Upstream implements Mirror.Listener {
     chooser.setAfter(0);
   }
 
-  /** The way to the directory. Until the cluster is known, it has the seeds that have answered. */
+  /**
+   * The way to the directory. Until the cluster is known, it has the seeds that have answered. It
+   * ends with the newcomers: one may be in already, and the only survivor to whom that can be told.
+   */
   Route route() {
-    Roster roster = mirror.directory().roster();
-    return new Route(
-        DirectoryApp.NAME, DirectoryApp.GROUP, roster.size() > 0 ? roster : seeds.answered());
+    BoardEntry own = mirror.directory().boardOf(DirectoryApp.GROUP);
+    Roster roster =
+        own == null
+            ? seeds.answered()
+            : new Roster(own.roster().epoch(), own.involved(), own.roster().isDecreed());
+    return new Route(DirectoryApp.NAME, DirectoryApp.GROUP, roster);
   }
 
   /** The source answers, but is itself behind, or cut off from the directory. */

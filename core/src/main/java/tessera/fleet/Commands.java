@@ -216,8 +216,12 @@ public final class Commands {
     }
 
     private void rescue(String board, List<ServerId> servers, Consumer<Rescues> then) {
+      Directory copy = mirror.directory();
+      // A seed holds the directory from the start, and may be lost before it has registered.
       Optional<ServerId> unknown =
-          servers.stream().filter(server -> mirror.directory().seat(server) == null).findFirst();
+          servers.stream()
+              .filter(server -> copy.seat(server) == null && !copy.roster().contains(server))
+              .findFirst();
       Runnable survey =
           () ->
               diagnose(

@@ -18,6 +18,8 @@ import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
 import tessera.base.ServerId;
+import tessera.sim.fleet.Layout;
+import tessera.sim.fleet.SimulatedFleet;
 
 /** The status of boards in trouble, and the two ways out. */
 class RescueTest extends FleetStory {
@@ -62,6 +64,36 @@ class RescueTest extends FleetStory {
     awaitRoster(board, 3, A, B);
     confirm(board, G);
     await(() -> status(G).directory().size() == 3 && !status(G).directory().contains(A));
+    fleet.createBoard("south", D, E, F);
+  }
+
+  @Test
+  void theDirectoryGoesOnFromANewcomerThatItHadNotYetRecorded() {
+    begin(7, 7);
+    var directory = fleet.directory();
+    fleet.order(new Command.Drain(A), G, 1);
+    fleet.runUntil(() -> directory.roster().size() == 4 && directory.isLevel());
+    fleet.wipe(A, B, C);
+    fleet.runFor(Duration.ofSeconds(3));
+
+    order(new Command.AcceptLoss(List.of(A, B, C), Command.ALL_BOARDS, true), G);
+
+    fleet.createBoard("south", D, E, F);
+  }
+
+  @Test
+  void aSeedThatIsLostBeforeItHasRegisteredCanBeGivenUp() {
+    fleet = SimulatedFleet.withSeed(8, Layout.of(6));
+    fleet.requestInit();
+    fleet.runUntil(() -> fleet.directory().isOn(A) && fleet.directory().on(A).seq() > 0);
+    fleet.wipe(A);
+    fleet.runUntil(() -> Stream.of(B, D).allMatch(id -> fleet.server(id).service().isReady()));
+    fleet.wipe(C);
+    fleet.runFor(Duration.ofSeconds(3));
+    assertThat(status(D).servers()).noneMatch(server -> server.name().equals(A));
+
+    order(new Command.AcceptLoss(List.of(A, C), Command.ALL_BOARDS, true), D);
+
     fleet.createBoard("south", D, E, F);
   }
 
