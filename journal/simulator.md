@@ -102,3 +102,22 @@ that is settled its peers give the log's tail instead of a snapshot
 
 That narrowed the hole and did not close it: a wrong state that had not yet been compared with any other
 could still be given away. [witnesses.md](witnesses.md) tells how it was closed, which made this rule needless.
+
+## Seven seeds in 100,000, after slow servers and rescues
+
+At `54f9038`, seven seeds failed, for four reasons. None lost an edit or gave a wrong answer.
+
+- **A round that used up a live roster** (15728, and probably 65912 and 94036, which ended alike).
+  Every member had just woken, and so was slow. A server that had not been judging them took each as it
+  was first heard, and the same heartbeat's news that it was slow ended the attempt. A slow member now
+  waits for the verdicts on the others
+  (`SlowServerTest.aStrangerIsServedThoughItFirstHearsOfEachMemberThatItIsSlow`).
+- **A directory that could not be told where it was** (71349). Its only survivor was a newcomer whose
+  arrival it had not yet recorded, so every mirror, the survivor's too, led to the lost servers. The way to
+  the directory now ends with its newcomers (`RescueTest.theDirectoryGoesOnFromANewcomerThatItHadNotYetRecorded`).
+- **A lost seed that had never registered** (86457) was "no such server" to `accept-loss`
+  (`RescueTest.aSeedThatIsLostBeforeItHasRegisteredCanBeGivenUp`).
+- **A checker that blamed the wrong party** (30723, 99519). A server synced a view that changes the roster,
+  acknowledged it, and was given an old disk, on which it rightly erased its replica. The checker took that
+  for erasing the view. It now asks which came first after the view was last synced or read back: the bad
+  disk or the erasure (`InstalledRostersTest`).

@@ -44,14 +44,14 @@ final class InstalledRosters implements Observer {
 
   private final Map<ServerId, List<byte[]>> writes = new HashMap<>();
 
-  /** How many of a server's writes came before it last erased its replica. */
-  private final Map<Holder, Integer> erased = new HashMap<>();
+  /** How many of a server's writes came before each time that it erased its replica. */
+  private final Map<Holder, TreeSet<Integer>> erased = new HashMap<>();
+
+  /** The same for each time that its disk went bad. */
+  private final Map<ServerId, TreeSet<Integer>> spoiled = new HashMap<>();
 
   private final Map<Holder, Long> rememberedEpochs = new HashMap<>();
   private final Map<Link, Installation> installations = new HashMap<>();
-
-  /** What these no longer have, they need not have erased. */
-  private final Set<ServerId> spoiled = new HashSet<>();
 
   /** Their tombstones are dropped, and a stale peer may open them again for a while. */
   private final Set<GroupId> deleted = new HashSet<>();
@@ -74,7 +74,7 @@ final class InstalledRosters implements Observer {
 
   @Override
   public void onDiskSpoiled(ServerId server) {
-    spoiled.add(server);
+    spoiled.computeIfAbsent(server, unused -> new TreeSet<>()).add(writesOf(server).size());
   }
 
   @Override
@@ -137,7 +137,7 @@ final class InstalledRosters implements Observer {
     require(
         copy.roster().epoch() >= remembered
             || isGivenUp
-            || spoiled.contains(copy.server())
+            || spoiled.containsKey(copy.server())
             || deleted.contains(copy.group()),
         REMEMBERED,
         "%s goes by %s, though it knew of epoch %d",
@@ -148,7 +148,9 @@ final class InstalledRosters implements Observer {
 
   @Override
   public void onRetired(Copy copy, Roster installed) {
-    erased.put(new Holder(copy.group(), copy.server()), writesOf(copy.server()).size());
+    erased
+        .computeIfAbsent(new Holder(copy.group(), copy.server()), unused -> new TreeSet<>())
+        .add(writesOf(copy.server()).size());
     require(
         !installed.contains(copy.server()),
         JOINT,
@@ -156,7 +158,9 @@ final class InstalledRosters implements Observer {
         copy,
         installed);
     Installation next = installations.get(new Link(copy.group(), installed.epoch() + 1));
-    if (next != null && !spoiled.contains(copy.server()) && next.holders().remove(copy.server())) {
+    if (next != null
+        && !spoiled.containsKey(copy.server())
+        && next.holders().remove(copy.server())) {
       require(
           areEnough(next.holders(), next.view()),
           JOINT,
@@ -173,14 +177,27 @@ final class InstalledRosters implements Observer {
     var holders = new TreeSet<ServerId>();
     for (Roster roster : List.of(view.configuration().installed(), view.roster())) {
       for (ServerId server : roster.servers()) {
-        if (writesOf(server).stream()
-            .skip(erased.getOrDefault(new Holder(group, server), 0))
-            .anyMatch(bytes -> new String(bytes, ISO_8859_1).contains(record))) {
+        if (hasKeptItsWord(new Holder(group, server), record)) {
           holders.add(server);
         }
       }
     }
     return holders;
+  }
+
+  /**
+   * Whether it synced the record and has not erased it. What a bad disk took, it did not erase;
+   * what a bad disk kept, recovery has read, and so reported as synced once more.
+   */
+  private boolean hasKeptItsWord(Holder holder, String record) {
+    List<byte[]> synced = writesOf(holder.server());
+    int last = synced.size() - 1;
+    while (last >= 0 && !new String(synced.get(last), ISO_8859_1).contains(record)) {
+      last--;
+    }
+    Integer erasure = erased.getOrDefault(holder, new TreeSet<>()).higher(last);
+    Integer loss = spoiled.getOrDefault(holder.server(), new TreeSet<>()).higher(last);
+    return last >= 0 && (erasure == null || (loss != null && loss < erasure));
   }
 
   private static boolean areEnough(Set<ServerId> holders, View view) {
