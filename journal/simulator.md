@@ -120,4 +120,5 @@ At `54f9038`, seven seeds failed, for four reasons. None lost an edit or gave a 
 - **A checker that blamed the wrong party** (30723, 99519). A server synced a view that changes the roster,
   acknowledged it, and was given an old disk, on which it rightly erased its replica. The checker took that
   for erasing the view. It now asks which came first after the view was last synced or read back: the bad
-  disk or the erasure (`InstalledRostersTest`).
+  disk or the erasure (`InstalledRostersTest`). That rule took whatever recovery reads for kept, and the
+  next run's seed 60285 showed it wrong for flipped bits: recovery reads past the damage, and drops the rest.

@@ -1,6 +1,7 @@
 package tessera.sim.check;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNullElse;
 import static tessera.sim.check.Violation.require;
 
 import java.util.ArrayList;
@@ -50,6 +51,7 @@ final class InstalledRosters implements Observer {
   /** The same for each time that its disk went bad. */
   private final Map<ServerId, TreeSet<Integer>> spoiled = new HashMap<>();
 
+  private final Set<ServerId> damaged = new HashSet<>();
   private final Map<Holder, Long> rememberedEpochs = new HashMap<>();
   private final Map<Link, Installation> installations = new HashMap<>();
 
@@ -75,6 +77,11 @@ final class InstalledRosters implements Observer {
   @Override
   public void onDiskSpoiled(ServerId server) {
     spoiled.computeIfAbsent(server, unused -> new TreeSet<>()).add(writesOf(server).size());
+  }
+
+  @Override
+  public void onDiskDamaged(ServerId server) {
+    damaged.add(server);
   }
 
   @Override
@@ -186,18 +193,33 @@ final class InstalledRosters implements Observer {
   }
 
   /**
-   * Whether it synced the record and has not erased it. What a bad disk took, it did not erase;
-   * what a bad disk kept, recovery has read, and so reported as synced once more.
+   * Whether it synced the record and has not erased it. What a bad disk took, it did not erase.
+   * What an old disk kept, recovery has read, and so reported as synced once more. From a damaged
+   * disk it also reads what it must then drop, for lack of what came before.
    */
   private boolean hasKeptItsWord(Holder holder, String record) {
-    List<byte[]> synced = writesOf(holder.server());
-    int last = synced.size() - 1;
-    while (last >= 0 && !new String(synced.get(last), ISO_8859_1).contains(record)) {
+    ServerId server = holder.server();
+    TreeSet<Integer> erasures = erased.getOrDefault(holder, new TreeSet<>());
+    int last = lastSync(server, record, writesOf(server).size());
+    Integer erasure = erasures.higher(last);
+    if (last < 0 || erasure == null) {
+      return last >= 0;
+    }
+    Integer loss = spoiled.getOrDefault(server, new TreeSet<>()).lower(erasure);
+    if (loss == null || last < loss) {
+      return loss != null;
+    }
+    return damaged.contains(server)
+        && lastSync(server, record, loss) >= requireNonNullElse(erasures.lower(erasure), 0);
+  }
+
+  /** The last of the server's first so many writes that has the record, or -1. */
+  private int lastSync(ServerId server, String record, int before) {
+    int last = before - 1;
+    while (last >= 0 && !new String(writesOf(server).get(last), ISO_8859_1).contains(record)) {
       last--;
     }
-    Integer erasure = erased.getOrDefault(holder, new TreeSet<>()).higher(last);
-    Integer loss = spoiled.getOrDefault(holder.server(), new TreeSet<>()).higher(last);
-    return last >= 0 && (erasure == null || (loss != null && loss < erasure));
+    return last;
   }
 
   private static boolean areEnough(Set<ServerId> holders, View view) {

@@ -115,6 +115,9 @@ public interface Observer {
   /** The disk may have lost what it had synced. */
   default void onDiskSpoiled(ServerId server) {}
 
+  /** The disk is spoiled by flipped bits, as opposed to being old or empty. */
+  default void onDiskDamaged(ServerId server) {}
+
   default void onWriting(ServerId server, byte[] bytes) {}
 
   /** The bytes are durable: they were synced, or recovery has found them. */

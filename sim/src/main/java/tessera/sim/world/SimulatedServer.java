@@ -68,6 +68,7 @@ public final class SimulatedServer {
       lives++;
       if (disk.wasDamaged()) {
         world.tell(observer -> observer.onDiskSpoiled(id()));
+        world.tell(observer -> observer.onDiskDamaged(id()));
       }
       world.fault("start " + id());
       world.tell(observer -> observer.onStarted(id(), lives));

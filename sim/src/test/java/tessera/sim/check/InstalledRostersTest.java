@@ -39,10 +39,29 @@ final class InstalledRostersTest {
   }
 
   @Test
-  void itsWordFallsIfItErasedAViewThatABadDiskHadKept() {
+  void itsWordFallsIfItErasedAViewThatAnOldDiskHadKept() {
     sync(A, B, C);
     spoil();
     sync(C);
+    retire();
+    caughtBy(InstalledRosters.class, this::deliver);
+  }
+
+  @Test
+  void itsWordStandsIfItReadTheViewFromADamagedDisk() {
+    sync(A, B, C);
+    spoil();
+    checker.onDiskDamaged(C);
+    sync(C);
+    retire();
+    deliver();
+  }
+
+  @Test
+  void itsWordFallsIfItGaveItAfterTheDamage() {
+    spoil();
+    checker.onDiskDamaged(C);
+    sync(A, B, C);
     retire();
     caughtBy(InstalledRosters.class, this::deliver);
   }
