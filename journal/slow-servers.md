@@ -58,3 +58,9 @@ time. That is reasoned and not measured: a simulated turn takes no time.
 
 **The spacing was retuned** after the tables were taken, when its scenario resent 205 kB. The gap now doubles
 while over half is lost, shrinks by a twelfth in place of an eighth, and probes carry no frames meanwhile.
+
+## Refusing outlasted its cause
+
+A 15-minute torture found two servers refusing every edit for 7 s after some partitions had healed, which broke the
+promise that a drain fails no edit. Refusing had lasted as long as being slow does, 10 to 80 s after the last
+complaint. It now ends a second after it, and the server forwards edits for the rest of that time.

@@ -21,9 +21,12 @@ final class Slowness {
   /** It has all its boards to catch up on, and may not know yet which it was dropped from. */
   private static final long AFTER_PAUSE_NANOS = SECONDS.toNanos(3);
 
+  private static final long SWAMPED_NANOS = SECONDS.toNanos(1);
+
   private static final int MIN_COMPLAINTS = 2;
 
   private long awakeNanos;
+  private long swampedUntilNanos;
   private long relievedNanos = -FORGIVE_NANOS;
   private int relapses;
   private boolean isSlow;
@@ -33,7 +36,14 @@ final class Slowness {
     return isSlow;
   }
 
+  /**
+   * Clients are turned away for this, so unlike being slow it ends soon after the complaints do.
+   */
   boolean isSwamped(long nowNanos) {
+    return nowNanos < swampedUntilNanos;
+  }
+
+  private boolean isUnderRelief(long nowNanos) {
     return nowNanos < relievedNanos;
   }
 
@@ -56,9 +66,10 @@ final class Slowness {
     }
     mayComplain = lagging <= neighbours.size() / 2;
     // Once its work has gone elsewhere, few may have enough for it to notice.
-    int enough = isSwamped(nowNanos) ? 1 : Math.max(MIN_COMPLAINTS, neighbours.size() / 4);
+    int enough = isUnderRelief(nowNanos) ? 1 : Math.max(MIN_COMPLAINTS, neighbours.size() / 4);
     if (complaints >= enough) {
-      if (!isSwamped(nowNanos)) {
+      swampedUntilNanos = nowNanos + SWAMPED_NANOS;
+      if (!isUnderRelief(nowNanos)) {
         relapses =
             nowNanos - relievedNanos < FORGIVE_NANOS ? Math.min(relapses + 1, MAX_RELAPSES) : 0;
       }
