@@ -219,6 +219,23 @@ describe("resending", () => {
   });
 });
 
+describe("a server that is about to stop", () => {
+  test("answers what it has, while watches and later edits go elsewhere", async () => {
+    cluster.fate = () => {
+      cluster.giveNotice("s1");
+      return "served";
+    };
+    expect(await outcomeOf(north.edit(book(AURORA)))).toMatchObject({ status: "confirmed" });
+    await world.run(100);
+    expect(north.current().server?.name).toMatch(/s2|s3/);
+    expect(await outcomeOf(north.edit(cancel(shown(north))))).toMatchObject({
+      status: "confirmed",
+    });
+    const servers = cluster.requests("edit").map((edit) => edit.server);
+    expect(servers).toEqual(["s1", north.current().server?.name]);
+  });
+});
+
 describe("a live copy", () => {
   test("leaves a silent server without ever going read-only", async () => {
     const readOnly: boolean[] = [];

@@ -45,6 +45,8 @@ export class Fleet implements LinkOwner {
   readonly #routes = new Map<string, Known>();
   /** Who would answer sooner. Used only once connected, since a browser may not reach it. */
   readonly #hints = new Map<string, Known>();
+  /** Links that only await their last answers. Even the same URL gets a new one meanwhile. */
+  readonly #leaving = new Set<Link>();
   #serverMinusLocalMillis: number | undefined;
   #discoveredAt = Number.NEGATIVE_INFINITY;
 
@@ -149,7 +151,8 @@ export class Fleet implements LinkOwner {
   close(): void {
     this.closed = true;
     this.#credentials.close();
-    for (const { link } of this.#known()) link?.close(CLOSED.reason, CLOSED.message);
+    const links = [...this.#known().map((it) => it.link), ...this.#leaving];
+    for (const link of links) link?.close(CLOSED.reason, CLOSED.message);
   }
 
   onHello(link: Link, token: string, answer: Answer): void {
@@ -166,10 +169,12 @@ export class Fleet implements LinkOwner {
   }
 
   onHealth(link: Link): void {
+    if (link.health === "leaving") this.#leaving.add(link);
+    if (link.health === "closed") this.#leaving.delete(link);
     const known = this.#byUrl.get(link.server.url);
     if (known?.link !== link) return;
     known.shunnedUntil = this.environment.now() + (link.health === "ready" ? 0 : SHUN_MILLIS);
-    if (link.health === "closed") known.link = undefined;
+    if (link.health === "closed" || link.health === "leaving") known.link = undefined;
     this.connection.invalidate();
   }
 

@@ -14,7 +14,7 @@ const UNHEEDED_REF = 0;
 export interface LinkOwner {
   onHello(link: Link, token: string, answer: Answer): void;
   onTime(serverMillis: number): void;
-  /** It has fallen silent, been heard again, or closed. */
+  /** It has fallen silent, been heard again, begun to leave, or closed. */
   onHealth(link: Link): void;
 }
 
@@ -39,7 +39,8 @@ interface Call {
  */
 export class Link {
   readonly server: Server;
-  health: "greeting" | "ready" | "silent" | "closed" = "greeting";
+  /** One that is `leaving` takes no new work, and closes when it has its answers. */
+  health: "greeting" | "ready" | "silent" | "leaving" | "closed" = "greeting";
 
   readonly #environment: Environment;
   readonly #owner: LinkOwner;
@@ -155,6 +156,7 @@ export class Link {
     for (const message of Array.isArray(frame) ? frame : [frame]) {
       if (this.health !== "closed") this.#onMessage(message);
     }
+    if (this.health === "leaving" && this.#calls.size === 0) this.close();
     if (this.health === "silent" && this.#greeted) {
       this.#toleranceTicks = Math.min(2 * this.#toleranceTicks, OVERDUE_TICKS);
       this.health = "ready";
@@ -163,6 +165,10 @@ export class Link {
   }
 
   #onMessage(message: Message): void {
+    if (message.type === "leaving") {
+      this.#onLeaving();
+      return;
+    }
     if (message.type !== "answer") {
       this.#watchers.get(message.board)?.onEvent(message);
       return;
@@ -180,6 +186,16 @@ export class Link {
     } else {
       call?.settle(message);
     }
+  }
+
+  #onLeaving(): void {
+    const watchers = [...this.#watchers.values()];
+    this.#watchers.clear();
+    this.health = "leaving";
+    this.#owner.onHealth(this);
+    const message = `${this.server.name} is stopping`;
+    for (const watcher of watchers)
+      watcher.onLost({ status: "refused", reason: "leaving", message });
   }
 
   #onHello(token: string, answer: Answer): void {

@@ -55,6 +55,7 @@ export type Event = { readonly board: string } & (
 
 export type Message =
   | Event
+  | { readonly type: "leaving" }
   | ({ readonly type: "answer"; readonly ref: number; readonly time?: number } & Answer);
 
 /** Whether another attempt, or another server, may do better. */

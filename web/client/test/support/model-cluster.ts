@@ -110,6 +110,13 @@ export class ModelCluster {
     }
   }
 
+  /** The server says that it is about to stop, and goes on serving. */
+  giveNotice(server: ServerName): void {
+    for (const connection of this.#connections) {
+      if (connection.server === server) this.#send(connection, { type: "leaving" });
+    }
+  }
+
   delete(board: string): void {
     for (const connection of this.#connections) {
       if (connection.watches.delete(board)) this.#send(connection, { type: "ended", board });

@@ -53,7 +53,7 @@ final class Faults {
       int at = workload.count("faultAt") + i * workload.count("faultEvery");
       String server =
           switch (harm) {
-            case LOSE -> "all";
+            case LOSE, ROLL -> "all";
             case ADD, DRAIN -> ONE_PER_ZONE;
             default -> victims.get(0);
           };
@@ -141,6 +141,16 @@ final class Faults {
       case DRAIN -> {
         cluster.drainOnePerZone();
         yield this::printServers;
+      }
+      case ROLL -> {
+        for (String server : cluster.names()) {
+          cluster.restartInOrder(server);
+          System.err.println(server + " has restarted, and is ready");
+        }
+        if (System.nanoTime() - nanosAt(fault.endSecond()) > 0) {
+          throw new IllegalStateException("the restarts took longer than 'faultFor'; raise it");
+        }
+        yield () -> {};
       }
       case PAUSE -> Spells.pause(cluster.pid(name));
       case STALL -> cluster.stallDisk(name);

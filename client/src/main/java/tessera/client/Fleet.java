@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,17 @@ final class Fleet {
     Route route = routes.getOrDefault(board, anywhere);
     Server preferred = route.preferred;
     return preferred.isSuspected(nowNanos) ? after(preferred, route, nowNanos) : preferred;
+  }
+
+  /** Its boards do not come back to it until an answer names it, which is once it is well again. */
+  void onLeaving(Server server, long nowNanos) {
+    boolean isNews = !server.isSuspected(nowNanos);
+    server.onLeaving(nowNanos);
+    if (isNews) {
+      Stream.concat(Stream.of(anywhere), routes.values().stream())
+          .filter(route -> route.preferred.equals(server))
+          .forEach(route -> route.preferred = after(server, route, nowNanos));
+    }
   }
 
   @Nullable Server named(String name) {

@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,17 +51,28 @@ final class Link implements Environment.Listener {
     void onLost(Link link, Message why);
   }
 
+  /** Whoever chooses among links. */
+  interface Owner {
+    /**
+     * The server is about to stop. The link takes no new work, and closes when it has its answers.
+     */
+    void onLeaving(Link link);
+
+    void onClosed(Link link);
+  }
+
   private record Waiting(Call call, long sinceTick) {}
 
   private final Server server;
   private final Environment environment;
-  private final Consumer<Link> onClosed;
+  private final Owner owner;
   private final Environment.Connection connection;
   private final Map<Long, Waiting> calls = new LinkedHashMap<>();
   private final Map<String, Feed> feeds = new LinkedHashMap<>();
   private long lastRef = HELLO_REF;
   private long serverMinusLocalMillis;
   private boolean greeted;
+  private boolean leaving;
   private boolean closed;
 
   private boolean ticking;
@@ -74,10 +84,10 @@ final class Link implements Environment.Listener {
   /** Ticks since the ping or the hello that is still unanswered, or -1. */
   private int pingedTicks;
 
-  Link(Server server, Environment environment, Consumer<Link> onClosed) {
+  Link(Server server, Environment environment, Owner owner) {
     this.server = server;
     this.environment = environment;
-    this.onClosed = onClosed;
+    this.owner = owner;
     this.shunnedUntilNanos = environment.nanos();
     this.connection = environment.connect(server.url(), this);
   }
@@ -144,6 +154,10 @@ final class Link implements Environment.Listener {
       Feed feed = feeds.get(message.board);
       if (feed != null) {
         feed.onEvent(message);
+      } else if (message.type.equals("leaving")) {
+        leaving = true;
+        owner.onLeaving(this);
+        loseFeeds(noAnswer("it is stopping"));
       }
     } else if (message.ref == HELLO_REF) {
       onHello(message);
@@ -152,6 +166,9 @@ final class Link implements Environment.Listener {
       if (waiting != null) {
         waiting.call().onAnswer(this, message);
       }
+    }
+    if (leaving && !closed && calls.isEmpty()) {
+      close(noAnswer("it is stopping"));
     }
   }
 
@@ -176,7 +193,7 @@ final class Link implements Environment.Listener {
   void close(Message answerToAll) {
     closed = true;
     connection.close();
-    onClosed.accept(this);
+    owner.onClosed(this);
     abandon(answerToAll);
   }
 
@@ -237,6 +254,10 @@ final class Link implements Environment.Listener {
         waiting.call().onAnswer(this, answer);
       }
     }
+    loseFeeds(answer);
+  }
+
+  private void loseFeeds(Message answer) {
     for (String board : List.copyOf(feeds.keySet())) {
       Feed feed = feeds.remove(board);
       if (feed != null) {

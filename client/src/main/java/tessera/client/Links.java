@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * does not trade a silent one for a new one: when a whole cluster is slow, every session would, and
  * their handshakes would keep it slow.
  */
-final class Links {
+final class Links implements Link.Owner {
 
   final Environment environment;
   final Fleet fleet;
@@ -25,6 +25,7 @@ final class Links {
 
   private final int maxLinks;
   private final Map<Server, Link> open = new LinkedHashMap<>();
+  private final Set<Link> leaving = new LinkedHashSet<>();
   private final Set<Errand> resting = new LinkedHashSet<>();
   private @Nullable Server home;
   private boolean closed;
@@ -107,10 +108,24 @@ final class Links {
   }
 
   private Link connect(Server server) {
-    var link = new Link(server, environment, gone -> open.remove(server, gone));
+    var link = new Link(server, environment, this);
     open.put(server, link);
     counters.connections.increment();
     return link;
+  }
+
+  /** Even the same address gets a new connection, since a load balancer may be behind it. */
+  @Override
+  public void onLeaving(Link link) {
+    open.remove(link.server(), link);
+    leaving.add(link);
+    fleet.onLeaving(link.server(), environment.nanos());
+  }
+
+  @Override
+  public void onClosed(Link link) {
+    open.remove(link.server(), link);
+    leaving.remove(link);
   }
 
   void sendLater(Errand errand, long delayMillis) {
@@ -132,6 +147,7 @@ final class Links {
   void close() {
     closed = true;
     List.copyOf(open.values()).forEach(Links::close);
+    List.copyOf(leaving).forEach(Links::close);
     List<Errand> woken = List.copyOf(resting);
     resting.clear();
     woken.forEach(Errand::send);

@@ -12,6 +12,7 @@ final class Server {
   private final URI url;
   private volatile boolean suspected;
   private volatile long suspectedAtNanos;
+  private volatile boolean leaving;
 
   Server(URI url) {
     this.url = url;
@@ -24,11 +25,19 @@ final class Server {
   void suspect(long nowNanos) {
     suspectedAtNanos = nowNanos;
     suspected = true;
+    leaving = false;
+  }
+
+  /** A suspicion that its answers do not lift. */
+  void onLeaving(long nowNanos) {
+    leaving = true;
+    suspectedAtNanos = nowNanos;
+    suspected = true;
   }
 
   void onHeard() {
     // Every thread comes here for every message: reading keeps the cache line shared.
-    if (suspected) {
+    if (suspected && !leaving) {
       suspected = false;
     }
   }

@@ -109,6 +109,11 @@ public final class Groups {
     return tombstones.groups();
   }
 
+  /** How many groups depend on this server in that way. It looks at them all. */
+  public long count(Dependence dependence) {
+    return replicas.values().stream().filter(replica -> replica.dependence() == dependence).count();
+  }
+
   public boolean wantsFlush() {
     return !awake.isEmpty() || site.catchUps().canWakeNext();
   }

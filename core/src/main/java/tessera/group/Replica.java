@@ -139,6 +139,10 @@ final class Replica implements Group {
         : null;
   }
 
+  Dependence dependence() {
+    return Dependence.of(peers);
+  }
+
   void dissolve() {
     isDissolved = true;
     routine = null;

@@ -90,6 +90,11 @@ public final class FailureDetector implements Liveness {
     tickAfter(random.nextLong(TICK_NANOS));
   }
 
+  /** From the next tick on this server is slow, for the rest of its life. */
+  public void leave() {
+    slowness.onLeaving();
+  }
+
   @Override
   public void monitor(ServerId server) {
     if (!server.equals(self) && neighbour(server).monitor(clock.nanos())) {

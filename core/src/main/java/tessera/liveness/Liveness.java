@@ -29,8 +29,9 @@ public interface Liveness {
   boolean isSteady(ServerId server);
 
   /**
-   * Whether it last said that it can't keep up with what it is sent, or has just woken from a
-   * pause. It still counts for majorities, but is not steady, and gets no work that another can do.
+   * Whether it last said that it can't keep up with what it is sent, has just woken from a pause,
+   * or is about to stop. It still counts for majorities, but is not steady, and gets no work that
+   * another can do.
    */
   boolean isSlow(ServerId server);
 

@@ -31,6 +31,7 @@ final class Slowness {
   private int relapses;
   private boolean isSlow;
   private boolean mayComplain;
+  private boolean isLeaving;
 
   boolean isSlow() {
     return isSlow;
@@ -56,6 +57,11 @@ final class Slowness {
     awakeNanos = nowNanos + AFTER_PAUSE_NANOS;
   }
 
+  /** A server that is about to stop wants just what a slow one does, and for good. */
+  void onLeaving() {
+    isLeaving = true;
+  }
+
   /** True if the opinion changed. */
   boolean judge(Collection<Neighbour> neighbours, long nowNanos) {
     int lagging = 0;
@@ -76,7 +82,7 @@ final class Slowness {
       relievedNanos = nowNanos + (AFTER_COMPLAINTS_NANOS << relapses);
     }
     boolean wasSlow = isSlow;
-    isSlow = nowNanos < Math.max(awakeNanos, relievedNanos);
+    isSlow = isLeaving || nowNanos < Math.max(awakeNanos, relievedNanos);
     return isSlow != wasSlow;
   }
 }

@@ -85,6 +85,7 @@ public final class Node {
   private final Commands commands;
   private final Courier courier;
   private final Service service;
+  private final Departure departure;
   private boolean stopped;
 
   /**
@@ -188,6 +189,7 @@ public final class Node {
             new Rooms(name, links, resolver::rosterOf, neighbours::mayBeUp, clock, metrics),
             deadlines);
 
+    this.departure = new Departure(liveness, groups, clock);
     metrics.gauge("unstable_bytes", "All memory held for resending", this::unstableBytes);
     if (!stopped) {
       new MirrorStore(mirror, log, clock).recover();
@@ -202,6 +204,10 @@ public final class Node {
 
   public Service service() {
     return service;
+  }
+
+  public Departure departure() {
+    return departure;
   }
 
   public Metrics metrics() {

@@ -138,6 +138,17 @@ public final class LocalCluster implements AutoCloseable {
     awaitReady();
   }
 
+  /** As an operator would: SIGTERM, start, and wait for /readyz. */
+  public void restartInOrder(String name) throws IOException, InterruptedException {
+    Process process = requireNonNull(processes.get(name));
+    process.destroy();
+    if (process.waitFor() != 0) {
+      throw new IOException(name + " did not stop in order; see the logs in " + logs());
+    }
+    start(name);
+    awaitReady();
+  }
+
   private void awaitReady() throws IOException, InterruptedException {
     var admin = new Admin(token);
     Instant deadline = Instant.now().plus(PATIENCE);

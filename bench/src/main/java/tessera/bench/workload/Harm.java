@@ -16,7 +16,8 @@ public enum Harm {
   LOSE("losing datagrams"),
   CROWD("crowded"),
   ADD("added"),
-  DRAIN("drained");
+  DRAIN("drained"),
+  ROLL("restarted in turn");
 
   public final String description;
 
@@ -26,7 +27,12 @@ public enum Harm {
 
   /** Whether one server falls behind, and has to recover. */
   public boolean hasVictim() {
-    return this != NONE && this != LOSE && this != CROWD && this != ADD && this != DRAIN;
+    return this != NONE
+        && this != LOSE
+        && this != CROWD
+        && this != ADD
+        && this != DRAIN
+        && this != ROLL;
   }
 
   public String setting() {

@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -25,6 +26,7 @@ import tessera.board.MissingAppException;
 import tessera.fleet.FleetSettings;
 import tessera.group.GroupSettings;
 import tessera.log.LogSettings;
+import tessera.log.UnreadableLogException;
 import tessera.node.Node;
 import tessera.node.NodeConfig;
 import tessera.server.apps.Catalogue;
@@ -39,8 +41,8 @@ import tessera.server.runtime.ProtocolThread;
 import tessera.server.runtime.StartupException;
 
 /**
- * Puts one server together. It has no orderly shutdown: whatever was confirmed is already on disk,
- * so every stop is a crash, and recovery is the only way to start.
+ * Puts one server together. Whatever was confirmed is already on disk, so even an {@link
+ * OrderlyStop} ends as a crash does, and recovery is the only way to start.
  */
 @Command(
     name = "server",
@@ -51,6 +53,7 @@ final class ServerCommand implements Runnable {
   private static final long PARENT_POLL_MILLIS = 250;
   private static final int MAX_SEEDS = 9;
   private static final long MAX_PATIENCE_SECONDS = 365 * 86_400L;
+  private static final long MAX_NOTICE_SECONDS = 60;
   private static final int MAX_GATEWAY_THREADS = 256;
 
   @Option(names = "--name", required = true, description = "Its name, for good.")
@@ -100,6 +103,12 @@ final class ServerCommand implements Runnable {
       description = "How long after the last new server or board load is evened out; 20.")
   long spreadAfterSeconds = NANOSECONDS.toSeconds(FleetSettings.DEFAULT.calmNanos());
 
+  @Option(
+      names = "--notice",
+      paramLabel = "SECONDS",
+      description = "How long it still serves clients after SIGTERM, with /readyz failing; 1.")
+  long noticeSeconds = 1;
+
   @Option(names = "--gateway-threads", paramLabel = "N", description = "Threads for clients.")
   int gatewayThreads = Math.max(1, Math.min(2, Runtime.getRuntime().availableProcessors() / 2));
 
@@ -125,13 +134,18 @@ final class ServerCommand implements Runnable {
     try (var folder = DataFolder.lock(data)) {
       var protocol = new ProtocolThread(address);
       // Clients are told "catching up" from here on, however long recovery takes.
-      try (var unused = new Gateway(address, gatewayThreads, new Tokens(secret), protocol, page)) {
+      try (var gateway = new Gateway(address, gatewayThreads, new Tokens(secret), protocol, page)) {
         folder.claim(new ServerId(name), secret);
-        protocol.run(recover(secret, protocol));
+        Node node = recover(secret, protocol);
+        try (var unused =
+            new OrderlyStop(
+                node.departure(), protocol, gateway, Duration.ofSeconds(noticeSeconds))) {
+          protocol.run(node);
+        }
       }
     } catch (IOException | UncheckedIOException e) {
       throw new StartupException("cannot use the data folder " + data + ": " + e.getMessage());
-    } catch (MissingAppException e) {
+    } catch (MissingAppException | UnreadableLogException e) {
       halt(String.valueOf(e.getMessage()));
     } catch (StartupException mistake) {
       throw mistake;
@@ -157,6 +171,9 @@ final class ServerCommand implements Runnable {
         Math.min(replaceAfterSeconds, spreadAfterSeconds) >= 0
             && Math.max(replaceAfterSeconds, spreadAfterSeconds) <= MAX_PATIENCE_SECONDS,
         "--replace-after and --spread-after take from 0 seconds to a year");
+    require(
+        noticeSeconds >= 0 && noticeSeconds <= MAX_NOTICE_SECONDS,
+        "--notice takes 0 to " + MAX_NOTICE_SECONDS + " seconds");
     return address;
   }
 

@@ -16,6 +16,7 @@ import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -99,6 +100,12 @@ public final class Gateway implements AutoCloseable {
                 new Routes(tokens, desk, page),
                 shared.unsent.newAccount(),
                 () -> new WebSocketConnection(channel, tokens, desk, shared)));
+    shared.farewell.admit(channel);
+  }
+
+  /** Asks clients to go elsewhere, serves them for that long yet, and then closes on the rest. */
+  public void seeClientsOff(Duration notice) throws InterruptedException {
+    shared.farewell.bid(notice, listener, loops, thread, shared.inFlight);
   }
 
   @Override

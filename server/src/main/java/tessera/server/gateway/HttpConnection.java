@@ -79,6 +79,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private @Nullable Incoming arriving;
   private boolean serving;
   private boolean inputEnded;
+  private boolean leaving;
 
   HttpConnection(Routes routes, Budget.Account unsent, Supplier<ChannelHandler> webSocket) {
     this.routes = routes;
@@ -167,6 +168,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       respond(context, request, Responses.of(request.denial));
     } else if (CrossOrigin.isPreflight(request.head)) {
       respond(context, request, CrossOrigin.preflight());
+    } else if (leaving && Routes.asksReadiness(request.head)) {
+      respond(context, request, Responses.of(Farewell.REFUSAL));
     } else if (isUpgrade(request.head)) {
       upgrade(context, request.head);
     } else {
@@ -177,6 +180,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private void respond(ChannelHandlerContext context, Incoming request, FullHttpResponse response) {
     CrossOrigin.allow(request.head, response);
+    if (leaving && waiting.isEmpty()) {
+      // The client's next connection may then be balanced to another server.
+      request.keepAlive = false;
+      inputEnded = true;
+    }
     if (!request.keepAlive) {
       response.headers().set(CONNECTION, HttpHeaderValues.CLOSE);
     } else if (!request.head.protocolVersion().isKeepAliveDefault()) {
@@ -243,7 +251,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof IdleStateEvent) {
       context.close();
-    } else if (event instanceof ChannelInputShutdownEvent) {
+    } else if (event == Farewell.Stage.LEAVING) {
+      leaving = true;
+    } else if (event instanceof ChannelInputShutdownEvent || event instanceof Farewell.Stage) {
       inputEnded = true;
       serveNext(context);
     }

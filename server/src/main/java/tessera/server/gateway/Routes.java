@@ -34,6 +34,7 @@ import tessera.server.auth.Tokens;
 
 /** The HTTP API. */
 final class Routes {
+  private static final String READINESS_PATH = "/readyz";
   static final String WEBSOCKET_PATH = "/v1/ws";
 
   private static final String BEARER = "Bearer ";
@@ -91,7 +92,7 @@ final class Routes {
           command(POST, "/v1/accept-loss", it -> Orders.acceptLoss(JsonReader.readBody(it.body))),
           new Route(GET, "/metrics", Exchange::metrics),
           new Route(GET, "/healthz", Exchange::health),
-          new Route(GET, "/readyz", Exchange::readiness),
+          new Route(GET, READINESS_PATH, Exchange::readiness),
           new Route(GET, WEBSOCKET_PATH, Exchange::notAnUpgrade),
           new Route(GET, "/(?:v1)?", Exchange::frontPage));
 
@@ -103,6 +104,10 @@ final class Routes {
     this.page = page;
     this.tokens = tokens;
     this.desk = desk;
+  }
+
+  static boolean asksReadiness(HttpRequest head) {
+    return new QueryStringDecoder(head.uri()).rawPath().equals(READINESS_PATH);
   }
 
   private static Route command(HttpMethod method, String path, Function<Exchange, Command> reader) {

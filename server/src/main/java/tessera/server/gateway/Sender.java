@@ -54,6 +54,11 @@ final class Sender {
     send(json -> fields.accept(head(json, ref).field("status", "ok")));
   }
 
+  /** A message about the connection itself. */
+  void announce(String type) {
+    send(json -> json.field("type", type));
+  }
+
   void answer(@Nullable String ref, Reply reply) {
     send(json -> Wire.reply(head(json, ref), reply));
   }

@@ -14,6 +14,7 @@ final class Shared {
   /** Answers and events that clients have yet to read. Without room, a connection is closed. */
   final Budget unsent = new Budget(64 << 20, Math.min(1 << 30, HEAP_BYTES / 4));
 
+  final Farewell farewell = new Farewell();
   final AtomicInteger connections = new AtomicInteger();
   final LongAdder overloads = new LongAdder();
   final LongAdder slowReaders = new LongAdder();

@@ -50,6 +50,7 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
   private final Seats seats;
   private @Nullable Admission bearer;
   private Future<?> deadline;
+  private boolean closing;
 
   WebSocketConnection(Channel channel, Tokens tokens, Desk desk, Shared shared) {
     this.channel = channel;
@@ -149,6 +150,10 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
 
   private void submit(String ref, Request request, Message message) {
     long timeoutMillis = Admission.timeoutMillis(message);
+    if (closing) {
+      sender.answer(ref, Farewell.REFUSAL);
+      return;
+    }
     if (!inFlight.hasRoom()) {
       sender.answer(ref, desk.overloaded("too many requests are in flight; wait for answers"));
       return;
@@ -221,6 +226,14 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof ChannelInputShutdownEvent) {
       channel.close();
+    } else if (event == Farewell.Stage.LEAVING) {
+      sender.announce("leaving");
+    } else if (event == Farewell.Stage.CLOSING) {
+      closing = true;
+    } else if (event == Farewell.Stage.CLOSED) {
+      close(
+          WebSocketCloseStatus.ENDPOINT_UNAVAILABLE,
+          "leaving: this server is stopping; connect to another");
     }
   }
 

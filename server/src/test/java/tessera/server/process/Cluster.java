@@ -71,6 +71,11 @@ final class Cluster implements AutoCloseable {
       process().close();
     }
 
+    void stop() throws Exception {
+      process().signal("TERM");
+      assertThat(process().exitCode()).isZero();
+    }
+
     void wipe() throws IOException {
       try (Stream<Path> files = Files.walk(data)) {
         for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {

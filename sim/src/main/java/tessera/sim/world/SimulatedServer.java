@@ -15,6 +15,7 @@ import tessera.base.Address;
 import tessera.base.Metrics;
 import tessera.base.ServerId;
 import tessera.group.GroupId;
+import tessera.node.Departure;
 import tessera.node.Node;
 import tessera.node.NodeConfig;
 import tessera.runtime.Network;
@@ -90,6 +91,30 @@ public final class SimulatedServer {
     disk.crash();
     world.tell(observer -> observer.onCrashed(id()));
     List.copyOf(connections).forEach(Connection::onServerCrashed);
+  }
+
+  /**
+   * SIGTERM. The process ends by itself when it has handed over, unless it crashes first.
+   *
+   * @param noticeNanos how long its gateway takes to see the clients off
+   */
+  public void terminate(long noticeNanos, Runnable onExit) {
+    Life leaving = life;
+    if (leaving == null) {
+      return;
+    }
+    world.fault("terminate " + id());
+    Departure departure = leaving.node().departure();
+    Runnable exit =
+        () -> {
+          if (leaving.equals(life)) {
+            crash();
+            onExit.run();
+          }
+        };
+    leaving.post(departure::begin);
+    world.after(
+        noticeNanos, () -> leaving.post(() -> departure.finish(() -> world.after(0, exit))));
   }
 
   public void pause() {
