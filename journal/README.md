@@ -48,7 +48,7 @@ Figures are of the code as it was when they were taken.
 - [placement](placement.md): cells that split, and what growing costs.
 - [moving-boards](moving-boards.md): who chooses, who is dead, deleting safely, and a tree of mirrors.
 - [fleet-at-scale](fleet-at-scale.md): 800 simulated servers and 60 real ones, and what is not flat.
-- [boards-made-again](boards-made-again.md): what a deleted board must leave to the next of its name.
+- [boards-made-again](boards-made-again.md): why a deleted board's name is never used again.
 - [routing](routing.md): when a forwarded edit may be called refused.
 - [wrong-name-wrong-folder](wrong-name-wrong-folder.md): two mistakes of operators that must do no harm.
 - [server-threads](server-threads.md): a server's threads, and what a client may cost.

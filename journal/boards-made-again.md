@@ -30,6 +30,21 @@ sealed board gives no new outcome. Asks and reminders name the decider's group.
   request and in both libraries, but would protect no client that ignores it. So a deleted name is retired, and
   reuse needs a flag. That protects every client, and a late `PUT` no longer brings a deleted board back.
 
-**Left.** With `reuse`, an old `seq` is still taken for one of the new board. A name is forgotten after 65,536 later
-deletions. An edit of one board that the old board had already forgotten is stopped only by the successor's own floor,
-so by its wall clock.
+## In the end, never
+
+With `reuse`, an old `seq` was still taken for one of the new board. A name was also forgotten after 65,536 later
+deletions, and then reused with no flag at all. Five checkers had an exception for it.
+
+| option | |
+| --- | --- |
+| Go on counting above the old board's last `seq` | The contract says that `seq` starts at 0. And a watch with the old last `seq` would be sent the new board's edits, to apply to the old state. |
+| A generation beside each `seq` | Protects no client that is written to the contract, which has none. |
+| **A name is never used again** | Whoever deletes and remakes a board while trying things out must pick another name. |
+
+The contract has neither deletion nor `reuse`, and a plain `PUT` of a deleted name was 409 already, so nothing that is
+written to it can tell the difference. `Legacy`, the resting names, the decider's group in every ask and reminder, and
+the checkers' exceptions are all gone. No grave is ever dropped; what bounds them is that a cluster makes at most a
+million boards.
+
+Asking for deleted boards in the swarm found one more thing (seed 2934): a `PUT` that named a drained server waited
+100 ms for it to join, and so with a shorter `timeoutMs` was refused for ever, in the name of a directory that it never asked.

@@ -16,7 +16,7 @@ takes a second or two. A build still runs 3,000 seeds: with fewer, it would miss
 **A loss that loses nothing.** Checkers that forgave a lost edit after `accept-loss` would forgive bugs too.
 `Catastrophe` waits until a survivor of every group has delivered all that anyone has, and then wipes a majority.
 
-**A name is reused only when no call or watch of the old board is open**, since the checkers know boards by
+**A name was reused ([no longer](boards-made-again.md)) only when no call or watch of the old board is open**, since the checkers know boards by
 name. Dated multi-board edits are still resent across that moment. The new board gets no `atLeast` reads,
 history or watches: a replica that slept through the deletion would answer them with the old board, and
 nothing in the API tells the two apart.

@@ -107,7 +107,8 @@ could still be given away. [witnesses.md](witnesses.md) tells how it was closed,
 
 At `54f9038`, seven seeds failed, for four reasons. None lost an edit or gave a wrong answer.
 
-- **A round that used up a live roster** (15728, and probably 65912 and 94036, which ended alike).
+- **A round that used up a live roster** (15728, 65912 and 94036; replayed with each round printed, all three
+  take three slow members in turn, each while the rest are unjudged).
   Every member had just woken, and so was slow. A server that had not been judging them took each as it
   was first heard, and the same heartbeat's news that it was slow ended the attempt. A slow member now
   waits for the verdicts on the others

@@ -362,15 +362,11 @@ describe("presence", () => {
   });
 });
 
-test("a deleted board fails, and another of its name opens from its own start", async () => {
+test("a deleted board fails", async () => {
   await outcomeOf(north.edit(book(AURORA)));
   cluster.delete("north");
   await world.run(20);
   expect(north.current()).toMatchObject({ readOnly: true, status: { reason: "no_such_board" } });
-
-  north.close();
-  cluster.create("north", berthPlan, { berths: ["B1"], cranes: [], calls: {} });
-  expect((await open(ines)).current()).toMatchObject({ seq: 0, status: { kind: "live" } });
 });
 
 describe("a token", () => {

@@ -82,7 +82,7 @@ export async function submit(
       name = undefined;
       await fleet.ask(decider, { type: "ping" });
       await backoff.pause();
-    } else if (answer.reason === "expired" || answer.reason === "settled") {
+    } else if (answer.reason === "expired") {
       const outcome = await searchHistory(fleet, edit, name, answer);
       if (outcome !== undefined) return outcome;
       await backoff.pause();
@@ -127,9 +127,7 @@ async function searchHistory(
       after = last.seq;
     }
     if (found === undefined) {
-      // The board may have been deleted and made again, and then its history is another's.
-      const mayBeAnother = why.reason === "settled" || head.seq < (name.after[index] ?? 0);
-      if (mayBeAnother || index > 0) return ended("unknown", why);
+      if (index > 0) return ended("unknown", why);
       return ended("failed", { reason: "expired", message: "history shows it was not applied" });
     }
     seqs[board] = found.seq;

@@ -48,7 +48,6 @@ public sealed interface Request
    * @param affinity empty for none
    * @param servers the pinned roster, or empty
    * @param initJson with the keys of every object sorted, so that equal settings have equal bytes
-   * @param reuse whether it may take the name of a deleted board; not one of its settings
    */
   record CreateBoard(
       String board,
@@ -56,19 +55,8 @@ public sealed interface Request
       int replicas,
       String affinity,
       List<ServerId> servers,
-      byte[] initJson,
-      boolean reuse)
-      implements Request {
-    public CreateBoard(
-        String board,
-        String app,
-        int replicas,
-        String affinity,
-        List<ServerId> servers,
-        byte[] initJson) {
-      this(board, app, replicas, affinity, servers, initJson, false);
-    }
-  }
+      byte[] initJson)
+      implements Request {}
 
   /** Founds the cluster on its seeds, unless it is founded. */
   record FoundCluster() implements Request {}

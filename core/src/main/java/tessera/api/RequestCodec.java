@@ -38,7 +38,7 @@ public final class RequestCodec {
     } else if (request instanceof Request.CreateBoard create) {
       out.choice(Kind.CREATE_BOARD).string(create.board()).string(create.app());
       out.number(create.replicas()).string(create.affinity());
-      out.list(create.servers(), ServerId::write).bytes(create.initJson()).flag(create.reuse());
+      out.list(create.servers(), ServerId::write).bytes(create.initJson());
     } else if (request instanceof Request.ReadCut cut) {
       out.choice(Kind.READ_CUT).list(cut.boards(), (board, to) -> to.string(board));
     } else if (request instanceof Command command) {
@@ -71,8 +71,7 @@ public final class RequestCodec {
               in.int31(),
               in.string(),
               in.list(ServerId::read),
-              in.bytes(),
-              in.flag());
+              in.bytes());
       case FOUND_CLUSTER -> new Request.FoundCluster();
       case READ_CUT -> new Request.ReadCut(in.list(Decoder::string));
       case STEP -> Step.read(in);

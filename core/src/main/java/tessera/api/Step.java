@@ -28,7 +28,6 @@ public sealed interface Step extends Request {
               EditId.read(in),
               in.number(),
               in.list(Decoder::string),
-              in.int31(),
               in.number(),
               in.bytes());
       case 1 -> new Fence(board, EditId.read(in));
@@ -37,7 +36,6 @@ public sealed interface Step extends Request {
       case 4 ->
           new Remind(
               board,
-              in.int31(),
               EditId.read(in),
               in.number(),
               in.string(),
@@ -52,24 +50,16 @@ public sealed interface Step extends Request {
    * Asks a board to hold its part. The answer is {@link Answer.Voted} or {@link Answer.Rejected}.
    *
    * @param boards all of the edit's boards, the decider first
-   * @param deciderGroup tells the decider from the boards that bear its name before or after it
    * @param deciderView the decider's view when it asked
    */
   record Ask(
-      String board,
-      EditId id,
-      long atMillis,
-      List<String> boards,
-      int deciderGroup,
-      long deciderView,
-      byte[] opsJson)
+      String board, EditId id, long atMillis, List<String> boards, long deciderView, byte[] opsJson)
       implements Step {
     @Override
     public void write(Encoder out) {
       id.write(out.number(0).string(board));
       out.number(atMillis)
           .list(boards, (name, to) -> to.string(name))
-          .number(deciderGroup)
           .number(deciderView)
           .bytes(opsJson);
     }
@@ -106,23 +96,15 @@ public sealed interface Step extends Request {
    * Repeats a vote, or the {@code seq} that came of it, to the decider. The answer is an {@link
    * Answer.Verdict}.
    *
-   * @param group the group that asked for the vote
    * @param seq 0 while the voter has not heard the outcome
    * @param patientInView the voter can wait if the decider is still in this view; 0 if it cannot
    */
   record Remind(
-      String board,
-      int group,
-      EditId id,
-      long atMillis,
-      String voter,
-      long vote,
-      long seq,
-      long patientInView)
+      String board, EditId id, long atMillis, String voter, long vote, long seq, long patientInView)
       implements Step {
     @Override
     public void write(Encoder out) {
-      id.write(out.number(4).string(board).number(group));
+      id.write(out.number(4).string(board));
       out.number(atMillis).string(voter).number(vote).number(seq).number(patientInView);
     }
   }

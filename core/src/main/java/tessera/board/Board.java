@@ -11,7 +11,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.api.Answer;
 import tessera.api.Event;
-import tessera.api.Legacy;
 import tessera.api.Request;
 import tessera.api.Service;
 import tessera.api.Step;
@@ -36,7 +35,7 @@ import tessera.guard.AppFailure;
  */
 public final class Board implements Application {
   private static final Logger LOG = LoggerFactory.getLogger(Board.class);
-  private static final int SNAPSHOT_FORMAT = 4;
+  private static final int SNAPSHOT_FORMAT = 5;
 
   private final Group group;
   private final Shared shared;
@@ -135,10 +134,10 @@ public final class Board implements Application {
   }
 
   /** Multicasts the board's first message, unless it is created or one is on its way. */
-  public void create(String name, String app, byte[] initJson, Legacy legacy) {
+  public void create(String name, String app, byte[] initJson) {
     if (machine == null && !creating && !closed) {
       creating = true;
-      group.multicast(new Message.Create(name, app, initJson, legacy).toBytes());
+      group.multicast(new Message.Create(name, app, initJson).toBytes());
     }
   }
 
@@ -150,9 +149,9 @@ public final class Board implements Application {
     }
   }
 
-  /** Null until the board is sealed and its multi-board edits have ended. Then it may be erased. */
-  public @Nullable Legacy legacy() {
-    return machine == null ? null : machine.legacy();
+  /** Whether the board is sealed and its multi-board edits have ended. Then it may be erased. */
+  public boolean isWoundUp() {
+    return isSealed() && openMultiBoardEntries() == 0;
   }
 
   /**
@@ -234,7 +233,7 @@ public final class Board implements Application {
       var content =
           new Content(create.name(), app, app.create(create.initJson()), 0, new Recorder());
       machine = new Machine(content, new Outcomes(), steps::onTurn);
-      machine.inherit(create.legacy());
+
     } catch (RuntimeException e) {
       shared.counters().appFailures().increment();
       LOG.error("app {} could not make board {}", app.name(), create.name(), e);
@@ -362,7 +361,7 @@ public final class Board implements Application {
     return group.status() == Group.Status.STALLED;
   }
 
-  /** A sealed board serves no reads: another may have its name by now. */
+  /** A sealed board serves no reads: its deletion may have been reported by now. */
   public boolean isSealed() {
     return machine != null && machine.claims().isSealed();
   }

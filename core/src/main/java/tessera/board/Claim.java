@@ -18,7 +18,7 @@ final class Claim {
    *
    * @param view the decider's view when it asked
    */
-  record Decider(String board, int group, long view, long atMillis) {}
+  record Decider(String board, long view, long atMillis) {}
 
   /** Skeen's order. An undecided claim stands at its vote, the earliest that it can end up. */
   static final Comparator<Claim> IN_TURN =
@@ -98,10 +98,7 @@ final class Claim {
     part.write(out.number(vote));
     out.flag(decider != null);
     if (decider != null) {
-      out.string(decider.board())
-          .number(decider.group())
-          .number(decider.view())
-          .number(decider.atMillis());
+      out.string(decider.board()).number(decider.view()).number(decider.atMillis());
     }
     out.number(timestamp).number(seq);
   }
@@ -112,7 +109,7 @@ final class Claim {
         new Claim(
             in.number(),
             Part.read(in),
-            in.flag() ? new Decider(in.string(), in.int31(), in.number(), in.number()) : null,
+            in.flag() ? new Decider(in.string(), in.number(), in.number()) : null,
             null);
     claim.timestamp = in.number();
     claim.seq = in.number();

@@ -62,10 +62,6 @@ final class Claims {
     return byVote.size();
   }
 
-  void startAt(long inheritedClock) {
-    clock = inheritedClock;
-  }
-
   /** From now on the board votes no. */
   void seal() {
     isSealed = true;
@@ -95,20 +91,13 @@ final class Claims {
     if (earlier != null && isSameAsk(earlier, part, ask)) {
       return new Answer.Voted(earlier.vote());
     }
-    return claim(
-        part,
-        new Claim.Decider(
-            ask.boards().get(0), ask.deciderGroup(), ask.deciderView(), ask.atMillis()));
+    return claim(part, new Claim.Decider(ask.boards().get(0), ask.deciderView(), ask.atMillis()));
   }
 
-  /**
-   * An attempt with another {@code at} may outlive the outcome that releases this hold, and a
-   * deleted decider's successor knows nothing of a release that is on its way.
-   */
+  /** An attempt with another {@code at} may outlive the outcome that releases this hold. */
   private static boolean isSameAsk(Claim claim, Part part, Step.Ask ask) {
     Claim.Decider decider = claim.decider();
     return decider != null
-        && decider.group() == ask.deciderGroup()
         && decider.atMillis() == ask.atMillis()
         && claim.part().with().equals(part.with())
         && Arrays.equals(claim.part().opsJson(), part.opsJson());

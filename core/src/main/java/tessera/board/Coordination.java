@@ -55,7 +55,7 @@ final class Coordination {
     if (earlier != null) {
       counters.commitsResumed().increment();
       tell(earlier);
-    } else if (board.machine().decisions().willHaveExpired(edit)) {
+    } else if (board.machine().outcomes().willHaveExpired(edit.atMillis(), edit.floors())) {
       // Nothing is held for it. The group is still asked, as it may know an outcome that we do not.
       steps.multicast(
           new Message.Decide(edit, votes, Refusals.aborted(board.name(), "it came too late")),
@@ -79,7 +79,6 @@ final class Coordination {
               edit.id(),
               edit.atMillis(),
               boards,
-              board.group().id().number(),
               board.group().view().number(),
               part.opsJson());
       courier.send(ask, VOTE_NANOS, given -> onVote(part.board(), given));
@@ -152,14 +151,7 @@ final class Coordination {
   private void record(Vote vote, long seq) {
     var receipt =
         new Step.Remind(
-            board.name(),
-            board.group().id().number(),
-            edit.id(),
-            edit.atMillis(),
-            vote.board(),
-            vote.timestamp(),
-            seq,
-            0);
+            board.name(), edit.id(), edit.atMillis(), vote.board(), vote.timestamp(), seq, 0);
     steps.multicast(
         new Message.Asked(receipt),
         given -> {

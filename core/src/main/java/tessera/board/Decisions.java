@@ -23,29 +23,10 @@ final class Decisions {
   private final Outcomes outcomes;
   private final TreeMap<EditId, Commitment> open = new TreeMap<>();
 
-  /**
-   * A deleted board of this name may have decided any edit dated before this. It binds only what is
-   * decided here: one clock that was days ahead would else have this board expire every edit.
-   */
-  private long inheritedFloorMillis;
-
   Decisions(Content content, Claims claims, Outcomes outcomes) {
     this.content = content;
     this.claims = claims;
     this.outcomes = outcomes;
-  }
-
-  void inherit(long floorMillis) {
-    inheritedFloorMillis = floorMillis;
-  }
-
-  long inheritedFloorMillis() {
-    return inheritedFloorMillis;
-  }
-
-  boolean willHaveExpired(Message.Edit edit) {
-    return edit.atMillis() < inheritedFloorMillis
-        || outcomes.willHaveExpired(edit.atMillis(), edit.floors());
   }
 
   /** The edit's record, if it is committed and some board's {@code seq} is still missing. */
@@ -70,9 +51,7 @@ final class Decisions {
   /** Decides an edit that has no outcome yet. */
   Answer decide(Message.Decide decide, long position) {
     Message.Edit edit = decide.own();
-    if (edit.atMillis() < inheritedFloorMillis) {
-      return Outcomes.expired();
-    }
+
     Answer own =
         open.size() < Claims.MAX_OPEN
             ? claims.claim(Part.of(decide, position), null)
@@ -113,12 +92,11 @@ final class Decisions {
   }
 
   void write(Encoder out) {
-    out.list(open.values(), Commitment::write).number(inheritedFloorMillis);
+    out.list(open.values(), Commitment::write);
   }
 
   void read(Decoder in) {
     in.list(Commitment::read).forEach(commitment -> open.put(commitment.id(), commitment));
-    inheritedFloorMillis = in.number();
   }
 
   private Answer commit(Message.Decide decide, long ownVote) {
@@ -139,8 +117,7 @@ final class Decisions {
   private void abortUnlessDecided(Step.Remind remind) {
     if (remind.seq() == 0
         && !claims.isSealed()
-        && outcomes.recall(remind.id(), remind.atMillis(), content.name()) == null
-        && remind.atMillis() >= inheritedFloorMillis) {
+        && outcomes.recall(remind.id(), remind.atMillis(), content.name()) == null) {
       Answer aborted =
           Refusals.aborted(
               content.name(), "the server that was deciding it failed or was too slow");

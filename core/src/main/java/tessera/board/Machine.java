@@ -5,7 +5,6 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.EditId;
-import tessera.api.Legacy;
 import tessera.api.Step;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
@@ -41,19 +40,6 @@ final class Machine {
 
   Decisions decisions() {
     return decisions;
-  }
-
-  void inherit(Legacy legacy) {
-    claims.startAt(legacy.clock());
-    decisions.inherit(legacy.floorMillis());
-    outcomes.inherit(legacy);
-  }
-
-  /** Null until the board is sealed, and no other board needs anything more of it. */
-  @Nullable Legacy legacy() {
-    return claims.isSealed() && claims.all().isEmpty() && decisions.size() == 0
-        ? outcomes.bequeath(claims.clock(), decisions.inheritedFloorMillis())
-        : null;
   }
 
   /** The edit's final answer, if this replica has come to it. */
@@ -107,7 +93,7 @@ final class Machine {
     }
     Answer earlier = outcomes.recall(edit.id(), edit.atMillis(), content.name());
     if (earlier == null && claims.isSealed()) {
-      // Not even a rejection: the legacy may have been taken, and a successor would not know of it.
+
       return Refusals.sealed();
     }
     return earlier == null && outcomes.mayHaveForgottenSince(edit.floors().seenMillis())

@@ -5,7 +5,6 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.AnswerCodec;
 import tessera.api.EditId;
-import tessera.api.Legacy;
 import tessera.api.Step;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
@@ -28,7 +27,7 @@ sealed interface Message {
   static Message read(byte[] bytes) {
     var in = new Decoder(bytes);
     return switch (in.choice(Kind.ALL)) {
-      case CREATE -> new Create(in.string(), in.string(), in.bytes(), Legacy.read(in));
+      case CREATE -> new Create(in.string(), in.string(), in.bytes());
       case SEAL -> new Seal();
 
       case EDIT -> Edit.read(in);
@@ -42,11 +41,11 @@ sealed interface Message {
   }
 
   /** Makes the board. Only the first to be delivered counts. */
-  record Create(String name, String app, byte[] initJson, Legacy legacy) implements Message {
+  record Create(String name, String app, byte[] initJson) implements Message {
     @Override
     public byte[] toBytes() {
       Encoder out = new Encoder().choice(Kind.CREATE).string(name).string(app).bytes(initJson);
-      legacy.write(out);
+
       return out.toBytes();
     }
   }

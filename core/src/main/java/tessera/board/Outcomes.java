@@ -3,7 +3,6 @@ package tessera.board;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.EditId;
-import tessera.api.Legacy;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 
@@ -36,13 +35,10 @@ final class Outcomes {
   /** Expiries are rounded up to this, so that a snapshot finds most of them equal. */
   private static final long EXPIRY_STEP_MILLIS = 10_000;
 
-  /** A legacy must fit one message beside a board's {@code init}. That is about 600 clients. */
-  static final int MAX_LEGACY_CHARS = 40_000;
-
   private final Clients clients = new Clients();
   private long floorMillis;
   private long agedFloorMillis;
-  private long latestAtMillis;
+
   private int outcomes;
   private int forgotten; // Not replicated.
 
@@ -77,9 +73,7 @@ final class Outcomes {
   static Answer settled(EditId id) {
     return new Answer.Invalid(
         Answer.Invalid.Reason.SETTLED,
-        "this client has settled edit "
-            + id.n()
-            + ", or its board was deleted since; give a new edit a new n");
+        "this client has settled edit " + id.n() + "; give a new edit a new n");
   }
 
   boolean isSettled(EditId id) {
@@ -135,37 +129,12 @@ final class Outcomes {
   void remember(EditId id, long atMillis, long settled, Outcome outcome) {
     ClientOutcomes known = clients.find(id);
     ClientOutcomes client = known != null ? known : new ClientOutcomes(ClientOutcomes.nameIn(id));
-    latestAtMillis = Math.max(latestAtMillis, atMillis);
+
     outcomes -= client.size();
     client.add(id.n(), outcome, expiryOf(atMillis));
     client.trim(settled, horizonMillis());
     outcomes += client.size();
     if (known == null) {
-      clients.add(client);
-    }
-  }
-
-  Legacy bequeath(long clock, long inheritedFloorMillis) {
-    var marks =
-        clients.all().stream()
-            .limit(MAX_LEGACY_CHARS)
-            .map(client -> new Legacy.Mark(client.name(), client.highest()))
-            .toList();
-    var legacy =
-        new Legacy(
-            clock, Math.max(floorMillis, inheritedFloorMillis), latestAtMillis, marks, false);
-    return legacy.chars() <= MAX_LEGACY_CHARS ? legacy : legacy.withoutMarks();
-  }
-
-  void inherit(Legacy legacy) {
-    if (legacy.isAbridged()) {
-      floorMillis = legacy.floorMillis(); // Nothing else stops a resend if our clocks are slow.
-    }
-    latestAtMillis = legacy.latestAtMillis();
-    for (Legacy.Mark mark : legacy.marks()) {
-      var client = new ClientOutcomes(mark.client());
-      client.trim(mark.n(), 0);
-      client.keep(mark.n(), expiryOf(latestAtMillis));
       clients.add(client);
     }
   }
@@ -189,17 +158,14 @@ final class Outcomes {
   }
 
   void write(Encoder out) {
-    out.number(floorMillis)
-        .number(agedFloorMillis)
-        .number(latestAtMillis)
-        .list(clients.all(), ClientOutcomes::write);
+    out.number(floorMillis).number(agedFloorMillis).list(clients.all(), ClientOutcomes::write);
   }
 
   static Outcomes read(Decoder in) {
     var table = new Outcomes();
     table.floorMillis = in.number();
     table.agedFloorMillis = in.number();
-    table.latestAtMillis = in.number();
+
     for (ClientOutcomes client : in.list(ClientOutcomes::read)) {
       table.clients.add(client);
       table.outcomes += client.size();

@@ -77,10 +77,7 @@ final class Steps {
       return Refusals.noMajority(board.group());
     }
     if (step instanceof Step.Remind remind) {
-      if (remind.group() > board.group().id().number()) {
-        // An old mirror has sent it here. The board that has this name now may have committed.
-        return Refusals.sealed();
-      }
+
       return isBeingDecided(remind) ? Answer.Verdict.WAIT : roomFor(false);
     }
     if (step instanceof Step.Ask ask) {

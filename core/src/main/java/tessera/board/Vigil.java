@@ -114,7 +114,6 @@ final class Vigil {
     var remind =
         new Step.Remind(
             decider.board(),
-            decider.group(),
             claim.part().id(),
             decider.atMillis(),
             board.name(),

@@ -3,7 +3,6 @@ package tessera.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import tessera.api.Answer;
-import tessera.api.Legacy;
 import tessera.base.ServerId;
 import tessera.board.Board;
 import tessera.board.Boards;
@@ -49,7 +48,7 @@ public final class Founder {
     if (!board.isCreated()
         && group.id().equals(DirectoryApp.GROUP)
         && group.status() == Group.Status.MEMBER) {
-      board.create(DirectoryApp.NAME, DirectoryApp.NAME, "{}".getBytes(UTF_8), Legacy.NONE);
+      board.create(DirectoryApp.NAME, DirectoryApp.NAME, "{}".getBytes(UTF_8));
     }
   }
 }

@@ -3,7 +3,6 @@ package tessera.directory;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tessera.api.Legacy;
 import tessera.base.Member;
 import tessera.base.ServerId;
 import tessera.group.GroupId;
@@ -34,7 +33,7 @@ public record BoardEntry(
    * @param founders the only incarnations that may log its first view. A server that lost its disk
    *     is another incarnation, and so cannot found it a second time
    */
-  public record Founding(List<Member> founders, String initJson, Legacy legacy) {}
+  public record Founding(List<Member> founders, String initJson) {}
 
   public BoardEntry {
     target = List.copyOf(target);

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.Optional;
-import tessera.api.Legacy;
 import tessera.app.Rejection;
 import tessera.base.Member;
 import tessera.base.ServerId;
@@ -14,6 +13,9 @@ import tessera.group.Roster;
 /** How the directory's boards may change. A rule that objects has changed nothing. */
 record BoardRules(Directory directory, Loads loads, Placement placement, Reshaping reshaping) {
   static final int MAX_BOARDS = 500_000;
+
+  /** Boards and graves together. It bounds the graves, of which none may ever be dropped. */
+  static final int MAX_NAMES = 1_000_000;
 
   /** Bounds the {@code init}s that wait here for their boards to be founded. */
   static final int MAX_FOUNDING_CHARS = 16 << 20;
@@ -65,12 +67,11 @@ record BoardRules(Directory directory, Loads loads, Placement placement, Reshapi
           ? Objection.STALE.because("the board exists")
           : Objection.CONFLICT.because("the board exists with other settings");
     }
-    GroupId deleted = directory.lastDeleted(create.board());
-    Legacy legacy = directory.graves().legacyOf(create.board());
-    if (deleted != null && !create.reuse()) {
+    if (directory.graves().contains(create.board())) {
       return Objection.RETIRED.because("a board of that name was deleted");
-    } else if (deleted != null && legacy.isAbridged() && !deleted.equals(create.rested())) {
-      return Objection.RESTING.because("its edits might yet be resent");
+    }
+    if (directory.boards().size() + directory.graves().size() >= MAX_NAMES) {
+      return Objection.FULL.because("a cluster makes at most " + MAX_NAMES + " boards in its life");
     }
     if (directory.boards().size() >= MAX_BOARDS) {
       return Objection.FULL.because("a cluster has at most " + MAX_BOARDS + " boards");
@@ -78,19 +79,14 @@ record BoardRules(Directory directory, Loads loads, Placement placement, Reshapi
     if (directory.foundingChars() + create.initJson().length() > MAX_FOUNDING_CHARS) {
       return Objection.BUSY.because("too many boards are being founded");
     }
-    return place(create.board(), create.settings(), create.initJson(), legacy, create.down());
+    return place(create.board(), create.settings(), create.initJson(), create.down());
   }
 
   private Optional<Rejection> refound(Change.Refound refound) {
     BoardEntry old = directory.boardOf(refound.group());
     return old == null || old.founding() == null
         ? Objection.STALE.because("that founding is over")
-        : place(
-            old.name(),
-            old.settings(),
-            old.founding().initJson(),
-            old.founding().legacy(),
-            refound.down());
+        : place(old.name(), old.settings(), old.founding().initJson(), refound.down());
   }
 
   private Optional<Rejection> markFounded(Change.MarkFounded mark) {
@@ -102,7 +98,7 @@ record BoardRules(Directory directory, Loads loads, Placement placement, Reshapi
   }
 
   private Optional<Rejection> place(
-      String name, BoardSettings settings, String initJson, Legacy legacy, List<ServerId> down) {
+      String name, BoardSettings settings, String initJson, List<ServerId> down) {
     Optional<String> obstacle = obstacleTo(settings);
     if (obstacle.isPresent()) {
       return Objection.UNPLACEABLE.because(obstacle.get());
@@ -115,7 +111,7 @@ record BoardRules(Directory directory, Loads loads, Placement placement, Reshapi
     List<Member> founders =
         (up.size() >= roster.majority() ? up : seats)
             .stream().map(seat -> seat.server().member()).toList();
-    var founding = new BoardEntry.Founding(founders, initJson, legacy);
+    var founding = new BoardEntry.Founding(founders, initJson);
     GroupId group = directory.takeGroup();
     return put(
         new BoardEntry(name, settings, group, roster, roster.size(), List.of(), founding, false));
@@ -160,7 +156,7 @@ record BoardRules(Directory directory, Loads loads, Placement placement, Reshapi
       return Objection.STALE.because("that board is not being deleted");
     }
     directory.remove(old);
-    directory.graves().add(new Graveyard.Grave(old.name(), old.group(), forget.legacy()));
+    directory.graves().add(new Graveyard.Grave(old.name(), old.group()));
     return Optional.empty();
   }
 

@@ -2,8 +2,6 @@ package tessera.directory;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import tessera.api.Legacy;
 import tessera.base.Member;
 import tessera.base.ServerId;
 import tessera.group.GroupId;
@@ -30,22 +28,9 @@ public sealed interface Change {
    * Places a new board and names its founders.
    *
    * @param down the servers that the asker believes to be down
-   * @param reuse whether it may take the name of a deleted board
-   * @param rested a deleted group that the asker knows to have been gone for longer than any edit
-   *     is resent
    */
-  record CreateBoard(
-      String board,
-      BoardSettings settings,
-      String initJson,
-      List<ServerId> down,
-      boolean reuse,
-      @Nullable GroupId rested)
-      implements Change {
-    CreateBoard(String board, BoardSettings settings, String initJson, List<ServerId> down) {
-      this(board, settings, initJson, down, false, null);
-    }
-  }
+  record CreateBoard(String board, BoardSettings settings, String initJson, List<ServerId> down)
+      implements Change {}
 
   /** Gives up a group whose founding has not finished, and places its board afresh. */
   record Refound(String board, GroupId group, List<ServerId> down) implements Change {}
@@ -60,7 +45,7 @@ public sealed interface Change {
   record Delete(String board, List<ServerId> down) implements Change {}
 
   /** Drops a board that is closed, and has finished its last multi-board edit. */
-  record Forget(GroupId group, Legacy legacy) implements Change {}
+  record Forget(GroupId group) implements Change {}
 
   /** Drains a server, removes it, or takes it back. */
   record Assign(ServerId server, Seat.Duty duty, List<ServerId> down) implements Change {}

@@ -148,11 +148,6 @@ public final class Directory implements State {
     return graves.contains(group);
   }
 
-  /** The group of the board that was last deleted under this name. */
-  public @Nullable GroupId lastDeleted(String name) {
-    return graves.groupOf(name);
-  }
-
   /** Whether a {@link Change.Review} under this mandate would change the board's target. */
   public boolean wantsReview(BoardEntry board, Mandate mandate) {
     return reshaping.targetFor(board, mandate) != null;

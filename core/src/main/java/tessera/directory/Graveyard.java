@@ -1,66 +1,41 @@
 package tessera.directory;
 
-import static java.util.Objects.requireNonNull;
-
-import java.util.ArrayDeque;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import tessera.api.Legacy;
+import java.util.Set;
+import java.util.TreeMap;
 import tessera.app.StateHash;
 import tessera.group.GroupId;
 
-/** What the directory keeps of the boards that were deleted last. */
+/**
+ * Every board that was ever deleted. Clients and other boards know a board by its name alone, so a
+ * second board of that name would be handed the first one's {@code seq}s, resends and votes.
+ */
 final class Graveyard {
-  static final int MAX_GRAVES = 65_536;
+  record Grave(String name, GroupId group) {}
 
-  /** Beyond this, the oldest graves lose their marks. Those matter only for minutes. */
-  static final int MAX_MARK_CHARS = 1 << 20;
-
-  record Grave(String name, GroupId group, Legacy legacy) {}
-
-  /** In the order of deletion. By group number, an old board's grave would be the first to go. */
-  private final Map<GroupId, Grave> graves = new LinkedHashMap<>();
+  private final TreeMap<String, Grave> graves = new TreeMap<>();
 
   // All that follows is derived from the above.
-  private final Map<String, GroupId> latest = new HashMap<>();
-  private final ArrayDeque<GroupId> marked = new ArrayDeque<>();
-  private int markChars;
+  private final Set<GroupId> groups = new HashSet<>();
   private StateHash hash = StateHash.ZERO;
 
   void add(Grave grave) {
-    put(grave);
-    latest.put(grave.name(), grave.group());
-    if (!grave.legacy().marks().isEmpty()) {
-      marked.add(grave.group());
-    }
-    while (markChars > MAX_MARK_CHARS) {
-      Grave old = requireNonNull(graves.get(marked.remove()));
-      put(new Grave(old.name(), old.group(), old.legacy().withoutMarks()));
-    }
-    if (graves.size() > MAX_GRAVES) {
-      Grave oldest = graves.values().iterator().next();
-      graves.remove(oldest.group());
-      latest.remove(oldest.name(), oldest.group());
-      marked.remove(oldest.group());
-      uncount(oldest);
-    }
+    graves.put(grave.name(), grave);
+    groups.add(grave.group());
+    hash = hash.plus(Json.hash(grave));
+  }
+
+  boolean contains(String name) {
+    return graves.containsKey(name);
   }
 
   boolean contains(GroupId group) {
-    return graves.containsKey(group);
+    return groups.contains(group);
   }
 
-  /** The group of the board that was last deleted under this name. */
-  @Nullable GroupId groupOf(String name) {
-    return latest.get(name);
-  }
-
-  Legacy legacyOf(String name) {
-    GroupId group = latest.get(name);
-    return group == null ? Legacy.NONE : requireNonNull(graves.get(group)).legacy();
+  int size() {
+    return graves.size();
   }
 
   List<Grave> all() {
@@ -69,19 +44,5 @@ final class Graveyard {
 
   StateHash hash() {
     return hash;
-  }
-
-  private void put(Grave grave) {
-    Grave old = graves.put(grave.group(), grave);
-    if (old != null) {
-      uncount(old);
-    }
-    markChars += grave.legacy().chars();
-    hash = hash.plus(Json.hash(grave));
-  }
-
-  private void uncount(Grave grave) {
-    markChars -= grave.legacy().chars();
-    hash = hash.minus(Json.hash(grave));
   }
 }

@@ -23,7 +23,9 @@ public final class Mirror {
 
     default void onBoardChanged(BoardEntry board) {}
 
-    /** The entry's group has been deleted or given up. Another may bear its name already. */
+    /**
+     * The entry's group has been deleted, or given up for another that may bear its name already.
+     */
     default void onBoardGone(BoardEntry board) {}
 
     /**

@@ -11,10 +11,8 @@ public enum Objection {
   STALE,
   /** The board exists with other settings. */
   CONFLICT,
-  /** A deleted board had that name, and the asker did not say to use it again. */
+  /** A deleted board had that name. */
   RETIRED,
-  /** A deleted board had that name, and its edits might yet be resent to a successor. */
-  RESTING,
   /** The servers that the board needs have not registered. */
   UNPLACEABLE,
   /** Too many boards are being founded at the moment. */

@@ -53,8 +53,7 @@ public final class AppVersions implements Mirror.Listener {
         request.replicas(),
         request.affinity(),
         request.servers(),
-        request.initJson(),
-        request.reuse());
+        request.initJson());
   }
 
   /** Why the board cannot be made yet, or null. */

@@ -3,7 +3,6 @@ package tessera.fleet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,7 +23,6 @@ import tessera.directory.BoardSettings;
 import tessera.directory.Change;
 import tessera.directory.Mirror;
 import tessera.directory.Objection;
-import tessera.group.GroupId;
 import tessera.routing.Deadlines;
 import tessera.routing.Refusals;
 import tessera.routing.Route;
@@ -55,7 +53,7 @@ public final class BoardCreations implements Mirror.Listener {
   private final Sentry sentry;
   private final Deadlines deadlines;
   private final Map<String, List<Creation>> byBoard = new HashMap<>();
-  private final RestingNames resting = new RestingNames();
+
   private int open;
 
   public BoardCreations(
@@ -102,11 +100,6 @@ public final class BoardCreations implements Mirror.Listener {
     }
   }
 
-  @Override
-  public void onBoardGone(BoardEntry board) {
-    resting.onGone(board.group(), deadlines.nanos());
-  }
-
   private Answer.@Nullable Invalid flawIn(Request.CreateBoard request) {
     List<ServerId> pinned = request.servers();
     if (request.replicas() < MIN_REPLICAS || request.replicas() > MAX_REPLICAS) {
@@ -141,16 +134,10 @@ public final class BoardCreations implements Mirror.Listener {
     }
   }
 
-  private Change changeFor(Request.CreateBoard request, List<ServerId> down) {
-    GroupId deleted = mirror.directory().lastDeleted(request.board());
-    boolean hasRested = deleted != null && resting.nanosLeft(deleted, deadlines.nanos()) == 0;
+  private static Change changeFor(Request.CreateBoard request, List<ServerId> down) {
+
     return new Change.CreateBoard(
-        request.board(),
-        BoardSettings.of(request),
-        new String(request.initJson(), UTF_8),
-        down,
-        request.reuse(),
-        hasRested ? deleted : null);
+        request.board(), BoardSettings.of(request), new String(request.initJson(), UTF_8), down);
   }
 
   private static Answer retired(String board) {
@@ -158,22 +145,7 @@ public final class BoardCreations implements Mirror.Listener {
         Answer.Invalid.Reason.NOT_POSSIBLE,
         "a board "
             + board
-            + " was deleted, and a client that still has one of its seqs would take a new one for it;"
-            + " choose another name, or say \"reuse\": true (--reuse) once all have dropped it");
-  }
-
-  private Answer stillResting(String board) {
-    GroupId deleted = mirror.directory().lastDeleted(board);
-    long leftNanos =
-        deleted == null ? RestingNames.REST_NANOS : resting.nanosLeft(deleted, deadlines.nanos());
-    return new Answer.Invalid(
-        Answer.Invalid.Reason.NOT_POSSIBLE,
-        "a new board could not tell which edits the deleted "
-            + board
-            + " has judged, and they may yet be resent;"
-            + " choose another name, or ask this server again in "
-            + (NANOSECONDS.toSeconds(leftNanos) + 1)
-            + " s");
+            + " was deleted, and a client that was away would take a new one for it; choose another name");
   }
 
   private static Answer.Invalid malformed(String message) {
@@ -260,7 +232,7 @@ public final class BoardCreations implements Mirror.Listener {
       if (deadlines.nanos() < patienceNanos
           && mirror.directory().board(request.board()) == null
           && mirror.directory().obstacleTo(settings).isPresent()) {
-        deadlines.after(RETRY_NANOS, this::step);
+        deadlines.at(Math.min(patienceNanos, deadlines.nanos() + RETRY_NANOS), this::step);
         return;
       }
       asking = true;
@@ -291,8 +263,7 @@ public final class BoardCreations implements Mirror.Listener {
         case STALE -> onEntered(rejected);
         case CONFLICT -> finish(conflict());
         case RETIRED -> finish(retired(request.board()));
-        case RESTING ->
-            directory.afterMirroring(rejected, () -> finish(stillResting(request.board())));
+
         case UNFOUNDED -> fail(Refusals.catchingUp(message));
         case BUSY -> fail(Refusals.overloaded(message));
         default -> fail(malformed(message));

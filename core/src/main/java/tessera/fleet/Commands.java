@@ -182,7 +182,7 @@ public final class Commands {
           case NO_SUCH_BOARD -> invalid(Answer.Invalid.Reason.NO_SUCH_BOARD, why);
           case NO_SUCH_SERVER -> invalid(Answer.Invalid.Reason.NO_SUCH_SERVER, why);
           case BUSY, UNFOUNDED -> Refusals.overloaded(why);
-          case CONFLICT, RETIRED, RESTING, UNPLACEABLE, NO_MAJORITY, FULL ->
+          case CONFLICT, RETIRED, UNPLACEABLE, NO_MAJORITY, FULL ->
               invalid(Answer.Invalid.Reason.NOT_POSSIBLE, why);
         };
       }

@@ -183,8 +183,7 @@ public final class Foundings implements Mirror.Listener {
         if (replica.isCreated()) {
           change(founding, new Change.MarkFounded(board.name(), founding.group));
         } else {
-          replica.create(
-              board.name(), board.settings().app(), plan.initJson().getBytes(UTF_8), plan.legacy());
+          replica.create(board.name(), board.settings().app(), plan.initJson().getBytes(UTF_8));
         }
       }
     } else if ((ageNanos > GIVE_UP_AFTER_NANOS || lacksFounders(board, plan))

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import tessera.api.Legacy;
 import tessera.base.ServerId;
 import tessera.board.Board;
 import tessera.board.Boards;
@@ -140,9 +139,8 @@ public final class Steward implements Mirror.Listener {
       }
     } else if (replica.group().status() == Group.Status.MEMBER) {
       replica.seal();
-      Legacy legacy = replica.legacy();
-      if (legacy != null) {
-        directory.submit(new Change.Forget(board.group(), legacy), unused -> {});
+      if (replica.isWoundUp()) {
+        directory.submit(new Change.Forget(board.group()), unused -> {});
         errand.quietUntilNanos = clock.nanos() + RETRY_NANOS;
       }
     }

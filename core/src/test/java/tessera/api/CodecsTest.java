@@ -55,7 +55,7 @@ class CodecsTest {
             new Request.Read("north", OptionalLong.empty()),
             new Request.Barrier("north"),
             new Request.History("north", 4, 100),
-            new Request.CreateBoard("north", "berth-plan", 5, "rotterdam", SERVERS, JSON, true),
+            new Request.CreateBoard("north", "berth-plan", 5, "rotterdam", SERVERS, JSON),
             new Request.FoundCluster(),
             new Command.Status(),
             new Command.ListBoards(),
@@ -70,11 +70,11 @@ class CodecsTest {
             new Command.Survey(SOME, Command.Survey.TROUBLED, 750),
             new Command.Rescue(List.of(new Command.Rescue.Order(4, 2, SOME))),
             new Request.ReadCut(List.of("north", "south")),
-            new Step.Ask("south", ID, 1_799, List.of("north", "south"), 3, 4, JSON),
+            new Step.Ask("south", ID, 1_799, List.of("north", "south"), 4, JSON),
             new Step.Fence("south", ID),
             new Step.Commit("south", 5, 8),
             new Step.Release("south", 5),
-            new Step.Remind("north", 3, ID, 1_799, "south", 5, 7, 4)));
+            new Step.Remind("north", ID, 1_799, "south", 5, 7, 4)));
   }
 
   @Test

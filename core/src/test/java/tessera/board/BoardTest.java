@@ -10,7 +10,6 @@ import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import tessera.api.Legacy;
 import tessera.api.Request;
 import tessera.group.Group.Status;
 
@@ -35,8 +34,7 @@ class BoardTest {
   void onlyTheFirstCreationCounts() {
     replica.applyEdits(1, "5");
 
-    replica.deliver(
-        new Message.Create("south", "tally", "9".getBytes(UTF_8), Legacy.NONE).toBytes(), 0);
+    replica.deliver(new Message.Create("south", "tally", "9".getBytes(UTF_8)).toBytes(), 0);
 
     assertThat(replica.board.name()).isEqualTo("north");
     assertThat(replica.tally()).isEqualTo(5);
@@ -49,7 +47,7 @@ class BoardTest {
     fresh.boards.addListener(board -> heard.add(board.isCreated()));
 
     fresh.installView();
-    fresh.board.create("north", "tally", "0".getBytes(UTF_8), Legacy.NONE);
+    fresh.board.create("north", "tally", "0".getBytes(UTF_8));
     fresh.deliverAll();
     fresh.applyEdits(3, "1");
     fresh.become(Status.CHANGING_VIEW);

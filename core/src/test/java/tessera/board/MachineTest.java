@@ -112,8 +112,7 @@ final class MachineTest {
   /** North is asked by east, which decides. */
   private Message ask(long n, String ops) {
     return new Message.Asked(
-        new Step.Ask(
-            "north", id(n), nowMillis, List.of("east", "north"), 1, 1, ops.getBytes(UTF_8)));
+        new Step.Ask("north", id(n), nowMillis, List.of("east", "north"), 1, ops.getBytes(UTF_8)));
   }
 
   /** North decides an edit that adds one to its tally. */
@@ -123,7 +122,7 @@ final class MachineTest {
   }
 
   private static Message remind(long n, long atMillis, long vote, long seq) {
-    return new Message.Asked(new Step.Remind("north", 1, id(n), atMillis, "south", vote, seq, 0));
+    return new Message.Asked(new Step.Remind("north", id(n), atMillis, "south", vote, seq, 0));
   }
 
   private static EditId id(long n) {

@@ -14,7 +14,6 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Event;
-import tessera.api.Legacy;
 import tessera.api.Request;
 import tessera.api.Step;
 import tessera.base.Member;
@@ -65,7 +64,7 @@ final class ScriptedReplica implements Group {
   static ScriptedReplica created() {
     var replica = new ScriptedReplica();
     replica.installView();
-    replica.board.create("north", "tally", "0".getBytes(UTF_8), Legacy.NONE);
+    replica.board.create("north", "tally", "0".getBytes(UTF_8));
     replica.deliverAll();
     return replica;
   }

@@ -156,7 +156,7 @@ class WatchTest {
     String board = replica.board.name();
     var ask =
         new Step.Ask(
-            board, new EditId("s", "c", 1), 1, List.of("decider", board), 1, 1, new byte[] {'1'});
+            board, new EditId("s", "c", 1), 1, List.of("decider", board), 1, new byte[] {'1'});
     long vote = ((Answer.Voted) replica.ask(ask)).timestamp();
     for (int tick = 0; tick < 5; tick++) {
       replica.pass(Duration.ofMillis(200));

@@ -57,6 +57,22 @@ class DirectoryTest {
   }
 
   @Test
+  void theNameOfADeletedBoardIsNeverForgotten() {
+    startFleet(3);
+    for (int i = 0; i < 70_000; i++) {
+      directory.apply(create("b" + i, 3, "{}"));
+      GroupId group = board("b" + i).group();
+      directory.apply(new Change.MarkFounded("b" + i, group));
+      directory.apply(new Change.Delete("b" + i, List.of()));
+      directory.apply(new Change.Forget(group));
+    }
+
+    assertThat(Directory.fromJson(directory.toJson()).apply(create("b0", 3, "{}")))
+        .map(Rejection::reason)
+        .hasValue("RETIRED");
+  }
+
+  @Test
   void aGroupIsMarkedFoundedOrGivenUpButNeverBoth() {
     startFleet(3);
     apply(create("north", 3, "{}"));

@@ -143,7 +143,7 @@ class DeletionTest extends FleetStory {
     begin(5, 7);
     fleet.createBoard("north", D, E, F);
     fleet.runFor(Duration.ofSeconds(1));
-    Request put = put(false);
+    Request put = put();
 
     fleet.pause(A, B, C);
     assertThat(ask(put, G)).isEqualTo(new Answer.Created(false));
@@ -158,7 +158,7 @@ class DeletionTest extends FleetStory {
   }
 
   @Test
-  void aNameIsNotUsedAgainUnlessThatIsAskedForSoAnOldSeqFindsNoBoard() {
+  void aNameIsNeverUsedAgainSoAnOldSeqFindsNoBoard() {
     begin(8, 6);
     var board = fleet.createBoard("north", D, E, F);
     confirm(board, D);
@@ -166,52 +166,33 @@ class DeletionTest extends FleetStory {
     fleet.restart(fleet.serverIds().toArray(ServerId[]::new));
     fleet.foundCluster();
 
-    fleet.serverIds().forEach(via -> assertWithheld(false, via, "was deleted"));
+    for (ServerId via : fleet.serverIds()) {
+      assertTurnedDown(put(), via, Answer.Invalid.Reason.NOT_POSSIBLE, "was deleted");
+    }
 
     for (Request old :
         List.of(
             new Request.Read("north", OptionalLong.of(1)), new Request.History("north", 0, 9))) {
       assertThat(ask(old, D)).isInstanceOf(Answer.Invalid.class);
     }
-    confirm(fleet.createBoard("north", D, E, F), D);
-    assertThat(ask(put(false), A)).isEqualTo(new Answer.Created(false));
   }
 
   @Test
-  void theNameOfACrowdedBoardRestsForTenMinutesWhateverTheWallClocksSay() {
-    begin(9, 6);
-    var board = fleet.createBoard("north", D, E, F);
-    for (int client = 0; client < 1_000; client++) {
-      edits.add(fleet.planner("a planner with a long name, " + client).submit(board));
-    }
-    await(() -> edits.stream().allMatch(Submission::isConfirmed));
-    fleet.runUntil(fleet.requestDeletion(board, B)::isFinal);
+  void anImpatientPutIsTurnedDownThoughItNamesADrainedServer() {
+    begin(9, 7);
+    fleet.runUntil(fleet.requestDeletion(fleet.createBoard("north", D, E, F), B)::isFinal);
+    order(new Command.Drain(D), A);
 
-    fleet.runFor(Duration.ofMillis(589_500));
-    fleet.server(D).setClock(3_600_000);
-    assertWithheld(true, D, "again in 11 s");
-    fleet.server(D).setClock(0);
-    fleet.restart(E);
-    fleet.foundCluster();
-    fleet.runFor(Duration.ofSeconds(11));
+    Submission put =
+        fleet.planner("omar").withTimeout(Duration.ofMillis(100)).withAttempts(1).send(put(), A);
+    fleet.runUntil(put::isAnswered);
 
-    assertWithheld(true, E, "ask this server again");
-    confirm(fleet.createBoard("north", D, E, F), D);
+    assertThat(put.lastAnswer()).isInstanceOf(Answer.Invalid.class);
   }
 
-  private void assertWithheld(boolean reuse, ServerId via, String words) {
-    assertThat(ask(put(reuse), via))
-        .isInstanceOfSatisfying(
-            Answer.Invalid.class,
-            invalid -> {
-              assertThat(invalid.reason()).isEqualTo(Answer.Invalid.Reason.NOT_POSSIBLE);
-              assertThat(invalid.message()).contains(words);
-            });
-  }
-
-  private static Request put(boolean reuse) {
+  private static Request put() {
     return new Request.CreateBoard(
-        "north", "berth-plan", 3, "", List.of(D, E, F), Ops.INIT.getBytes(UTF_8), reuse);
+        "north", "berth-plan", 3, "", List.of(D, E, F), Ops.INIT.getBytes(UTF_8));
   }
 
   private void assertGoneOn(ServerId server) {
@@ -219,23 +200,5 @@ class DeletionTest extends FleetStory {
         .isInstanceOfSatisfying(
             Answer.Invalid.class,
             invalid -> assertThat(invalid.reason()).isEqualTo(Answer.Invalid.Reason.NO_SUCH_BOARD));
-  }
-
-  @Test
-  void aBoardThatTakesOverANameTakesEditsThoughItsForebearDecidedOneFromAFastClock() {
-    begin(7, 6);
-    var east = fleet.createBoard("east", D, E, F);
-    var west = fleet.createBoard("west", D, E, F);
-    fleet.server(A).setClock(30_000);
-    Submission move = fleet.planner("omar").via(A).submit(east.part(), west.part());
-    fleet.runUntil(move::isConfirmed);
-    fleet.runUntil(fleet.requestDeletion(east, B)::isFinal);
-
-    confirm(fleet.createBoard("east", D, E, F), D);
-
-    move.resendVia(D);
-    fleet.settle();
-    assertThat(move.lastAnswer()).isInstanceOf(Answer.Invalid.class);
-    assertThat(west.appliedEdits()).containsOnlyOnce(move.id());
   }
 }

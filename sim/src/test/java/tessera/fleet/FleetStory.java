@@ -90,8 +90,8 @@ abstract class FleetStory {
     assertThat(ask(command, via)).isInstanceOf(Report.class);
   }
 
-  void assertTurnedDown(Command command, ServerId via, Answer.Invalid.Reason reason, String words) {
-    assertThat(ask(command, via))
+  void assertTurnedDown(Request request, ServerId via, Answer.Invalid.Reason reason, String words) {
+    assertThat(ask(request, via))
         .isInstanceOfSatisfying(
             Answer.Invalid.class,
             invalid -> {

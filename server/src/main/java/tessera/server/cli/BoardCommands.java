@@ -47,16 +47,10 @@ final class BoardCommands {
               defaultValue = "{}",
               description = "What it starts with.")
           String init,
-      @Option(
-              names = "--reuse",
-              description =
-                  "Takes a deleted board's name. A client that has not dropped the old board"
-                      + " may take the new one for it.")
-          boolean reuse,
       @Mixin Remote remote)
       throws InterruptedException {
     ObjectNode body = Remote.object().put("app", app).put("replicas", replicas);
-    body.put("affinity", affinity).putPOJO("servers", servers).put("reuse", reuse);
+    body.put("affinity", affinity).putPOJO("servers", servers);
     try {
       body.set("init", JsonMapper.shared().readTree(init));
     } catch (JacksonException e) {

@@ -152,8 +152,7 @@ record Admission(Rights rights) {
         (int) replicas,
         affinity,
         servers.stream().map(ServerId::new).toList(),
-        message.initJson == null ? "{}".getBytes(UTF_8) : withSortedKeys(message.initJson),
-        message.reuse);
+        message.initJson == null ? "{}".getBytes(UTF_8) : withSortedKeys(message.initJson));
   }
 
   String readable(@Nullable String id) {

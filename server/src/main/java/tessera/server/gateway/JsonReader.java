@@ -103,7 +103,7 @@ final class JsonReader {
       case "data" -> message.dataJson = raw();
       case "local" -> message.local = flag(name);
       case "confirm" -> message.confirm = flag(name);
-      case "reuse" -> message.reuse = flag(name);
+
       case "app" -> message.app = string(name);
       case "replicas" -> message.replicas = count(name);
       case "affinity" -> message.affinity = string(name);

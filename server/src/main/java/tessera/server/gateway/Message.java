@@ -43,7 +43,6 @@ final class Message {
   @Nullable String affinity;
   List<String> servers = List.of();
   byte @Nullable [] initJson;
-  boolean reuse;
 
   boolean confirm;
 

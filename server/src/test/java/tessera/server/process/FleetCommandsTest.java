@@ -26,18 +26,18 @@ class FleetCommandsTest {
   private Cluster cluster;
 
   @Test
-  void aBoardIsMadeResizedMovedDeletedMadeAgainAndRescued(@TempDir Path dir) throws Exception {
+  void aBoardIsMadeResizedMovedDeletedAndRescued(@TempDir Path dir) throws Exception {
     try (var started = new Cluster(dir, 4)) {
       cluster = started;
       cluster.found();
 
       assertThat(run("board create north --servers s1,s2,s4")).isEqualTo("north is made.\n");
-      assertThat(edit(1)).isOne();
+      assertThat(edit("north", 1)).isOne();
       try (Launch watch = start("board watch north")) {
         Await.until("the watch begins", () -> watch.out().contains("snapshot"));
         resizeAndDrain();
         run("board create south");
-        assertThat(edit(2)).isEqualTo(2);
+        assertThat(edit("north", 2)).isEqualTo(2);
         Await.until("the watch shows the edit", () -> watch.out().contains("B2"));
         assertThat(sendMove().code()).isEqualTo(200);
         assertThat(run("board delete north")).isEqualTo("north is deleted.\n");
@@ -45,14 +45,13 @@ class FleetCommandsTest {
       }
       assertThat(fail("board show north")).contains("there is no board north");
 
-      assertThat(fail("board create north")).contains("was deleted", "--reuse");
-      assertThat(run("board create north --reuse")).isEqualTo("north is made.\n");
-      // If the new north judged it afresh, south would take its part a second time.
-      assertThat(sendMove().field("reason")).isEqualTo("settled");
-      assertThat(edit(3)).isOne();
+      assertThat(fail("board create north")).contains("was deleted");
+      assertThat(sendMove().code()).isEqualTo(404);
       run("board delete south");
+      run("board create east");
+      assertThat(edit("east", 3)).isOne();
       loseTwoOfThree();
-      assertThat(edit(4)).isEqualTo(2);
+      assertThat(edit("east", 4)).isEqualTo(2);
     }
   }
 
@@ -76,12 +75,12 @@ class FleetCommandsTest {
         () -> cluster.server("s1").http.get("/v1/replicas").text().contains("stalled"));
     assertThat(run("status"))
         .contains("1 of 3 servers answer")
-        .containsPattern("north +no_majority +\\S+ +s[23],s[23]");
+        .containsPattern("east +no_majority +\\S+ +s[23],s[23]");
 
     Launch warned = start("board accept-loss --lost s2,s3");
     assertThat(warned.exitCode()).isOne();
-    assertThat(warned.out()).contains("WARNING", ".directory, north", "Nothing was done");
-    assertThat(run("board accept-loss --lost s2,s3 --yes")).contains("Done for .directory, north");
+    assertThat(warned.out()).contains("WARNING", ".directory, east", "Nothing was done");
+    assertThat(run("board accept-loss --lost s2,s3 --yes")).contains("Done for .directory, east");
   }
 
   private Http.Response sendMove() throws Exception {
@@ -91,10 +90,13 @@ class FleetCommandsTest {
         .insist("POST", "/v1/edits", MOVE.formatted(startMillis, NOTHING));
   }
 
-  private long edit(int n) throws Exception {
+  private long edit(String board, int n) throws Exception {
     Http.Response answer =
-        cluster.server("s1").http.insist("POST", "/v1/edits", BOOKING.formatted(n, n));
-    return answer.json().path("seqs").path("north").asLong();
+        cluster
+            .server("s1")
+            .http
+            .insist("POST", "/v1/edits", BOOKING.formatted(n, n).replace("north", board));
+    return answer.json().path("seqs").path(board).asLong();
   }
 
   private String run(String command) throws Exception {

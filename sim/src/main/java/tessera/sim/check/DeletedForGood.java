@@ -13,7 +13,7 @@ import tessera.group.GroupId;
 
 /**
  * Once an operator is told that a board is gone, its group applies nothing new, and no request sent
- * afterwards is given a default read of it. Only a new board may then answer to the name.
+ * afterwards is given a default read of it. Nor is a board of that name made again.
  */
 final class DeletedForGood implements Observer {
   private static final String PROMISE = "a deleted board confirms nothing";
@@ -31,12 +31,6 @@ final class DeletedForGood implements Observer {
   public void onDeleted(String board) {
     gone.add(board);
     witness.group(board).ifPresent(group -> lastSeq.put(group, witness.seq(board)));
-  }
-
-  @Override
-  public void onNameReused(String board) {
-    gone.remove(board);
-    goneAtCall.values().forEach(boards -> boards.remove(board));
   }
 
   @Override
@@ -61,6 +55,9 @@ final class DeletedForGood implements Observer {
   @Override
   public void onAnswered(Call call, Answer answer) {
     Set<String> boards = goneAtCall.remove(call.id());
+    if (answer instanceof Answer.Created && call.request() instanceof Request.CreateBoard create) {
+      require(boards == null || !boards.contains(create.board()), PROMISE, "%s succeeded", call);
+    }
     for (Event.Snapshot shown : Witness.snapshotsIn(answer)) {
       require(
           boards == null || !boards.contains(shown.board()),

@@ -9,20 +9,12 @@ import java.util.Set;
 import tessera.api.Answer;
 import tessera.api.Request;
 
-/** A board that was announced or edited is never founded again, until it is deleted. */
+/** A board that was announced or edited is never founded again. */
 final class FoundedOnce implements Observer {
   private static final String PROMISE = "a board is founded once";
 
   private final Map<String, Integer> latestGroup = new HashMap<>();
   private final Set<String> inUse = new HashSet<>();
-
-  private final Set<Integer> deletedGroups = new HashSet<>();
-
-  @Override
-  public void onNameReused(String board) {
-    inUse.remove(board);
-    deletedGroups.add(latestGroup.get(board));
-  }
 
   @Override
   public void onCreated(Copy copy, String board) {
@@ -35,9 +27,7 @@ final class FoundedOnce implements Observer {
 
   @Override
   public void onApplied(Copy copy, String board, long seq, Tag edit) {
-    if (deletedGroups.contains(copy.group().number())) {
-      return; // An old disk replays it. That it adds nothing is for DeletedForGood to judge.
-    }
+
     require(
         copy.group().number() == latestGroup.getOrDefault(board, -1),
         PROMISE,
@@ -52,8 +42,7 @@ final class FoundedOnce implements Observer {
   public void onAnswered(Call call, Answer answer) {
     if (call.request() instanceof Request.CreateBoard create && answer instanceof Answer.Created) {
       require(
-          latestGroup.containsKey(create.board())
-              && !deletedGroups.contains(latestGroup.get(create.board())),
+          latestGroup.containsKey(create.board()),
           PROMISE,
           "%s succeeded, but no replica has the board",
           call);

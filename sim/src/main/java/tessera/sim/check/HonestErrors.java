@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 import static tessera.sim.check.Violation.require;
 
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -30,7 +29,6 @@ public final class HonestErrors implements Observer {
   private static final String PROMISE = "a request is invalid only for a true reason";
   private static final long REMEMBERED_MILLIS = 300_000;
   private static final long AHEAD_MILLIS = 60_000;
-  private static final int CROWD = 600;
 
   private record Seat(ServerId server, GroupId group) {}
 
@@ -44,12 +42,6 @@ public final class HonestErrors implements Observer {
 
   private final Map<Object, Set<String>> announcedWhenAsked = new HashMap<>();
   private final Map<String, Long> settledByClient = new HashMap<>();
-
-  /** By board and client, the highest {@code n} that the board was to judge. */
-  private final Map<String, Map<String, Long>> highestSent = new HashMap<>();
-
-  /** The same for its forebears, whose edits are settled to it. */
-  private final Map<String, Map<String, Long>> inherited = new HashMap<>();
 
   private final Set<Seat> members = new HashSet<>();
 
@@ -68,14 +60,6 @@ public final class HonestErrors implements Observer {
   }
 
   @Override
-  public void onNameReused(String board) {
-    deletions.remove(board);
-    announced.remove(board);
-    announcedWhenAsked.values().forEach(boards -> boards.remove(board));
-    inherited.put(board, new HashMap<>(highestSent.getOrDefault(board, Map.of())));
-  }
-
-  @Override
   public void onSent(Call call) {
     if (call.request() instanceof Command.Delete delete) {
       deletions.merge(delete.board(), 1, Integer::sum);
@@ -83,9 +67,7 @@ public final class HonestErrors implements Observer {
     announcedWhenAsked.put(call.id(), new HashSet<>(announced));
     if (call.request() instanceof Request.Edit edit) {
       settledByClient.merge(edit.client(), edit.settled(), Math::max);
-      highestSent
-          .computeIfAbsent(judgeOf(edit), unused -> new HashMap<>())
-          .merge(edit.client(), edit.n(), Math::max);
+
     } else if (call.request() instanceof Request.CreateBoard create) {
       settingsAsked
           .computeIfAbsent(create.board(), unused -> new HashSet<>())
@@ -174,13 +156,7 @@ public final class HonestErrors implements Observer {
   }
 
   private boolean isSettled(Request.Edit edit) {
-    return edit.n() <= settledByClient.getOrDefault(edit.client(), 0L)
-        || edit.n()
-            <= inherited.getOrDefault(judgeOf(edit), Map.of()).getOrDefault(edit.client(), 0L);
-  }
-
-  private static String judgeOf(Request.Edit edit) {
-    return Collections.min(Witness.boardsOf(edit));
+    return edit.n() <= settledByClient.getOrDefault(edit.client(), 0L);
   }
 
   private boolean mayHaveExpired(Request.Edit edit) {
@@ -219,17 +195,9 @@ public final class HonestErrors implements Observer {
           // It may ask for servers that have not joined yet.
           case MALFORMED -> !boards.contains(create.board());
           case CONFLICT -> settingsAsked.getOrDefault(create.board(), Set.of()).size() > 1;
-          case NOT_POSSIBLE -> mayBeWithheld(create);
+          case NOT_POSSIBLE -> deletions.getOrDefault(create.board(), 0) > 0;
           default -> false;
         };
-  }
-
-  /**
-   * A deleted board's name is given only to one who asks for that, and after a crowd not at once.
-   */
-  private boolean mayBeWithheld(Request.CreateBoard create) {
-    return deletions.getOrDefault(create.board(), 0) > 0
-        && (!create.reuse() || highestSent.getOrDefault(create.board(), Map.of()).size() > CROWD);
   }
 
   private static String boardOf(Command command) {

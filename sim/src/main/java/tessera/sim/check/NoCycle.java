@@ -55,11 +55,6 @@ final class NoCycle implements Observer {
   }
 
   @Override
-  public void onNameReused(String board) {
-    orders.remove(board);
-  }
-
-  @Override
   public void onAnswered(Call call, Answer answer) {
     if (!(answer instanceof Answer.Cut cut)) {
       return;

@@ -97,9 +97,6 @@ public interface Observer {
   /** The operator has been told that the board is gone. */
   default void onDeleted(String board) {}
 
-  /** From now on the name of a deleted board stands for a new one. */
-  default void onNameReused(String board) {}
-
   // What happens to servers.
 
   default void onStarted(ServerId server, int life) {}

@@ -18,22 +18,11 @@ import tessera.api.Request;
 final class RealTimeOrder implements Observer {
   private static final String PROMISE = "edits and default reads are linearizable";
 
-  private final Witness witness;
   private final Map<String, Long> known = new HashMap<>();
   private final Map<Integer, Map<String, Long>> knownAtCall = new HashMap<>();
 
   /** Of each edit, the attempts that may have caused its outcome, oldest first. */
   private final Map<Tag, List<Call>> attempts = new HashMap<>();
-
-  RealTimeOrder(Witness witness) {
-    this.witness = witness;
-  }
-
-  @Override
-  public void onNameReused(String board) {
-    known.remove(board);
-    knownAtCall.values().forEach(then -> then.remove(board));
-  }
 
   @Override
   public void onSent(Call call) {
@@ -71,14 +60,12 @@ final class RealTimeOrder implements Observer {
           .seqs()
           .forEach(
               (board, seq) -> {
-                if (!witness.isBygone(edit, board)) {
-                  requireAfter(attempts.get(0), board, seq - 1);
-                  known.merge(board, seq, Math::max);
-                }
+                requireAfter(attempts.get(0), board, seq - 1);
+                known.merge(board, seq, Math::max);
               });
     } else if (answer instanceof Answer.Rejected rejected) {
       // An edit that was aborted was judged at no seq.
-      if (!rejected.reason().equals("aborted") && !witness.isBygone(edit, rejected.board())) {
+      if (!rejected.reason().equals("aborted")) {
         requireAfter(attempts.get(0), rejected.board(), rejected.seq());
       }
     } else if (!(answer instanceof Answer.Unknown)) {

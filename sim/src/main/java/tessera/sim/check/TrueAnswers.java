@@ -48,8 +48,7 @@ final class TrueAnswers implements Observer {
   public void onAnswered(Call call, Answer answer) {
     if (answer instanceof Answer.Rejected rejected
         && !FLEETING.contains(rejected.reason())
-        && call.request() instanceof Request.Edit edit
-        && !witness.isBygone(edit, rejected.board())) {
+        && call.request() instanceof Request.Edit edit) {
       Set<String> objections =
           witness
               .plan(rejected.board(), rejected.seq())

@@ -130,9 +130,7 @@ final class TrueHolds implements Observer {
     }
     String board = rejected.board();
     require(Witness.boardsOf(edit).contains(board), EXPLAINED, "%s got %s", call, rejected);
-    if (witness.isBygone(edit, board)) {
-      return;
-    }
+
     Set<List<Tag>> moments = moments(board, rejected.seq());
     NaivePlan plan = witness.plan(board, rejected.seq());
     Reach reach = plan.reach(Witness.opsOn(board, edit));

@@ -34,12 +34,6 @@ final class WholeMoves implements Observer {
   }
 
   @Override
-  public void onNameReused(String board) {
-    shown.remove(board);
-    shownAtCall.values().forEach(before -> before.remove(board));
-  }
-
-  @Override
   public void onAnswered(Call call, Answer answer) {
     Map<String, Long> shownBefore = shownAtCall.remove(call.id());
     List<Event.Snapshot> snapshots = Witness.snapshotsIn(answer);

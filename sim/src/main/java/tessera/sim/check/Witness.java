@@ -55,12 +55,6 @@ public final class Witness implements Observer {
   private final Map<String, Copy> founders = new HashMap<>();
   private final Map<GroupId, Past> pasts = new HashMap<>();
 
-  /** The groups of the deleted boards that have borne a name. */
-  private final Map<String, List<GroupId>> forebears = new HashMap<>();
-
-  /** By reused name, the edits that were first sent before the last reuse. */
-  private final Map<String, Set<Tag>> bygones = new HashMap<>();
-
   private final Set<StateHash> tampered = new HashSet<>();
 
   @Override
@@ -75,17 +69,7 @@ public final class Witness implements Observer {
   @Override
   public void onCreated(Copy copy, String board) {
     // A founding that was given up may still get this far, but its group has a lower number.
-    if (forebearsOf(board).stream().allMatch(old -> old.number() < copy.group().number())) {
-      founders.merge(board, copy, (a, b) -> a.group().number() >= b.group().number() ? a : b);
-    }
-  }
-
-  @Override
-  public void onNameReused(String board) {
-    forebears
-        .computeIfAbsent(board, unused -> new ArrayList<>())
-        .add(requireNonNull(founders.remove(board)).group());
-    bygones.put(board, new HashSet<>(sent.keySet()));
+    founders.merge(board, copy, (a, b) -> a.group().number() >= b.group().number() ? a : b);
   }
 
   @Override
@@ -162,23 +146,14 @@ public final class Witness implements Observer {
     return past(board).steps.subList(0, (int) seq);
   }
 
-  /**
-   * Whether the board had applied the edit by that {@code seq}, or a deleted one of its name has.
-   */
+  /** Whether the board had applied the edit by that {@code seq}. */
   boolean shows(String board, long seq, Tag edit) {
-    return past(board).seqByTag.getOrDefault(edit, Long.MAX_VALUE) <= seq
-        || forebearsOf(board).stream().anyMatch(old -> past(old).seqByTag.containsKey(edit));
+    return past(board).seqByTag.getOrDefault(edit, Long.MAX_VALUE) <= seq;
   }
 
-  /** Whether the replica is of the board that bears the name now. */
+  /** Whether the replica is of the board, and not of a founding that was given up. */
   boolean isCurrent(Copy copy, String board) {
     return isBoard(board) && group(board).equals(Optional.of(copy.group()));
-  }
-
-  /** Whether a {@code seq} that the edit's answer gives for that name may be a deleted board's. */
-  boolean isBygone(Request.Edit edit, String board) {
-    return bygones.getOrDefault(board, Set.of()).contains(Tag.of(edit))
-        && !past(board).seqByTag.containsKey(Tag.of(edit));
   }
 
   /** The board's rosters so far, decrees among them. */
@@ -233,10 +208,6 @@ public final class Witness implements Observer {
         .findFirst()
         .orElseThrow()
         .opsJson();
-  }
-
-  private List<GroupId> forebearsOf(String board) {
-    return forebears.getOrDefault(board, List.of());
   }
 
   private Past past(String board) {

@@ -13,7 +13,6 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Request;
 import tessera.base.ServerId;
-import tessera.sim.check.Call;
 import tessera.sim.check.Tag;
 
 /**
@@ -144,12 +143,8 @@ public final class Planner {
     return submission;
   }
 
-  /** Of all that was meant for a deleted board, its successor is proof only against dated moves. */
   boolean mayResend(Request request, long firstSentNanos) {
-    List<String> boards = Call.boardsOf(request);
-    if (boards.stream().anyMatch(board -> fleet.wasReusedSince(board, firstSentNanos))) {
-      return request instanceof Request.Edit && boards.size() > 1 && !unstamped;
-    }
+
     return !(unstamped && request instanceof Request.Edit)
         || fleet.stopwatchNanos() - firstSentNanos < RESEND_WINDOW_NANOS;
   }

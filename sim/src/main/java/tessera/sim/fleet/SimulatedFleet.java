@@ -54,11 +54,11 @@ public final class SimulatedFleet {
   private final Map<ServerId, SimulatedServer> servers = new TreeMap<>();
   private final Map<String, Planner> planners = new HashMap<>();
   private final List<SimulatedBoard> boards = new ArrayList<>();
-  private final Map<String, SimulatedBoard> deleted = new HashMap<>();
-  private final Map<String, Long> reusedAtNanos = new HashMap<>();
+
   private final SimulatedBoard directory;
   private @Nullable Submission init;
 
+  private int boardsRequested;
   private long lapsedNanos;
 
   /** Three servers, started. With the property {@code tessera.trace}, all is printed. */
@@ -112,7 +112,7 @@ public final class SimulatedFleet {
 
   /** How many names have been asked for, those of deleted boards too. */
   public int boardsRequested() {
-    return boards.size() + deleted.size();
+    return boardsRequested;
   }
 
   /** The directory's group, to be looked at only. */
@@ -161,18 +161,14 @@ public final class SimulatedFleet {
 
   /** Begins to make a berth plan, pinned on these servers if there are any, until that succeeds. */
   public SimulatedBoard requestBoard(String name, int replicas, List<ServerId> pinned) {
-    boolean reuse = deleted.remove(name) != null;
-    if (reuse) {
-      reusedAtNanos.put(name, stopwatchNanos());
-      world.tell(observer -> observer.onNameReused(name));
-    }
+
     var request =
-        new Request.CreateBoard(
-            name, "berth-plan", replicas, "", pinned, Ops.INIT.getBytes(UTF_8), reuse);
+        new Request.CreateBoard(name, "berth-plan", replicas, "", pinned, Ops.INIT.getBytes(UTF_8));
     var board =
         SimulatedBoard.named(
             this, name, planner("operator").send(request, pinned.isEmpty() ? A : pinned.get(0)));
     boards.add(board);
+    boardsRequested++;
 
     return board;
   }
@@ -188,14 +184,6 @@ public final class SimulatedFleet {
     SimulatedBoard board = requestBoard(name, roster.length, List.of(roster));
     runUntil(() -> board.isCreated() && board.hasView(roster) && board.hasSequencer(roster[0]));
     return board;
-  }
-
-  /**
-   * Whether a board of that name has been deleted, and another asked for, since that stopwatch
-   * time.
-   */
-  public boolean wasReusedSince(String name, long nanos) {
-    return reusedAtNanos.getOrDefault(name, -1L) >= nanos;
   }
 
   // The operator.
@@ -232,7 +220,7 @@ public final class SimulatedFleet {
               if (!(order.outcome() instanceof Answer.Invalid invalid)
                   || invalid.reason() == Answer.Invalid.Reason.NO_SUCH_BOARD) {
                 boards.remove(board);
-                deleted.put(board.name(), board);
+
                 world.tell(observer -> observer.onDeleted(board.name()));
               }
             });

@@ -16,7 +16,7 @@ public final class SimulatedWatch {
   private final Planner planner;
   private final SimulatedBoard board;
   private final boolean local;
-  private final long madeNanos;
+
   private final List<Event> events = new ArrayList<>();
   private OptionalLong seq;
   private @Nullable Connection connection;
@@ -37,7 +37,6 @@ public final class SimulatedWatch {
     this.board = board;
     this.seq = after;
     this.local = local;
-    this.madeNanos = fleet.stopwatchNanos();
   }
 
   /** All that it has been shown, through any server. */
@@ -65,7 +64,7 @@ public final class SimulatedWatch {
   /** Leaves its present server, if it has one, and goes on through this one from where it is. */
   public void reconnect(ServerId server) {
     close();
-    isOver |= fleet.wasReusedSince(board.name(), madeNanos);
+
     if (isOver) {
       return;
     }

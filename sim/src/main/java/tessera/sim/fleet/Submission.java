@@ -80,6 +80,10 @@ public final class Submission {
     return outcome instanceof Answer.Rejected rejected && rejected.reason().equals(reason);
   }
 
+  public Request request() {
+    return request;
+  }
+
   /** Whether an attempt has ended as {@code unknown}, and so may take effect at any later time. */
   public boolean mayLinger() {
     return answers.stream().anyMatch(Answer.Unknown.class::isInstance);

@@ -1,33 +1,18 @@
 package tessera.sim.swarm;
 
-import static tessera.sim.world.Timeline.MILLIS;
-
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import tessera.api.Answer;
-import tessera.base.ServerId;
 import tessera.group.GroupId;
-import tessera.sim.check.Call;
-import tessera.sim.check.Observer;
-import tessera.sim.check.Watcher;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.world.SimulatedServer;
 
-/**
- * Deletes boards under their clients, and makes new ones of the same names. The checkers know a
- * board by its name, so a name is reused only when no call or watch of the old board is open.
- */
-final class Deletions implements Observer {
-  private static final long POLL_NANOS = 50 * MILLIS;
-
-  private record Use(ServerId server, List<String> boards) {}
+/** Deletes boards under their clients, and mostly makes others in their place. */
+final class Deletions {
 
   private final SimulatedFleet fleet;
-  private final Map<Integer, Use> open = new HashMap<>();
+
   private final Set<SimulatedBoard> doomed = new HashSet<>();
 
   private final Set<GroupId> groups = new HashSet<>();
@@ -50,38 +35,10 @@ final class Deletions implements Observer {
     return !doomed.isEmpty();
   }
 
-  @Override
-  public void onSent(Call call) {
-    open.put(call.id(), new Use(call.server(), Call.boardsOf(call.request())));
-  }
-
-  @Override
-  public void onAnswered(Call call, Answer answer) {
-    open.remove(call.id());
-  }
-
-  @Override
-  public void onWatch(Watcher watcher) {
-    open.put(watcher.id(), new Use(watcher.server(), List.of(watcher.board())));
-  }
-
-  @Override
-  public void onUnwatched(Watcher watcher) {
-    open.remove(watcher.id());
-  }
-
-  @Override
-  public void onCrashed(ServerId server) {
-    open.values().removeIf(use -> use.server().equals(server));
-  }
-
-  /**
-   * One board is always left. A lingering request would make the board again, or delete its heir.
-   */
+  /** One board is always left. */
   private void delete(Stage stage, SimulatedBoard board) {
     if (!fleet.boards().contains(board)
         || !board.isCreated()
-        || board.creation().mayLinger()
         || fleet.boards().size() - doomed.size() < 2
         || !doomed.add(board)) {
       return;
@@ -95,25 +52,10 @@ final class Deletions implements Observer {
               doomed.remove(board);
               if (board.isDeleted()) {
                 stage.workload.haunt(board);
-                if (!order.mayLinger() && !stage.dice.oneIn(4)) {
-                  fleet
-                      .world()
-                      .after(
-                          POLL_NANOS + stage.dice.below(500 * MILLIS),
-                          () -> reuse(stage, board.name()));
+                if (!stage.isOver() && !stage.dice.oneIn(4)) {
+                  fleet.requestBoard(board.name() + "-next", 3, List.of());
                 }
               }
             });
-  }
-
-  private void reuse(Stage stage, String name) {
-    if (stage.isOver()) {
-      return;
-    }
-    if (open.values().stream().anyMatch(use -> use.boards().contains(name))) {
-      fleet.world().after(POLL_NANOS, () -> reuse(stage, name));
-    } else {
-      fleet.requestBoard(name, 3, List.of());
-    }
   }
 }

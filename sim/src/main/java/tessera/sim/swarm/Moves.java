@@ -86,13 +86,7 @@ final class Moves {
             switch (dice.between(0, 5)) {
               case 0 -> readCut(server, boards);
               case 1, 2 -> readCut(server, withAStranger(board, boards));
-              case 3 ->
-                  clients.submit(
-                      server,
-                      planner ->
-                          clients.mayAskForWhatIsOld(board)
-                              ? planner.readAtLeast(board, 0)
-                              : planner.read(board));
+              case 3 -> clients.submit(server, planner -> planner.readAtLeast(board, 0));
               default -> clients.submit(server, planner -> planner.read(board));
             }
           });

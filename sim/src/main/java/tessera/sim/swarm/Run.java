@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import tessera.api.Answer;
 import tessera.base.ServerId;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedFleet;
@@ -96,16 +95,8 @@ public record Run(
           fleet.boards().stream().map(SimulatedBoard::part).toArray(SimulatedBoard.Part[]::new);
       Submission last = fleet.planner("inspector").submit(parts);
       fleet.runUntil(last::isFinal);
-      // A board that took over a name may have inherited a floor from a clock that was ahead.
-      boolean hasExpired =
-          last.outcome() instanceof Answer.Invalid invalid
-              && invalid.reason() == Answer.Invalid.Reason.EXPIRED
-              && fleet.boards().stream().anyMatch(board -> fleet.wasReusedSince(board.name(), 0));
-      require(
-          last.isConfirmed() || hasExpired,
-          "a fleet at rest takes an edit of all its boards",
-          "%s",
-          last);
+
+      require(last.isConfirmed(), "a fleet at rest takes an edit of all its boards", "%s", last);
     }
 
     if (swarm.blackout()) {

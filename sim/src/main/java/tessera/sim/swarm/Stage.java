@@ -56,7 +56,7 @@ final class Stage {
     this.lookout = new Ambush(fleet);
     this.deletions = new Deletions(fleet);
     fleet.world().observe(disks);
-    fleet.world().observe(deletions);
+
     fleet.world().observe(lookout);
   }
 

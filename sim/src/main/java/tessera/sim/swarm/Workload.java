@@ -89,12 +89,10 @@ final class Workload {
   void haunt(SimulatedBoard board) {
     for (ServerId server : fleet.serverIds()) {
       submit(server, planner -> dice.oneIn(2) ? planner.read(board) : planner.submit(board));
+      if (dice.oneIn(3)) {
+        submit(server, planner -> planner.send(board.creation().request(), server));
+      }
     }
-  }
-
-  /** A server that slept through a deletion would show the old board for the new one. */
-  boolean mayAskForWhatIsOld(SimulatedBoard board) {
-    return !fleet.wasReusedSince(board.name(), 0);
   }
 
   boolean mayMove() {
@@ -127,7 +125,7 @@ final class Workload {
     int kind = dice.between(0, 99);
     if (kind < 62) {
       edit(server, board);
-    } else if (kind < 80 || (!mayAskForWhatIsOld(board) && (kind < 88 || kind >= 94))) {
+    } else if (kind < 80) {
       submit(server, planner -> planner.read(board));
     } else if (kind < 85) {
       submit(server, planner -> planner.readAtLeast(board, seq));

@@ -14,7 +14,6 @@ import tessera.torture.plan.Ops;
 import tessera.torture.record.Entry;
 import tessera.torture.record.Exchange;
 import tessera.torture.record.Json;
-import tessera.torture.record.RecordFolder;
 import tools.jackson.databind.JsonNode;
 
 /** One board's file, boiled down as it is read. Rules that need a single line are applied here. */
@@ -26,9 +25,6 @@ final class BoardRecord {
   record Cut(String server, long sent, Map<String, Long> seqs) {}
 
   final String id;
-
-  /** How many boards had this name before. */
-  final int life;
 
   final Run run;
   final Findings findings;
@@ -43,11 +39,10 @@ final class BoardRecord {
   final Map<String, Entry.Replica> lastReports = new HashMap<>();
   private final Answers answers;
 
-  BoardRecord(String file, Run run) {
-    id = RecordFolder.boardOf(file);
-    life = RecordFolder.lifeOf(file);
+  BoardRecord(String id, Run run) {
+    this.id = id;
     this.run = run;
-    findings = new Findings(file);
+    findings = new Findings(id);
     founding = new Founding(findings);
     order = new Order(findings);
     views = new Views(findings);
@@ -183,8 +178,8 @@ final class BoardRecord {
     var report = replica.report();
     boolean member = Json.text(report, "status").equals("member");
     // A replica that is still empty has no state to have a hash of.
-    // Nor is it known whose state it has, if its name was used before.
-    if (member || (life == 0 && Json.number(report, "seq") > 0)) {
+
+    if (member || Json.number(report, "seq") > 0) {
       sightings.add(
           Sighting.of(
               founding.app(), Kind.REPLICA, replica.server(), replica.at(), replica.at(), report));

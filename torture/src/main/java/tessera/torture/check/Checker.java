@@ -57,7 +57,7 @@ public final class Checker {
         Promise.RECOVERY, board.founding.succeeded(), "could never be made")) {
       var rosters = new Rosters(board);
       rosters.check();
-      board.founding.check(rosters);
+      board.founding.check(board, rosters);
       board.views.check(board, rosters);
       board.watches.checkLocal(rosters, board.views, run);
       Outcomes.check(board);
@@ -69,10 +69,7 @@ public final class Checker {
       if (rosters.deletions().isEmpty()) {
         Recovery.check(board);
       }
-      // Only the first board of a name takes part in multi-board edits.
-      if (board.life == 0) {
-        moves.add(board);
-      }
+      moves.add(board);
       waits.add(board);
     }
     return board.findings;

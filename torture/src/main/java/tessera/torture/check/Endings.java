@@ -46,6 +46,12 @@ final class Endings {
         findings.require(Promise.DELETION, false, "served %s after its deletion: %s", read, gone);
       }
     }
+    for (var creation : board.founding.creations()) {
+      var put = creation.exchange();
+      if (put.sent() > gone.got()) {
+        findings.require(Promise.DELETION, !put.is("ok"), "made again by %s after %s", put, gone);
+      }
+    }
     for (var stream : board.watches.streams()) {
       findings.require(
           Promise.DELETION,

@@ -32,6 +32,10 @@ final class Founding {
     lastRoster = roster.servers();
   }
 
+  List<Creation> creations() {
+    return creations;
+  }
+
   private Optional<Creation> accepted() {
     return creations.stream().filter(creation -> creation.exchange().is("ok")).findFirst();
   }
@@ -69,11 +73,11 @@ final class Founding {
     return lastRoster;
   }
 
-  void check(Rosters rosters) {
+  void check(BoardRecord board, Rosters rosters) {
     var first = accepted().orElseThrow().exchange();
     for (var creation : creations) {
       var later = creation.exchange();
-      if (later.undecided()) {
+      if (later.undecided() || (later.http() == 409 && board.run.mayBeDeleted(board.id, later))) {
         continue;
       }
       boolean same = creation.settings().equals(settings());

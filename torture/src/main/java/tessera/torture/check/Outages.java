@@ -46,7 +46,7 @@ final class Outages {
       }
     }
     for (var vouch : board.run.all(Entry.Vouch.class)) {
-      if (vouch.board().equals(board.id) && rosters.isInLife(vouch.until())) {
+      if (vouch.board().equals(board.id)) {
         outages.checkVouch(vouch);
       }
     }

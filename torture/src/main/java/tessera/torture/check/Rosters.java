@@ -39,31 +39,25 @@ final class Rosters {
   private final List<Moment> moments = new ArrayList<>();
   private final List<Command> commands;
   private final Moment birth;
-  private final long end;
 
   Rosters(BoardRecord board) {
     this.board = board;
     var run = board.run;
     var pinned = board.founding.pinned();
-    birth = new Moment(run.reusedAt(board.id, board.life - 1), pinned, -1, List.of());
-    end = run.reusedAt(board.id, board.life);
-    commands =
-        run.commands.stream().filter(command -> isInLife(command.exchange().sent())).toList();
+    birth = new Moment(0, pinned, -1, List.of());
+
+    commands = run.commands;
     for (var rest : run.rests) {
       var seats = rest.boards().get(board.id);
-      if (seats != null && isInLife(rest.at())) {
+      if (seats != null) {
         moments.add(new Moment(rest.at(), seats.roster(), seats.view(), rest.away()));
       }
     }
   }
 
-  boolean isInLife(long time) {
-    return birth.at <= time && time < end;
-  }
-
   /** Whether every server had listed the board by then. */
   boolean wasKnown(long time) {
-    return time < end && !moments.isEmpty() && moments.get(0).at <= time;
+    return !moments.isEmpty() && moments.get(0).at <= time;
   }
 
   /** Every sending of the command to delete the board. */
@@ -83,7 +77,7 @@ final class Rosters {
   }
 
   private Span span(Moment before, @Nullable Moment after) {
-    long to = after == null ? end : after.at;
+    long to = after == null ? Run.NEVER : after.at;
     var holders = new TreeSet<>(before.roster);
     holders.addAll(after == null ? board.founding.placedSince(before.at) : after.roster);
     holders.addAll(board.views.membersBetween(before.view, after == null ? Run.NEVER : after.view));
@@ -117,8 +111,9 @@ final class Rosters {
 
   /** A board that may be moving as the run ends has its size judged at rest, if it ever was. */
   boolean endsAtItsSize() {
-    boolean mayMove = birth.roster.isEmpty() || wasTouched(end);
-    return (mayMove && !moments.isEmpty()) || board.founding.lastRoster().size() == sizeAt(end);
+    boolean mayMove = birth.roster.isEmpty() || wasTouched(Run.NEVER);
+    return (mayMove && !moments.isEmpty())
+        || board.founding.lastRoster().size() == sizeAt(Run.NEVER);
   }
 
   private int sizeAt(long time) {

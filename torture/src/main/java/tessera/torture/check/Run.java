@@ -17,7 +17,7 @@ final class Run {
   final List<Fault> faults;
   final List<Command> commands;
   final List<Rest> rests;
-  private final List<Entry.Reuse> reuses;
+
   private final List<Entry> entries;
   private final List<Entry.Late> lates;
   private final List<Entry.Mark> marks;
@@ -30,7 +30,6 @@ final class Run {
     marks = all(Entry.Mark.class);
     commands = all(Command.class);
     rests = all(Rest.class);
-    reuses = all(Entry.Reuse.class);
   }
 
   <T extends Entry> List<T> all(Class<T> type) {
@@ -57,29 +56,12 @@ final class Run {
         .anyMatch(f -> f.swapsDisk() && f.servers().contains(server) && f.from() < time);
   }
 
-  /** When the name was given up by the board that had it after so many others. */
-  long reusedAt(String board, int life) {
-    return life < 0
-        ? 0
-        : reuses.stream()
-            .filter(reuse -> reuse.board().equals(board))
-            .skip(life)
-            .mapToLong(Entry.Reuse::at)
-            .findFirst()
-            .orElse(NEVER);
-  }
-
   /** Whether a request may have found the board deleted. */
   boolean mayBeDeleted(String board, Exchange request) {
-    long born =
-        reuses.stream()
-            .filter(reuse -> reuse.board().equals(board) && reuse.at() < request.sent())
-            .mapToLong(Entry.Reuse::at)
-            .max()
-            .orElse(0);
+
     return commands.stream()
         .filter(command -> command.is(Command.DELETE, board))
-        .anyMatch(c -> born < c.exchange().sent() && c.exchange().sent() < request.got());
+        .anyMatch(c -> c.exchange().sent() < request.got());
   }
 
   /** For how much of the interval the recorder itself stood still. */

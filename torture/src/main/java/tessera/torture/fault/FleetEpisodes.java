@@ -114,7 +114,7 @@ final class FleetEpisodes {
     takeBack(server);
   }
 
-  /** Deletes a board in use and reuses its name, often while one of its replicas is dead. */
+  /** Deletes a board in use , often while one of its replicas is dead. */
   void delete() throws IOException, InterruptedException {
     String board = load.doom();
     health.requireWhole();
@@ -125,9 +125,9 @@ final class FleetEpisodes {
     operator.delete(board);
     dice.sleep(1_000, 1_500);
     operator.awaitErased(board, all.stream().filter(server -> !dead.contains(server)).toList());
-    Health.require(load.reuse());
     dice.hold(outage, 500, 2_000);
     health.requireWhole();
+    Health.require(load.drop());
     change.end();
   }
 

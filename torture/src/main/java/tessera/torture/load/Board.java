@@ -5,15 +5,11 @@ import tessera.torture.plan.Document;
 import tessera.torture.plan.Model;
 import tessera.torture.plan.Plan;
 import tessera.torture.record.Json;
-import tessera.torture.record.RecordFolder;
 import tools.jackson.databind.JsonNode;
 
 /** The clients' latest picture of a board. It only steers the load, so it may be behind. */
 final class Board {
   final String id;
-
-  /** How many boards had this name before. */
-  final int life;
 
   final JsonNode settings;
   Model state;
@@ -21,24 +17,20 @@ final class Board {
   List<String> roster = List.of();
   int openEdits;
 
-  /** Edits and {@code PUT}s on their way, which must not meet the next board of this name. */
+  /** Edits and {@code PUT}s on their way. */
   int unanswered;
 
-  /** It is to be deleted, so that asking for it again would make it again. */
+  /** It is to be deleted. */
   boolean doomed;
 
   /** It is gone, and nothing more is sent to it or recorded of it. */
   boolean dropped;
 
-  Board(String id, int life, JsonNode settings) {
+  Board(String id, JsonNode settings) {
     this.id = id;
-    this.life = life;
+
     this.settings = settings;
     state = Model.of(Json.text(settings, "app"), settings.path("init"));
-  }
-
-  String file() {
-    return RecordFolder.fileOf(id, life);
   }
 
   boolean isDocument() {

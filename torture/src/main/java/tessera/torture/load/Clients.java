@@ -82,7 +82,7 @@ final class Clients {
 
   void record(Board board, Entry entry) {
     if (!board.dropped) {
-      recorder.write(board.file(), entry);
+      recorder.write(board.id, entry);
     }
   }
 
@@ -103,16 +103,13 @@ final class Clients {
     return boards.get((int) (boards.size() * Math.pow(random.nextDouble(), 1.8)));
   }
 
-  /**
-   * Distinct boards, as many as asked if there are so many. None has a name that was used before,
-   * since the rules across boards know each by its name.
-   */
+  /** Distinct boards, as many as asked if there are so many. */
   List<Board> someBoards(int count) {
     var some = new ArrayList<Board>();
-    long eligible = boards.stream().filter(board -> board.life == 0).count();
-    while (some.size() < Math.min(count, eligible)) {
+
+    while (some.size() < Math.min(count, boards.size())) {
       var board = anyBoard();
-      if (board.life == 0 && !some.contains(board)) {
+      if (!some.contains(board)) {
         some.add(board);
       }
     }

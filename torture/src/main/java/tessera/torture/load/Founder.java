@@ -57,29 +57,27 @@ final class Founder {
       Collections.shuffle(servers, clients.random);
       settings.set("servers", Json.array(servers.subList(0, replicas)));
     }
-    race("%s-%02d".formatted(prefix, count++), 0, settings);
+    race("%s-%02d".formatted(prefix, count++), settings);
   }
 
-  /** Gives a deleted board's name to a board that starts from another state, somewhere else. */
-  void reuse(Board deleted) {
-    var settings = rivalOf(rivalOf(deleted.settings)).put("replicas", 3).without("servers");
-    race(deleted.id, deleted.life + 1, settings);
+  /** Asks for a deleted board again, as it was and otherwise. Neither may be granted. */
+  void foundDeleted(Board deleted) {
+    put(deleted, deleted.settings, answer -> {});
+    put(deleted, rivalOf(deleted.settings), answer -> {});
   }
 
-  private void race(String id, int life, JsonNode settings) {
+  private void race(String id, JsonNode settings) {
     unfounded.add(id);
-    insist(new Board(id, life, settings));
+    insist(new Board(id, settings));
     if (clients.chance(0.5)) {
-      insist(new Board(id, life, rivalOf(settings)));
+      insist(new Board(id, rivalOf(settings)));
     }
   }
 
   /** Asks again for a board that exists: a wiped server must not be fooled into founding it. */
   void foundAgain() {
     var board = clients.any(clients.boards);
-    if (!board.doomed) {
-      put(board, clients.chance(0.5) ? board.settings : rivalOf(board.settings), answer -> {});
-    }
+    put(board, clients.chance(0.5) ? board.settings : rivalOf(board.settings), answer -> {});
   }
 
   List<String> unfounded() {
@@ -100,17 +98,14 @@ final class Founder {
   }
 
   private void put(Board board, JsonNode settings, Consumer<Exchange> reply) {
-    var body = (ObjectNode) settings.deepCopy();
-    if (board.life > 0) {
-      body.put("reuse", true);
-    }
+
     board.unanswered++;
     clients.request(
         clients.any(clients.servers),
         clients.target.admin(),
         "PUT",
         "/v1/boards/" + board.id,
-        body.toString(),
+        settings.toString(),
         answer -> {
           board.unanswered--;
           clients.record(board, new Entry.Creation(settings, answer));

@@ -112,7 +112,7 @@ public final class Load implements AutoCloseable {
   }
 
   /** Names a board that may now be deleted. It is edited, read and watched as before. */
-  public String doom() throws InterruptedException {
+  public String doom() {
     var board =
         clients.loop.ask(
             () -> {
@@ -121,26 +121,28 @@ public final class Load implements AutoCloseable {
               doomed.doomed = true;
               return doomed;
             });
-    // By then every PUT of it has been answered, or given up by its server.
-    Thread.sleep(5_000);
+
     return board.id;
   }
 
-  /** Lets everything end that concerns the deleted board, and makes another of its name. */
-  public boolean reuse() throws InterruptedException {
+  /**
+   * Lets everything end that concerns the deleted board, which is first asked for again, and makes
+   * another.
+   */
+  public boolean drop() throws InterruptedException {
     var board =
         clients.loop.ask(
             () -> clients.boards.stream().filter(b -> b.doomed).findFirst().orElseThrow());
-    clients.loop.tell(() -> clients.boards.remove(board));
+    clients.loop.tell(
+        () -> {
+          clients.boards.remove(board);
+          founder.foundDeleted(board);
+        });
     boolean ended = await(() -> looseEnds(board));
     clients.loop.tell(
         () -> {
-          clients.recorder.write(new Entry.Reuse(board.id, clients.recorder.now()));
           watchers().forEach(watcher -> watcher.forget(board));
-          founder.reuse(board);
-          if (board.life == 0) {
-            founder.foundAnother();
-          }
+          founder.foundAnother();
         });
     return ended;
   }

@@ -137,9 +137,6 @@ public sealed interface Entry {
    */
   record Vouch(String board, Exchange trial, Exchange confirmed, long until) implements Entry {}
 
-  /** The clients dropped a deleted board. What follows under its name is in the next file. */
-  record Reuse(String board, long at) implements Entry {}
-
   // In a board's file. What names several boards is written to the file of each.
 
   /** {@code PUT /v1/boards/{id}}. */

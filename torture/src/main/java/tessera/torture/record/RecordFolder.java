@@ -25,19 +25,6 @@ public record RecordFolder(Path path) {
     return path.resolve("boards").resolve(board + BOARD_SUFFIX);
   }
 
-  /** The name of a board's record, after so many boards of that name have been deleted. */
-  public static String fileOf(String board, int life) {
-    return life == 0 ? board : board + "~" + life;
-  }
-
-  public static String boardOf(String file) {
-    return file.replaceFirst("~.*", "");
-  }
-
-  public static int lifeOf(String file) {
-    return file.contains("~") ? Integer.parseInt(file.substring(file.indexOf('~') + 1)) : 0;
-  }
-
   /** Faults that somebody else made; see {@code docs/torture.md} for the format. */
   public Path faultsFile() {
     return path.resolve("faults.jsonl");

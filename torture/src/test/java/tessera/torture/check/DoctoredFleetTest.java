@@ -123,11 +123,10 @@ class DoctoredFleetTest extends Doctoring {
   }
 
   @Test
-  void aBoardDeniedAfterItsNameWasReused() {
+  void aBoardMadeAgainAfterItsDeletion() {
     s.delete(south, 0, 1, 2);
-    s.run.add(new Entry.Reuse("south", ++s.now));
-    s.send("s1", s.booking(south), answer("invalid", "no_such_board"));
-    caught(Promise.FOUNDING, "existing board");
+    south.put();
+    caught(Promise.DELETION, "made again");
   }
 
   @Test

@@ -39,7 +39,7 @@ final class Story {
 
     Board(String id) {
       this.id = id;
-      entries.add(new Entry.Creation(json(SETTINGS), exchange("s1", 201, json("{}"))));
+      put();
       entries.add(new Entry.Roster(ROSTER, now));
       for (int watch = 0; watch < ROSTER.size(); watch++) {
         entries.add(new Entry.Watch(watch, ROSTER.get(watch), true, 0, now));
@@ -47,6 +47,10 @@ final class Story {
             new Entry.WatchAnswer(watch, exchange(ROSTER.get(watch), 0, json("{'status':'ok'}"))));
       }
       boards.put(id, this);
+    }
+
+    void put() {
+      entries.add(new Entry.Creation(json(SETTINGS), exchange("s1", 201, json("{}"))));
     }
 
     int seq() {
