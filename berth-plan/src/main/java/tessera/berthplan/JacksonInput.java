@@ -27,6 +27,7 @@ final class JacksonInput implements JsonInput {
 
   private final JsonParser parser;
   private final String root;
+  private String spelling = "";
 
   private JacksonInput(JsonParser parser, String root) {
     this.parser = parser;
@@ -52,7 +53,12 @@ final class JacksonInput implements JsonInput {
   }
 
   @Override
-  public @Nullable String nextField() {
+  public @Nullable Word nextField() {
+    String name = nextName();
+    return name == null ? null : Word.of(name);
+  }
+
+  private @Nullable String nextName() {
     String name = parser.nextName();
     if (name != null) {
       parser.nextToken();
@@ -62,7 +68,7 @@ final class JacksonInput implements JsonInput {
 
   @Override
   public @Nullable Text nextKey() {
-    String key = nextField();
+    String key = nextName();
     if (key == null) {
       return null;
     }
@@ -108,8 +114,14 @@ final class JacksonInput implements JsonInput {
   }
 
   @Override
-  public String word() {
-    return name().toString();
+  public Word word() {
+    spelling = name().toString();
+    return Word.of(spelling);
+  }
+
+  @Override
+  public String spelling() {
+    return spelling;
   }
 
   @Override

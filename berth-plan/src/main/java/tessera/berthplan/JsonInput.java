@@ -19,7 +19,7 @@ sealed interface JsonInput permits PlainInput, JacksonInput {
   void beginObject();
 
   /** Moves to the next field's value and returns its name, or null at the end of the object. */
-  @Nullable String nextField();
+  @Nullable Word nextField();
 
   /** The same, for an object whose names are data. */
   @Nullable Text nextKey();
@@ -39,7 +39,10 @@ sealed interface JsonInput permits PlainInput, JacksonInput {
   }
 
   /** A name that ought to be one of the language's own, such as {@code book}. */
-  String word();
+  Word word();
+
+  /** How the last {@link #word} was spelt, for a complaint about it. */
+  String spelling();
 
   /** Blames the value that the cursor is at, or has just passed. */
   BadInputException error(String complaint);

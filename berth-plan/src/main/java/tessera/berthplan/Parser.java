@@ -3,6 +3,7 @@ package tessera.berthplan;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
@@ -16,11 +17,25 @@ final class Parser {
   /** A whole plan, not yet known to be lawful. */
   record Contents(Op.Equip equipment, List<Call> calls) {}
 
-  private static final List<String> BOOK = List.of("op", "call");
-  private static final List<String> AMEND = List.of("op", "id", "ifVersion", "set");
-  private static final List<String> CANCEL = List.of("op", "id", "ifVersion");
-  private static final List<String> EQUIP =
-      List.of("op", "addBerths", "removeBerths", "addCranes", "removeCranes");
+  /** The fields that an operation may have. */
+  private record Form(List<Word> fields, int bits) {
+    static Form of(Word... fields) {
+      return new Form(List.of(fields), Arrays.stream(fields).mapToInt(Word::bit).sum());
+    }
+
+    void check(JsonInput in, int given) {
+      if ((given & ~bits) != 0) {
+        Word stray = Word.values()[Integer.numberOfTrailingZeros(given & ~bits)];
+        throw in.error("can't have '" + stray + "'; this operation takes " + fields);
+      }
+    }
+  }
+
+  private static final Form BOOK_FORM = Form.of(Word.OP, Word.CALL);
+  private static final Form AMEND_FORM = Form.of(Word.OP, Word.ID, Word.IF_VERSION, Word.SET);
+  private static final Form CANCEL_FORM = Form.of(Word.OP, Word.ID, Word.IF_VERSION);
+  private static final Form EQUIP_FORM =
+      Form.of(Word.OP, Word.ADD_BERTHS, Word.REMOVE_BERTHS, Word.ADD_CRANES, Word.REMOVE_CRANES);
 
   private Parser() {}
 
@@ -45,11 +60,11 @@ final class Parser {
     List<Text> cranes = List.of();
     List<Call> calls = List.of();
     in.beginObject();
-    for (String field = in.nextField(); field != null; field = in.nextField()) {
+    for (Word field = in.nextField(); field != null; field = in.nextField()) {
       switch (field) {
-        case "berths" -> berths = in.list(JsonInput::name);
-        case "cranes" -> cranes = in.list(JsonInput::name);
-        case "calls" -> calls = callsById(in, keepVersions);
+        case BERTHS -> berths = in.list(JsonInput::name);
+        case CRANES -> cranes = in.list(JsonInput::name);
+        case CALLS -> calls = callsById(in, keepVersions);
         default -> throw in.error("is unknown; a plan has berths, cranes and calls");
       }
     }
@@ -73,7 +88,7 @@ final class Parser {
    * The field that says which operation it is may come last, so all are read before any is judged.
    */
   private static Op op(JsonInput in) {
-    String op = null;
+    Word op = null;
     Text id = null;
     Call call = null;
     Op.Fields set = null;
@@ -82,41 +97,42 @@ final class Parser {
     List<Text> removeBerths = List.of();
     List<Text> addCranes = List.of();
     List<Text> removeCranes = List.of();
-    var given = new ArrayList<String>(AMEND.size());
+    int given = 0;
     in.beginObject();
-    for (String field = in.nextField(); field != null; field = in.nextField()) {
-      given.add(field);
+    for (Word field = in.nextField(); field != null; field = in.nextField()) {
+      given |= field.bit();
       switch (field) {
-        case "op" -> op = in.word();
-        case "id" -> id = in.name();
-        case "call" -> call = call(in);
-        case "set" -> set = amendment(in);
-        case "ifVersion" -> ifVersion = OptionalLong.of(in.integer());
-        case "addBerths" -> addBerths = in.list(JsonInput::name);
-        case "removeBerths" -> removeBerths = in.list(JsonInput::name);
-        case "addCranes" -> addCranes = in.list(JsonInput::name);
-        case "removeCranes" -> removeCranes = in.list(JsonInput::name);
+        case OP -> op = in.word();
+        case ID -> id = in.name();
+        case CALL -> call = call(in);
+        case SET -> set = amendment(in);
+        case IF_VERSION -> ifVersion = OptionalLong.of(in.integer());
+        case ADD_BERTHS -> addBerths = in.list(JsonInput::name);
+        case REMOVE_BERTHS -> removeBerths = in.list(JsonInput::name);
+        case ADD_CRANES -> addCranes = in.list(JsonInput::name);
+        case REMOVE_CRANES -> removeCranes = in.list(JsonInput::name);
         default -> throw in.error("is no field of any operation; check its spelling, or remove it");
       }
     }
     switch (required(in, "op", op)) {
-      case "book" -> {
-        allowOnly(in, BOOK, given);
+      case BOOK -> {
+        BOOK_FORM.check(in, given);
         return new Op.Book(required(in, "call", call));
       }
-      case "amend" -> {
-        allowOnly(in, AMEND, given);
+      case AMEND -> {
+        AMEND_FORM.check(in, given);
         return new Op.Amend(required(in, "id", id), ifVersion, required(in, "set", set));
       }
-      case "cancel" -> {
-        allowOnly(in, CANCEL, given);
+      case CANCEL -> {
+        CANCEL_FORM.check(in, given);
         return new Op.Cancel(required(in, "id", id), ifVersion);
       }
-      case "equip" -> {
-        allowOnly(in, EQUIP, given);
+      case EQUIP -> {
+        EQUIP_FORM.check(in, given);
         return new Op.Equip(addBerths, removeBerths, addCranes, removeCranes);
       }
-      default -> throw in.error("has the op '" + op + "'; use book, amend, cancel or equip");
+      default ->
+          throw in.error("has the op '" + in.spelling() + "'; use book, amend, cancel or equip");
     }
   }
 
@@ -152,16 +168,16 @@ final class Parser {
     Text note = null;
     Long version = null;
     in.beginObject();
-    for (String field = in.nextField(); field != null; field = in.nextField()) {
+    for (Word field = in.nextField(); field != null; field = in.nextField()) {
       switch (field) {
-        case "id" -> id = in.name();
-        case "vessel" -> vessel = in.text(Limits.MAX_NAME_BYTES);
-        case "berth" -> berth = in.name();
-        case "cranes" -> cranes = distinctNames(in);
-        case "start" -> start = in.integer();
-        case "end" -> end = in.integer();
-        case "note" -> note = in.text(Limits.MAX_NOTE_BYTES);
-        case "version" -> version = in.integer();
+        case ID -> id = in.name();
+        case VESSEL -> vessel = in.text(Limits.MAX_NAME_BYTES);
+        case BERTH -> berth = in.name();
+        case CRANES -> cranes = distinctNames(in);
+        case START -> start = in.integer();
+        case END -> end = in.integer();
+        case NOTE -> note = in.text(Limits.MAX_NOTE_BYTES);
+        case VERSION -> version = in.integer();
         default ->
             throw in.error("is unknown; a call has id, vessel, berth, cranes, start, end and note");
       }
@@ -183,14 +199,6 @@ final class Parser {
       case 2 -> names.get(0).equals(names.get(1));
       default -> new HashSet<>(names).size() < names.size();
     };
-  }
-
-  private static void allowOnly(JsonInput in, List<String> allowed, List<String> given) {
-    for (String field : given) {
-      if (!allowed.contains(field)) {
-        throw in.error("can't have '" + field + "'; this operation takes " + allowed);
-      }
-    }
   }
 
   private static <T> T required(JsonInput in, String field, @Nullable T value) {

@@ -51,16 +51,15 @@ final class PlainInput implements JsonInput {
   }
 
   @Override
-  public @Nullable String nextField() {
+  public @Nullable Word nextField() {
     if (!hasMember()) {
       return null;
     }
-    Word field = nextWord();
-    int bit = 1 << field.ordinal();
-    require((fieldsSeen[depth - 1] & bit) == 0);
-    fieldsSeen[depth - 1] |= bit;
+    Word field = word();
+    require((fieldsSeen[depth - 1] & field.bit()) == 0);
+    fieldsSeen[depth - 1] |= field.bit();
     take(':');
-    return field.toString();
+    return field;
   }
 
   /** Keys must ascend, as a snapshot's do. Then none repeats. */
@@ -117,8 +116,20 @@ final class PlainInput implements JsonInput {
   }
 
   @Override
-  public String word() {
-    return nextWord().toString();
+  public Word word() {
+    take('"');
+    int from = at;
+    at = JsonStrings.endOfPlain(json, from, json.length);
+    require(at < json.length && json[at] == '"');
+    Word word = Word.find(json, from, at++ - from);
+    require(word != Word.OTHER);
+    return word;
+  }
+
+  /** Its complaints are never shown. */
+  @Override
+  public String spelling() {
+    return "";
   }
 
   @Override
@@ -137,18 +148,6 @@ final class PlainInput implements JsonInput {
       }
       isEscaped = json[at] == '\\' && !isEscaped;
     }
-  }
-
-  private Word nextWord() {
-    take('"');
-    int from = at;
-    at = JsonStrings.endOfPlain(json, from, json.length);
-    require(at < json.length && json[at] == '"');
-    Word word = Word.find(json, from, at++ - from);
-    if (word == null) {
-      throw error("is not plain");
-    }
-    return word;
   }
 
   private void begin(char opening) {

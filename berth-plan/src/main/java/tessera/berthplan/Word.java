@@ -1,7 +1,7 @@
 package tessera.berthplan;
 
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
+import java.util.EnumSet;
 
 /** The names of fields and operations, recognised in JSON without making a string. */
 enum Word {
@@ -26,49 +26,73 @@ enum Word {
   ADD_BERTHS("addBerths"),
   REMOVE_BERTHS("removeBerths"),
   ADD_CRANES("addCranes"),
-  REMOVE_CRANES("removeCranes");
+  REMOVE_CRANES("removeCranes"),
+  /** Any name that is none of these. */
+  OTHER("");
 
-  private static final Word[][] BY_SKETCH = new Word[128][];
+  private static final int SLOT_BITS = 7;
+
+  // An open hash table, by a word's first eight bytes. Those tell them all apart.
+  private static final long[] HEADS = new long[1 << SLOT_BITS];
+  private static final Word[] WORDS = new Word[1 << SLOT_BITS];
 
   static {
-    Arrays.setAll(
-        BY_SKETCH,
-        sketch ->
-            Arrays.stream(values())
-                .filter(word -> sketchOf(Text.of(word.spelling)) == sketch)
-                .toArray(Word[]::new));
+    Arrays.fill(WORDS, OTHER);
+    for (Word word : EnumSet.complementOf(EnumSet.of(OTHER))) {
+      long head = headOf(word.spelling.bytes(), 0, word.spelling.length());
+      int slot = slotOf(head);
+      HEADS[slot] = head;
+      WORDS[slot] = word;
+    }
   }
 
-  private final String spelling;
+  private final Text spelling;
+  private final int length;
 
   Word(String spelling) {
-    this.spelling = spelling;
+    this.spelling = Text.of(spelling);
+    this.length = spelling.length();
   }
 
-  static @Nullable Word find(byte[] json, int from, int length) {
-    for (Word word : BY_SKETCH[sketchOf(new Text(json, from, length))]) {
-      if (word.isAt(json, from, length)) {
-        return word;
-      }
+  static Word of(String name) {
+    Text text = Text.of(name);
+    return find(text.bytes(), 0, text.length());
+  }
+
+  static Word find(byte[] json, int from, int length) {
+    Word word = WORDS[slotOf(headOf(json, from, length))];
+    return word.length == length && (length <= Long.BYTES || word.spelling.isAt(json, from))
+        ? word
+        : OTHER;
+  }
+
+  /** A set of words is a number with these bits. */
+  int bit() {
+    return 1 << ordinal();
+  }
+
+  private static long headOf(byte[] json, int from, int length) {
+    if (length < Long.BYTES && from + Long.BYTES <= json.length) {
+      return Bytes.getLong(json, from) & ((1L << Byte.SIZE * length) - 1);
     }
-    return null;
-  }
-
-  private boolean isAt(byte[] json, int from, int length) {
-    boolean same = length == spelling.length();
-    for (int i = 0; same && i < length; i++) {
-      same = json[from + i] == spelling.charAt(i);
+    long head = 0;
+    for (int i = Math.min(length, Long.BYTES) - 1; i >= 0; i--) {
+      head = head << Byte.SIZE | (json[from + i] & 0xff);
     }
-    return same;
+    return head;
   }
 
-  /** The first letter and the length tell nearly all of them apart. */
-  private static int sketchOf(Text text) {
-    return (text.bytes()[text.from()] + 26 * text.length()) & (BY_SKETCH.length - 1);
+  /** Where that word is, or else a free slot. */
+  private static int slotOf(long head) {
+    int slot = (int) (head * 0x9E3779B97F4A7C15L >>> (Long.SIZE - SLOT_BITS));
+    while (HEADS[slot] != head && HEADS[slot] != 0) {
+      slot = (slot + 1) % HEADS.length;
+    }
+    return slot;
   }
 
   @Override
   public String toString() {
-    return spelling;
+    return spelling.toString();
   }
 }

@@ -67,16 +67,26 @@ public final class Decoder {
   }
 
   public byte[] bytes() {
-    int length = int31();
-    require(length);
-    offset += length;
+    int length = skipBytes();
     return Arrays.copyOfRange(buffer, offset - length, offset);
   }
 
-  public String string() {
+  /**
+   * Steps over what {@link #bytes} would copy, and gives its length. It ends at {@link #offset}.
+   */
+  public int skipBytes() {
     int length = int31();
     require(length);
     offset += length;
+    return length;
+  }
+
+  public int offset() {
+    return offset;
+  }
+
+  public String string() {
+    int length = skipBytes();
     return new String(buffer, offset - length, length, UTF_8);
   }
 
@@ -88,6 +98,13 @@ public final class Decoder {
       items.add(reader.apply(this));
     }
     return items;
+  }
+
+  /** A copy of all that is unread. */
+  public byte[] rest() {
+    int from = offset;
+    offset = end;
+    return Arrays.copyOfRange(buffer, from, end);
   }
 
   public int remaining() {

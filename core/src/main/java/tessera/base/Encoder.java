@@ -85,8 +85,9 @@ public final class Encoder {
   }
 
   /** Starts again, in the same buffer. */
-  public void clear() {
+  public Encoder clear() {
     size = 0;
+    return this;
   }
 
   public byte[] toBytes() {
@@ -98,5 +99,10 @@ public final class Encoder {
       // The slack spares a large field, such as a board's state, a second copy for what follows.
       buffer = Arrays.copyOf(buffer, Math.max(2 * buffer.length, size + bytes + bytes / 8 + 16));
     }
+  }
+
+  /** The first {@link #size} bytes are what was written. They are lent until the next write. */
+  public byte[] buffer() {
+    return buffer;
   }
 }

@@ -16,7 +16,11 @@ import tessera.base.Encoder;
 record Commitment(
     EditId id, long atMillis, long settled, List<Vote> votes, TreeMap<String, Long> seqs) {
   long timestamp() {
-    return votes.stream().mapToLong(Vote::timestamp).max().orElseThrow();
+    long highest = 0;
+    for (Vote vote : votes) {
+      highest = Math.max(highest, vote.timestamp());
+    }
+    return highest;
   }
 
   boolean isComplete() {

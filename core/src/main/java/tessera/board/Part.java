@@ -1,5 +1,6 @@
 package tessera.board;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.api.EditId;
@@ -28,12 +29,14 @@ record Part(EditId id, byte[] opsJson, List<String> with, long position) {
   }
 
   static Part of(Message.Decide decide, long position) {
-    List<String> with = decide.votes().stream().map(Vote::board).toList();
+    var with = new ArrayList<String>(decide.votes().size());
+    decide.votes().forEach(vote -> with.add(vote.board()));
     return new Part(decide.own().id(), decide.own().opsJson(), with, position);
   }
 
   static Part of(Step.Ask ask, long position) {
-    List<String> with = ask.boards().stream().filter(board -> !board.equals(ask.board())).toList();
+    var with = new ArrayList<>(ask.boards());
+    with.remove(ask.board());
     return new Part(ask.id(), ask.opsJson(), with, position);
   }
 

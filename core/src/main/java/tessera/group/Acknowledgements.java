@@ -2,6 +2,7 @@ package tessera.group;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import tessera.base.Encoder;
 import tessera.log.Log;
 
 /**
@@ -21,38 +22,49 @@ final class Acknowledgements {
    */
   private static final long NEWCOMER_NANOS = MILLISECONDS.toNanos(200);
 
+  // What is known of each seat. One array, since a quiet group's are never in the cache.
+  private static final int SYNCED = 0;
+  private static final int AWAITED = 1;
+  private static final int TOLD_SYNCED = 2;
+  private static final int TOLD_SAFE = 3;
+  private static final int COLUMNS = 4;
+
+  private final int group;
   private final Seats seats;
   private final Transcript transcript;
+  private final Audit audit;
   private final Log log;
   private final Waker waker;
-  private final long[] synced;
-  private final long[] toldSynced;
-  private final long[] toldSafe;
-  private final long[] awaited;
+  private final long[] table;
   private final long impatientNanos;
   private long syncAskedThrough;
   private long safe;
 
-  Acknowledgements(Seats seats, Transcript transcript, Log log, Waker waker) {
+  /** The seats in whose {@link ProgressFeed} this view has a place. */
+  private int posted;
+
+  private boolean isClosed;
+
+  Acknowledgements(Seats seats, Holdings holdings, Log log) {
+    this.group = holdings.id().number();
     this.seats = seats;
-    this.transcript = transcript;
+    this.transcript = holdings.transcript();
+    this.audit = holdings.audit();
     this.log = log;
-    this.waker = waker;
-    this.synced = new long[seats.count()];
-    this.toldSynced = new long[seats.count()];
-    this.toldSafe = new long[seats.count()];
-    this.awaited = new long[seats.count()];
+    this.waker = holdings.waker();
+    this.table = new long[seats.count() * COLUMNS];
     this.impatientNanos = waker.nowNanos() + NEWCOMER_NANOS;
   }
 
-  void onProgress(int seat, ViewMessage.Progress progress) {
-    synced[seat] = Math.max(synced[seat], progress.synced());
-    safe = Math.max(safe, progress.safe());
+  void onProgress(int seat, Progress progress) {
+    raise(seat, SYNCED, progress.synced());
+    reach(progress.safe());
+    consider(progress.synced());
   }
 
   /** The member at that seat wants to hear when the position is synced here. */
   void onAwaited(int seat, long position) {
-    awaited[seat] = Math.max(awaited[seat], position);
+    raise(seat, AWAITED, position);
   }
 
   void step() {
@@ -61,38 +73,94 @@ final class Acknowledgements {
       syncAskedThrough = last;
       log.afterSync(() -> onSynced(last));
     }
-    for (long position : synced) {
-      if (position > safe && isSyncedByQuorum(position)) {
-        safe = position;
-      }
+    // Whether a view is installed depends on more than the acknowledgements.
+    for (int seat = 0; seat < seats.count(); seat++) {
+      consider(syncedBy(seat));
     }
     transcript.markSafe(safe);
   }
 
   long syncedBy(int seat) {
-    return synced[seat];
+    return get(seat, SYNCED);
   }
 
-  boolean owes(int seat) {
+  /** Takes a place in the feeds of the members that are owed news. */
+  void announce() {
+    for (int seat = 0; seat < seats.count(); seat++) {
+      if ((posted & 1 << seat) == 0 && owes(seat)) {
+        posted |= 1 << seat;
+        seats.neighbour(seat).feed().post(this);
+      }
+    }
+  }
+
+  /** Writes this view's line of a feed, if it still has one. */
+  void report(Neighbours.Neighbour reader, Encoder out) {
+    int seat = seats.of(reader);
+    if (seat < 0) {
+      return;
+    }
+    posted &= ~(1 << seat);
+    if (owes(seat)) {
+      long synced = syncedBy(seats.own());
+      raise(seat, TOLD_SYNCED, synced);
+      raise(seat, TOLD_SAFE, safe);
+      new Progress(
+              group,
+              seats.viewNumber(),
+              synced,
+              safe,
+              audit.comparablePosition(),
+              audit.deliveredDigest())
+          .write(out);
+    }
+  }
+
+  /** A member that has left the view, as by a promise, must acknowledge nothing more in it. */
+  void close() {
+    isClosed = true;
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  private boolean owes(int seat) {
+    if (isClosed || !seats.isListening(seat)) {
+      return false;
+    }
     int sequencer = transcript.sequencer();
-    boolean listens = seat == sequencer || toldSynced[seat] < awaited[seat];
-    return (listens && toldSynced[seat] < synced[seats.own()])
-        || (sequencer == seats.own() && toldSafe[seat] < safe);
-  }
-
-  ViewMessage.Progress take(int seat, long delivered, long digest) {
-    toldSynced[seat] = synced[seats.own()];
-    toldSafe[seat] = safe;
-    return new ViewMessage.Progress(seats.viewNumber(), toldSynced[seat], safe, delivered, digest);
+    long toldSynced = get(seat, TOLD_SYNCED);
+    boolean listens = seat == sequencer || toldSynced < get(seat, AWAITED);
+    return (listens && toldSynced < syncedBy(seats.own()))
+        || (sequencer == seats.own() && get(seat, TOLD_SAFE) < safe);
   }
 
   private void onSynced(long position) {
-    synced[seats.own()] = position;
-    waker.nudge();
+    raise(seats.own(), SYNCED, position);
+    consider(position);
+    announce();
+    waker.nudgeUnlessSettled();
+  }
+
+  private void consider(long position) {
+    if (position > safe && isSyncedByQuorum(position)) {
+      reach(position);
+    }
+  }
+
+  private void reach(long safePosition) {
+    if (safePosition > safe) {
+      safe = safePosition;
+      waker.nudge();
+    }
   }
 
   private boolean isSyncedByQuorum(long position) {
-    int holders = seats.where(seat -> synced[seat] >= position);
+    int holders = 0;
+    for (int seat = 0; seat < seats.count(); seat++) {
+      holders |= syncedBy(seat) >= position ? 1 << seat : 0;
+    }
     if (safe == 0) {
       // Without the newcomer, the word of a member that has restarted since is not enough.
       return seats.hasNewcomersAmong(holders)
@@ -101,5 +169,13 @@ final class Acknowledgements {
               && seats.canInstall(holders & seats.where(seats::isPresent));
     }
     return seats.isMajority(holders);
+  }
+
+  private long get(int seat, int column) {
+    return table[seat * COLUMNS + column];
+  }
+
+  private void raise(int seat, int column, long position) {
+    table[seat * COLUMNS + column] = Math.max(get(seat, column), position);
   }
 }

@@ -50,6 +50,7 @@ final class Audit {
   private long nextCallNanos;
   private long mismatchPosition;
   private long changedPosition;
+  private long deliveredDigest;
   private long vouchedPosition = -1;
   private long vouchedDigest;
 
@@ -102,12 +103,21 @@ final class Audit {
     changedPosition = position;
   }
 
-  /** The position that {@link #digest} is for, or 0 if it is not worth comparing with. */
+  /** Takes the digest while the state is in the cache, for all the acknowledgements to come. */
+  void onDelivered() {
+    deliveredDigest = digest();
+  }
+
+  long deliveredDigest() {
+    return deliveredDigest;
+  }
+
+  /** The position that {@link #deliveredDigest} is for, or 0 if it is not worth comparing with. */
   long comparablePosition() {
     return isInDoubt() ? 0 : transcript.deliveredPosition();
   }
 
-  long digest() {
+  private long digest() {
     return application.digest();
   }
 
@@ -118,6 +128,7 @@ final class Audit {
         && (peerPosition == 0 || peerPosition < delivered || position < peerPosition)) {
       peerPosition = position;
       peerDigest = digest;
+      compare();
     }
   }
 
@@ -125,7 +136,7 @@ final class Audit {
     if (peerPosition != 0 && peerPosition == transcript.deliveredPosition()) {
       long position = peerPosition;
       peerPosition = 0;
-      if (peerDigest == digest()) {
+      if (peerDigest == deliveredDigest) {
         onVouched(position, peerDigest);
       } else if (finding == Finding.SOUND) {
         mismatchPosition = position;

@@ -24,6 +24,13 @@ final class Checkpoints {
   /** Checkpoints add at most a quarter to what a group writes. */
   private static final int LOGGED_BYTES_PER_CHECKPOINT_BYTE = 4;
 
+  /**
+   * A few busy groups would make most of the checkpoints, though they add little to a restart's
+   * replay. So one that follows another within {@link GroupSettings#checkpointGapNanos} waits for
+   * so many times as much.
+   */
+  private static final int RECENT_FACTOR = 8;
+
   /** Long enough for a digest that is on its way, which saves the call. */
   private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(50);
 
@@ -38,6 +45,8 @@ final class Checkpoints {
   private long lastPosition;
   private long lastBytes;
   private long bytesSinceLast;
+  private long dueBytes;
+  private long recentUntilNanos;
   private boolean isWanted;
   private long dueSinceNanos = Clock.NEVER;
   private @Nullable Snapshot draft;
@@ -49,10 +58,14 @@ final class Checkpoints {
     this.audit = audit;
     this.site = site;
     this.waker = waker;
+    this.dueBytes = usualBytes();
   }
 
   void onDelivered(Entry entry) {
     bytesSinceLast += entry.weight();
+    if (waker.nowNanos() >= recentUntilNanos) {
+      dueBytes = usualBytes();
+    }
   }
 
   /** The log's checkpoint is now this one, or is about to be. */
@@ -60,6 +73,8 @@ final class Checkpoints {
     lastPosition = snapshot.position();
     lastBytes = snapshot.state().length;
     bytesSinceLast = 0;
+    dueBytes = usualBytes() * RECENT_FACTOR;
+    recentUntilNanos = waker.nowNanos() + site.settings().checkpointGapNanos();
     isWanted = false;
     dueSinceNanos = Clock.NEVER;
     dropDraft();
@@ -135,9 +150,12 @@ final class Checkpoints {
     waker.wake();
   }
 
+  private long usualBytes() {
+    return Math.max(
+        site.settings().checkpointBytes(), LOGGED_BYTES_PER_CHECKPOINT_BYTE * lastBytes);
+  }
+
   private boolean isDue() {
-    long dueBytes =
-        Math.max(site.settings().checkpointBytes(), LOGGED_BYTES_PER_CHECKPOINT_BYTE * lastBytes);
     return (isWanted || bytesSinceLast >= dueBytes)
         && site.log().hasRoom()
         && !transcript.hasStowedAfter(0);

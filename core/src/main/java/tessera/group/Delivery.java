@@ -93,6 +93,7 @@ final class Delivery {
   private void restore(Snapshot snapshot) {
     audit.onRestored(snapshot);
     application.restore(snapshot.state());
+    audit.onDelivered();
   }
 
   private void review() {
@@ -111,6 +112,7 @@ final class Delivery {
       }
       application.onView(start.position(), start.view());
     }
+    audit.onDelivered();
   }
 
   private void deliver(Entry.Message message) {

@@ -54,7 +54,7 @@ final class Frontier {
 
   void advance(Entry entry) {
     invariant(
-        entry.previous().equals(new Point(viewNumber, position)),
+        entry.position() == position + 1 && entry.previous().view() == viewNumber,
         "each entry follows the one that it was ordered after");
     position++;
     if (entry instanceof Entry.ViewStart start) {

@@ -13,7 +13,10 @@ sealed interface GroupMessage
   void write(Encoder out);
 
   static GroupMessage fromBytes(byte[] bytes) {
-    var in = new Decoder(bytes);
+    return read(new Decoder(bytes));
+  }
+
+  static GroupMessage read(Decoder in) {
     int tag = in.int31();
     return switch (tag) {
       case Standing.TAG -> Standing.read(in);
@@ -29,9 +32,6 @@ sealed interface GroupMessage
           new ViewMessage.Data(in.number(), in.number(), in.list(Multicast::read));
       case ViewMessage.Order.TAG ->
           new ViewMessage.Order(in.number(), in.number(), in.list(ViewMessage.Slot::read));
-      case ViewMessage.Progress.TAG ->
-          new ViewMessage.Progress(
-              in.number(), in.number(), in.number(), in.number(), in.fixed64());
       case ViewMessage.HowFar.TAG -> new ViewMessage.HowFar(in.number(), in.number());
       case ViewMessage.ThisFar.TAG ->
           new ViewMessage.ThisFar(in.number(), in.number(), in.number());

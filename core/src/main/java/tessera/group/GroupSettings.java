@@ -1,9 +1,13 @@
 package tessera.group;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 /**
  * The sizes by which groups bound their work.
  *
  * @param checkpointBytes the least that a group logs between two checkpoints of its own accord
+ * @param checkpointGapNanos the time that it usually leaves between them, however busy
  * @param batchBytes the size of one piece of a transfer, or of one run of messages
  * @param longestTail a member further behind than this many entries is given a snapshot
  * @param unstableBytes the server's budget for entries kept in memory to be sent again
@@ -12,16 +16,17 @@ package tessera.group;
  */
 public record GroupSettings(
     int checkpointBytes,
+    long checkpointGapNanos,
     int batchBytes,
     int longestTail,
     long unstableBytes,
     int busyEntries,
     int workPerFlush) {
   public static final GroupSettings DEFAULT =
-      new GroupSettings(64 << 10, 32 << 10, 20_000, 32 << 20, 100, 1024);
+      new GroupSettings(64 << 10, SECONDS.toNanos(4), 32 << 10, 20_000, 32 << 20, 100, 1024);
 
   /** So small that a short simulation reaches every limit. */
   public static GroupSettings small() {
-    return new GroupSettings(2 << 10, 512, 24, 8 << 10, 3, 4);
+    return new GroupSettings(2 << 10, MILLISECONDS.toNanos(20), 512, 24, 8 << 10, 3, 4);
   }
 }

@@ -8,6 +8,8 @@ import java.util.Optional;
 import java.util.random.RandomGenerator;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
+import tessera.base.Decoder;
+import tessera.base.Encoder;
 import tessera.base.Member;
 import tessera.base.Metrics;
 import tessera.base.ServerId;
@@ -58,12 +60,14 @@ public final class Groups {
             new Permits(MAX_CATCH_UPS, clock),
             new Pace(),
             new Scrubbing(),
-            new Balancer(settings.busyEntries(), liveness, clock, metrics));
+            new Balancer(settings.busyEntries(), liveness, clock, metrics),
+            new Encoder());
     metrics.gauge(
         "group_unstable_bytes", "Messages held in memory to be logged or sent.", memory::used);
     metrics.gauge("replicas", "Groups that this server holds a replica of.", replicas::size);
     liveness.addListener(neighbours::onJudged);
     links.register(Links.Protocol.GROUP, new Receiver());
+    links.register(Links.Protocol.PROGRESS, new ProgressReader());
   }
 
   /** Recovers the replicas in the log. One whose roster was lost waits for a peer to name it. */
@@ -215,6 +219,25 @@ public final class Groups {
     }
   }
 
+  private final class ProgressReader implements Links.Receiver {
+    @Override
+    public void onSession(Member peer) {}
+
+    @Override
+    public void onMessage(Member from, int stream, Decoder in) {
+      Neighbours.Neighbour sender = neighbours.find(from.server());
+      while (in.remaining() > 0) {
+        Progress progress = Progress.read(in);
+        Replica replica = replicas.get(progress.group());
+        if (replica == null) {
+          site.counters().staleMessages.increment();
+        } else {
+          replica.onProgress(sender, progress);
+        }
+      }
+    }
+  }
+
   /** Each group is a stream of its own, so that a loss in one delays no other. */
   private final class Receiver implements Links.Receiver {
     @Override
@@ -223,8 +246,8 @@ public final class Groups {
     }
 
     @Override
-    public void onMessage(Member from, int stream, byte[] bytes) {
-      GroupMessage message = GroupMessage.fromBytes(bytes);
+    public void onMessage(Member from, int stream, Decoder in) {
+      GroupMessage message = GroupMessage.read(in);
       Replica replica = replicas.get(stream);
       if (replica == null && message instanceof Standing standing) {
         replica = onStandingOfUnheld(from.server(), new GroupId(stream), standing);

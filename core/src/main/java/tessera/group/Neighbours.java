@@ -16,6 +16,7 @@ final class Neighbours {
   private final Links links;
   private final Liveness liveness;
   private final Map<ServerId, Neighbour> byServer = new HashMap<>();
+  private @Nullable Neighbour lastFound;
 
   Neighbours(Member self, Links links, Liveness liveness) {
     this.self = self;
@@ -33,8 +34,12 @@ final class Neighbours {
     return neighbour;
   }
 
+  /** A datagram's messages all have one sender, who is looked up once. */
   @Nullable Neighbour find(ServerId server) {
-    return byServer.get(server);
+    if (lastFound == null || !lastFound.server.equals(server)) {
+      lastFound = byServer.get(server);
+    }
+    return lastFound;
   }
 
   void onSession(Member member) {
@@ -62,6 +67,7 @@ final class Neighbours {
     private boolean steady;
     private boolean room;
     private boolean slow;
+    private @Nullable ProgressFeed feed;
 
     private Neighbour(ServerId server) {
       this.server = server;
@@ -98,6 +104,13 @@ final class Neighbours {
       return liveness.isOverdue(server);
     }
 
+    ProgressFeed feed() {
+      if (feed == null) {
+        feed = new ProgressFeed(this, links);
+      }
+      return feed;
+    }
+
     void add(Peer peer) {
       peers.add(peer);
     }
@@ -106,6 +119,7 @@ final class Neighbours {
       peers.remove(peer);
       if (peers.isEmpty()) {
         byServer.remove(server);
+        lastFound = null;
         liveness.release(server);
       }
     }

@@ -5,8 +5,8 @@ import static tessera.base.Invariants.invariant;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Totally ordered multicast within one view. It is thrown away when the member wedges, and that is
- * what stops the member from acknowledging any more.
+ * Totally ordered multicast within one view. It is closed when the member wedges, and that is what
+ * stops the member from acknowledging any more.
  */
 final class OrderedMulticast {
   private final Seats seats;
@@ -30,19 +30,21 @@ final class OrderedMulticast {
     this.sender = new Sender(seats, holdings.outbox(), batchBytes);
     this.sequencer = new Sequencer(seats, transcript, batchBytes);
     this.assembler = new Assembler(seats, transcript, holdings.outbox(), site.memory());
-    this.acknowledgements = new Acknowledgements(seats, transcript, site.log(), holdings.waker());
+    this.acknowledgements = new Acknowledgements(seats, holdings, site.log());
     this.repair = new Repair(seats, transcript, holdings.fetcher(), holdings.waker());
     this.reads = new ReadRounds(seats, transcript, holdings.barriers());
   }
 
+  void onProgress(int seat, Progress progress) {
+    acknowledgements.onProgress(seat, progress);
+    onHeld(seat, Math.max(progress.synced(), progress.delivered()));
+    audit.onPeerDigest(progress.delivered(), progress.digest());
+  }
+
   void onMessage(int seat, ViewMessage message) {
-    if (message instanceof ViewMessage.Progress progress) {
-      acknowledgements.onProgress(seat, progress);
-      repair.onHeld(seat, Math.max(progress.synced(), progress.delivered()));
-      audit.onPeerDigest(progress.delivered(), progress.digest());
-    } else if (message instanceof ViewMessage.Order order) {
+    if (message instanceof ViewMessage.Order order) {
       assembler.onOrder(order);
-      repair.onHeld(seat, order.firstPosition() + order.slots().size() - 1);
+      onHeld(seat, order.firstPosition() + order.slots().size() - 1);
     } else if (message instanceof ViewMessage.Data data) {
       assembler.onData(seat, data);
       if (data.tokenPosition() != 0) {
@@ -86,12 +88,11 @@ final class OrderedMulticast {
   /** Lets reads through, and wakes the links to the members that are owed something. */
   void afterDelivery() {
     reads.step();
+    acknowledgements.announce();
     for (int seat = 0; seat < seats.count(); seat++) {
       if (seats.isListening(seat)
-          && (sequencer.owes(seat)
-              || sender.owes(seat)
-              || acknowledgements.owes(seat)
-              || reads.owes(seat))) {
+          && (sequencer.owes(seat) || sender.owes(seat) || reads.owes(seat))) {
+
         seats.peer(seat).wake();
       }
     }
@@ -102,9 +103,7 @@ final class OrderedMulticast {
     if (!seats.isListening(seat)) {
       return null;
     }
-    if (acknowledgements.owes(seat)) {
-      return acknowledgements.take(seat, audit.comparablePosition(), audit.digest());
-    }
+
     if (reads.owes(seat)) {
       return reads.take(seat);
     }
@@ -151,6 +150,17 @@ final class OrderedMulticast {
   /** Drops the messages and the order that wait for each other. Repair makes up for them. */
   void shed() {
     assembler.clear();
+  }
+
+  void close() {
+    acknowledgements.close();
+    shed();
+  }
+
+  private void onHeld(int seat, long position) {
+    if (position > transcript.last()) {
+      repair.onHeld(seat, position);
+    }
   }
 
   private void followToken() {

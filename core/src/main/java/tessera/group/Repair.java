@@ -34,6 +34,7 @@ final class Repair {
   void onHeld(int seat, long position) {
     held[seat] = Math.max(held[seat], position);
     furthestHeld = Math.max(furthestHeld, position);
+    waker.nudge();
   }
 
   boolean isBehind() {

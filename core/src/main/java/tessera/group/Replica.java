@@ -66,7 +66,7 @@ final class Replica implements Group {
     this.waker = landlord.waker(this::step);
     this.credentials = new Credentials(ledger, earlier);
     this.peers = new Peers(credentials.roster(), site.self(), new Contacts());
-    this.transcript = new Transcript(ledger, site.memory(), site.counters());
+    this.transcript = new Transcript(ledger, site.memory(), site.scratch(), site.counters());
     this.succession = new Succession(peers, credentials, transcript, waker);
     this.outbox = new Outbox(earlier.lastSerial() + 1, site.memory(), waker);
     this.application = landlord.open(this);
@@ -78,7 +78,16 @@ final class Replica implements Group {
         new Fetcher(earlier.lastSerial(), transcript, credentials, delivery, site, waker);
     var holdings =
         new Holdings(
-            peers, credentials, succession, transcript, outbox, barriers, audit, fetcher, waker);
+            id,
+            peers,
+            credentials,
+            succession,
+            transcript,
+            outbox,
+            barriers,
+            audit,
+            fetcher,
+            waker);
     this.membership = new Membership(holdings, site);
     this.standstill = new Standstill(holdings, application, site);
     this.availability = new Availability(peers, audit, waker);
@@ -100,16 +109,36 @@ final class Replica implements Group {
   }
 
   void onTraffic(Neighbours.@Nullable Neighbour sender, ViewMessage message) {
-    Working working = working();
-    if (working != null && waker.isDisturbed()) {
-      // Its step may be turns away, and what a member that was just met sends is sent only once.
-      working.review();
-    }
+    Working working = receiving();
     if (working != null && working.onMessage(sender, message)) {
       waker.nudge();
     } else {
       site.counters().staleMessages.increment();
     }
+  }
+
+  /**
+   * Takes a step only if that makes more safe, or shows a gap. Most acknowledgements do neither.
+   */
+  void onProgress(Neighbours.@Nullable Neighbour sender, Progress progress) {
+    Working working = receiving();
+    if (working != null && working.onProgress(sender, progress)) {
+      waker.nudgeUnlessSettled();
+      if (!waker.isQueued()) {
+        release(working);
+      }
+    } else {
+      site.counters().staleMessages.increment();
+    }
+  }
+
+  private @Nullable Working receiving() {
+    Working working = working();
+    if (working != null && waker.isDisturbed()) {
+      // Its step may be turns away, and what a member that was just met sends is sent only once.
+      working.review();
+    }
+    return working;
   }
 
   void onMessage(ServerId sender, GroupMessage message) {
@@ -190,7 +219,9 @@ final class Replica implements Group {
 
   private void routineStep(Working working) {
     working.beforeDelivery();
-    delivery.step();
+    if (transcript.hasSafeEntry()) {
+      delivery.step();
+    }
     afterDelivery(working);
     if (transcript.landmarks() != landmarks) {
       waker.wake();
@@ -218,6 +249,7 @@ final class Replica implements Group {
     majorityHasRoom = peers.isMajority(Peer::hasRoom);
     report(availability.assess(working != null && working.isDelivering()));
     routine = status == Status.MEMBER && working != null && working.isRoutine() ? working : null;
+    waker.setSettled(routine != null);
     spareMemory(working);
   }
 
@@ -228,12 +260,17 @@ final class Replica implements Group {
   }
 
   private void afterDelivery(@Nullable Working working) {
-    long stable = Long.MAX_VALUE;
     if (working != null) {
       working.afterDelivery();
-      stable = site.memory().isSpent() ? stable : working.stablePosition();
     }
-    transcript.release(stable);
+    release(working);
+  }
+
+  private void release(@Nullable Working working) {
+    if (transcript.keepsDelivered()) {
+      transcript.release(
+          working == null || site.memory().isSpent() ? Long.MAX_VALUE : working.stablePosition());
+    }
   }
 
   private void retire() {
@@ -270,7 +307,11 @@ final class Replica implements Group {
     if (message == null && working != null) {
       message = working.poll(peer);
     }
-    return message == null ? null : message.toBytes();
+    if (message == null) {
+      return null;
+    }
+    message.write(site.scratch().clear());
+    return site.scratch().toBytes();
   }
 
   @Override

@@ -118,6 +118,10 @@ final class Seats {
     return view.members().get(seat);
   }
 
+  Neighbours.Neighbour neighbour(int seat) {
+    return neighbours[seat];
+  }
+
   Peer peer(int seat) {
     return peers[seat];
   }

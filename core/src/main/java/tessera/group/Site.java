@@ -1,6 +1,7 @@
 package tessera.group;
 
 import java.util.random.RandomGenerator;
+import tessera.base.Encoder;
 import tessera.base.Member;
 import tessera.log.Log;
 
@@ -9,6 +10,7 @@ import tessera.log.Log;
  *
  * @param catchUps paces the state transfers of joiners
  * @param optionalChanges paces the view changes that admit a joiner or drop a silent member
+ * @param scratch for whoever writes a message and is done with it before the next call
  */
 record Site(
     Member self,
@@ -20,4 +22,5 @@ record Site(
     Permits catchUps,
     Pace optionalChanges,
     Scrubbing scrubbing,
-    Balancer balancer) {}
+    Balancer balancer,
+    Encoder scratch) {}

@@ -27,6 +27,7 @@ import tessera.log.Ledger;
 final class Transcript {
   private final Ledger ledger;
   private final MemoryBudget memory;
+  private final Encoder scratch;
   private final Counter suffixesDropped;
   private final Ring<Entry> entries = new Ring<>(1);
   private final Stowage stowage;
@@ -35,7 +36,8 @@ final class Transcript {
   private long safePosition;
   private long retainedAfter = Long.MAX_VALUE;
 
-  Transcript(Ledger ledger, MemoryBudget memory, GroupCounters counters) {
+  Transcript(Ledger ledger, MemoryBudget memory, Encoder scratch, GroupCounters counters) {
+    this.scratch = scratch;
     this.ledger = ledger;
     this.memory = memory;
     this.suffixesDropped = counters.suffixesDropped;
@@ -163,6 +165,10 @@ final class Transcript {
     Entry entry = entry(delivered.position() + 1);
     delivered.advance(entry);
     return entry;
+  }
+
+  boolean keepsDelivered() {
+    return entries.first() <= delivered.position();
   }
 
   /** Lets delivered entries up to the position go from memory. */
@@ -324,16 +330,15 @@ final class Transcript {
   private List<byte[]> recordsAfter(long checkpoint) {
     var records = new ArrayList<byte[]>();
     for (long position = checkpoint + 1; position <= last(); position++) {
-      records.add(toRecord(entry(position)));
+      records.add(toRecord(entry(position)).toBytes());
     }
     return records;
   }
 
   /** Each record says how far behind it the safe entries end, so recovery can deliver those. */
-  private byte[] toRecord(Entry entry) {
-    var out = new Encoder(entry.weight());
-    entry.write(out);
-    return out.number(Math.max(0, entry.position() - safePosition)).toBytes();
+  private Encoder toRecord(Entry entry) {
+    entry.write(scratch.clear());
+    return scratch.number(Math.max(0, entry.position() - safePosition));
   }
 
   private static Entry entryOf(byte[] record) {

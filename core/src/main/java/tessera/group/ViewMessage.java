@@ -70,22 +70,6 @@ sealed interface ViewMessage extends GroupMessage {
     }
   }
 
-  /**
-   * How far the sender has come.
-   *
-   * @param synced its acknowledgement: everything up to here is on its disk
-   * @param digest its application's digest at {@code delivered}
-   */
-  record Progress(long view, long synced, long safe, long delivered, long digest)
-      implements ViewMessage {
-    static final int TAG = 7;
-
-    @Override
-    public void write(Encoder out) {
-      out.number(TAG).number(view).number(synced).number(safe).number(delivered).fixed64(digest);
-    }
-  }
-
   /** Asks for a member's last position, on behalf of some reads. */
   record HowFar(long view, long round) implements ViewMessage {
     static final int TAG = 8;

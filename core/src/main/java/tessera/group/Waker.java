@@ -17,6 +17,7 @@ final class Waker {
   private final Clock.Timer timer;
   private boolean isQueued;
   private boolean isDisturbed;
+  private boolean isSettled;
 
   Waker(Clock clock, Collection<Waker> awake, Runnable step) {
     this.clock = clock;
@@ -35,6 +36,21 @@ final class Waker {
       isQueued = true;
       awake.add(this);
     }
+  }
+
+  /** For news that calls for no step in itself, but may be what an unsettled replica waits for. */
+  void nudgeUnlessSettled() {
+    if (!isSettled) {
+      nudge();
+    }
+  }
+
+  void setSettled(boolean isSettled) {
+    this.isSettled = isSettled;
+  }
+
+  boolean isQueued() {
+    return isQueued;
   }
 
   boolean isDisturbed() {

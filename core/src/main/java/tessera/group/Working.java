@@ -69,6 +69,16 @@ final class Working implements Phase {
     return true;
   }
 
+  /** False if it does not belong to this view. */
+  boolean onProgress(Neighbours.@Nullable Neighbour from, Progress progress) {
+    int seat = seats.of(from);
+    if (seat < 0 || progress.view() != seats.viewNumber()) {
+      return false;
+    }
+    multicast.onProgress(seat, progress);
+    return true;
+  }
+
   @Nullable ViewMessage poll(Peer to) {
     int seat = seats.of(to);
     return seat < 0 ? null : multicast.poll(seat);
@@ -175,7 +185,7 @@ final class Working implements Phase {
 
   @Override
   public void close() {
-    shed();
+    multicast.close();
   }
 
   /** A taker whose disk has filled since the pass cannot log it, and so cannot pass it on. */

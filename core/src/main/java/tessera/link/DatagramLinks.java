@@ -55,6 +55,11 @@ public final class DatagramLinks implements Links {
   }
 
   @Override
+  public Channel unorderedChannel(ServerId peer, Protocol protocol, Source source) {
+    return peers.linkTo(peer).scheduler().unorderedChannel(StreamKey.of(protocol, 0), source);
+  }
+
+  @Override
   public @Nullable Member sessionWith(ServerId peer) {
     Session session = peers.sessionWith(peer);
     return session == null ? null : session.peer();

@@ -1,5 +1,7 @@
 package tessera.link;
 
+import java.util.Arrays;
+
 /**
  * A message, or a piece of one. Frames are numbered from 1 across all of a session's streams, and
  * keep their number when they are sent again.
@@ -16,4 +18,14 @@ record Frame(
 
   /** How far past its oldest unacknowledged frame a sender may go. */
   static final int WINDOW = 8192;
+
+  /** The same frame with other content, which is all of the array. */
+  Frame with(byte[] content) {
+    return new Frame(number, previous, stream, last, content, 0, content.length);
+  }
+
+  /** One that outlasts the datagram that it came in. */
+  Frame copy() {
+    return with(Arrays.copyOfRange(bytes, offset, offset + length));
+  }
 }

@@ -10,9 +10,9 @@ import tessera.base.Counter;
  * stream's messages. It remembers nothing of a stream that has no frame outstanding.
  */
 final class Inbox {
-  /** Takes each message once, in its stream's order. */
+  /** Takes each message once, whole, and in its stream's order. Its bytes are only lent. */
   interface Delivery {
-    void deliver(long stream, byte[] message);
+    void deliver(Frame message);
   }
 
   /** What the pieces of unfinished messages can add up to, from a sender that keeps its limits. */
@@ -51,7 +51,7 @@ final class Inbox {
       return;
     }
     if (!isDelivered(frame.previous())) {
-      waitingByPrevious.put(frame.previous(), frame);
+      waitingByPrevious.put(frame.previous(), frame.copy());
       return;
     }
     for (Frame next = frame; next != null; next = waitingByPrevious.remove(next.number())) {
@@ -77,20 +77,20 @@ final class Inbox {
   private void assemble(Frame frame) {
     ByteArrayOutputStream pieces = piecesByStream.get(frame.stream());
     if (pieces == null && frame.last()) {
-      delivery.deliver(frame.stream(), frame.bytes());
+      delivery.deliver(frame);
       return;
     }
     if (pieces == null) {
       pieces = new ByteArrayOutputStream(2 * frame.length());
       piecesByStream.put(frame.stream(), pieces);
     }
-    pieces.writeBytes(frame.bytes());
+    pieces.write(frame.bytes(), frame.offset(), frame.length());
     piecesBytes += frame.length();
     if (frame.last()) {
       piecesByStream.remove(frame.stream());
       piecesBytes -= pieces.size();
       if (pieces.size() <= Links.MAX_MESSAGE_BYTES) {
-        delivery.deliver(frame.stream(), pieces.toByteArray());
+        delivery.deliver(frame.with(pieces.toByteArray()));
       } else {
         malformed.increment();
       }

@@ -1,6 +1,7 @@
 package tessera.link;
 
 import org.jspecify.annotations.Nullable;
+import tessera.base.Decoder;
 import tessera.base.Member;
 import tessera.base.ServerId;
 
@@ -10,7 +11,8 @@ public interface Links {
   enum Protocol {
     GROUP,
     ROUTING,
-    PRESENCE
+    PRESENCE,
+    PROGRESS
   }
 
   /** Holds what is to be sent on one stream, and gives it up only when the link has room. */
@@ -40,8 +42,11 @@ public interface Links {
      */
     void onSession(Member peer);
 
-    /** A {@link MalformedException} from here is counted, and the message dropped. */
-    void onMessage(Member from, int stream, byte[] message);
+    /**
+     * The message is lent for the length of the call. A {@link MalformedException} from here is
+     * counted, and the message dropped.
+     */
+    void onMessage(Member from, int stream, Decoder message);
   }
 
   int MAX_MESSAGE_BYTES = 1 << 20;
@@ -50,6 +55,9 @@ public interface Links {
 
   /** The peer's address need not be known yet. The link opens when the channel is first woken. */
   Channel channel(ServerId peer, Protocol protocol, int stream, Source source);
+
+  /** A channel that gives each message a stream of its own, so that none waits for a lost one. */
+  Channel unorderedChannel(ServerId peer, Protocol protocol, Source source);
 
   /** The incarnation of {@code peer} that the present session is with, if there is one. */
   @Nullable Member sessionWith(ServerId peer);

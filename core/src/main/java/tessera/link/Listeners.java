@@ -5,6 +5,7 @@ import static tessera.base.Invariants.invariant;
 
 import org.jspecify.annotations.Nullable;
 import tessera.base.Counter;
+import tessera.base.Decoder;
 import tessera.base.MalformedException;
 import tessera.base.Member;
 import tessera.link.Links.Protocol;
@@ -41,14 +42,17 @@ final class Listeners {
     }
   }
 
-  void onMessage(Member from, long streamKey, byte[] message) {
-    Receiver receiver = receivers[StreamKey.protocolOrdinal(streamKey)];
+  void onMessage(Member from, Frame message) {
+    Receiver receiver = receivers[StreamKey.protocolOrdinal(message.stream())];
     if (receiver == null) {
       malformed.increment();
       return;
     }
     try {
-      receiver.onMessage(from, StreamKey.stream(streamKey), message);
+      receiver.onMessage(
+          from,
+          StreamKey.stream(message.stream()),
+          new Decoder(message.bytes(), message.offset(), message.length()));
     } catch (MalformedException e) {
       malformed.increment();
     }

@@ -25,8 +25,9 @@ record Payload(
 
   private static final Item[] ITEMS = Item.values();
 
-  /** Reads what a {@link PayloadWriter} wrote. */
-  static Payload read(Decoder in) {
+  /** Reads what a {@link PayloadWriter} wrote. The frames point into {@code bytes}. */
+  static Payload read(byte[] bytes, int length) {
+    var in = new Decoder(bytes, 0, length);
     long cluster = in.fixed64();
     Ack ack = readAck(in);
     var frames = new ArrayList<Frame>();
@@ -34,8 +35,8 @@ record Payload(
     boolean ackNow = false;
     while (in.remaining() > 0) {
       switch (in.choice(ITEMS)) {
-        case LAST_FRAME -> frames.add(readFrame(in, true));
-        case PARTIAL_FRAME -> frames.add(readFrame(in, false));
+        case LAST_FRAME -> frames.add(readFrame(in, bytes, true));
+        case PARTIAL_FRAME -> frames.add(readFrame(in, bytes, false));
         case SIGNAL -> signal = in.bytes();
         case ACK_NOW -> ackNow = true;
       }
@@ -60,15 +61,15 @@ record Payload(
     return new Ack(ranges, highest - in.number(), in.int31(), in.number());
   }
 
-  private static Frame readFrame(Decoder in, boolean last) {
+  private static Frame readFrame(Decoder in, byte[] bytes, boolean last) {
     long number = in.number();
     int distance = in.int31();
     long stream = in.number();
-    byte[] bytes = in.bytes();
+    int length = in.skipBytes();
     if (number <= distance) {
       throw new MalformedException("a frame points back past the first");
     }
     long previous = distance == 0 ? 0 : number - distance;
-    return new Frame(number, previous, stream, last, bytes, 0, bytes.length);
+    return new Frame(number, previous, stream, last, bytes, in.offset() - length, length);
   }
 }

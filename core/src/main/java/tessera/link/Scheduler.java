@@ -25,7 +25,11 @@ final class Scheduler {
   }
 
   Channel channel(long stream, Source source) {
-    return new Lane(stream, source);
+    return new Lane(stream, true, source);
+  }
+
+  Channel unorderedChannel(long firstStream, Source source) {
+    return new Lane(firstStream, false, source);
   }
 
   boolean isIdle() {
@@ -59,14 +63,16 @@ final class Scheduler {
 
   /** A channel, as the link sees it. It outlasts sessions. */
   final class Lane implements Channel {
-    private final long stream;
+    private final boolean isOrdered;
     private final Source source;
+    private long stream;
     private int deficitBytes;
     private boolean awake;
     private boolean inUrgent;
     private boolean inRound;
 
-    private Lane(long stream, Source source) {
+    private Lane(long stream, boolean isOrdered, Source source) {
+      this.isOrdered = isOrdered;
       this.stream = stream;
       this.source = source;
     }
@@ -100,6 +106,9 @@ final class Scheduler {
       awake = false;
       byte[] message = source.poll(peer);
       awake |= message != null;
+      if (message != null && !isOrdered) {
+        stream = StreamKey.next(stream);
+      }
       return message;
     }
 

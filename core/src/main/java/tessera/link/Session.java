@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.ArrayList;
 import java.util.List;
 import tessera.base.Address;
-import tessera.base.Decoder;
 import tessera.base.MalformedException;
 import tessera.base.Member;
 import tessera.link.Outbox.Sent;
@@ -61,8 +60,7 @@ final class Session {
     this.outbox = new Outbox(peer, scheduler);
     this.inbox =
         new Inbox(
-            (stream, message) -> listeners.onMessage(hello.sender(), stream, message),
-            endpoint.metrics.malformedMessages);
+            message -> listeners.onMessage(peer, message), endpoint.metrics.malformedMessages);
   }
 
   long id() {
@@ -129,7 +127,7 @@ final class Session {
     }
     Payload payload;
     try {
-      payload = Payload.read(new Decoder(endpoint.plaintext, 0, length));
+      payload = Payload.read(endpoint.plaintext, length);
     } catch (MalformedException e) {
       return drop(Drop.MALFORMED);
     }

@@ -4,7 +4,7 @@ import tessera.link.Links.Protocol;
 
 /** Packs a protocol and one of its stream numbers into the number that frames carry. */
 final class StreamKey {
-  private static final int PROTOCOL_BITS = 2;
+  private static final int PROTOCOL_BITS = 3;
 
   /** How many protocols the wire format has room for. */
   static final int PROTOCOLS = 1 << PROTOCOL_BITS;
@@ -21,5 +21,10 @@ final class StreamKey {
 
   static int stream(long key) {
     return (int) (key >>> PROTOCOL_BITS);
+  }
+
+  /** The protocol's next stream. They come round again only beyond the reach of a window. */
+  static long next(long key) {
+    return (key + PROTOCOLS) % (PROTOCOLS * Frame.WINDOW);
   }
 }

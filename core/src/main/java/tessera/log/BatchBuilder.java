@@ -53,11 +53,11 @@ final class BatchBuilder {
    *
    * @param bounds whether it {@link Frame#OPENS} its change, {@link Frame#CLOSES} it, or both
    */
-  long[] add(long key, Kind kind, int bounds, long index, byte[] payload) {
+  long[] add(long key, Kind kind, int bounds, long index, byte[] payload, int length) {
     long[] places = new long[1];
     int flags = bounds & Frame.OPENS;
     for (int from = 0; ; flags = 0) {
-      int left = payload.length - from;
+      int left = length - from;
       if (room() < Math.min(left, smallestPiece())) {
         startBatch();
       }

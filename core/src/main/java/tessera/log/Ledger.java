@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tessera.base.Encoder;
 
 /**
  * One owner's part of the log: a small <em>state</em>, a <em>checkpoint</em> that stands for the
@@ -36,6 +37,11 @@ public interface Ledger {
    * that came before it.
    */
   void append(long index, byte[] record);
+
+  /** The same, for what the encoder holds. The caller may use it again at once. */
+  default void append(long index, Encoder record) {
+    append(index, record.toBytes());
+  }
 
   /**
    * Atomically sets the checkpoint and writes the records after it afresh, so that nothing older

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tessera.base.Encoder;
 import tessera.log.Log.Shelf;
 import tessera.log.Part.Kind;
 
@@ -81,15 +82,24 @@ final class StoredLedger implements Ledger {
 
   @Override
   public void append(long index, byte[] record) {
+    append(index, record, record.length);
+  }
+
+  @Override
+  public void append(long index, Encoder record) {
+    append(index, record.buffer(), record.size());
+  }
+
+  private void append(long index, byte[] record, int length) {
     if (!isHistory()) {
       invariant(index > contents.checkpointIndex(), "a record goes after the checkpoint");
       invariant(index <= lastIndex() + 1, "records leave no gap");
     }
     if (isHistory() || needsCheckpointToMove()) {
-      write(Kind.RECORD, OPENS | CLOSES, index, record);
+      write(Kind.RECORD, OPENS | CLOSES, index, record, length);
     } else {
       openBase(Kind.ERASE, state(), wasDamaged());
-      write(Kind.RECORD, 0, index, record);
+      write(Kind.RECORD, 0, index, record, length);
       closeBase();
     }
   }
@@ -279,8 +289,12 @@ final class StoredLedger implements Ledger {
   }
 
   private void write(Kind kind, int bounds, long index, byte[] payload) {
+    write(kind, bounds, index, payload, payload.length);
+  }
+
+  private void write(Kind kind, int bounds, long index, byte[] payload, int length) {
     partsWritten++;
-    Part part = writer.add(key, kind, bounds, index, payload);
+    Part part = writer.add(key, kind, bounds, index, payload, length);
     contents.apply(part, writer.changeStart());
   }
 }

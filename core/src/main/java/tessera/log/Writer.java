@@ -102,8 +102,9 @@ final class Writer {
   }
 
   /** See {@link BatchBuilder#add}. */
-  Part add(long key, Kind kind, int bounds, long index, byte[] payload) {
-    var part = new Part(kind, index, builder.add(key, kind, bounds, index, payload), payload);
+  Part add(long key, Kind kind, int bounds, long index, byte[] payload, int length) {
+    var part =
+        new Part(kind, index, builder.add(key, kind, bounds, index, payload, length), payload);
     changedSerial = builder.serial();
     openChanges++;
     if (kind == Kind.RECORD && Key.isOn(key, Shelf.HISTORY)) {

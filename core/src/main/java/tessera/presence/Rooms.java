@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Presence;
 import tessera.base.Counter;
+import tessera.base.Decoder;
 import tessera.base.Member;
 import tessera.base.Metrics;
 import tessera.base.ServerId;
@@ -205,8 +206,8 @@ public final class Rooms {
     }
 
     @Override
-    public void onMessage(Member from, int stream, byte[] message) {
-      Note note = Note.read(message);
+    public void onMessage(Member from, int stream, Decoder message) {
+      Note note = Note.read(message.rest());
       Presence presence = note.presence();
       if (note.kind() == Note.Kind.LISTEN) {
         open(presence.board()).listeners.put(from.server(), clock.nanos() + LEASE_NANOS);

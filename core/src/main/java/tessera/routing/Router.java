@@ -9,6 +9,7 @@ import tessera.api.Event;
 import tessera.api.Reply;
 import tessera.api.Request;
 import tessera.api.Service;
+import tessera.base.Decoder;
 import tessera.base.Member;
 import tessera.base.Metrics;
 import tessera.base.ServerId;
@@ -115,9 +116,9 @@ public final class Router {
     }
 
     @Override
-    public void onMessage(Member from, int stream, byte[] frame) {
+    public void onMessage(Member from, int stream, Decoder frame) {
       ServerId peer = from.server();
-      Message message = lanes.onFrame(peer, stream, frame);
+      Message message = lanes.onFrame(peer, stream, frame.rest());
       if (message instanceof Message.Ask ask) {
         responder.onAsk(from, ask);
       } else if (message instanceof Message.Tell tell) {

@@ -44,7 +44,6 @@ final class GroupMessageTest {
               List.of(
                   new ViewMessage.Reference(1, 7),
                   new ViewMessage.Whole(new Entry.TokenPass(302, 9, 2)))),
-          new ViewMessage.Progress(9, 305, 304, 303, -1),
           new ViewMessage.HowFar(9, 6),
           new ViewMessage.ThisFar(9, 6, 305),
           new TransferMessage.Fetch(3, 200, 9, TransferMessage.Fetch.Need.ENTRIES, 4),

@@ -169,8 +169,8 @@ final class StreamsTest {
           public void onSession(Member peer) {}
 
           @Override
-          public void onMessage(Member from, int stream, byte[] message) {
-            numbers.add(new Decoder(message).number());
+          public void onMessage(Member from, int stream, Decoder message) {
+            numbers.add(message.number());
           }
         });
     var messages = new ArrayList<>(List.of(new byte[0], new byte[] {42}));

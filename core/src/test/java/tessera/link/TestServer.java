@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import tessera.base.Address;
+import tessera.base.Decoder;
 import tessera.base.Member;
 import tessera.base.Metrics;
 import tessera.base.ServerId;
@@ -126,11 +127,11 @@ public final class TestServer {
     }
 
     @Override
-    public void onMessage(Member from, int stream, byte[] message) {
+    public void onMessage(Member from, int stream, Decoder message) {
       if (!from.equals(links.sessionWith(from.server())) || !sessions.contains(from)) {
         throw new AssertionError("a message from " + from + " outside its session");
       }
-      received.add(new Received(from, stream, message));
+      received.add(new Received(from, stream, message.rest()));
     }
   }
 }

@@ -93,6 +93,11 @@ class LaneTest {
     }
 
     @Override
+    public Channel unorderedChannel(ServerId peer, Protocol protocol, Source source) {
+      return this;
+    }
+
+    @Override
     public Member sessionWith(ServerId peer) {
       return PEER;
     }

@@ -87,10 +87,10 @@ public final class ProtocolThread implements ServiceThread {
     runTasks();
     int requests = runCalls(node.service());
     long dueNanos = node.endTurn();
-    socket.flush();
+    traffic.count(datagrams + requests, nanos);
+    socket.flush(traffic.isHeavy());
     afterTurn.forEach(Runnable::run);
     afterTurn.clear();
-    traffic.count(datagrams + requests, nanos);
     return dueNanos;
   }
 

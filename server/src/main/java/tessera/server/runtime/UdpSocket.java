@@ -53,8 +53,8 @@ final class UdpSocket implements Network {
     transmitter.add(addresses.socketOf(to), datagram);
   }
 
-  void flush() {
-    transmitter.flush();
+  void flush(boolean isBusy) {
+    transmitter.flush(isBusy);
   }
 
   /** Passes on up to {@code max} datagrams that have arrived, and says how many. */
