@@ -384,6 +384,19 @@ describe("a token", () => {
     expect(omar.connection.current().unauthorized).toBeUndefined();
   });
 
+  test("never leaves TLS, whatever URLs the servers give", async () => {
+    const accept = vi.spyOn(cluster, "accept");
+    const omar = await world.connect("omar", { servers: ["https://s1"] });
+    await open(omar);
+    cluster.set("s1", "dead");
+    const edit = omar.edit({ board: "north", ops: [book(AURORA)] });
+
+    expect(await outcomeOf(edit)).toMatchObject({ status: "confirmed" });
+    const dialled = new Set(accept.mock.calls.map(([url]) => url));
+    expect(dialled.size).toBeGreaterThan(1);
+    for (const url of dialled) expect(url).toMatch(/^wss:/);
+  });
+
   test("that is turned down is replaced, but never by another user's", async () => {
     let next = world.token("omar", -1);
     const omar = await world.connect("omar", { token: () => next });

@@ -49,17 +49,24 @@ export function signOut(): void {
   location.reload();
 }
 
+/** For an identity provider's token. Only the servers know which claim counts, so any does here. */
+function rightsByRoles(claims: unknown): { admin: boolean; write: string[] } {
+  const words = JSON.stringify(claims).split(/[" ]/);
+  const write = words.flatMap((word) => /^tessera:write:(.*)/.exec(word)?.[1] ?? []);
+  return { admin: words.includes("tessera:admin"), write };
+}
+
 export function parseToken(token: string): Session | undefined {
   try {
     const base64 = (token.split(".")[1] ?? "").replaceAll("-", "+").replaceAll("_", "/");
     const bytes = Uint8Array.from(atob(base64), (char) => char.charCodeAt(0));
     const claims = JSON.parse(new TextDecoder().decode(bytes));
-    const admin = claims.admin === true;
-    const globs: RegExp[] = (claims.write ?? []).map(
+    const { admin, write } = claims.iss === undefined ? claims : rightsByRoles(claims);
+    const globs: RegExp[] = (write ?? []).map(
       (glob: string) => new RegExp(`^${glob.replace(/[^\w*]/g, "\\$&").replaceAll("*", ".*")}$`),
     );
     const mayWrite = (board: string) => admin || globs.some((glob) => glob.test(board));
-    return { token, subject: String(claims.sub), admin, mayWrite };
+    return { token, subject: String(claims.sub), admin: admin === true, mayWrite };
   } catch {
     return undefined;
   }

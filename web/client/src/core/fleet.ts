@@ -191,8 +191,10 @@ export class Fleet implements LinkOwner {
     const start = Math.floor(this.environment.random() * servers.length);
     const names = new Set(this.#known().map((it) => it.server.name));
     for (const other of [...servers.slice(start), ...servers.slice(0, start)]) {
+      // What was learnt by TLS is used by TLS: a token must not be talked out into the open.
+      const safeUrl = url.startsWith("https:") ? other.url.replace(/^http:/, "https:") : other.url;
       const isWanted = this.settings.discover && !names.has(other.name);
-      if (isWanted || this.#byUrl.has(other.url)) this.#add(other.name, other.url);
+      if (isWanted || this.#byUrl.has(safeUrl)) this.#add(other.name, safeUrl);
     }
     this.connection.invalidate();
   }

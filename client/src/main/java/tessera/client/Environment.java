@@ -19,6 +19,9 @@ interface Environment {
     /** Only once the hello has been answered. */
     void send(String json);
 
+    /** Says hello again, with the token as it is now. */
+    void hello();
+
     /** For what the WebSocket lacks. The answer reaches the listener, under {@code ref}. */
     void http(long ref, String method, String path, String body);
 

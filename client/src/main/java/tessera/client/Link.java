@@ -69,6 +69,7 @@ final class Link implements Environment.Listener {
   private final Environment.Connection connection;
   private final Map<Long, Waiting> calls = new LinkedHashMap<>();
   private final Map<String, Feed> feeds = new LinkedHashMap<>();
+  private final Lease lease = new Lease();
   private long lastRef = HELLO_REF;
   private long serverMinusLocalMillis;
   private boolean greeted;
@@ -120,6 +121,7 @@ final class Link implements Environment.Listener {
   void send(Call call) {
     calls.put(++lastRef, new Waiting(call, ticks));
     if (greeted) {
+      renewIfDue();
       call.transmit(connection, lastRef, serverMillis());
     }
     keepTicking();
@@ -173,6 +175,11 @@ final class Link implements Environment.Listener {
   }
 
   private void onHello(Message answer) {
+    lease.onGranted(answer.expiresAtMillis, serverMillis());
+    if (greeted) {
+      // A renewal. If it was turned down, the old token stays in force, and so do the calls.
+      return;
+    }
     if (answer.status.equals("ok")) {
       greeted = true;
       calls.forEach((ref, waiting) -> waiting.call().transmit(connection, ref, serverMillis()));
@@ -185,7 +192,9 @@ final class Link implements Environment.Listener {
   public void onClosed(String why) {
     if (!closed) {
       LOG.debug("Lost {}: {}", server.url(), why);
-      server.suspect(environment.nanos());
+      if (!lease.hasEnded(serverMillis())) {
+        server.suspect(environment.nanos());
+      }
       close(noAnswer(why));
     }
   }
@@ -200,6 +209,12 @@ final class Link implements Environment.Listener {
   /** What is held back until the hello has been answered has certainly had no effect. */
   Message noAnswer(String why) {
     return Message.local(greeted ? "unknown" : "refused", UNREACHABLE, server.url() + ": " + why);
+  }
+
+  private void renewIfDue() {
+    if (lease.claimRenewal(serverMillis())) {
+      connection.hello();
+    }
   }
 
   private long serverMillis() {
@@ -219,6 +234,7 @@ final class Link implements Environment.Listener {
     if (closed) {
       return;
     }
+    renewIfDue();
     if (pingedTicks >= 0) {
       awaitPong();
     } else if (isIdle()) {

@@ -19,6 +19,7 @@ final class Message {
   long retryAfterMillis;
   String sooner = "";
   long timeMillis;
+  long expiresAtMillis;
   Map<String, Long> seqs = Map.of();
 
   String board = "";
@@ -99,6 +100,7 @@ final class Message {
       case "retryAfterMs" -> retryAfterMillis = in.integer();
       case "try" -> sooner = in.string();
       case "time" -> timeMillis = in.integer();
+      case "expiresAt" -> expiresAtMillis = in.integer();
       case "seqs" -> seqs = numbers(in);
       case "board" -> board = in.string();
       case "seq" -> seq = in.integer();

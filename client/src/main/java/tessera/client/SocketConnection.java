@@ -7,7 +7,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.net.URI;
@@ -35,14 +37,14 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
 
   SocketConnection(LoopEnvironment environment, URI server, Environment.Listener listener) {
     this.environment = environment;
-    this.server = server;
+    this.server = environment.transport().urlOf(server);
     this.listener = listener;
     ChannelFuture connecting =
         new Bootstrap()
             .group(environment.loop())
             .channel(environment.transport().channelType())
             .option(ChannelOption.TCP_NODELAY, true)
-            .handler(this)
+            .handler(environment.transport().isSecure() ? behindTls() : this)
             .connect(server.getHost(), server.getPort());
     this.channel = connecting.channel();
     connecting.addListener(
@@ -52,6 +54,15 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
             environment.schedule(0, () -> listener.onClosed(String.valueOf(attempt.cause())));
           }
         });
+  }
+
+  private ChannelHandler behindTls() {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel made) {
+        made.pipeline().addLast(environment.transport().tlsTo(server), SocketConnection.this);
+      }
+    };
   }
 
   @Override
@@ -131,6 +142,11 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
 
   @Override
   public void onOpen() {
+    hello();
+  }
+
+  @Override
+  public void hello() {
     String token = Json.quoted(environment.transport().token().get());
     send("{\"type\":\"hello\",\"ref\":" + Link.HELLO_REF + ",\"token\":" + token + '}');
   }

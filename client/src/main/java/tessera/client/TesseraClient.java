@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,16 +40,26 @@ public final class TesseraClient implements AutoCloseable {
     private final List<URI> seeds;
     private final Supplier<String> token;
     private Duration patience = Duration.ofSeconds(30);
+    private @Nullable SSLContext trust;
     private @Nullable EventLoopGroup loops;
     private Class<? extends SocketChannel> channelType = NioSocketChannel.class;
 
     private Builder(List<URI> seeds, Supplier<String> token) {
-      if (seeds.isEmpty()
-          || !seeds.stream().allMatch(url -> "http".equals(url.getScheme()) && url.getPort() > 0)) {
-        throw new IllegalArgumentException("give one or more servers as http://HOST:PORT");
+      String scheme = seeds.isEmpty() ? "" : String.valueOf(seeds.get(0).getScheme());
+      if (!scheme.matches("https?")
+          || !seeds.stream().allMatch(url -> scheme.equals(url.getScheme()) && url.getPort() > 0)) {
+        throw new IllegalArgumentException(
+            "give one or more servers, all as http://HOST:PORT or all as https://HOST:PORT");
       }
-      this.seeds = seeds.stream().map(url -> URI.create("http://" + url.getAuthority())).toList();
+      this.seeds =
+          seeds.stream().map(url -> URI.create(scheme + "://" + url.getAuthority())).toList();
       this.token = token;
+    }
+
+    /** Whose certificates to trust at {@code https} servers; by default, the JVM's authorities. */
+    public Builder tls(SSLContext trust) {
+      this.trust = trust;
+      return this;
     }
 
     /** How long to keep trying a request that has had no effect so far; 30 s by default. */
@@ -89,15 +100,16 @@ public final class TesseraClient implements AutoCloseable {
             ? settings.loops
             : new MultiThreadIoEventLoopGroup(
                 1, new DefaultThreadFactory("tessera-client", true), NioIoHandler.newFactory());
-    this.transport = new Transport(settings.channelType, settings.token);
+    boolean isSecure = settings.seeds.get(0).getScheme().equals("https");
+    this.transport = Transport.of(settings.channelType, settings.token, isSecure, settings.trust);
   }
 
   /**
    * Starts on a client's settings.
    *
    * @param seeds some of the cluster's servers; it learns the rest from them
-   * @param token asked at each connection and HTTP request, so that it can be renewed; must not
-   *     block
+   * @param token asked at each connection and HTTP request, and again in the last quarter of a
+   *     token's life, to renew it on open connections; must not block
    */
   public static Builder builder(List<URI> seeds, Supplier<String> token) {
     return new Builder(seeds, token);

@@ -1,13 +1,49 @@
 package tessera.client;
 
 import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.ssl.SslHandler;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLParameters;
+import org.jspecify.annotations.Nullable;
 
-/** What all of a client's connections are made with. */
+/**
+ * What all of a client's connections are made with.
+ *
+ * @param isSecure whether all use TLS, whatever URLs servers give for each other
+ */
 record Transport(
-    Class<? extends SocketChannel> channelType, Supplier<String> token, HttpClient http) {
-  Transport(Class<? extends SocketChannel> channelType, Supplier<String> token) {
-    this(channelType, token, HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build());
+    Class<? extends SocketChannel> channelType,
+    Supplier<String> token,
+    boolean isSecure,
+    HttpClient http) {
+
+  static Transport of(
+      Class<? extends SocketChannel> channelType,
+      Supplier<String> token,
+      boolean isSecure,
+      @Nullable SSLContext trust) {
+    HttpClient.Builder http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+    if (trust != null) {
+      http.sslContext(trust);
+    }
+    return new Transport(channelType, token, isSecure, http.build());
+  }
+
+  URI urlOf(URI server) {
+    return URI.create((isSecure ? "https://" : "http://") + server.getAuthority());
+  }
+
+  /** An engine checks a certificate's chain by itself, but whose it is only if asked to. */
+  SslHandler tlsTo(URI server) {
+    SSLEngine engine = http.sslContext().createSSLEngine(server.getHost(), server.getPort());
+    engine.setUseClientMode(true);
+    SSLParameters parameters = engine.getSSLParameters();
+    parameters.setEndpointIdentificationAlgorithm("HTTPS");
+    engine.setSSLParameters(parameters);
+    return new SslHandler(engine);
   }
 }

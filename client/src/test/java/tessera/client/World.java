@@ -71,6 +71,11 @@ final class World implements Environment {
     }
 
     @Override
+    public void hello() {
+      requests.add(new Request(this, "{\"type\":\"hello\",\"ref\":" + Link.HELLO_REF + "}"));
+    }
+
+    @Override
     public void close() {}
 
     void answerUnlessPaused(long ref, String fields) {

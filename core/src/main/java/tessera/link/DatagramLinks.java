@@ -1,5 +1,6 @@
 package tessera.link;
 
+import java.util.List;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import tessera.runtime.Network;
 /** A server's links over datagrams. It sorts what arrives, and is flushed at the end of a turn. */
 public final class DatagramLinks implements Links {
   private final Clock clock;
+  private final Keyring keys;
   private final Endpoint endpoint;
   private final Listeners listeners;
   private final Handshakes handshakes;
@@ -28,7 +30,7 @@ public final class DatagramLinks implements Links {
       Clock clock,
       RandomGenerator random,
       Metrics metrics) {
-    var keys = new Keys(secret);
+    keys = new Keyring(secret);
     this.clock = clock;
     endpoint = new Endpoint(self, advertised, network, new LinkMetrics(metrics));
     listeners = new Listeners(endpoint.metrics.malformedMessages);
@@ -147,6 +149,12 @@ public final class DatagramLinks implements Links {
     }
     Link link = peers.find(peer);
     return link == null ? null : link.address();
+  }
+
+  /** From now on speaks under the first, and listens under all. Sessions go on. */
+  public void useSecrets(List<byte[]> secrets) {
+    keys.hold(secrets);
+    peers.rekey(peer -> keys.ciphers(endpoint.self, peer));
   }
 
   /** Zero until known. Servers with different non-zero ids have no session. */

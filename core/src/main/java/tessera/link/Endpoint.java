@@ -38,8 +38,17 @@ final class Endpoint {
   }
 
   void send(Address to, byte[] datagram) {
+    count(datagram);
+    network.send(to, datagram);
+  }
+
+  void reply(Address stranger, byte[] datagram) {
+    count(datagram);
+    network.reply(stranger, datagram);
+  }
+
+  private void count(byte[] datagram) {
     metrics.datagramsSent.increment();
     metrics.sentBytes.add(datagram.length);
-    network.send(to, datagram);
   }
 }

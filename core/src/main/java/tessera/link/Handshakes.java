@@ -1,5 +1,6 @@
 package tessera.link;
 
+import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Address;
@@ -20,7 +21,7 @@ import tessera.runtime.Clock;
  */
 final class Handshakes {
   private final Endpoint endpoint;
-  private final Keys keys;
+  private final Keyring keys;
   private final Listeners listeners;
   private final RandomGenerator random;
   private final Peers peers;
@@ -30,7 +31,7 @@ final class Handshakes {
   private boolean nameTaken;
 
   Handshakes(
-      Endpoint endpoint, Keys keys, Listeners listeners, Clock clock, RandomGenerator random) {
+      Endpoint endpoint, Keyring keys, Listeners listeners, Clock clock, RandomGenerator random) {
     this.endpoint = endpoint;
     this.keys = keys;
     this.listeners = listeners;
@@ -156,8 +157,8 @@ final class Handshakes {
 
   private void begin(Hello hello) {
     Link link = peers.linkTo(hello.sender().server());
-    SessionCipher cipher = keys.cipher(endpoint.self, hello.sender());
-    var session = new Session(hello, cipher, link.scheduler(), endpoint, listeners);
+    List<SessionCipher> ciphers = keys.ciphers(endpoint.self, hello.sender());
+    var session = new Session(hello, ciphers, link.scheduler(), endpoint, listeners);
     peers.begin(link, session, random.nextLong());
     endpoint.metrics.sessions.increment();
     listeners.onSession(hello.sender());

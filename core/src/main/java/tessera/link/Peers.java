@@ -4,12 +4,14 @@ import static tessera.base.Invariants.invariant;
 
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Address;
+import tessera.base.Member;
 import tessera.base.ServerId;
 import tessera.runtime.Clock;
 
@@ -25,6 +27,7 @@ final class Peers {
   private final Clock clock;
   private final BiConsumer<Link, Address> sayHello;
   private Function<ServerId, @Nullable Address> addressBook = unused -> null;
+  private int sessions;
 
   Peers(long firstChallenge, Clock clock, BiConsumer<Link, Address> sayHello) {
     this.firstChallenge = firstChallenge;
@@ -82,20 +85,34 @@ final class Peers {
   }
 
   int sessions() {
-    return bySession.size();
+    return sessions;
   }
 
   void begin(Link link, Session session, long nextChallenge) {
     invariant(!link.isInSessionWith(session.peer()), "a session is never reset");
     endSession(link);
     link.begin(session, nextChallenge);
-    bySession.put(session.id(), link);
+    session.ciphers().forEach(cipher -> bySession.put(cipher.id(), link));
+    sessions++;
+  }
+
+  /** Gives every session new ciphers. Nothing that is sealed under another is heard again. */
+  void rekey(Function<Member, List<SessionCipher>> ciphersWith) {
+    bySession.clear();
+    for (Link link : byName.values()) {
+      Session session = link.session();
+      if (session != null) {
+        session.rekey(ciphersWith.apply(session.peer()));
+        session.ciphers().forEach(cipher -> bySession.put(cipher.id(), link));
+      }
+    }
   }
 
   void endSession(Link link) {
     Session session = link.session();
     if (session != null) {
-      bySession.remove(session.id());
+      session.ciphers().forEach(cipher -> bySession.remove(cipher.id()));
+      sessions--;
       link.end(session);
     }
   }

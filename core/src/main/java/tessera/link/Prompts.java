@@ -15,13 +15,13 @@ final class Prompts {
   private static final int MAX_PER_PERIOD = 32;
 
   private final Endpoint endpoint;
-  private final Keys keys;
+  private final Keyring keys;
   private final Peers peers;
   private final Clock clock;
   private long periodEndNanos;
   private int sentInPeriod;
 
-  Prompts(Endpoint endpoint, Keys keys, Peers peers, Clock clock) {
+  Prompts(Endpoint endpoint, Keyring keys, Peers peers, Clock clock) {
     this.endpoint = endpoint;
     this.keys = keys;
     this.peers = peers;
@@ -37,7 +37,7 @@ final class Prompts {
     if (sentInPeriod < MAX_PER_PERIOD) {
       sentInPeriod++;
       byte[] prompt = Wire.allocate(Wire.PROMPT, Wire.session(datagram), Wire.number(datagram), 0);
-      endpoint.send(from, keys.sign(prompt));
+      endpoint.reply(from, keys.sign(prompt));
     }
   }
 

@@ -29,7 +29,6 @@ final class Session {
 
   private final Member peer;
   private final Address address;
-  private final SessionCipher cipher;
   private final Endpoint endpoint;
   private final Listeners listeners;
   private final Arrivals arrivals = new Arrivals();
@@ -38,6 +37,7 @@ final class Session {
   private final Inbox inbox;
   private final Outbox outbox;
 
+  private List<SessionCipher> ciphers;
   private long peerCluster;
   private long nextNumber = 1;
   private long highestPrompted;
@@ -47,14 +47,14 @@ final class Session {
 
   Session(
       Hello hello,
-      SessionCipher cipher,
+      List<SessionCipher> ciphers,
       Scheduler scheduler,
       Endpoint endpoint,
       Listeners listeners) {
     this.peer = hello.sender();
     this.address = hello.advertised();
     this.peerCluster = hello.cluster();
-    this.cipher = cipher;
+    this.ciphers = ciphers;
     this.endpoint = endpoint;
     this.listeners = listeners;
     this.outbox = new Outbox(peer, scheduler);
@@ -63,8 +63,14 @@ final class Session {
             message -> listeners.onMessage(peer, message), endpoint.metrics.malformedMessages);
   }
 
-  long id() {
-    return cipher.id();
+  /** One for each secret, each with an id of its own. The first seals. */
+  List<SessionCipher> ciphers() {
+    return ciphers;
+  }
+
+  /** Datagrams go on being numbered as they were, so no key meets a nonce twice if it returns. */
+  void rekey(List<SessionCipher> next) {
+    ciphers = next;
   }
 
   Member peer() {
@@ -121,7 +127,7 @@ final class Session {
     if (!arrivals.isNew(number)) {
       return drop(Drop.REPLAYED);
     }
-    int length = cipher.open(datagram, endpoint.plaintext);
+    int length = cipherOf(datagram).open(datagram, endpoint.plaintext);
     if (length < 0) {
       return drop(Drop.UNAUTHENTIC);
     }
@@ -172,6 +178,14 @@ final class Session {
       begin(nowNanos);
       send(List.of(), false, nowNanos);
     }
+  }
+
+  private SessionCipher cipherOf(byte[] datagram) {
+    int index = ciphers.size() - 1;
+    while (index > 0 && ciphers.get(index).id() != Wire.session(datagram)) {
+      index--;
+    }
+    return ciphers.get(index);
   }
 
   private boolean isPossible(Payload payload) {
@@ -248,7 +262,7 @@ final class Session {
       writer.ackNow();
     }
     long number = nextNumber++;
-    byte[] datagram = writer.seal(cipher, number);
+    byte[] datagram = writer.seal(ciphers.get(0), number);
     if (!frames.isEmpty()) {
       recovery.onSent(number, datagram.length, frames, ackNow, nowNanos);
     }

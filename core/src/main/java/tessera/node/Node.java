@@ -214,6 +214,11 @@ public final class Node {
     return metrics;
   }
 
+  /** Replaces the configured secret: the links speak under the first, and listen under all. */
+  public void useSecrets(List<byte[]> secrets) {
+    links.useSecrets(secrets);
+  }
+
   /** Starts a turn. */
   public void advance(long nanosSinceStart, long wallMillis) {
     clock.advance(nanosSinceStart, wallMillis);

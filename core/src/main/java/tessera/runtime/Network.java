@@ -9,4 +9,9 @@ public interface Network {
 
   /** Takes over {@code datagram}; the caller does not touch it again. */
   void send(Address to, byte[] datagram);
+
+  /** As {@link #send}, to where a datagram claimed to come from. Nothing is kept of the address. */
+  default void reply(Address stranger, byte[] datagram) {
+    send(stranger, datagram);
+  }
 }

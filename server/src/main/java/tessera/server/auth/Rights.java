@@ -11,50 +11,17 @@ import java.util.List;
 public record Rights(
     String subject, boolean admin, List<String> read, List<String> write, long expiresAtMillis) {
 
+  public static final int MAX_SUBJECT_CHARS = 256;
+
   public boolean mayWrite(String board) {
-    return admin || anyMatches(write, board);
+    return admin || Globs.anyMatches(write, board);
   }
 
   public boolean mayRead(String board) {
-    return mayWrite(board) || anyMatches(read, board);
+    return mayWrite(board) || Globs.anyMatches(read, board);
   }
 
   public boolean hasExpired(long nowMillis) {
     return nowMillis >= expiresAtMillis;
-  }
-
-  private static boolean anyMatches(List<String> globs, String board) {
-    for (String glob : globs) {
-      if (matches(glob, board)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /** Backs up only to the latest star, so no glob takes exponential time as a regex could. */
-  private static boolean matches(String glob, String text) {
-    int inGlob = 0;
-    int inText = 0;
-    int afterStar = -1;
-    int starEnd = 0;
-    while (inText < text.length()) {
-      if (glob.startsWith("*", inGlob)) {
-        afterStar = ++inGlob;
-        starEnd = inText;
-      } else if (inGlob < glob.length() && glob.charAt(inGlob) == text.charAt(inText)) {
-        inGlob++;
-        inText++;
-      } else if (afterStar >= 0) {
-        inGlob = afterStar;
-        inText = ++starEnd;
-      } else {
-        return false;
-      }
-    }
-    while (glob.startsWith("*", inGlob)) {
-      inGlob++;
-    }
-    return inGlob == glob.length();
   }
 }

@@ -3,8 +3,11 @@ package tessera.server.auth;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.util.HexFormat;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
 
 /** The cluster's secret. Each use takes its own key from it, so none can be turned on another. */
 public final class Secret {
@@ -18,6 +21,21 @@ public final class Secret {
 
   public byte[] bytes() {
     return bytes.clone();
+  }
+
+  /** Tells secrets apart, for people, and is safe to show. */
+  public String fingerprint() {
+    return HexFormat.of().formatHex(keyFor("tessera fingerprint"), 0, 4);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Secret secret && MessageDigest.isEqual(bytes, secret.bytes);
+  }
+
+  @Override
+  public int hashCode() {
+    return fingerprint().hashCode();
   }
 
   /** 32 bytes that tell nothing of the secret, or of the key for any other purpose. */

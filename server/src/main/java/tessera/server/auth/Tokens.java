@@ -14,17 +14,72 @@ import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
-/** Issues and verifies JWTs (HS256), with the claims {@code sub, exp, admin, read, write}. */
+/**
+ * Issues and verifies the cluster's own JWTs (HS256), with the claims {@code sub, exp, admin, read,
+ * write}, and verifies those of the operator's identity provider.
+ */
 public final class Tokens {
-  /** Beyond this the cache starts afresh. Only genuine tokens enter it. */
-  private static final int MAX_CACHED = 20_000;
+  private static final String PURPOSE = "tessera token v1";
+  private static final int MAX_TOKEN_CHARS = 32 << 10;
 
-  private final byte[] key;
-  private final Map<String, Rights> verified = new ConcurrentHashMap<>();
+  /** By size, not by number: the bearer of one token can spell it in endless ways. */
+  private static final int MAX_CACHED_CHARS = 16 << 20;
+
+  private record Provider(Issuer issuer, PublicKeys keys) {}
+
+  /** Genuine tokens. When a key changes it is replaced whole, so no old verdict slips back in. */
+  private record Cache(Map<String, Rights> rights, AtomicLong chars) {
+    Cache() {
+      this(new ConcurrentHashMap<>(), new AtomicLong());
+    }
+  }
+
+  private final @Nullable Provider provider;
+  private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+  private volatile Secrets secrets;
+  private volatile Cache cache = new Cache();
 
   public Tokens(Secret secret) {
-    this.key = secret.keyFor("tessera token v1");
+    this(Secrets.of(secret));
+  }
+
+  public Tokens(Secrets secrets) {
+    this(secrets, null);
+  }
+
+  private Tokens(Secrets secrets, @Nullable Provider provider) {
+    this.secrets = secrets;
+    this.provider = provider;
+  }
+
+  /** Also takes what {@code issuer} signs, and starts fetching its keys. */
+  public static Tokens trusting(Secrets secrets, Issuer issuer, PublicKeys keys) {
+    var tokens = new Tokens(secrets, new Provider(issuer, keys));
+    keys.start(tokens::onKeysChanged);
+    return tokens;
+  }
+
+  public Secrets secrets() {
+    return secrets;
+  }
+
+  public void use(Secrets next) {
+    secrets = next;
+    onKeysChanged();
+  }
+
+  /** Tells, on any thread, when a token that was good may no longer be. */
+  public void addListener(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  private void onKeysChanged() {
+    cache = new Cache();
+    listeners.forEach(Runnable::run);
   }
 
   public String issue(Rights rights) {
@@ -41,7 +96,7 @@ public final class Tokens {
                 .claim("write", rights.write())
                 .build());
     try {
-      token.sign(new MACSigner(key));
+      token.sign(new MACSigner(secrets.current().keyFor(PURPOSE)));
     } catch (JOSEException e) {
       throw new IllegalStateException("a 256-bit key suits HS256", e);
     }
@@ -49,13 +104,15 @@ public final class Tokens {
   }
 
   public Rights verify(String token, long nowMillis) throws BadTokenException {
-    Rights rights = verified.get(token);
+    Cache known = cache;
+    Rights rights = known.rights().get(token);
     if (rights == null) {
-      rights = decode(token);
-      if (verified.size() >= MAX_CACHED) {
-        verified.clear();
+      rights = decode(token, nowMillis);
+      if (known.chars().addAndGet(token.length()) > MAX_CACHED_CHARS) {
+        known.chars().set(token.length());
+        known.rights().clear();
       }
-      verified.put(token, rights);
+      known.rights().put(token, rights);
     }
     if (rights.hasExpired(nowMillis)) {
       throw new BadTokenException("the token has expired; get a new one from `tessera token`");
@@ -63,18 +120,18 @@ public final class Tokens {
     return rights;
   }
 
-  private Rights decode(String token) throws BadTokenException {
+  private Rights decode(String token, long nowMillis) throws BadTokenException {
+    if (token.length() > MAX_TOKEN_CHARS) {
+      throw new BadTokenException("a token is at most 32 KiB");
+    }
     try {
       SignedJWT jwt = SignedJWT.parse(token);
-      if (!JWSAlgorithm.HS256.equals(jwt.getHeader().getAlgorithm())
-          || !jwt.verify(new MACVerifier(key))) {
-        throw new BadTokenException(
-            "the token was not signed with this cluster's secret; get one from `tessera token`");
+      if (provider != null && PublicKeys.couldVerify(jwt.getHeader().getAlgorithm())) {
+        provider.keys().verify(jwt);
+        return provider.issuer().rightsOf(claimsOf(jwt), nowMillis);
       }
-      JWTClaimsSet claims = jwt.getJWTClaimsSet();
-      if (claims.getSubject() == null || claims.getExpirationTime() == null) {
-        throw new BadTokenException("the token needs the claims `sub` and `exp`");
-      }
+      verifyOwn(jwt);
+      JWTClaimsSet claims = claimsOf(jwt);
       return new Rights(
           claims.getSubject(),
           Boolean.TRUE.equals(claims.getBooleanClaim("admin")),
@@ -85,6 +142,26 @@ public final class Tokens {
       // Nimbus lets some garbage, such as a header of `null`, out as an unchecked exception.
       throw new BadTokenException("the token is not a signed JWT; get one from `tessera token`");
     }
+  }
+
+  private void verifyOwn(SignedJWT jwt) throws BadTokenException, JOSEException {
+    if (JWSAlgorithm.HS256.equals(jwt.getHeader().getAlgorithm())) {
+      for (Secret secret : secrets.all()) {
+        if (jwt.verify(new MACVerifier(secret.keyFor(PURPOSE)))) {
+          return;
+        }
+      }
+    }
+    throw new BadTokenException(
+        "the token was not signed with this cluster's secret; get one from `tessera token`");
+  }
+
+  private static JWTClaimsSet claimsOf(SignedJWT jwt) throws BadTokenException, ParseException {
+    JWTClaimsSet claims = jwt.getJWTClaimsSet();
+    if (claims.getSubject() == null || claims.getExpirationTime() == null) {
+      throw new BadTokenException("the token needs the claims `sub` and `exp`");
+    }
+    return claims;
   }
 
   private static List<String> globs(JWTClaimsSet claims, String name) throws ParseException {

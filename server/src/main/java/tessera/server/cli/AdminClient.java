@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.function.Consumer;
@@ -54,6 +55,10 @@ final class AdminClient {
         }
         obstacle = response.message();
       } catch (IOException e) {
+        if (e.getCause() instanceof CertificateException) {
+          throw new StartupException(
+              "cannot trust %s (%s); --ca-file names an authority".formatted(url, e.getMessage()));
+        }
         obstacle = "no answer from " + url + " (" + e.getMessage() + ")";
       }
       if (Instant.now().isAfter(deadline)) {

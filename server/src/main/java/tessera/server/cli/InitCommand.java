@@ -22,6 +22,8 @@ final class InitCommand implements Callable<Integer> {
 
   @Mixin SecretFile secretFile;
 
+  @Mixin CaFile authorities;
+
   @Option(names = "--wait", paramLabel = "SECONDS", description = "How long to wait; 600.")
   int waitSeconds = 600;
 
@@ -32,6 +34,7 @@ final class InitCommand implements Callable<Integer> {
     if (!String.valueOf(url.getScheme()).matches("https?") || url.getAuthority() == null) {
       throw new StartupException("--url must look like http://127.0.0.1:7400");
     }
+    authorities.trust();
     Duration patience = Duration.ofSeconds(Math.max(0, waitSeconds));
     String token = TokenCommand.adminToken(secretFile.read(), "init", patience.plusHours(1));
     var response = new AdminClient(url, token, patience, this::remind).send("POST", "/v1/init", "");

@@ -44,6 +44,7 @@ public final class Main {
                 ServerCommands.isMeantBy(args) ? new ServerCommands() : new ServerCommand())
             .addSubcommand(new InitCommand())
             .addSubcommand(new TokenCommand())
+            .addSubcommand(new SecretsCommand())
             .addSubcommand(new StatusCommand())
             .addSubcommand(new BoardCommands())
             .setExpandAtFiles(false)

@@ -7,8 +7,6 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
-import tessera.base.Address;
-import tessera.server.gateway.Gateway;
 import tessera.server.gateway.Page;
 
 /** Where the launcher keeps the built page. A server without one is still a whole server. */
@@ -22,13 +20,13 @@ final class PageFolder {
   }
 
   /** The page falls back on the seeds: few enough to name in its security policy. */
-  static Page read(List<Address> seeds, @Nullable String devControls) {
+  static Page read(List<String> seeds, @Nullable String devControls) {
     Optional<Path> folder = find();
     if (folder.isEmpty()) {
       return Page.NONE;
     }
     try {
-      return Page.read(folder.get(), seeds.stream().map(Gateway::urlOf).toList(), devControls);
+      return Page.read(folder.get(), seeds, devControls);
     } catch (IOException e) {
       LoggerFactory.getLogger("Server").warn("Serving no page: {}", e.toString());
       return Page.NONE;

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tessera.server.gateway.Names;
 import tessera.server.runtime.StartupException;
@@ -40,6 +41,8 @@ final class Remote {
       description = "An admin's token, in place of the secret; or set TESSERA_TOKEN.")
   @Nullable String token;
 
+  @Mixin CaFile authorities = new CaFile();
+
   @Option(names = "--json", description = "Prints the server's JSON, for scripts.")
   boolean json;
 
@@ -61,6 +64,7 @@ final class Remote {
         || url.getHost() == null) {
       throw new StartupException("name a server with --url, such as http://127.0.0.1:7400");
     }
+    authorities.trust();
     return url;
   }
 

@@ -1,12 +1,17 @@
 package tessera.server.cli;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Optional;
+import java.util.stream.Stream;
 import picocli.CommandLine.Option;
 import tessera.server.auth.Secret;
+import tessera.server.auth.Secrets;
 import tessera.server.runtime.StartupException;
 
 /** The option that names the cluster's secret. */
@@ -24,6 +29,32 @@ final class SecretFile {
 
   Secret read() {
     return read(path);
+  }
+
+  /**
+   * The secret, and those in {@code FILE.next} and {@code FILE.previous} during a rotation. They
+   * are read in the order in which a secret moves through them, so one that is moving is not
+   * missed.
+   */
+  Secrets readAll() {
+    Optional<Secret> next = readBeside(".next");
+    Secret current = read();
+    Optional<Secret> previous = readBeside(".previous");
+    return new Secrets(
+        Stream.of(Optional.of(current), next, previous).flatMap(Optional::stream).toList());
+  }
+
+  private Optional<Secret> readBeside(String suffix) {
+    Path file = Path.of(path + suffix);
+    try {
+      // In a folder that others may write to, such as /tmp, anyone could put such a file.
+      if (Files.getOwner(file, NOFOLLOW_LINKS).equals(Files.getOwner(path, NOFOLLOW_LINKS))) {
+        return Optional.of(read(file));
+      }
+      throw new StartupException(file + " must have the same owner as " + path);
+    } catch (IOException absent) {
+      return Optional.empty();
+    }
   }
 
   static Secret read(Path path) {

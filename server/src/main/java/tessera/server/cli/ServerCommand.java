@@ -31,10 +31,11 @@ import tessera.node.Node;
 import tessera.node.NodeConfig;
 import tessera.server.apps.Catalogue;
 import tessera.server.auth.Secret;
-import tessera.server.auth.Tokens;
+import tessera.server.auth.Secrets;
 import tessera.server.gateway.Gateway;
 import tessera.server.gateway.Names;
 import tessera.server.gateway.Page;
+import tessera.server.gateway.Perimeter;
 import tessera.server.io.FileDisk;
 import tessera.server.runtime.DataFolder;
 import tessera.server.runtime.ProtocolThread;
@@ -78,6 +79,8 @@ final class ServerCommand implements Runnable {
   List<Address> seeds;
 
   @Mixin SecretFile secretFile;
+
+  @Mixin SecurityOptions security;
 
   @Option(
       names = "--advertise",
@@ -125,8 +128,9 @@ final class ServerCommand implements Runnable {
   @Override
   public void run() {
     InetSocketAddress address = checkFlags();
-    Secret secret = secretFile.read();
-    Page page = PageFolder.read(seeds, devControls);
+    Secrets secrets = secretFile.readAll();
+    Perimeter perimeter = security.perimeter(address, secrets);
+    Page page = PageFolder.read(seeds.stream().map(perimeter::urlOf).toList(), devControls);
     Thread.setDefaultUncaughtExceptionHandler((thread, bug) -> crash(bug));
     if (parentPid != null) {
       exitWith(parentPid);
@@ -134,9 +138,11 @@ final class ServerCommand implements Runnable {
     try (var folder = DataFolder.lock(data)) {
       var protocol = new ProtocolThread(address);
       // Clients are told "catching up" from here on, however long recovery takes.
-      try (var gateway = new Gateway(address, gatewayThreads, new Tokens(secret), protocol, page)) {
-        folder.claim(new ServerId(name), secret);
-        Node node = recover(secret, protocol);
+      try (var gateway = new Gateway(address, gatewayThreads, perimeter, protocol, page)) {
+        folder.claim(new ServerId(name), secrets);
+        Node node = recover(secrets.current(), protocol);
+        new Rotation(new ServerId(name), folder, perimeter.tokens(), node, protocol)
+            .follow(secretFile);
         try (var unused =
             new OrderlyStop(
                 node.departure(), protocol, gateway, Duration.ofSeconds(noticeSeconds))) {

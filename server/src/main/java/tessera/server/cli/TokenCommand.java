@@ -1,5 +1,7 @@
 package tessera.server.cli;
 
+import static tessera.server.auth.Rights.MAX_SUBJECT_CHARS;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +16,6 @@ import tessera.server.runtime.StartupException;
 @Command(name = "token", description = "Prints a token for a client.", sortOptions = false)
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class TokenCommand implements Runnable {
-  private static final int MAX_SUBJECT_CHARS = 256;
   private static final long MAX_TTL_SECONDS = Duration.ofDays(36_500).toSeconds();
 
   @Mixin SecretFile secretFile;

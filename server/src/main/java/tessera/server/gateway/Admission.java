@@ -49,7 +49,8 @@ record Admission(Rights rights) {
     try {
       return new Admission(tokens.verify(token, System.currentTimeMillis()));
     } catch (BadTokenException e) {
-      throw Denial.unauthorized(String.valueOf(e.getMessage()));
+      String why = String.valueOf(e.getMessage());
+      throw e.mayPass() ? Denial.forNow(why) : Denial.unauthorized(why);
     }
   }
 

@@ -4,11 +4,20 @@ import tessera.api.Answer;
 
 /** A request that the gateway turns down by itself. The message says what to change. */
 final class Denial extends RuntimeException {
-  private final Answer.Invalid.Reason reason;
+  private final transient Answer answer;
 
   Denial(Answer.Invalid.Reason reason, String message) {
+    this(new Answer.Invalid(reason, message), message);
+  }
+
+  private Denial(Answer answer, String message) {
     super(message, null, false, false);
-    this.reason = reason;
+    this.answer = answer;
+  }
+
+  /** For a request that may be sound, but that this server can't judge yet. */
+  static Denial forNow(String message) {
+    return new Denial(Desk.refusal(Answer.Refused.Reason.CATCHING_UP, message).answer(), message);
   }
 
   static Denial malformed(String message) {
@@ -31,6 +40,6 @@ final class Denial extends RuntimeException {
   }
 
   Answer answer() {
-    return new Answer.Invalid(reason, String.valueOf(getMessage()));
+    return answer;
   }
 }

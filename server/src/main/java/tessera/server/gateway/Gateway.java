@@ -10,18 +10,20 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
-import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import tessera.base.Address;
-import tessera.server.auth.Tokens;
+import tessera.api.Service;
 import tessera.server.runtime.ServiceThread;
 import tessera.server.runtime.Transport;
 
@@ -29,22 +31,31 @@ import tessera.server.runtime.Transport;
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing is to be done about a failed close.
 public final class Gateway implements AutoCloseable {
   private static final int MAX_CONNECTIONS = 65_536;
+  private static final int ORIGINS_SECONDS = 5;
   private static final int MAX_HEADER_BYTES = 32 << 10;
 
   private final Shared shared = new Shared();
   private final Map<EventLoop, Desk> desks = new ConcurrentHashMap<>();
   private final Page page;
-  private final Tokens tokens;
+  private final Perimeter perimeter;
+  private final Origins origins;
+  private final ChannelGroup clients = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
   private final ServiceThread thread;
   private final EventLoopGroup loops;
   private final Channel listener;
 
   public Gateway(
-      InetSocketAddress address, int threads, Tokens tokens, ServiceThread thread, Page page) {
+      InetSocketAddress address,
+      int threads,
+      Perimeter perimeter,
+      ServiceThread thread,
+      Page page) {
     this.page = page;
-    this.tokens = tokens;
+    this.perimeter = perimeter;
+    this.origins = new Origins(perimeter.origins(), address.getAddress().isLoopbackAddress());
     this.thread = thread;
-    Rehearsal.run(tokens);
+    Rehearsal.run(perimeter.tokens());
+    perimeter.tokens().addListener(this::onKeysChanged);
     loops =
         new MultiThreadIoEventLoopGroup(
             threads,
@@ -73,10 +84,22 @@ public final class Gateway implements AutoCloseable {
     }
     listener = bind.channel();
     thread.execute(() -> shared.report(thread.metrics()));
+    loops.scheduleWithFixedDelay(this::learnOrigins, 1, ORIGINS_SECONDS, TimeUnit.SECONDS);
   }
 
-  public static String urlOf(Address address) {
-    return "http://" + NetUtil.toSocketAddressString(address.host(), address.port());
+  private void learnOrigins() {
+    if (thread.hasStarted()) {
+      thread.offer(
+          service -> {
+            List<Service.ServerInfo> servers = service.servers();
+            loops.execute(
+                () -> origins.onServers(servers.stream().map(it -> perimeter.urlOf(it.address()))));
+          });
+    }
+  }
+
+  private void onKeysChanged() {
+    clients.forEach(it -> it.pipeline().fireUserEventTriggered(WebSocketConnection.KEYS_CHANGED));
   }
 
   int port() {
@@ -90,6 +113,10 @@ public final class Gateway implements AutoCloseable {
       channel.close();
       return;
     }
+    clients.add(channel);
+    if (perimeter.tls() != null) {
+      perimeter.tls().protect(channel);
+    }
     Desk desk = desks.computeIfAbsent(channel.eventLoop(), loop -> new Desk(thread, loop, shared));
     channel
         .pipeline()
@@ -97,9 +124,10 @@ public final class Gateway implements AutoCloseable {
             new HttpResponseEncoder(),
             new HttpRequestDecoder(new HttpDecoderConfig().setMaxHeaderSize(MAX_HEADER_BYTES)),
             new HttpConnection(
-                new Routes(tokens, desk, page),
+                new Routes(perimeter, desk, page),
+                origins,
                 shared.unsent.newAccount(),
-                () -> new WebSocketConnection(channel, tokens, desk, shared)));
+                () -> new WebSocketConnection(channel, perimeter, desk, shared)));
     shared.farewell.admit(channel);
   }
 

@@ -12,6 +12,7 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -73,6 +74,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private final Routes routes;
+  private final Origins origins;
   private final Budget.Account unsent;
   private final Supplier<ChannelHandler> webSocket;
   private final Queue<Incoming> waiting = new ArrayDeque<>();
@@ -81,8 +83,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private boolean inputEnded;
   private boolean leaving;
 
-  HttpConnection(Routes routes, Budget.Account unsent, Supplier<ChannelHandler> webSocket) {
+  HttpConnection(
+      Routes routes, Origins origins, Budget.Account unsent, Supplier<ChannelHandler> webSocket) {
     this.routes = routes;
+    this.origins = origins;
     this.unsent = unsent;
     this.webSocket = webSocket;
   }
@@ -166,8 +170,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     serving = true;
     if (request.denial != null) {
       respond(context, request, Responses.of(request.denial));
-    } else if (CrossOrigin.isPreflight(request.head)) {
-      respond(context, request, CrossOrigin.preflight());
+    } else if (!origins.permit(request.head)) {
+      respond(context, request, Responses.of(Origins.denial(request.head)));
+    } else if (Origins.isPreflight(request.head)) {
+      respond(context, request, Origins.preflight());
     } else if (leaving && Routes.asksReadiness(request.head)) {
       respond(context, request, Responses.of(Farewell.REFUSAL));
     } else if (isUpgrade(request.head)) {
@@ -179,7 +185,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void respond(ChannelHandlerContext context, Incoming request, FullHttpResponse response) {
-    CrossOrigin.allow(request.head, response);
+    origins.share(request.head, response);
     if (leaving && waiting.isEmpty()) {
       // The client's next connection may then be balanced to another server.
       request.keepAlive = false;
@@ -261,7 +267,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    if (!(cause instanceof IOException)) {
+    // What TLS could not decode is the client's mistake, and quoting it could log a token.
+    if (!(cause instanceof IOException || cause instanceof DecoderException)) {
       LOG.error("Closing the connection from {}", context.channel().remoteAddress(), cause);
     }
     context.close();

@@ -46,7 +46,7 @@ final class Outbox {
 
   Outbox(Channel channel, Budget.Account account) {
     this.channel = channel;
-    this.nearestToSocket = channel.pipeline().firstContext();
+    this.nearestToSocket = Tls.nearestToSocket(channel.pipeline());
     this.account = account;
   }
 

@@ -30,7 +30,6 @@ import tessera.api.Request;
 import tessera.api.Service;
 import tessera.base.ServerId;
 import tessera.server.auth.Rights;
-import tessera.server.auth.Tokens;
 
 /** The HTTP API. */
 final class Routes {
@@ -75,6 +74,7 @@ final class Routes {
           new Route(GET, "/v1/cluster", Exchange::cluster),
           new Route(GET, "/v1/placement", Exchange::placement),
           new Route(GET, "/v1/replicas", Exchange::replicas),
+          new Route(GET, "/v1/secrets", Exchange::secrets),
           new Route(GET, "/v1/openapi.json", Exchange::describe),
           command(GET, "/v1/status", it -> new Command.Status()),
           command(GET, "/v1/boards", it -> new Command.ListBoards()),
@@ -96,13 +96,13 @@ final class Routes {
           new Route(GET, WEBSOCKET_PATH, Exchange::notAnUpgrade),
           new Route(GET, "/(?:v1)?", Exchange::frontPage));
 
-  private final Tokens tokens;
+  private final Perimeter perimeter;
   private final Desk desk;
   private final Page page;
 
-  Routes(Tokens tokens, Desk desk, Page page) {
+  Routes(Perimeter perimeter, Desk desk, Page page) {
     this.page = page;
-    this.tokens = tokens;
+    this.perimeter = perimeter;
     this.desk = desk;
   }
 
@@ -239,7 +239,9 @@ final class Routes {
 
     void cluster() {
       bearer();
-      inspect(Service::servers, servers -> Responses.ok(json -> Wire.servers(json, servers)));
+      inspect(
+          Service::servers,
+          servers -> Responses.ok(json -> Wire.servers(json, servers, perimeter)));
     }
 
     void placement() {
@@ -261,6 +263,18 @@ final class Routes {
           Service::replicas,
           replicas::addAll,
           () -> Responses.ok(json -> Wire.replicas(json, replicas)));
+    }
+
+    void secrets() {
+      bearer().requireAdmin("ask which secrets this server holds");
+      List<String> held = perimeter.tokens().secrets().fingerprints();
+      respond.accept(
+          Responses.ok(
+              json -> {
+                json.field("signs", held.get(0)).name("accepts").beginArray();
+                held.forEach(json::string);
+                json.endArray();
+              }));
     }
 
     void metrics() {
@@ -307,7 +321,7 @@ final class Routes {
         throw Denial.unauthorized(
             "send the header `Authorization: Bearer TOKEN`, with a token from `tessera token`");
       }
-      return Admission.of(tokens, header.substring(BEARER.length()).strip());
+      return Admission.of(perimeter.tokens(), header.substring(BEARER.length()).strip());
     }
 
     private Message fromBody() {

@@ -25,7 +25,6 @@ import org.slf4j.LoggerFactory;
 import tessera.api.Reply;
 import tessera.api.Request;
 import tessera.server.auth.Rights;
-import tessera.server.auth.Tokens;
 
 /**
  * One WebSocket: who is on it, and what it asks. It never stops reading, so that a ping is answered
@@ -35,26 +34,34 @@ import tessera.server.auth.Tokens;
 final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFrame> {
   static final int MAX_FRAME_BYTES = 8 << 20;
 
+  /** The event upon which a connection checks its token again. */
+  static final Object KEYS_CHANGED = new Object();
+
   private static final Logger LOG = LoggerFactory.getLogger(WebSocketConnection.class);
   private static final long HELLO_WITHIN_MILLIS = 30_000;
+
+  /** One frame holds thousands of hellos, and each may cost the loop a signature's check. */
+  private static final int MAX_FAILED_HELLOS = 16;
 
   /** What a request costs the service to remember, beside its own text. */
   private static final int REQUEST_OVERHEAD_BYTES = 512;
 
   private final Channel channel;
-  private final Tokens tokens;
+  private final Perimeter perimeter;
   private final Desk desk;
   private final Budget.Account inFlight;
   private final Sender sender;
   private final Watches watches;
   private final Seats seats;
   private @Nullable Admission bearer;
+  private String token = "";
+  private int hellosFailed;
   private Future<?> deadline;
   private boolean closing;
 
-  WebSocketConnection(Channel channel, Tokens tokens, Desk desk, Shared shared) {
+  WebSocketConnection(Channel channel, Perimeter perimeter, Desk desk, Shared shared) {
     this.channel = channel;
-    this.tokens = tokens;
+    this.perimeter = perimeter;
     this.desk = desk;
     this.inFlight = shared.inFlight.newAccount();
     this.sender = new Sender(channel, desk, shared, this::closeAsTooSlow);
@@ -128,14 +135,36 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
     if (token == null) {
       throw Denial.unauthorized("a hello needs \"token\", from `tessera token`");
     }
-    Admission renewed = Admission.of(tokens, token);
+    if (++hellosFailed > MAX_FAILED_HELLOS) {
+      close(WebSocketCloseStatus.POLICY_VIOLATION, "unauthorized: too many bad tokens");
+      return;
+    }
+    Admission renewed = Admission.of(perimeter.tokens(), token);
+    hellosFailed = 0;
     watches.boards().forEach(renewed::readable);
     seats.boards().forEach(renewed::readable);
     bearer = renewed;
+    this.token = token;
     Rights rights = renewed.rights();
     deadline.cancel(false);
     deadline = closeIn(rights.expiresAtMillis() - nowMillis, "unauthorized: the token has expired");
-    sender.ok(ref, json -> json.field("time", nowMillis).field("subject", rights.subject()));
+    sender.ok(
+        ref,
+        json ->
+            json.field("time", nowMillis)
+                .field("subject", rights.subject())
+                .field("expiresAt", rights.expiresAtMillis()));
+  }
+
+  /** Withdrawing a key is the way to revoke its tokens, and must end their watches too. */
+  private void onKeysChanged() {
+    try {
+      if (bearer != null) {
+        Admission.of(perimeter.tokens(), token);
+      }
+    } catch (Denial withdrawn) {
+      close(WebSocketCloseStatus.POLICY_VIOLATION, "unauthorized: the token is no longer good");
+    }
   }
 
   private Admission bearer(long nowMillis) {
@@ -189,7 +218,8 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
             sender.ok(
                 ref,
                 json ->
-                    Wire.servers(json.field("server", found.getKey().name()), found.getValue())),
+                    Wire.servers(
+                        json.field("server", found.getKey().name()), found.getValue(), perimeter)),
         refusal -> sender.answer(ref, refusal));
   }
 
@@ -234,6 +264,8 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
       close(
           WebSocketCloseStatus.ENDPOINT_UNAVAILABLE,
           "leaving: this server is stopping; connect to another");
+    } else if (event.equals(KEYS_CHANGED)) {
+      onKeysChanged();
     }
   }
 

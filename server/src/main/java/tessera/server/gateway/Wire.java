@@ -143,11 +143,11 @@ final class Wire {
     pending(json.rawField("state", snapshot.stateJson()), snapshot.pending());
   }
 
-  static void servers(JsonWriter json, List<Service.ServerInfo> servers) {
+  static void servers(JsonWriter json, List<Service.ServerInfo> servers, Perimeter perimeter) {
     json.name("servers").beginArray();
     for (Service.ServerInfo server : servers) {
       json.beginObject().field("name", server.id().name());
-      json.field("url", Gateway.urlOf(server.address())).field("zone", server.zone());
+      json.field("url", perimeter.urlOf(server.address())).field("zone", server.zone());
       json.field("status", server.status()).endObject();
     }
     json.endArray();

@@ -56,16 +56,19 @@ final class AddressBook {
     return new Address(NetUtil.toAddressString(sender.getAddress()), sender.getPort());
   }
 
+  /** Null if the host is a name. */
+  static @Nullable InetSocketAddress literalOf(Address address) {
+    InetAddress literal = NetUtil.createInetAddressFromIpAddressString(address.host());
+    return literal == null ? null : new InetSocketAddress(literal, address.port());
+  }
+
   private Entry enter(Address address) {
     if (entries.size() >= MAX_ADDRESSES) {
       entries.clear();
     }
     var entry = new Entry();
-    InetAddress literal = NetUtil.createInetAddressFromIpAddressString(address.host());
-    if (literal != null) {
-      entry.literal = true;
-      entry.socket = new InetSocketAddress(literal, address.port());
-    }
+    entry.socket = literalOf(address);
+    entry.literal = entry.socket != null;
     entries.put(address, entry);
     return entry;
   }

@@ -20,6 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.base.ServerId;
 import tessera.server.auth.Secret;
+import tessera.server.auth.Secrets;
 
 /**
  * A folder that one process has to itself for as long as it is open.
@@ -69,35 +70,51 @@ public final class DataFolder implements AutoCloseable {
     }
   }
 
-  /** Checks that the folder is this server's, or makes it so if it is nobody's. */
-  public void claim(ServerId name, Secret secret) {
+  /** Checks that the folder is this server's, under any of its secrets, or else is nobody's. */
+  public void claim(ServerId name, Secrets secrets) {
     Path file = path.resolve("owner");
     try {
       if (Files.exists(file)) {
         String line = Files.readString(file, ISO_8859_1);
         String[] words = line.split(" ", -1);
         if (words.length == 4 && new Owner(words[0], words[1], words[2]).line().equals(line)) {
-          check(new Owner(words[0], words[1], words[2]), Owner.of(name, words[1], secret));
-          return;
+          var found = new Owner(words[0], words[1], words[2]);
+          check(found, name, secrets);
+          if (found.equals(Owner.of(name, found.salt(), secrets.current()))) {
+            return;
+          }
+        } else {
+          LOG.warn("{} is damaged; writing it afresh", file);
         }
-        LOG.warn("{} is damaged; writing it afresh", file);
       }
-      write(file, Owner.of(name, Long.toHexString(new SecureRandom().nextLong()), secret));
+    } catch (IOException e) {
+      throw unusable(path, e);
+    }
+    assign(name, secrets.current());
+  }
+
+  /** Makes the folder this server's, under the secret that it now signs with. */
+  public void assign(ServerId name, Secret secret) {
+    try {
+      write(
+          path.resolve("owner"),
+          Owner.of(name, Long.toHexString(new SecureRandom().nextLong()), secret));
     } catch (IOException e) {
       throw unusable(path, e);
     }
   }
 
-  private void check(Owner found, Owner self) {
+  private void check(Owner found, ServerId self, Secrets secrets) {
     if (!found.name().equals(self.name())) {
       throw new StartupException(
           "the data folder %s belongs to the server named %s, not %s; change --name or --data"
               .formatted(path, found.name(), self.name()));
     }
-    if (!found.equals(self)) {
+    if (secrets.all().stream().noneMatch(it -> found.equals(Owner.of(self, found.salt(), it)))) {
       throw new StartupException(
-          "the data folder %s belongs to a cluster with another secret; change --secret-file or --data"
-              .formatted(path));
+          ("the data folder %s belongs to a cluster with another secret; change --secret-file or --data,"
+                  + " or if the secret was rotated while this server was away, delete %s")
+              .formatted(path, path.resolve("owner")));
     }
   }
 

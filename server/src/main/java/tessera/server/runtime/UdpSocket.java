@@ -53,6 +53,12 @@ final class UdpSocket implements Network {
     transmitter.add(addresses.socketOf(to), datagram);
   }
 
+  /** Past the address book: forged senders would fill it, and push the peers' addresses out. */
+  @Override
+  public void reply(Address stranger, byte[] datagram) {
+    transmitter.add(AddressBook.literalOf(stranger), datagram);
+  }
+
   void flush(boolean isBusy) {
     transmitter.flush(isBusy);
   }

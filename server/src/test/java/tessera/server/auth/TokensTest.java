@@ -34,6 +34,7 @@ final class TokensTest {
             genuine[0] + "." + admin + "." + genuine[2],
             encoded("{\"alg\":\"none\"}") + "." + admin + ".",
             encoded("null") + "." + admin + "." + genuine[2],
+            genuine[0] + "." + genuine[1] + "." + genuine[2] + "=".repeat(40_000),
             "..",
             "");
 

@@ -36,6 +36,7 @@ import tessera.server.testing.Http;
 /** A real gateway on a real socket, in front of a service that does as a test tells it. */
 final class FakeServer implements Service, ServiceThread, AutoCloseable {
   static final ServerId S1 = new ServerId("s1");
+  static final Secret SECRET = new Secret(new byte[Secret.MIN_BYTES]);
   static final long DAY_MILLIS = 86_400_000;
 
   final List<Request> requests = new CopyOnWriteArrayList<>();
@@ -48,11 +49,12 @@ final class FakeServer implements Service, ServiceThread, AutoCloseable {
   volatile boolean busy;
   volatile long queueMillis;
   volatile boolean ready = true;
+  volatile String host = "::1";
 
   private final ExecutorService thread = Executors.newSingleThreadExecutor();
   private final List<Runnable> afterTurn = new ArrayList<>();
   private final Metrics metrics = new Metrics();
-  private final Tokens tokens = new Tokens(new Secret(new byte[Secret.MIN_BYTES]));
+  final Tokens tokens;
   private final Gateway gateway;
 
   FakeServer() {
@@ -60,9 +62,14 @@ final class FakeServer implements Service, ServiceThread, AutoCloseable {
   }
 
   FakeServer(Page page) {
+    this(page, new Perimeter(new Tokens(SECRET), null, List.of()));
+  }
+
+  FakeServer(Page page, Perimeter perimeter) {
+    tokens = perimeter.tokens();
     gateway =
         new Gateway(
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1, tokens, this, page);
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1, perimeter, this, page);
     answerWith(new Answer.Confirmed(Map.of("north", 1L)));
   }
 
@@ -152,7 +159,7 @@ final class FakeServer implements Service, ServiceThread, AutoCloseable {
 
   @Override
   public List<ServerInfo> servers() {
-    return List.of(new ServerInfo(S1, new Address("::1", 7400), "a", "up"));
+    return List.of(new ServerInfo(S1, new Address(host, 7400), "a", "up"));
   }
 
   @Override

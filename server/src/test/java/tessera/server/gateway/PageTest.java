@@ -60,12 +60,15 @@ final class PageTest {
   @Test
   void aPageFromAnotherServerMayCallTheApiButStillNeedsAToken() throws IOException {
     assertThat(
-            ask("OPTIONS /v1/edits", "Origin: http://a:1", "Access-Control-Request-Method: POST"))
+            ask(
+                "OPTIONS /v1/edits",
+                "Origin: http://localhost:1",
+                "Access-Control-Request-Method: POST"))
         .startsWith("HTTP/1.1 204")
-        .contains("allow-origin: *", "allow-headers: authorization");
-    assertThat(ask("GET /v1/cluster", "Origin: http://a:1"))
+        .contains("allow-origin: http://localhost:1", "allow-headers: authorization");
+    assertThat(ask("GET /v1/cluster", "Origin: http://localhost:1"))
         .startsWith("HTTP/1.1 401")
-        .contains("allow-origin: *");
+        .contains("allow-origin: http://localhost:1");
   }
 
   private String ask(String request, String... headers) throws IOException {

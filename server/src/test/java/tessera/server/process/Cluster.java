@@ -38,6 +38,8 @@ final class Cluster implements AutoCloseable {
     final Path data = dir.resolve(name);
     final Http http = new Http(port, token);
     String advertised = "127.0.0.1:" + port;
+    Path secretFile = secret;
+    String javaOptions = "";
     List<String> flags = List.of();
     private @Nullable Launch launch;
 
@@ -51,14 +53,14 @@ final class Cluster implements AutoCloseable {
         "--advertise=" + advertised,
         "--data=" + data,
         "--seeds=" + seeds,
-        "--secret-file=" + secret,
+        "--secret-file=" + secretFile,
         "--exit-with=" + ProcessHandle.current().pid()
       };
       return Stream.concat(Stream.of(usual), flags.stream()).toArray(String[]::new);
     }
 
     void start() throws IOException {
-      launch = Launch.in(dir, command());
+      launch = Launch.with(javaOptions, dir, command());
       launches.add(launch);
     }
 

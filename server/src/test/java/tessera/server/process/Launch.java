@@ -24,13 +24,19 @@ record Launch(Process process, Path outFile, Path errFile) implements AutoClosea
   }
 
   static Launch in(Path dir, String... args) throws IOException {
+    return with("", dir, args);
+  }
+
+  static Launch with(String javaOptions, Path dir, String... args) throws IOException {
     List<String> command = new ArrayList<>(List.of(LAUNCHER.toString()));
     command.addAll(List.of(args));
     Path out = Files.createTempFile(dir, args[0], ".out");
     Path err = Files.createTempFile(dir, args[0], ".err");
     var builder = new ProcessBuilder(command).directory(dir.toFile());
     // Short-lived servers on few cores never repay the optimising compiler.
-    builder.environment().put("TESSERA_JAVA_OPTS", "-XX:TieredStopAtLevel=1 -Xmx512m");
+    builder
+        .environment()
+        .put("TESSERA_JAVA_OPTS", "-XX:TieredStopAtLevel=1 -Xmx512m " + javaOptions);
     return new Launch(
         builder.redirectOutput(out.toFile()).redirectError(err.toFile()).start(), out, err);
   }

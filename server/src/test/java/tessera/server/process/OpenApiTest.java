@@ -57,7 +57,8 @@ class OpenApiTest {
   }
 
   private void lookInside() throws Exception {
-    String paths = "/v1 /v1/openapi.json /v1/cluster /v1/placement /v1/replicas /metrics /healthz";
+    String paths =
+        "/v1 /v1/openapi.json /v1/cluster /v1/placement /v1/replicas /v1/secrets /metrics /healthz";
     for (String path : paths.split(" ", -1)) {
       expect(200, "GET", path, "");
     }

@@ -87,6 +87,27 @@ final class StartupTest {
     assertOneLine(Launch.in(cluster.dir, "token", "--subject=x"), "--secret-file");
   }
 
+  /** The address is one for documentation, which no machine has, so nothing ever listens there. */
+  @Test
+  void beyondLoopbackAServerNeedsTlsOrTheOperatorsWord() throws Exception {
+    assertFails("--allow-plaintext", "--listen=192.0.2.1:7400");
+    assertFails("--tls-cert FILE --tls-key FILE", "--listen=0.0.0.0:" + s1.port);
+    assertFails("cannot listen on 192.0.2.1", "--listen=192.0.2.1:7400", "--allow-plaintext");
+  }
+
+  @Test
+  void securityIsNeverHalfOn() throws Exception {
+    assertFails("go together", "--tls-cert=" + cluster.secret);
+    assertFails("both are PEM", "--tls-cert=" + cluster.secret, "--tls-key=" + cluster.secret);
+    assertFails("go together", "--jwks=https://id.example.com/keys", "--token-issuer=i");
+    assertFails(
+        "--jwks takes an https:",
+        "--jwks=http://127.0.0.1.example.com/keys",
+        "--token-issuer=i",
+        "--token-audience=a");
+    assertFails("with no path", "--allow-origin=https://example.com/");
+  }
+
   private void assertFails(String advice, String... changes) throws Exception {
     assertOneLine(launchWith(changes), advice);
   }

@@ -1,0 +1,54 @@
+package tessera.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+final class RenewalTest {
+  private final World world = new World();
+
+  @BeforeEach
+  void grantAMinute() {
+    world.server("s1").helloAnswer = grantedUntil(60_000);
+  }
+
+  @Test
+  void aWatchersTokenIsRenewedOnItsConnectionAndAgainIfThatGainedNoTime() {
+    world.session.watch("east", event -> {});
+    world.next().answer("'status':'ok'");
+    world.pass(44_000);
+    assertThat(world.requests).isEmpty();
+
+    world.next().answer(grantedUntil(60_000));
+    World.Request again = world.next();
+    assertThat(again.is("hello")).isTrue();
+    assertThat(world.millis).isBetween(52_000L, 53_000L);
+    again.answer(grantedUntil(600_000));
+
+    world.pass(300_000);
+    assertThat(world.requests).isEmpty();
+    assertThat(world.server("s1").sockets).hasSize(1);
+  }
+
+  @Test
+  void anIdleConnectionRenewsBeforeItsNextEditWhichOutlivesAFailedRenewal() {
+    CompletableFuture<Outcome> first = world.session.edit(Edit.on("east", "[]"));
+    world.next().confirm("east", 1);
+    world.pass(50_000);
+
+    CompletableFuture<Outcome> second = world.session.edit(Edit.on("east", "[]"));
+    World.Request renewal = world.next();
+    assertThat(renewal.is("hello")).isTrue();
+    renewal.fail("invalid", "unauthorized");
+    world.next().confirm("east", 2);
+
+    assertThat(first.join()).isInstanceOf(Outcome.Confirmed.class);
+    assertThat(second.join()).isInstanceOf(Outcome.Confirmed.class);
+  }
+
+  private static String grantedUntil(long millis) {
+    return "'status':'ok','expiresAt':" + (World.SERVER_EPOCH_MILLIS + millis);
+  }
+}

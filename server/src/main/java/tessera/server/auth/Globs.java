@@ -1,0 +1,43 @@
+package tessera.server.auth;
+
+import java.util.List;
+
+/** Patterns in which {@code *} matches anything, and nothing else is special. */
+public final class Globs {
+  private Globs() {}
+
+  public static boolean anyMatches(List<String> globs, String text) {
+    for (String glob : globs) {
+      if (matches(glob, text)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Backs up only to the latest star, so no glob takes exponential time as a regex could. */
+  private static boolean matches(String glob, String text) {
+    int inGlob = 0;
+    int inText = 0;
+    int afterStar = -1;
+    int starEnd = 0;
+    while (inText < text.length()) {
+      if (glob.startsWith("*", inGlob)) {
+        afterStar = ++inGlob;
+        starEnd = inText;
+      } else if (inGlob < glob.length() && glob.charAt(inGlob) == text.charAt(inText)) {
+        inGlob++;
+        inText++;
+      } else if (afterStar >= 0) {
+        inGlob = afterStar;
+        inText = ++starEnd;
+      } else {
+        return false;
+      }
+    }
+    while (glob.startsWith("*", inGlob)) {
+      inGlob++;
+    }
+    return inGlob == glob.length();
+  }
+}

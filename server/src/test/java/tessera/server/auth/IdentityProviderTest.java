@@ -1,0 +1,207 @@
+package tessera.server.auth;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.server.testing.Provider.claims;
+import static tessera.server.testing.Provider.inSeconds;
+import static tessera.server.testing.Provider.sign;
+
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.crypto.ECDSASigner;
+import com.nimbusds.jose.crypto.MACSigner;
+import com.nimbusds.jose.crypto.RSASSASigner;
+import com.nimbusds.jose.crypto.opts.AllowWeakRSAKey;
+import com.nimbusds.jose.jwk.ECKey;
+import com.nimbusds.jose.jwk.RSAKey;
+import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
+import com.nimbusds.jose.util.Base64URL;
+import com.nimbusds.jwt.PlainJWT;
+import com.nimbusds.jwt.SignedJWT;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import tessera.server.testing.Await;
+import tessera.server.testing.Provider;
+
+@SuppressWarnings("NullAway.Init") // Each test starts by trusting the provider in its own way.
+final class IdentityProviderTest {
+  private static final Duration LONG_REST = Duration.ofHours(1);
+
+  @AutoClose private final Provider provider = new Provider();
+  private final ECKey key = Provider.key("first");
+  @AutoClose private PublicKeys keys;
+  private Tokens tokens;
+
+  IdentityProviderTest() throws Exception {
+    provider.published = List.of(key);
+  }
+
+  @Test
+  void onlyTesserasOwnRolesGrantRights() throws Exception {
+    RSAKey rsa = new RSAKeyGenerator(2048).keyID("rsa").generate();
+    provider.published = List.of(key, rsa);
+    trust("roles", LONG_REST);
+
+    Rights planner =
+        rightsOf(
+            sign(
+                rsa,
+                claims("admin", "tessera:write:north*", "tessera:read:south")
+                    .claim("admin", true)
+                    .claim("write", List.of("*"))));
+
+    assertThat(planner)
+        .isEqualTo(
+            new Rights(
+                "ines", false, List.of("south"), List.of("north*"), planner.expiresAtMillis()));
+    assertThat(rightsOf(sign(key, claims("tessera:admin"))).admin()).isTrue();
+    assertThat(rightsOf(tokens.issue(planner))).isEqualTo(planner);
+  }
+
+  @Test
+  void rolesMayBeNestedOrInOneString() throws Exception {
+    trust("realm.roles", LONG_REST);
+
+    Rights rights =
+        rightsOf(
+            sign(key, claims("tessera:admin").claim("realm", Map.of("roles", "x tessera:read:a"))));
+
+    assertThat(rights.admin()).isFalse();
+    assertThat(rights.read()).containsExactly("a");
+  }
+
+  @Test
+  void genuineTokensForAnotherPlaceOrTimeProveNothing() throws Exception {
+    trust("roles", LONG_REST);
+
+    for (var claims :
+        List.of(
+            claims().audience("payroll"),
+            claims().audience(List.of()),
+            claims().issuer("https://other.example.com"),
+            claims().expirationTime(inSeconds(-1)),
+            claims().expirationTime(null),
+            claims().notBeforeTime(inSeconds(600)),
+            claims().subject(null),
+            claims().subject(""),
+            claims().subject("x".repeat(257)))) {
+      assertThat(verdictOn(sign(key, claims))).as("%s", claims.build()).isEqualTo("bad");
+    }
+  }
+
+  @Test
+  void forgeriesProveNothing() throws Exception {
+    RSAKey weak = new RSAKeyGenerator(1024, true).keyID("weak").generate();
+    provider.published = List.of(key, weak);
+    trust("roles", LONG_REST);
+    var admin = claims("tessera:admin").claim("admin", true);
+    ECKey forgers = Provider.key("first");
+
+    var publicKeyAsSecret = new SignedJWT(new JWSHeader(JWSAlgorithm.HS256), admin.build());
+    publicKeyAsSecret.sign(new MACSigner(key.toPublicJWK().toJSONString().getBytes(UTF_8)));
+    var bringsItsKey =
+        new SignedJWT(
+            new JWSHeader.Builder(JWSAlgorithm.ES256).jwk(forgers.toPublicJWK()).build(),
+            admin.build());
+    bringsItsKey.sign(new ECDSASigner(forgers));
+    var weaklySigned = new SignedJWT(new JWSHeader(JWSAlgorithm.RS256), admin.build());
+    weaklySigned.sign(new RSASSASigner(weak, Set.of(AllowWeakRSAKey.getInstance())));
+    String zeroSigned =
+        sign(key, admin).replaceFirst("[^.]*$", "") + Base64URL.encode(new byte[64]);
+
+    for (String forgery :
+        List.of(
+            sign(forgers, admin),
+            new PlainJWT(admin.build()).serialize(),
+            publicKeyAsSecret.serialize(),
+            bringsItsKey.serialize(),
+            weaklySigned.serialize(),
+            zeroSigned)) {
+      assertThat(verdictOn(forgery)).as(forgery).isEqualTo("bad");
+    }
+  }
+
+  @Test
+  void aNewKeyIsFetchedWhenItIsFirstSeenAndAWithdrawnOneEndsItsTokens() throws Exception {
+    trust("roles", Duration.ZERO);
+    String old = sign(key, claims());
+    assertThat(verdictOn(old)).isEqualTo("good");
+    ECKey next = Provider.key("next");
+    provider.published = List.of(next);
+
+    awaitGood(sign(next, claims()));
+
+    Await.until("the old key is forgotten", () -> !verdictOn(old).equals("good"));
+  }
+
+  @Test
+  void whileTheProviderIsDownItsLastKeysServe() throws Exception {
+    trust("roles", Duration.ZERO);
+    provider.down = true;
+    String unknown = sign(Provider.key("unknown"), claims());
+    Await.until(
+        "fetches have failed",
+        () -> !verdictOn(unknown).equals("good") && provider.fetches.get() > 3);
+
+    assertThat(verdictOn(sign(key, claims("fresh")))).isEqualTo("good");
+  }
+
+  @Test
+  void beforeItsKeysAreKnownATokenIsNotCalledBad() throws Exception {
+    provider.down = true;
+    start("roles", Duration.ZERO);
+    String token = sign(key, claims());
+    assertThat(verdictOn(token)).isEqualTo("later");
+
+    provider.down = false;
+
+    awaitGood(token);
+  }
+
+  @Test
+  void forgedKeyIdsCannotFloodTheProvider() throws Exception {
+    trust("roles", LONG_REST);
+
+    for (int i = 0; i < 100; i++) {
+      assertThat(verdictOn(sign(Provider.key("forged" + i), claims()))).isNotEqualTo("good");
+    }
+
+    assertThat(provider.fetches).hasValue(1);
+  }
+
+  private void start(String rolesClaim, Duration rest) {
+    keys = new PublicKeys(provider.url(), rest);
+    var issuer = new Issuer(Provider.ISSUER, Provider.AUDIENCE, rolesClaim);
+    tokens = Tokens.trusting(Secrets.of(new Secret(new byte[32])), issuer, keys);
+  }
+
+  private void trust(String rolesClaim, Duration rest) throws Exception {
+    start(rolesClaim, rest);
+    awaitGood(sign(key, claims()));
+    if (!rest.isZero()) {
+      String unknown = sign(Provider.key("unknown"), claims());
+      Await.until("the fetch has ended", () -> verdictOn(unknown).equals("bad"));
+    }
+  }
+
+  private void awaitGood(String token) throws Exception {
+    Await.until("the token is good", () -> verdictOn(token).equals("good"));
+  }
+
+  private Rights rightsOf(String token) throws BadTokenException {
+    return tokens.verify(token, System.currentTimeMillis());
+  }
+
+  private String verdictOn(String token) {
+    try {
+      rightsOf(token);
+      return "good";
+    } catch (BadTokenException e) {
+      return e.mayPass() ? "later" : "bad";
+    }
+  }
+}
