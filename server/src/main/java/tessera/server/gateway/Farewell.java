@@ -5,9 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.group.ChannelGroup;
-import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.util.concurrent.EventExecutor;
-import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import tessera.api.Answer;
@@ -40,8 +38,12 @@ final class Farewell {
   private static final long POLL_MILLIS = 5;
   private static final long LAST_WORDS_MILLIS = 500;
 
-  private final ChannelGroup channels = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
+  private final ChannelGroup channels;
   private volatile Stage stage = Stage.SERVING;
+
+  Farewell(ChannelGroup channels) {
+    this.channels = channels;
+  }
 
   /** For a connection whose pipeline is complete. */
   void admit(Channel channel) {

@@ -10,13 +10,10 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
-import io.netty.channel.group.ChannelGroup;
-import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
@@ -39,7 +36,6 @@ public final class Gateway implements AutoCloseable {
   private final Page page;
   private final Perimeter perimeter;
   private final Origins origins;
-  private final ChannelGroup clients = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
   private final ServiceThread thread;
   private final EventLoopGroup loops;
   private final Channel listener;
@@ -99,7 +95,8 @@ public final class Gateway implements AutoCloseable {
   }
 
   private void onKeysChanged() {
-    clients.forEach(it -> it.pipeline().fireUserEventTriggered(WebSocketConnection.KEYS_CHANGED));
+    shared.channels.forEach(
+        it -> it.pipeline().fireUserEventTriggered(WebSocketConnection.KEYS_CHANGED));
   }
 
   int port() {
@@ -113,7 +110,6 @@ public final class Gateway implements AutoCloseable {
       channel.close();
       return;
     }
-    clients.add(channel);
     if (perimeter.tls() != null) {
       perimeter.tls().protect(channel);
     }

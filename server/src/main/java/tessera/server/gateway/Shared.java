@@ -1,5 +1,8 @@
 package tessera.server.gateway;
 
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import tessera.base.Metrics;
@@ -14,7 +17,8 @@ final class Shared {
   /** Answers and events that clients have yet to read. Without room, a connection is closed. */
   final Budget unsent = new Budget(64 << 20, Math.min(1 << 30, HEAP_BYTES / 4));
 
-  final Farewell farewell = new Farewell();
+  final ChannelGroup channels = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
+  final Farewell farewell = new Farewell(channels);
   final AtomicInteger connections = new AtomicInteger();
   final LongAdder overloads = new LongAdder();
   final LongAdder slowReaders = new LongAdder();

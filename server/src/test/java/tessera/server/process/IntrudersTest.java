@@ -80,7 +80,7 @@ final class IntrudersTest {
     List.copyOf(needles)
         .forEach(it -> needles.add(HexFormat.of().formatHex(it.getBytes(ISO_8859_1))));
     for (Cluster.Server server : cluster.servers) {
-      assertThat(server.process().out()).contains("DEBUG");
+      assertThat(server.process().out()).contains("identity provider");
       try (Stream<Path> data = Files.walk(server.data).filter(Files::isRegularFile)) {
         for (Path file : Stream.concat(Stream.of(server.process().outFile()), data).toList()) {
           String text = Files.readString(file, ISO_8859_1);
