@@ -385,6 +385,7 @@ describe("a token", () => {
   });
 
   test("never leaves TLS, whatever URLs the servers give", async () => {
+    ines.close();
     const accept = vi.spyOn(cluster, "accept");
     const omar = await world.connect("omar", { servers: ["https://s1"] });
     await open(omar);
