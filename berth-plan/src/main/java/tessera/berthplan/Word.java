@@ -39,18 +39,18 @@ enum Word {
   static {
     Arrays.fill(WORDS, OTHER);
     for (Word word : EnumSet.complementOf(EnumSet.of(OTHER))) {
-      long head = headOf(word.spelling.bytes(), 0, word.spelling.length());
+      long head = headOf(Text.of(word.spelling).bytes(), 0, word.length);
       int slot = slotOf(head);
       HEADS[slot] = head;
       WORDS[slot] = word;
     }
   }
 
-  private final Text spelling;
+  private final String spelling;
   private final int length;
 
   Word(String spelling) {
-    this.spelling = Text.of(spelling);
+    this.spelling = spelling;
     this.length = spelling.length();
   }
 
@@ -61,7 +61,8 @@ enum Word {
 
   static Word find(byte[] json, int from, int length) {
     Word word = WORDS[slotOf(headOf(json, from, length))];
-    return word.length == length && (length <= Long.BYTES || word.spelling.isAt(json, from))
+    return word.length == length
+            && (length <= Long.BYTES || Text.of(word.spelling).isAt(json, from))
         ? word
         : OTHER;
   }
@@ -73,18 +74,18 @@ enum Word {
 
   private static long headOf(byte[] json, int from, int length) {
     if (length < Long.BYTES && from + Long.BYTES <= json.length) {
-      return Bytes.getLong(json, from) & ((1L << Byte.SIZE * length) - 1);
+      return Bytes.getLong(json, from) & ((1L << (Byte.SIZE * length)) - 1);
     }
     long head = 0;
     for (int i = Math.min(length, Long.BYTES) - 1; i >= 0; i--) {
-      head = head << Byte.SIZE | (json[from + i] & 0xff);
+      head = (head << Byte.SIZE) | (json[from + i] & 0xff);
     }
     return head;
   }
 
   /** Where that word is, or else a free slot. */
   private static int slotOf(long head) {
-    int slot = (int) (head * 0x9E3779B97F4A7C15L >>> (Long.SIZE - SLOT_BITS));
+    int slot = (int) ((head * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - SLOT_BITS));
     while (HEADS[slot] != head && HEADS[slot] != 0) {
       slot = (slot + 1) % HEADS.length;
     }
@@ -93,6 +94,6 @@ enum Word {
 
   @Override
   public String toString() {
-    return spelling.toString();
+    return spelling;
   }
 }

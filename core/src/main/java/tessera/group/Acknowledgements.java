@@ -87,7 +87,7 @@ final class Acknowledgements {
   /** Takes a place in the feeds of the members that are owed news. */
   void announce() {
     for (int seat = 0; seat < seats.count(); seat++) {
-      if ((posted & 1 << seat) == 0 && owes(seat)) {
+      if ((posted & (1 << seat)) == 0 && owes(seat)) {
         posted |= 1 << seat;
         seats.neighbour(seat).feed().post(this);
       }
