@@ -1,5 +1,7 @@
 package tessera.base;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -31,6 +33,10 @@ public final class Metrics {
 
   public void gauge(String name, String help, LongSupplier value) {
     byName.put(name, new Metric(name, help, value));
+  }
+
+  public long value(String name) {
+    return requireNonNull(byName.get(name), name).value().getAsLong();
   }
 
   public Collection<Metric> all() {

@@ -1,7 +1,5 @@
 package tessera.board;
 
-import static tessera.base.Invariants.invariant;
-
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -19,6 +17,7 @@ import tessera.app.State;
 import tessera.app.StateHash;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
+import tessera.base.Formats;
 import tessera.base.Member;
 import tessera.group.Application;
 import tessera.group.Group;
@@ -35,7 +34,6 @@ import tessera.guard.AppFailure;
  */
 public final class Board implements Application {
   private static final Logger LOG = LoggerFactory.getLogger(Board.class);
-  private static final int SNAPSHOT_FORMAT = 5;
 
   private final Group group;
   private final Shared shared;
@@ -255,7 +253,7 @@ public final class Board implements Application {
 
   @Override
   public byte[] snapshot() {
-    var out = new Encoder().number(SNAPSHOT_FORMAT).number(view).flag(machine != null);
+    var out = new Encoder().number(Formats.DISK_WRITTEN).number(view).flag(machine != null);
     if (machine != null) {
       machine.write(out);
     }
@@ -324,7 +322,7 @@ public final class Board implements Application {
 
   private static Decoder open(byte[] snapshot) {
     var in = new Decoder(snapshot);
-    invariant(in.number() == SNAPSHOT_FORMAT, "a board's snapshot is in a known format");
+    Formats.requireReadable("a board's snapshot", in.number());
     return in;
   }
 

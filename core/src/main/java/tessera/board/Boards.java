@@ -21,11 +21,13 @@ import tessera.runtime.Clock;
 /** The table of this server's replicas, and what they share. */
 public final class Boards {
   private final Shared shared;
+  private final Census census;
   private final Map<GroupId, Board> byId = new LinkedHashMap<>();
   private final List<Consumer<Board>> listeners = new ArrayList<>();
 
   public Boards(
       List<App> apps, Log log, Liveness liveness, Courier courier, Clock clock, Metrics metrics) {
+    this.census = new Census(metrics);
     this.shared =
         new Shared(
             new Apps(apps),
@@ -40,6 +42,7 @@ public final class Boards {
   public Board open(Group group) {
     var board = new Board(group, shared, this::tellListeners);
     invariant(byId.put(group.id(), board) == null, "a server has one replica of a group");
+    census.note(group.id(), Group.Status.CATCHING_UP);
     return board;
   }
 
@@ -57,6 +60,7 @@ public final class Boards {
     Board board = byId.remove(id);
     if (board != null) {
       board.close();
+      census.forget(id);
     }
   }
 
@@ -66,6 +70,7 @@ public final class Boards {
   }
 
   private void tellListeners(Board board) {
+    census.note(board.group().id(), board.group().status());
     listeners.forEach(listener -> listener.accept(board));
   }
 }

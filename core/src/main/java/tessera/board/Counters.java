@@ -20,6 +20,7 @@ record Counters(
     Counter fencesAbandoned,
     Counter readsBehindHolds,
     Counter doubts,
+    Counter inDoubt,
     Counter multiBoardOpen,
     Counter remembered,
     Counter forgotten) {
@@ -48,6 +49,7 @@ record Counters(
         metrics.counter("reads_behind_holds_total", "Default reads that had to wait for a hold."),
         metrics.counter(
             "doubts_total", "Times that a replica came to be in doubt about a multi-board edit."),
+        metrics.counter("replicas_in_doubt", "Replicas that are so now."),
         metrics.counter(
             "multi_board_open",
             "Holds, receipts and commits of multi-board edits that are not finished."),

@@ -52,7 +52,7 @@ final class Vigil {
 
   /** A claim may have come or gone. */
   void onClaimsChanged() {
-    isInDoubt = isInDoubt && hasDoubtfulClaim();
+    setInDoubt(isInDoubt && hasDoubtfulClaim());
     if (!board.machine().claims().isEmpty()) {
       timer.setWithin(TICK_NANOS);
     } else if (timer.isSet()) {
@@ -63,6 +63,14 @@ final class Vigil {
 
   void close() {
     timer.cancel();
+    setInDoubt(false);
+  }
+
+  private void setInDoubt(boolean now) {
+    if (now != isInDoubt) {
+      isInDoubt = now;
+      shared.counters().inDoubt().add(now ? 1 : -1);
+    }
   }
 
   private void tick() {
@@ -70,7 +78,7 @@ final class Vigil {
     System.arraycopy(clockTicksAgo, 0, clockTicksAgo, 1, DOUBT_TICKS);
     clockTicksAgo[0] = claims.clock();
     if (!isInDoubt && hasDoubtfulClaim()) {
-      isInDoubt = true;
+      setInDoubt(true);
       shared.counters().doubts().increment();
     }
     if (board.canTakeEdits()) {

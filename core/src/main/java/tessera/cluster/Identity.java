@@ -1,16 +1,14 @@
 package tessera.cluster;
 
-import static tessera.base.Invariants.invariant;
-
 import tessera.base.Decoder;
 import tessera.base.Encoder;
+import tessera.base.Formats;
 import tessera.base.ServerId;
 import tessera.log.Ledger;
 import tessera.log.Log;
 
 /** What a server keeps on its own disk about itself: its name, and its cluster's. */
 public final class Identity {
-  private static final int FORMAT = 2;
 
   private final Ledger ledger;
   private final ServerId owner;
@@ -26,7 +24,7 @@ public final class Identity {
       return;
     }
     var in = new Decoder(state);
-    invariant(in.number() == FORMAT, "a server's identity is in a known format");
+    Formats.requireReadable("the server's identity", in.number());
     owner = ServerId.read(in);
     cluster = in.fixed64();
     if (ledger.wasDamaged()) {
@@ -50,7 +48,7 @@ public final class Identity {
   }
 
   private void save() {
-    var out = new Encoder().number(FORMAT);
+    var out = new Encoder().number(Formats.DISK_WRITTEN);
     owner.write(out);
     ledger.putState(out.fixed64(cluster).toBytes());
   }

@@ -42,6 +42,10 @@ public final class Checkup {
     this.boards = boards;
     this.afterSync = afterSync;
     this.pulse = pulse;
+    metrics.gauge(
+        "edit_wait_p99_microseconds",
+        "Of the edits confirmed here in the last 5 to 10 s.",
+        pulse::p99Micros);
     this.viewsInstalled = metrics.counter("views_installed_total", "");
   }
 

@@ -5,6 +5,7 @@ import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Address;
+import tessera.base.Formats;
 import tessera.base.Member;
 import tessera.base.Metrics;
 import tessera.base.ServerId;
@@ -39,6 +40,7 @@ public final class DatagramLinks implements Links {
     seeds = handshakes.seeds();
     prompts = new Prompts(endpoint, keys, peers, clock);
     metrics.gauge("peers", "Servers with which there is a session.", peers::sessions);
+    metrics.gauge("wire_version", "The oldest that is spoken with any peer.", this::oldestVersion);
     metrics.gauge("link_unacked_bytes", "Bytes that links hold for sending.", this::heldBytes);
   }
 
@@ -184,6 +186,15 @@ public final class DatagramLinks implements Links {
       link.onSealed(datagram);
       handshakes.endIfForeign(link);
     }
+  }
+
+  private long oldestVersion() {
+    int oldest = Formats.WIRE.newest();
+    for (Link link : peers.all()) {
+      Session session = link.session();
+      oldest = session == null ? oldest : Math.min(oldest, session.version());
+    }
+    return oldest;
   }
 
   private long heldBytes() {

@@ -3,7 +3,8 @@ package tessera.link;
 /** Why a datagram was dropped. */
 enum Drop {
   MALFORMED("had an impossible size or content"),
-  UNKNOWN_VERSION("were of another wire version"),
+  UNKNOWN_VERSION("had an unknown envelope"),
+  INCOMPATIBLE("came from a server with no wire version in common"),
   UNAUTHENTIC("were forged, garbled or made with another secret"),
   REPLAYED("had been seen before, or were too old to tell"),
   UNKNOWN_SESSION("belonged to no present session"),

@@ -1,9 +1,14 @@
 package tessera.link;
 
+import static java.util.concurrent.TimeUnit.MINUTES;
+
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tessera.base.Address;
+import tessera.base.Formats;
 import tessera.base.MalformedException;
 import tessera.link.Hello.Echo;
 import tessera.runtime.Clock;
@@ -20,6 +25,9 @@ import tessera.runtime.Clock;
  * <p>Nothing is stored for a peer before it has met a challenge.
  */
 final class Handshakes {
+  private static final Logger LOG = LoggerFactory.getLogger(Handshakes.class);
+  private static final long COMPLAIN_EVERY_NANOS = MINUTES.toNanos(1);
+
   private final Endpoint endpoint;
   private final Keyring keys;
   private final Listeners listeners;
@@ -29,6 +37,7 @@ final class Handshakes {
   private final Clock clock;
   private final Rivals rivals = new Rivals();
   private boolean nameTaken;
+  private long nextComplaintNanos;
 
   Handshakes(
       Endpoint endpoint, Keyring keys, Listeners listeners, Clock clock, RandomGenerator random) {
@@ -83,6 +92,8 @@ final class Handshakes {
     Link link = peers.find(hello.sender().server());
     if (hello.sender().equals(endpoint.self)) {
       seeds.onAnswer(hello, hello.greeting());
+    } else if (hello.sharedVersion().isEmpty()) {
+      onIncompatibleHello(hello);
     } else if (endpoint.isForeign(hello.cluster())) {
       onForeignHello(hello, link);
     } else if (hello.sender().server().equals(endpoint.self.server())
@@ -155,6 +166,22 @@ final class Handshakes {
     }
   }
 
+  /** Neither end stops, as either may be the one that belongs. Both say what is wrong. */
+  private void onIncompatibleHello(Hello hello) {
+    endpoint.metrics.count(Drop.INCOMPATIBLE);
+    if (clock.nanos() >= nextComplaintNanos) {
+      nextComplaintNanos = clock.nanos() + COMPLAIN_EVERY_NANOS;
+      LOG.error(
+          "{} speaks wire version {} and this server {}, so they cannot talk; upgrade one release at a time",
+          hello.sender().server(),
+          hello.versions(),
+          Formats.WIRE);
+    }
+    if (!answersUs(hello)) {
+      send(hello.advertised(), 0, 0, hello.toEcho(), false);
+    }
+  }
+
   private void begin(Hello hello) {
     Link link = peers.linkTo(hello.sender().server());
     List<SessionCipher> ciphers = keys.ciphers(endpoint.self, hello.sender());
@@ -197,6 +224,7 @@ final class Handshakes {
 
   private Hello hello(long challenge, int greeting, Echo echo, boolean inSession, boolean taken) {
     return new Hello(
+        Formats.WIRE,
         endpoint.self,
         endpoint.advertised,
         endpoint.cluster(),

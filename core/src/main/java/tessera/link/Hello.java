@@ -3,14 +3,17 @@ package tessera.link;
 import static tessera.base.Invariants.invariant;
 
 import java.util.Arrays;
+import java.util.OptionalInt;
 import tessera.base.Address;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
+import tessera.base.Formats;
 import tessera.base.Member;
 
 /**
- * The handshake's one message.
+ * The handshake's one message. A later version may only add fields, in the padding.
  *
+ * @param versions of the wire, that the sender can speak
  * @param cluster zero if the sender does not know its cluster yet
  * @param challenge what the recipient must echo to begin a session with the sender
  * @param greeting which of the sender's seeds this went to, counted from 1, or zero
@@ -19,6 +22,7 @@ import tessera.base.Member;
  * @param nameTaken whether the sender turns that incarnation away, as another of its name runs
  */
 record Hello(
+    Formats.Range versions,
     Member sender,
     Address advertised,
     long cluster,
@@ -40,6 +44,7 @@ record Hello(
     int length = datagram.length - Wire.PREFIX_BYTES - Wire.TAG_BYTES;
     var in = new Decoder(datagram, Wire.PREFIX_BYTES, length);
     return new Hello(
+        Formats.Range.read(in),
         Member.read(in),
         Address.read(in),
         in.fixed64(),
@@ -50,6 +55,11 @@ record Hello(
         in.flag());
   }
 
+  /** The newest that both the sender and this server speak. */
+  OptionalInt sharedVersion() {
+    return Formats.WIRE.newestSharedWith(versions);
+  }
+
   Echo toEcho() {
     return new Echo(sender.incarnation(), challenge, greeting);
   }
@@ -57,6 +67,7 @@ record Hello(
   /** The datagram, still to be signed. */
   byte[] toDatagram() {
     var out = new Encoder(DATAGRAM_BYTES).number(Wire.VERSION).number(Wire.HELLO);
+    versions.write(out);
     sender.write(out);
     advertised.write(out);
     out.fixed64(cluster).fixed64(challenge).number(greeting);

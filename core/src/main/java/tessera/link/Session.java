@@ -29,6 +29,7 @@ final class Session {
 
   private final Member peer;
   private final Address address;
+  private final int version;
   private final Endpoint endpoint;
   private final Listeners listeners;
   private final Arrivals arrivals = new Arrivals();
@@ -53,6 +54,7 @@ final class Session {
       Listeners listeners) {
     this.peer = hello.sender();
     this.address = hello.advertised();
+    this.version = hello.sharedVersion().orElseThrow();
     this.peerCluster = hello.cluster();
     this.ciphers = ciphers;
     this.endpoint = endpoint;
@@ -71,6 +73,11 @@ final class Session {
   /** Datagrams go on being numbered as they were, so no key meets a nonce twice if it returns. */
   void rekey(List<SessionCipher> next) {
     ciphers = next;
+  }
+
+  /** The wire version that both ends chose, each from the other's hello. */
+  int version() {
+    return version;
   }
 
   Member peer() {

@@ -1,9 +1,10 @@
 package tessera.link;
 
 import java.nio.ByteBuffer;
+import tessera.base.Formats;
 
 /**
- * What anyone can read of a datagram. Each begins with the wire version and its kind.
+ * What anyone can read of a datagram. Each begins with the envelope's version and its kind.
  *
  * <pre>
  * HELLO   version kind  fields, padded to one size   HMAC
@@ -12,7 +13,7 @@ import java.nio.ByteBuffer;
  * </pre>
  */
 final class Wire {
-  static final byte VERSION = 1;
+  static final byte VERSION = Formats.ENVELOPE;
 
   /** A step of the handshake. */
   static final byte HELLO = 1;

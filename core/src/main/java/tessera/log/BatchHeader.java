@@ -2,6 +2,7 @@ package tessera.log;
 
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
+import tessera.base.Formats;
 
 /**
  * The start of a batch, which is one write: this header, the {@link Manifest} of the batch before,
@@ -26,7 +27,6 @@ record BatchHeader(
     int framesBytes,
     int framesDigest) {
 
-  static final int VERSION = 1;
   static final int BYTES = 64;
 
   private static final int MAGIC = 0xb7e55e7a;
@@ -42,7 +42,7 @@ record BatchHeader(
     ByteBuffer.wrap(batch)
         .putInt(MAGIC)
         .putInt(0)
-        .putInt(VERSION)
+        .putInt(Formats.DISK_WRITTEN)
         .putLong(salt)
         .putInt(segmentBytes)
         .putLong(serial)
@@ -72,12 +72,7 @@ record BatchHeader(
   /** Reads a header that {@link #saltAt} has found. */
   static BatchHeader read(byte[] bytes, int offset) {
     ByteBuffer header = ByteBuffer.wrap(bytes, offset + CHECKED, BYTES - CHECKED);
-    int version = header.getInt();
-    if (version != VERSION) {
-      throw new UnreadableLogException(
-          "the log has format version %d, but this release knows only version %d: run a newer one"
-              .formatted(version, VERSION));
-    }
+    Formats.requireReadable("the log", header.getInt());
     return new BatchHeader(
         header.getLong(),
         header.getInt(),

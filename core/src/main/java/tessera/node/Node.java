@@ -190,6 +190,7 @@ public final class Node {
             deadlines);
 
     this.departure = new Departure(liveness, groups, clock);
+    metrics.gauge("ready", "1 once it has joined and caught up.", () -> service.isReady() ? 1 : 0);
     metrics.gauge("unstable_bytes", "All memory held for resending", this::unstableBytes);
     if (!stopped) {
       new MirrorStore(mirror, log, clock).recover();

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tessera.base.Address;
+import tessera.base.Formats;
 import tessera.link.TestNetwork.Datagram;
 
 final class HandshakeTest {
@@ -332,5 +333,39 @@ final class HandshakeTest {
     int before = to.received.size();
     from.send(to, 0, MESSAGE);
     return network.runUntil(() -> to.received.size() > before, 100);
+  }
+
+  @Test
+  void aLaterReleaseThatStillSpeaksOurVersionIsMetInIt() {
+    Hello answer = greetAs(new Formats.Range(Formats.WIRE.oldest(), Formats.WIRE.newest() + 1));
+
+    assertThat(answer.inSession()).isTrue();
+    assertThat(b.sessions).containsExactly(a.member);
+    assertThat(b.metric("wire_version")).isEqualTo(Formats.WIRE.newest());
+  }
+
+  @Test
+  void oneThatNoLongerDoesIsToldOursAndGetsNoSession() {
+    Hello answer = greetAs(new Formats.Range(Formats.WIRE.newest() + 1, Formats.WIRE.newest() + 2));
+
+    assertThat(answer.versions()).isEqualTo(Formats.WIRE);
+    assertThat(network.sent).as("an answer is not answered").hasSize(1);
+    assertThat(b.sessions).isEmpty();
+    assertThat(b.metric("datagrams_dropped_incompatible_total")).isEqualTo(2);
+  }
+
+  /** Plays both steps of a's side of a handshake, and gives b's last word. */
+  private Hello greetAs(Formats.Range versions) {
+    a.paused = true;
+    Hello.Echo echo = Hello.Echo.NONE;
+    for (int step = 0; ; step++) {
+      var hello = new Hello(versions, a.member, a.address, 0, 7, 0, echo, false, false);
+      b.links.onDatagram(a.address, new Keys(SECRET).sign(hello.toDatagram()));
+      Hello answer = Hello.read(network.sent.get(network.sent.size() - 1).bytes());
+      if (step == 1) {
+        return answer;
+      }
+      echo = answer.toEcho();
+    }
   }
 }

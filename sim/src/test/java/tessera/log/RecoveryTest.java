@@ -8,6 +8,8 @@ import static tessera.log.LogRig.replay;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tessera.base.Formats;
+import tessera.base.UnknownFormatException;
 import tessera.log.Log.Shelf;
 import tessera.sim.world.SimulatedDisk;
 
@@ -304,13 +306,13 @@ final class RecoveryTest {
   void aLaterFormatIsTurnedDownWithAClearError() {
     rig.settle();
     byte[] header = rig.disk.readNow(0, 0, BatchHeader.BYTES);
-    ByteBuffer fields = ByteBuffer.wrap(header).putInt(8, BatchHeader.VERSION + 1);
+    ByteBuffer fields = ByteBuffer.wrap(header).putInt(8, Formats.DISK.newest() + 1);
     fields.putInt(4, new Checksum(fields.getLong(12)).of(0, header, 8, header.length - 8));
     rig.overwrite(0, header);
 
     assertThatThrownBy(rig::restart)
-        .isInstanceOf(UnreadableLogException.class)
-        .hasMessageContaining("format version 2");
+        .isInstanceOf(UnknownFormatException.class)
+        .hasMessageContaining("format version " + (Formats.DISK.newest() + 1));
   }
 
   @Test

@@ -2,6 +2,8 @@ package tessera.server.cli;
 
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import picocli.CommandLine;
@@ -16,8 +18,10 @@ import tessera.server.runtime.StartupException;
 @Command(
     name = "tessera",
     description = "Keeps copies of shared boards identical across machines.",
+    versionProvider = Release.class,
     footer = {
       "  build     Builds the server and the planners' page, which needs npm.",
+      "  release   Makes an archive of both that needs only Java.",
       "Tools, each with its own --help:",
       "  bench     Measures a cluster under load.",
       "  simulate  Runs the protocol under simulated faults.",
@@ -33,6 +37,9 @@ public final class Main {
       scope = ScopeType.INHERIT,
       description = "Shows this help.")
   boolean help;
+
+  @Option(names = "--version", versionHelp = true, description = "Shows the release and formats.")
+  boolean version;
 
   private Main() {}
 
@@ -63,7 +70,25 @@ public final class Main {
                   complain(String.valueOf(failure.getMessage()));
                   return CommandLine.ExitCode.SOFTWARE;
                 });
-    System.exit(commands.execute(args.length == 0 ? new String[] {"--help"} : args));
+    try {
+      System.exit(commands.execute(completed(args, commands)));
+    } catch (StartupException mistake) {
+      complain(String.valueOf(mistake.getMessage()));
+      System.exit(CommandLine.ExitCode.USAGE);
+    }
+  }
+
+  private static String[] completed(String[] args, CommandLine commands) {
+    if (args.length == 0) {
+      return new String[] {"--help"};
+    }
+    var words = new ArrayList<>(List.of(args));
+    CommandLine command = commands.getSubcommands().get(args[0]);
+    if (command != null && command.getCommand() instanceof ServerCommand) {
+      words.addAll(
+          1, new Settings(command.getCommandSpec(), List.of(args), System.getenv()).asFlags());
+    }
+    return words.toArray(String[]::new);
   }
 
   static void complain(String line) {

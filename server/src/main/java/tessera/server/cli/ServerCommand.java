@@ -22,6 +22,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tessera.base.Address;
 import tessera.base.ServerId;
+import tessera.base.UnknownFormatException;
 import tessera.board.MissingAppException;
 import tessera.fleet.FleetSettings;
 import tessera.group.GroupSettings;
@@ -48,7 +49,12 @@ import tessera.server.runtime.StartupException;
 @Command(
     name = "server",
     description = "Runs one server; or with list, drain, undrain or remove, manages them.",
-    sortOptions = false)
+    sortOptions = false,
+    footer = {
+      "Every option can also be set in the environment, as in TESSERA_SECRET_FILE, or in",
+      "the --config file, as in `secret-file = FILE`. A flag beats the environment,",
+      "which beats the file. A list takes commas."
+    })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class ServerCommand implements Runnable {
   private static final long PARENT_POLL_MILLIS = 250;
@@ -56,6 +62,10 @@ final class ServerCommand implements Runnable {
   private static final long MAX_PATIENCE_SECONDS = 365 * 86_400L;
   private static final long MAX_NOTICE_SECONDS = 60;
   private static final int MAX_GATEWAY_THREADS = 256;
+
+  /** {@link Settings} has read it by now. */
+  @Option(names = Settings.FILE_OPTION, paramLabel = "FILE", description = "A file of options.")
+  @Nullable Path config;
 
   @Option(names = "--name", required = true, description = "Its name, for good.")
   String name;
@@ -143,6 +153,7 @@ final class ServerCommand implements Runnable {
         Node node = recover(secrets.current(), protocol);
         new Rotation(new ServerId(name), folder, perimeter.tokens(), node, protocol)
             .follow(secretFile);
+new Bulletin(node.metrics()).publishOn(protocol::execute);
         try (var unused =
             new OrderlyStop(
                 node.departure(), protocol, gateway, Duration.ofSeconds(noticeSeconds))) {
@@ -151,7 +162,7 @@ final class ServerCommand implements Runnable {
       }
     } catch (IOException | UncheckedIOException e) {
       throw new StartupException("cannot use the data folder " + data + ": " + e.getMessage());
-    } catch (MissingAppException | UnreadableLogException e) {
+    } catch (MissingAppException | UnreadableLogException | UnknownFormatException e) {
       halt(String.valueOf(e.getMessage()));
     } catch (StartupException mistake) {
       throw mistake;
@@ -206,8 +217,8 @@ final class ServerCommand implements Runnable {
             new SplittableRandom(new SecureRandom().nextLong()),
             System.currentTimeMillis(),
             ServerCommand::halt);
-    LoggerFactory.getLogger("Server")
-        .info("{} serves {} from {}, as process {}", name, listen, data, ProcessHandle.current());
+    LoggerFactory.getLogger("Server").info(Release.describe());
+LoggerFactory.getLogger("Server").info("{} serves {} from {}, as process {}", name, listen, data, ProcessHandle.current());
     return node;
   }
 

@@ -41,6 +41,7 @@ final class Cluster implements AutoCloseable {
     Path secretFile = secret;
     String javaOptions = "";
     List<String> flags = List.of();
+    Path launcher = Launch.LAUNCHER;
     private @Nullable Launch launch;
 
     String[] command() {
@@ -60,7 +61,7 @@ final class Cluster implements AutoCloseable {
     }
 
     void start() throws IOException {
-      launch = Launch.with(javaOptions, dir, command());
+launch = Launch.of(launcher, javaOptions, dir, command());
       launches.add(launch);
     }
 

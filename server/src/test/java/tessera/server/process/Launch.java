@@ -12,7 +12,7 @@ import tessera.server.testing.Await;
 
 /** One run of {@code ./tessera}, as a user would start it, with its output in files. */
 record Launch(Process process, Path outFile, Path errFile) implements AutoCloseable {
-  private static final Path LAUNCHER = Path.of("../tessera").toAbsolutePath().normalize();
+  static final Path LAUNCHER = Path.of("../tessera").toAbsolutePath().normalize();
 
   static {
     // Builds once, and for as long as that takes, so that no test's deadline includes it.
@@ -24,11 +24,10 @@ record Launch(Process process, Path outFile, Path errFile) implements AutoClosea
   }
 
   static Launch in(Path dir, String... args) throws IOException {
-    return with("", dir, args);
-  }
+return of(LAUNCHER, "", dir, args); }
 
-  static Launch with(String javaOptions, Path dir, String... args) throws IOException {
-    List<String> command = new ArrayList<>(List.of(LAUNCHER.toString()));
+ static Launch of(Path launcher, String javaOptions, Path dir, String... args) throws IOException {
+ List<String> command = new ArrayList<>(List.of(launcher.toString()));
     command.addAll(List.of(args));
     Path out = Files.createTempFile(dir, args[0], ".out");
     Path err = Files.createTempFile(dir, args[0], ".err");

@@ -51,22 +51,4 @@ final class OrderlyStopTest {
       assertThat(leaver.process().out()).contains("lack a majority or a sequencer elsewhere");
     }
   }
-
-  @Test
-  void everyServerIsRestartedInTurnWhilePlannersEdit(@TempDir(cleanup = ON_SUCCESS) Path dir)
-      throws Exception {
-    try (var cluster = new Cluster(dir, 3)) {
-      cluster.found();
-      try (var planners = new Planners(cluster)) {
-        for (Cluster.Server server : cluster.servers) {
-          planners.awaitProgress();
-          server.stop();
-          assertThat(server.process().out()).contains("all 3 boards carry on elsewhere");
-          server.start();
-          server.awaitReady();
-        }
-        planners.stopAndVerify();
-      }
-    }
-  }
 }

@@ -1,0 +1,68 @@
+package tessera.base;
+
+import java.util.OptionalInt;
+
+/**
+ * The versions of all that a server sends to its peers or keeps on disk. {@code docs/formats.md}
+ * says how a format may change, and {@code GoldenBytesTest} notices one that has.
+ */
+public final class Formats {
+  /** What this build can speak. Two servers speak the newest that both can. */
+  public static final Range WIRE = new Range(2, 2);
+
+  /** What this build can read. */
+  public static final Range DISK = new Range(6, 6);
+
+  /** What it writes. That lags a release behind what it can read, so an upgrade can be undone. */
+  public static final int DISK_WRITTEN = 6;
+
+  /**
+   * The first byte of each datagram. It stands for the hello's layout and signature, by which
+   * versions are agreed, and so must never change.
+   */
+  public static final byte ENVELOPE = 2;
+
+  /** Consecutive versions. */
+  public record Range(int oldest, int newest) {
+    public static Range read(Decoder in) {
+      return new Range(in.int31(), in.int31());
+    }
+
+    public void write(Encoder out) {
+      out.number(oldest).number(newest);
+    }
+
+    public boolean contains(long version) {
+      return oldest <= version && version <= newest;
+    }
+
+    public OptionalInt newestSharedWith(Range other) {
+      int version = Math.min(newest, other.newest);
+      return contains(version) && other.contains(version)
+          ? OptionalInt.of(version)
+          : OptionalInt.empty();
+    }
+
+    @Override
+    public String toString() {
+      return oldest == newest ? Integer.toString(newest) : oldest + " to " + newest;
+    }
+  }
+
+  private Formats() {}
+
+  /** Stops a server that meets data which it would misread. Such data is not damage. */
+  public static void requireReadable(String what, long version) {
+    if (!DISK.contains(version)) {
+      throw new UnknownFormatException(
+          "%s has format version %d, but this release reads only %s: %s"
+              .formatted(
+                  what,
+                  version,
+                  DISK,
+                  version > DISK.newest()
+                      ? "run the newer release that wrote it"
+                      : "upgrade one release at a time, or let the server refill an empty disk"));
+    }
+  }
+}

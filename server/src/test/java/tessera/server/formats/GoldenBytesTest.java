@@ -1,0 +1,113 @@
+package tessera.server.formats;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import tessera.app.App;
+import tessera.app.State;
+import tessera.base.Formats;
+import tessera.berthplan.BerthPlanApp;
+import tessera.jsondoc.JsonApp;
+
+/** Holds the formats to those of the latest release, by the rules of {@code docs/formats.md}. */
+final class GoldenBytesTest {
+  private static final Path GOLDEN = Path.of("../release/golden-bytes.txt");
+
+  /** The versions, and then the samples. */
+  private static final List<String> NOW = new ArrayList<>();
+
+  @BeforeAll
+  static void sampleEveryFormat() throws ReflectiveOperationException {
+    NOW.add("wire " + Formats.WIRE.oldest() + " " + Formats.WIRE.newest());
+    NOW.add("disk " + Formats.DISK_WRITTEN + " " + Formats.DISK.newest());
+    new Codecs().samples().forEach(sample -> NOW.add(sample.line()));
+    NOW.add(
+        stateOf(
+            new BerthPlanApp(),
+            "{'berths':['B1'],'cranes':['C1']}",
+            "[{'op':'book','call':{'id':'c','vessel':'Å','berth':'B1','cranes':['C1'],'start':1,'end':2}}]"));
+    NOW.add(stateOf(new JsonApp(), "{'a':[1.50,null]}", "[{'op':'add','path':'/b','value':'é'}]"));
+  }
+
+  @Test
+  void noFormatHasChangedWithoutItsVersion() throws Exception {
+    if (Files.exists(GOLDEN)) {
+      assertThat(complaints(Files.readAllLines(GOLDEN), NOW)).as("see docs/formats.md").isEmpty();
+    }
+    if ("record".equals(System.getProperty("tessera.golden"))) {
+      Files.write(GOLDEN, NOW);
+    }
+    assumeTrue(Files.exists(GOLDEN), "formats are free until release/name has named a release");
+  }
+
+  @Test
+  void aChangedMessageIsNoticedUnlessTheWireVersionIsRaised() {
+    List<String> changed = with(NOW, "wire liveness.Heartbeat ", "wire liveness.Heartbeat 0x00");
+
+    assertThat(complaints(NOW, NOW)).isEmpty();
+    assertThat(complaints(NOW, changed)).hasSize(2).allMatch(line -> line.contains("Heartbeat"));
+    String raised = "wire " + Formats.WIRE.oldest() + " " + (Formats.WIRE.newest() + 1);
+    assertThat(complaints(NOW, with(changed, NOW.get(0), raised))).isEmpty();
+  }
+
+  @Test
+  void aChangedEntryNeedsTheDiskVersionToo() {
+    List<String> changed = with(NOW, "both group.Entry$TokenPass ", "both group.Entry 0x00");
+    String raised = "wire " + Formats.WIRE.oldest() + " " + (Formats.WIRE.newest() + 1);
+
+    assertThat(complaints(NOW, with(changed, NOW.get(0), raised))).isNotEmpty();
+  }
+
+  @Test
+  void noReleaseMayLeaveTheOneBeforeBehind() {
+    assertThat(complaints(NOW, with(NOW, NOW.get(0), "wire 98 99"))).hasSize(1);
+    assertThat(complaints(NOW, with(NOW, NOW.get(1), "disk 99 99"))).hasSize(1);
+  }
+
+  private static List<String> complaints(List<String> released, List<String> now) {
+    var complaints = new ArrayList<String>();
+    for (int line = 0; line < 2; line++) {
+      String[] was = released.get(line).split(" ", -1);
+      String[] is = now.get(line).split(" ", -1);
+      String medium = was[0];
+      if (Integer.parseInt(is[1]) > Integer.parseInt(was[2])) {
+        complaints.add("the latest release can't read " + medium + " version " + is[1]);
+      } else if (released.get(line).equals(now.get(line))) {
+        lacking(now, released, medium).forEach(it -> complaints.add(medium + " was: " + it.line()));
+        lacking(released, now, medium).forEach(it -> complaints.add(medium + " is:  " + it.line()));
+      }
+    }
+    return complaints;
+  }
+
+  /** The samples in {@code others} that have no twin in {@code lines}. */
+  private static List<Sample> lacking(List<String> lines, List<String> others, String medium) {
+    var contents = new ArrayList<>(samples(lines, medium).map(Sample::content).toList());
+    return samples(others, medium).filter(sample -> !contents.remove(sample.content())).toList();
+  }
+
+  private static Stream<Sample> samples(List<String> lines, String medium) {
+    return lines.stream().skip(2).map(Sample::parse).filter(sample -> sample.isOn(medium));
+  }
+
+  private static List<String> with(List<String> lines, String start, String replacement) {
+    assertThat(lines).anyMatch(line -> line.startsWith(start));
+    return lines.stream().map(line -> line.startsWith(start) ? replacement : line).toList();
+  }
+
+  /** Replicas of two releases must agree on a state's hash, as well as on its text. */
+  private static String stateOf(App app, String init, String ops) {
+    State state = app.create(init.replace('\'', '"').getBytes(UTF_8));
+    assertThat(state.apply(ops.replace('\'', '"').getBytes(UTF_8), 1)).isEmpty();
+    return new Sample("both", app.name(), state.hash() + " " + new String(state.toJson(), UTF_8))
+        .line();
+  }
+}
