@@ -1,4 +1,5 @@
 package tessera.server.formats;
+import java.lang.reflect.RecordComponent;
 
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
@@ -38,7 +39,9 @@ final class Codecs {
       Optional<byte[]> bytes = type.isRecord() ? encodeSpecimenOf(type) : Optional.empty();
       if (bytes.isPresent()) {
         samples.add(Sample.of(type.getName(), bytes.get()));
-      } else if (type.isEnum() && isReadByOrdinal(each)) {
+      } else if (type.isRecord() && isKeptAsJson(type)) {
+ samples.add(Sample.of(type.getName(), jsonNamesOf(type)));
+ } else if (type.isEnum() && (isReadByOrdinal(each) || isKeptAsJson(type))) {
         samples.add(Sample.of(type.getName(), Arrays.toString(type.getEnumConstants())));
       } else if (!fieldsWrittenBy(each).isEmpty() && type != Encoder.class) {
         samples.add(Sample.of(type.getName(), fieldsWrittenBy(each)));
@@ -92,7 +95,11 @@ final class Codecs {
     };
   }
 
-  /** A decoder looks such a constant up in {@code values()}. */
+  private static boolean isKeptAsJson(Class<?> type) { return type.getPackageName().equals("tessera.directory") && !type.getName().endsWith("Rules"); }
+
+ private static String jsonNamesOf(Class<?> type) { return type.getSimpleName() + Arrays.stream(type.getRecordComponents()).map(RecordComponent::getName).toList(); }
+
+ /** A decoder looks such a constant up in {@code values()}. */
   private static boolean isReadByOrdinal(JavaClass type) {
     return type.getMethod("values").getCallsOfSelf().stream()
         .map(call -> call.getOriginOwner())
