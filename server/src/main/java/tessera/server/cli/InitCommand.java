@@ -17,7 +17,11 @@ import tessera.server.runtime.StartupException;
 final class InitCommand implements Callable<Integer> {
   private static final Duration REMIND_EVERY = Duration.ofSeconds(5);
 
-  @Option(names = "--url", required = true, description = "Any server, as http://HOST:PORT.")
+  @Option(
+      names = "--url",
+      required = true,
+      defaultValue = "${env:TESSERA_URL}",
+      description = "Any server, as http://HOST:PORT.")
   URI url;
 
   @Mixin SecretFile secretFile;

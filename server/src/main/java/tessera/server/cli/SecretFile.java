@@ -23,6 +23,7 @@ final class SecretFile {
   @Option(
       names = "--secret-file",
       required = true,
+      defaultValue = "${env:TESSERA_SECRET_FILE}",
       paramLabel = "FILE",
       description = "The cluster's secret: 32 bytes or more, the same on every server.")
   Path path;

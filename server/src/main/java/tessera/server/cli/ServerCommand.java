@@ -153,7 +153,7 @@ final class ServerCommand implements Runnable {
         Node node = recover(secrets.current(), protocol);
         new Rotation(new ServerId(name), folder, perimeter.tokens(), node, protocol)
             .follow(secretFile);
-new Bulletin(node.metrics()).publishOn(protocol::execute);
+        new Bulletin(node.metrics()).publishOn(protocol::execute);
         try (var unused =
             new OrderlyStop(
                 node.departure(), protocol, gateway, Duration.ofSeconds(noticeSeconds))) {
@@ -218,7 +218,8 @@ new Bulletin(node.metrics()).publishOn(protocol::execute);
             System.currentTimeMillis(),
             ServerCommand::halt);
     LoggerFactory.getLogger("Server").info(Release.describe());
-LoggerFactory.getLogger("Server").info("{} serves {} from {}, as process {}", name, listen, data, ProcessHandle.current());
+    LoggerFactory.getLogger("Server")
+        .info("{} serves {} from {}, as process {}", name, listen, data, ProcessHandle.current());
     return node;
   }
 

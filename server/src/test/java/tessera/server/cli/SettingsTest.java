@@ -10,11 +10,13 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
+import tessera.base.Address;
 
 @SuppressWarnings("NullAway.Init") // JUnit sets the folder.
 final class SettingsTest {
-  private final CommandSpec server = CommandSpec.forAnnotatedObject(new ServerCommand());
+  private final CommandSpec server = new CommandLine(new ServerCommand()).getCommandSpec();
 
   @TempDir private Path dir;
 
@@ -30,6 +32,25 @@ final class SettingsTest {
   @Test
   void aListTakesCommas() throws IOException {
     assertThat(flagsIn(write("app = a.jar, b.jar"))).containsExactly("--app=a.jar", "--app=b.jar");
+  }
+
+  @Test
+  void aSwitchThatIsSetToFalseIsOff() throws IOException {
+    for (boolean value : new boolean[] {true, false}) {
+      var command = new ServerCommand();
+      String file =
+          write(
+              "name = s1",
+              "listen = a:1",
+              "seeds = a:1",
+              "data = d",
+              "secret-file = f",
+              "allow-plaintext = " + value);
+      new CommandLine(command)
+          .registerConverter(Address.class, text -> new Address(text, 1))
+          .parseArgs(flagsIn(file).toArray(String[]::new));
+      assertThat(command.security.allowPlaintext).isEqualTo(value);
+    }
   }
 
   @Test

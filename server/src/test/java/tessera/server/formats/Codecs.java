@@ -1,5 +1,4 @@
 package tessera.server.formats;
-import java.lang.reflect.RecordComponent;
 
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
@@ -8,6 +7,7 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
+import java.lang.reflect.RecordComponent;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -40,8 +40,8 @@ final class Codecs {
       if (bytes.isPresent()) {
         samples.add(Sample.of(type.getName(), bytes.get()));
       } else if (type.isRecord() && isKeptAsJson(type)) {
- samples.add(Sample.of(type.getName(), jsonNamesOf(type)));
- } else if (type.isEnum() && (isReadByOrdinal(each) || isKeptAsJson(type))) {
+        samples.add(Sample.of(type.getName(), jsonNamesOf(type)));
+      } else if (type.isEnum() && (isReadByOrdinal(each) || isKeptAsJson(type))) {
         samples.add(Sample.of(type.getName(), Arrays.toString(type.getEnumConstants())));
       } else if (!fieldsWrittenBy(each).isEmpty() && type != Encoder.class) {
         samples.add(Sample.of(type.getName(), fieldsWrittenBy(each)));
@@ -95,11 +95,16 @@ final class Codecs {
     };
   }
 
-  private static boolean isKeptAsJson(Class<?> type) { return type.getPackageName().equals("tessera.directory") && !type.getName().endsWith("Rules"); }
+  private static boolean isKeptAsJson(Class<?> type) {
+    return type.getPackageName().equals("tessera.directory") && !type.getName().endsWith("Rules");
+  }
 
- private static String jsonNamesOf(Class<?> type) { return type.getSimpleName() + Arrays.stream(type.getRecordComponents()).map(RecordComponent::getName).toList(); }
+  private static String jsonNamesOf(Class<?> type) {
+    return type.getSimpleName()
+        + Arrays.stream(type.getRecordComponents()).map(RecordComponent::getName).toList();
+  }
 
- /** A decoder looks such a constant up in {@code values()}. */
+  /** A decoder looks such a constant up in {@code values()}. */
   private static boolean isReadByOrdinal(JavaClass type) {
     return type.getMethod("values").getCallsOfSelf().stream()
         .map(call -> call.getOriginOwner())

@@ -30,7 +30,9 @@ final class GoldenBytesTest {
     NOW.add("disk " + Formats.DISK_WRITTEN + " " + Formats.DISK.newest());
     new Codecs().samples().forEach(sample -> NOW.add(sample.line()));
     Recordings.samples().forEach(sample -> NOW.add(sample.line()));
- NOW.add( stateOf( new BerthPlanApp(),
+    NOW.add(
+        stateOf(
+            new BerthPlanApp(),
             "{'berths':['B1'],'cranes':['C1']}",
             "[{'op':'book','call':{'id':'c','vessel':'Å','berth':'B1','cranes':['C1'],'start':1,'end':2}}]"));
     NOW.add(stateOf(new JsonApp(), "{'a':[1.50,null]}", "[{'op':'add','path':'/b','value':'é'}]"));

@@ -61,7 +61,7 @@ final class Cluster implements AutoCloseable {
     }
 
     void start() throws IOException {
-launch = Launch.of(launcher, javaOptions, dir, command());
+      launch = Launch.of(launcher, javaOptions, dir, command());
       launches.add(launch);
     }
 

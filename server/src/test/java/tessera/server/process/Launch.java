@@ -24,10 +24,11 @@ record Launch(Process process, Path outFile, Path errFile) implements AutoClosea
   }
 
   static Launch in(Path dir, String... args) throws IOException {
-return of(LAUNCHER, "", dir, args); }
+    return of(LAUNCHER, "", dir, args);
+  }
 
- static Launch of(Path launcher, String javaOptions, Path dir, String... args) throws IOException {
- List<String> command = new ArrayList<>(List.of(launcher.toString()));
+  static Launch of(Path launcher, String javaOptions, Path dir, String... args) throws IOException {
+    List<String> command = new ArrayList<>(List.of(launcher.toString()));
     command.addAll(List.of(args));
     Path out = Files.createTempFile(dir, args[0], ".out");
     Path err = Files.createTempFile(dir, args[0], ".err");
