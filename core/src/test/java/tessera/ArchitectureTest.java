@@ -125,6 +125,7 @@ class ArchitectureTest {
     "routing,   base runtime link liveness group api board",
     "cluster,   base runtime link liveness log group app api board directory routing",
     "fleet,     base runtime liveness group guard app api board directory routing cluster",
+    "backup,    base runtime log group guard app api board directory routing cluster fleet",
   })
   void aLayerUsesOnlyWhatIsListedForIt(String layer, String allowed) {
     String[] packages =

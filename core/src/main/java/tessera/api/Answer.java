@@ -3,6 +3,8 @@ package tessera.api;
 import java.util.List;
 import java.util.Map;
 import tessera.app.Rejection;
+import tessera.app.StateHash;
+import tessera.base.ServerId;
 
 /** How a {@link Request} ended. */
 public sealed interface Answer
@@ -19,6 +21,8 @@ public sealed interface Answer
         Answer.Edits,
         Answer.Created,
         Answer.Watching,
+        Answer.Marked,
+        Answer.Listing,
         Report {
   /** Final: durable, and applied at these sequence numbers. */
   record Confirmed(Map<String, Long> seqs) implements Answer {}
@@ -106,4 +110,19 @@ public sealed interface Answer
 
   /** The watch has begun. */
   record Watching() implements Answer {}
+
+  /** Where a board stands for a default read, and what it has judged so far. */
+  record Marked(long seq, StateHash hash, Judged judged) implements Answer {}
+
+  /**
+   * Some of the directory's boards, by name.
+   *
+   * @param servers those that may hold boards
+   * @param apps those that every server has
+   */
+  record Listing(List<Listing.Entry> boards, List<ServerId> servers, List<String> apps)
+      implements Answer {
+    /** The roster says whom it is quickest to ask. */
+    public record Entry(BoardSpec spec, List<ServerId> roster) {}
+  }
 }

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
+import tessera.base.ServerId;
 
 /** An {@link Answer} as it travels between servers. */
 public final class AnswerCodec {
@@ -23,7 +24,9 @@ public final class AnswerCodec {
     CUT,
     VOTED,
     VERDICT,
-    REPORT
+    REPORT,
+    MARKED,
+    LISTING
   }
 
   private AnswerCodec() {}
@@ -60,6 +63,13 @@ public final class AnswerCodec {
       out.choice(Kind.VOTED).number(voted.timestamp());
     } else if (answer instanceof Answer.Verdict verdict) {
       out.choice(Kind.VERDICT).number(verdict.timestamp());
+    } else if (answer instanceof Answer.Marked marked) {
+      EventCodec.writeHash(marked.hash(), out.choice(Kind.MARKED).number(marked.seq()));
+      marked.judged().write(out);
+    } else if (answer instanceof Answer.Listing listing) {
+      out.choice(Kind.LISTING).list(listing.boards(), AnswerCodec::writeListed);
+      out.list(listing.servers(), ServerId::write)
+          .list(listing.apps(), (app, to) -> to.string(app));
     } else {
       invariant(answer instanceof Answer.Watching, "every answer has an encoding");
       out.choice(Kind.WATCHING);
@@ -82,6 +92,10 @@ public final class AnswerCodec {
       case CUT -> new Answer.Cut(in.list(EventCodec::readSnapshot));
       case VOTED -> new Answer.Voted(in.number());
       case VERDICT -> new Answer.Verdict(in.number());
+      case MARKED -> new Answer.Marked(in.number(), EventCodec.readHash(in), Judged.read(in));
+      case LISTING ->
+          new Answer.Listing(
+              in.list(AnswerCodec::readListed), in.list(ServerId::read), in.list(Decoder::string));
       case REPORT -> FleetJson.readReport(in.bytes());
     };
   }
@@ -92,5 +106,14 @@ public final class AnswerCodec {
       seqs.put(in.string(), in.number());
     }
     return seqs;
+  }
+
+  private static void writeListed(Answer.Listing.Entry board, Encoder out) {
+    board.spec().write(out);
+    out.list(board.roster(), ServerId::write);
+  }
+
+  private static Answer.Listing.Entry readListed(Decoder in) {
+    return new Answer.Listing.Entry(BoardSpec.read(in), in.list(ServerId::read));
   }
 }

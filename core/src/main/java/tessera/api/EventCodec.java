@@ -91,11 +91,11 @@ public final class EventCodec {
         in.list(Decoder::string));
   }
 
-  private static void writeHash(StateHash hash, Encoder out) {
+  static void writeHash(StateHash hash, Encoder out) {
     out.fixed64(hash.high()).fixed64(hash.low());
   }
 
-  private static StateHash readHash(Decoder in) {
+  static StateHash readHash(Decoder in) {
     return new StateHash(in.fixed64(), in.fixed64());
   }
 

@@ -14,7 +14,8 @@ public sealed interface Request
         Request.CreateBoard,
         Request.FoundCluster,
         Command,
-        Step {
+        Step,
+        Archival {
   /** One board's share of an edit. */
   record Part(String board, byte[] opsJson) {}
 

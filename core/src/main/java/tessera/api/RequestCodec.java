@@ -18,7 +18,8 @@ public final class RequestCodec {
     FOUND_CLUSTER,
     READ_CUT,
     STEP,
-    COMMAND
+    COMMAND,
+    ARCHIVAL
   }
 
   private RequestCodec() {}
@@ -45,6 +46,8 @@ public final class RequestCodec {
       out.choice(Kind.COMMAND).bytes(FleetJson.write(command));
     } else if (request instanceof Step step) {
       step.write(out.choice(Kind.STEP));
+    } else if (request instanceof Archival archival) {
+      archival.write(out.choice(Kind.ARCHIVAL));
     } else {
       invariant(request instanceof Request.FoundCluster, "every request has an encoding");
       out.choice(Kind.FOUND_CLUSTER);
@@ -74,6 +77,7 @@ public final class RequestCodec {
               in.bytes());
       case FOUND_CLUSTER -> new Request.FoundCluster();
       case READ_CUT -> new Request.ReadCut(in.list(Decoder::string));
+      case ARCHIVAL -> Archival.read(in);
       case STEP -> Step.read(in);
       case COMMAND -> FleetJson.readCommand(in.bytes());
     };

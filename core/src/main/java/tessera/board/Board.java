@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.api.Answer;
+import tessera.api.Archival;
 import tessera.api.Event;
 import tessera.api.Request;
 import tessera.api.Service;
@@ -49,6 +50,7 @@ public final class Board implements Application {
 
   // Replicated.
   private @Nullable Machine machine;
+  private @Nullable Cargo cargo;
   private long view;
 
   private boolean creating;
@@ -79,6 +81,11 @@ public final class Board implements Application {
 
   public boolean isCreated() {
     return machine != null;
+  }
+
+  /** Whether its first message has made it, or has it await a restore. */
+  public boolean isBegun() {
+    return machine != null || cargo != null;
   }
 
   /** Empty until the board is created. */
@@ -133,7 +140,7 @@ public final class Board implements Application {
 
   /** Multicasts the board's first message, unless it is created or one is on its way. */
   public void create(String name, String app, byte[] initJson) {
-    if (machine == null && !creating && !closed) {
+    if (!isBegun() && !creating && !closed) {
       creating = true;
       group.multicast(new Message.Create(name, app, initJson).toBytes());
     }
@@ -181,6 +188,25 @@ public final class Board implements Application {
     }
   }
 
+  /** Takes a backup's read, or a step of the restore that makes this board. */
+  public void archive(Archival request, Consumer<Answer> answer) {
+    if (request instanceof Archival.Export export) {
+      Exports.serve(this, reads, export, answer);
+    } else if (request instanceof Archival.Import step
+        && isBegun()
+        && isWorking()
+        && tickets.hasRoom()) {
+      Answer settled = Cargo.settled(cargo, isCreated(), step);
+      if (settled != null) {
+        answer.accept(settled);
+      } else {
+        tickets.multicast(new Message.Imported(step), answer);
+      }
+    } else {
+      answer.accept(refusal());
+    }
+  }
+
   /** Pages are bounded in bytes, so only an empty one says that there is no more. */
   public void history(Request.History request, Consumer<Answer> answer) {
     if (canAnswer() && !isSealed()) {
@@ -204,6 +230,11 @@ public final class Board implements Application {
     Message message = Message.read(bytes);
     if (message instanceof Message.Create create) {
       onCreate(create);
+    } else if (message instanceof Message.Imported imported) {
+      Answer answer = onImport(imported.request());
+      if (ticket != NO_TICKET) {
+        tickets.onDelivered(ticket, answer);
+      }
     } else if (machine != null) {
       Answer answer = machine.deliver(message, position);
       shared.counters().forgotten().add(machine.outcomes().takeForgotten());
@@ -223,7 +254,12 @@ public final class Board implements Application {
 
   private void onCreate(Message.Create create) {
     creating = false;
-    if (machine != null) {
+    if (isBegun()) {
+      return;
+    }
+    cargo = Cargo.awaitedBy(create);
+    if (cargo != null) {
+      listener.accept(this);
       return;
     }
     App app = shared.apps().named(create.app());
@@ -239,6 +275,27 @@ public final class Board implements Application {
     }
     watchers.onStatusChanged();
     listener.accept(this);
+  }
+
+  private Answer onImport(Archival.Import step) {
+    Answer settled = Cargo.settled(cargo, isCreated(), step);
+    if (settled != null) {
+      return settled;
+    }
+    if (step instanceof Archival.Load load) {
+      return Objects.requireNonNull(cargo).load(load);
+    }
+    machine = Objects.requireNonNull(cargo).open(shared.apps(), new Recorder(), steps);
+    if (machine == null) {
+      return new Answer.Invalid(
+          Answer.Invalid.Reason.MALFORMED,
+          "board " + step.board() + " was not loaded whole; restore it again");
+    }
+    history.startAt(seq());
+    countOutcomes();
+    watchers.onStatusChanged();
+    listener.accept(this);
+    return new Answer.Created(true);
   }
 
   @Override
@@ -258,6 +315,9 @@ public final class Board implements Application {
       machine.write(out);
     }
     history.write(out);
+    if (cargo != null) {
+      cargo.write(out);
+    }
     return out.toBytes();
   }
 
@@ -271,6 +331,7 @@ public final class Board implements Application {
             ? Machine.read(Content.read(in, shared.apps(), new Recorder()), in, steps::onTurn)
             : null;
     history.restore(in);
+    cargo = in.remaining() > 0 ? Cargo.read(in) : null;
     creating = false;
     if (hadPast) {
       // The notes lead to messages that the group has dropped, and may tell of a diverged past.
@@ -353,6 +414,10 @@ public final class Board implements Application {
     }
     Group.Status status = group.status();
     return status != Group.Status.CATCHING_UP && status != Group.Status.DIVERGED;
+  }
+
+  private boolean isWorking() {
+    return !closed && group.status() == Group.Status.MEMBER;
   }
 
   boolean isStalled() {

@@ -59,6 +59,11 @@ final class ClientOutcomes {
     return expiryMillis;
   }
 
+  /** The highest {@code n} that is settled or has an outcome. */
+  long highest() {
+    return size() == 0 ? settled : Math.max(settled, get(end - 1, N));
+  }
+
   int size() {
     return end - start;
   }

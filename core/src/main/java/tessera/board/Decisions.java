@@ -3,6 +3,7 @@ package tessera.board;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
@@ -46,6 +47,10 @@ final class Decisions {
 
   int size() {
     return open.size();
+  }
+
+  Collection<Commitment> all() {
+    return open.values();
   }
 
   /** Decides an edit that has no outcome yet. */

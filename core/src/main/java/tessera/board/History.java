@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import tessera.api.Event;
+import tessera.app.StateHash;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.group.Group;
@@ -59,6 +60,14 @@ final class History {
       sheets.append(fullSheets, sheet);
     } else if (fullSheets == last) {
       verifyLast();
+    }
+  }
+
+  /** The board was restored at this {@code seq}. No group has a message at position 0. */
+  void startAt(long seq) {
+    fullSheets = seq / NOTES_PER_SHEET;
+    for (long lost = seq % NOTES_PER_SHEET; lost > 0; lost--) {
+      new Note(0, 0, 0, StateHash.ZERO).write(openSheet);
     }
   }
 

@@ -4,10 +4,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.AnswerCodec;
+import tessera.api.Archival;
 import tessera.api.EditId;
 import tessera.api.Step;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
+import tessera.base.MalformedException;
 
 /** What a board's replicas multicast to each other. */
 sealed interface Message {
@@ -17,7 +19,8 @@ sealed interface Message {
     EDIT,
     DECIDE,
     STEP,
-    SEAL;
+    SEAL,
+    IMPORT;
 
     private static final Kind[] ALL = values();
   }
@@ -30,6 +33,7 @@ sealed interface Message {
       case CREATE -> new Create(in.string(), in.string(), in.bytes());
       case SEAL -> new Seal();
 
+      case IMPORT -> Imported.read(in);
       case EDIT -> Edit.read(in);
       case DECIDE ->
           new Decide(
@@ -102,6 +106,23 @@ sealed interface Message {
     public byte[] toBytes() {
       var out = new Encoder().choice(Kind.STEP);
       step.write(out);
+      return out.toBytes();
+    }
+  }
+
+  /** A step of the restore that this board comes from. */
+  record Imported(Archival.Import request) implements Message {
+    static Imported read(Decoder in) {
+      if (Archival.read(in) instanceof Archival.Import request) {
+        return new Imported(request);
+      }
+      throw new MalformedException("not a step of a restore");
+    }
+
+    @Override
+    public byte[] toBytes() {
+      var out = new Encoder().choice(Kind.IMPORT);
+      request.write(out);
       return out.toBytes();
     }
   }

@@ -1,8 +1,12 @@
 package tessera.board;
 
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.EditId;
+import tessera.api.Judged;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 
@@ -73,7 +77,9 @@ final class Outcomes {
   static Answer settled(EditId id) {
     return new Answer.Invalid(
         Answer.Invalid.Reason.SETTLED,
-        "this client has settled edit " + id.n() + "; give a new edit a new n");
+        "this client has settled edit "
+            + id.n()
+            + ", or its board was restored since; give a new edit a new n");
   }
 
   boolean isSettled(EditId id) {
@@ -137,6 +143,33 @@ final class Outcomes {
     if (known == null) {
       clients.add(client);
     }
+  }
+
+  /** The edits that are committed may be applied already, and have no outcome yet. */
+  Judged judged(Collection<Commitment> open) {
+    var all = new ArrayList<Judged.Client>();
+    clients
+        .all()
+        .forEach(it -> all.add(new Judged.Client(it.name(), it.highest(), it.expiryMillis())));
+    for (Commitment edit : open) {
+      all.add(
+          new Judged.Client(
+              ClientOutcomes.nameIn(edit.id()), edit.id().n(), expiryOf(edit.atMillis())));
+    }
+    return new Judged(floorMillis, all);
+  }
+
+  static Outcomes after(Judged judged) {
+    var byName = new TreeMap<String, ClientOutcomes>();
+    for (Judged.Client entry : judged.clients()) {
+      ClientOutcomes client = byName.computeIfAbsent(entry.name(), ClientOutcomes::new);
+      client.trim(entry.n(), 0);
+      client.keep(entry.n(), entry.expiryMillis());
+    }
+    var table = new Outcomes();
+    table.floorMillis = judged.floorMillis();
+    byName.values().forEach(table.clients::add);
+    return table;
   }
 
   /** What expires below this is forgotten. It was remembered before the aged floor was reached. */

@@ -100,13 +100,19 @@ public final class BoardCreations implements Mirror.Listener {
     }
   }
 
+  public static boolean isLawfulRoster(int replicas, List<ServerId> pinned) {
+    return replicas >= MIN_REPLICAS
+        && replicas <= MAX_REPLICAS
+        && (pinned.isEmpty()
+            || (pinned.size() == replicas && new HashSet<>(pinned).size() == replicas));
+  }
+
   private Answer.@Nullable Invalid flawIn(Request.CreateBoard request) {
     List<ServerId> pinned = request.servers();
     if (request.replicas() < MIN_REPLICAS || request.replicas() > MAX_REPLICAS) {
       return malformed("replicas must be from " + MIN_REPLICAS + " to " + MAX_REPLICAS);
     }
-    if (!pinned.isEmpty()
-        && (pinned.size() != request.replicas() || new HashSet<>(pinned).size() != pinned.size())) {
+    if (!isLawfulRoster(request.replicas(), pinned)) {
       return malformed(
           "servers must name " + request.replicas() + " different servers, one for each replica");
     }

@@ -180,7 +180,7 @@ public final class Foundings implements Mirror.Listener {
     boolean working = replica != null && replica.group().status() == Group.Status.MEMBER;
     if (replica != null && working) {
       if (self.server().equals(replica.group().sequencer()) || ageNanos > HELP_AFTER_NANOS) {
-        if (replica.isCreated()) {
+        if (replica.isBegun()) {
           change(founding, new Change.MarkFounded(board.name(), founding.group));
         } else {
           replica.create(board.name(), board.settings().app(), plan.initJson().getBytes(UTF_8));

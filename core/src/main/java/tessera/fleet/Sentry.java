@@ -74,7 +74,7 @@ public final class Sentry implements Mirror.Listener {
   }
 
   /** The servers that this one believes to be down. It judges only those that it deals with. */
-  List<ServerId> serversDown() {
+  public List<ServerId> serversDown() {
     missed.removeIf(server -> !isDown(server));
     return List.copyOf(missed);
   }

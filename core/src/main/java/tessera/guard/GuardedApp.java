@@ -47,6 +47,12 @@ public final class GuardedApp implements App {
     return GuardedState.restore(app, Recipe.read(snapshot));
   }
 
+  /** Takes a {@link State#toJson}, as a backup keeps it. */
+  public State restoreJson(byte[] stateJson) {
+    State state = onInput(() -> app.restore(stateJson));
+    return new GuardedState(app, onInput(() -> Recipe.of(state)), state);
+  }
+
   @Override
   public void validate(byte[] opsJson) {
     onInput(

@@ -14,6 +14,7 @@ import tessera.api.Request;
 import tessera.api.Service;
 import tessera.api.Step;
 import tessera.app.App;
+import tessera.backup.Registrar;
 import tessera.base.Address;
 import tessera.base.Member;
 import tessera.base.Metrics;
@@ -183,6 +184,7 @@ public final class Node {
                         answer)
                     .step(),
             commands,
+            new Registrar(config.apps(), mirror, directory, sentry::serversDown),
             pulse,
             new Inspector(
                 name, enrolment, mirror, assignments, boards, resolver, router, neighbours, clock),

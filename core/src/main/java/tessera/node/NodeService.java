@@ -8,12 +8,14 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import tessera.api.Answer;
+import tessera.api.Archival;
 import tessera.api.Command;
 import tessera.api.Event;
 import tessera.api.Presence;
 import tessera.api.Reply;
 import tessera.api.Request;
 import tessera.api.Service;
+import tessera.backup.Registrar;
 import tessera.base.ServerId;
 import tessera.board.Boards;
 import tessera.cluster.ClusterCreation;
@@ -42,6 +44,7 @@ final class NodeService implements Service {
   private final BoardCreations boardCreations;
   private final ClusterCreator clusterCreator;
   private final Commands commands;
+  private final Registrar registrar;
   private final Pulse pulse;
   private final Inspector inspector;
   private final Rooms rooms;
@@ -56,6 +59,7 @@ final class NodeService implements Service {
       BoardCreations boardCreations,
       ClusterCreator clusterCreator,
       Commands commands,
+      Registrar registrar,
       Pulse pulse,
       Inspector inspector,
       Rooms rooms,
@@ -68,6 +72,7 @@ final class NodeService implements Service {
     this.boardCreations = boardCreations;
     this.clusterCreator = clusterCreator;
     this.commands = commands;
+    this.registrar = registrar;
     this.pulse = pulse;
     this.inspector = inspector;
     this.rooms = rooms;
@@ -94,6 +99,10 @@ final class NodeService implements Service {
       commands.submit(command, deadlineNanos, answer);
     } else if (request instanceof Request.ReadCut cut) {
       multiBoard.read(cut, deadlineNanos, answer);
+    } else if (request instanceof Archival.ListBoards list) {
+      registrar.list(list, deadlineNanos, answer);
+    } else if (request instanceof Archival.Enter enter) {
+      registrar.enter(enter, deadlineNanos, answer);
     } else {
       resolver.submit(boardOf(request), request, deadlineNanos, reply);
     }
@@ -104,6 +113,8 @@ final class NodeService implements Service {
       return read.board();
     } else if (request instanceof Request.History history) {
       return history.board();
+    } else if (request instanceof Archival archival) {
+      return archival.board();
     }
     return ((Request.Barrier) request).board();
   }

@@ -3,6 +3,7 @@ package tessera.routing;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
+import tessera.api.Archival;
 import tessera.api.Reply;
 import tessera.api.Request;
 import tessera.api.Step;
@@ -31,7 +32,7 @@ final class Replicas {
       return;
     }
     Board board = boards.get(group);
-    if (board == null || !board.isCreated()) {
+    if (board == null || !(request instanceof Archival ? board.isBegun() : board.isCreated())) {
       reply.accept(new Reply(Refusals.catchingUp(self + " has no copy of the board yet"), null));
       return;
     }
@@ -50,6 +51,8 @@ final class Replicas {
       board.history(history, answer);
     } else if (request instanceof Request.Barrier) {
       barrier(board, answer);
+    } else if (request instanceof Archival archival) {
+      board.archive(archival, answer);
     } else {
       answer.accept(
           new Answer.Invalid(Answer.Invalid.Reason.MALFORMED, "not a request to a board"));

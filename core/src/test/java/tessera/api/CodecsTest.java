@@ -28,6 +28,7 @@ class CodecsTest {
       new Event.Snapshot("north", 7, HASH, 3, JSON, HELD);
   private static final ServerId S1 = new ServerId("s1");
   private static final List<ServerId> SOME = List.of(S1, new ServerId("s2"));
+  private static final BoardSpec SPEC = new BoardSpec("north", "json", 3, "oslo", SOME, "0f");
   private static final Report.Entry ENTRY =
       new Report.Entry("north", "json", "", true, "moving", 3, SOME, List.of(S1));
   private static final Report.Vitals VITALS = new Report.Vitals(S1, 1, 2, 3, 4);
@@ -57,6 +58,13 @@ class CodecsTest {
             new Request.History("north", 4, 100),
             new Request.CreateBoard("north", "berth-plan", 5, "rotterdam", SERVERS, JSON),
             new Request.FoundCluster(),
+            new Archival.ListBoards("north"),
+            new Archival.Copy("north"),
+            new Archival.Mark("north"),
+            new Archival.Tail("north", 40, 2),
+            new Archival.Enter(SPEC, -5),
+            new Archival.Load("north", -5, 7, JSON),
+            new Archival.Open("north", -5),
             new Command.Status(),
             new Command.ListBoards(),
             new Command.Describe("north"),
@@ -94,6 +102,9 @@ class CodecsTest {
             new Answer.Edits(List.of(EDIT)),
             new Answer.Created(true),
             new Answer.Watching(),
+            new Answer.Marked(7, HASH, new Judged(1, List.of(new Judged.Client("c", 4, 5)))),
+            new Answer.Listing(
+                List.of(new Answer.Listing.Entry(SPEC, SOME)), SERVERS, List.of("json")),
             new Answer.Cut(List.of(SNAPSHOT)),
             new Answer.Voted(5),
             new Report.Accepted("done"),

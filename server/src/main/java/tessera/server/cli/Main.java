@@ -54,6 +54,9 @@ public final class Main {
             .addSubcommand(new SecretsCommand())
             .addSubcommand(new StatusCommand())
             .addSubcommand(new BoardCommands())
+            .addSubcommand(new BackupCommand())
+            .addSubcommand(new RestoreCommand())
+            .addSubcommand(new VerifyCommand())
             .setExpandAtFiles(false)
             .registerConverter(Address.class, Main::parseAddress)
             .setParameterExceptionHandler(

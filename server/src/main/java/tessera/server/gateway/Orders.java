@@ -4,7 +4,10 @@ import static tessera.server.gateway.Denial.malformed;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tessera.api.Archival;
 import tessera.api.Command;
+import tessera.base.Decoder;
+import tessera.base.MalformedException;
 import tessera.base.ServerId;
 
 /** Makes {@link Command}s of an admin's requests, or throws a {@link Denial}. */
@@ -48,6 +51,18 @@ final class Orders {
     }
     List<ServerId> lost = message.servers.stream().distinct().map(Orders::server).toList();
     return new Command.AcceptLoss(lost, scope(message), message.confirm);
+  }
+
+  static Archival archival(byte[] body) {
+    try {
+      Archival request = Archival.read(new Decoder(body));
+      if (!(request instanceof Archival.ListBoards)) {
+        Admission.boardId(request.board());
+      }
+      return request;
+    } catch (MalformedException e) {
+      throw malformed("this route is for `tessera backup` and `tessera restore`");
+    }
   }
 
   private static String scope(Message message) {

@@ -3,13 +3,17 @@ package tessera.server.gateway;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import java.util.function.Consumer;
+import tessera.api.Answer;
+import tessera.api.AnswerCodec;
 import tessera.api.Reply;
+import tessera.base.Encoder;
 
 /** Makes HTTP responses. */
 final class Responses {
@@ -39,6 +43,14 @@ final class Responses {
   static FullHttpResponse text(String contentType, String text) {
     return response(
         HttpResponseStatus.OK, contentType, ByteBufUtil.writeUtf8(ByteBufAllocator.DEFAULT, text));
+  }
+
+  /** Any answer, as it would travel between servers. */
+  static FullHttpResponse encoded(Answer answer) {
+    var out = new Encoder();
+    AnswerCodec.write(answer, out);
+    return response(
+        HttpResponseStatus.OK, "application/octet-stream", Unpooled.wrappedBuffer(out.toBytes()));
   }
 
   private static FullHttpResponse json(HttpResponseStatus status, Consumer<JsonWriter> fields) {

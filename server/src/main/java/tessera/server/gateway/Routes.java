@@ -71,6 +71,7 @@ final class Routes {
           new Route(GET, "/v1/boards/([^/]*)/history", Exchange::history),
           new Route(POST, "/v1/reads", Exchange::cut),
           new Route(POST, "/v1/init", Exchange::init),
+          new Route(POST, "/v1/archival", Exchange::archival),
           new Route(GET, "/v1/cluster", Exchange::cluster),
           new Route(GET, "/v1/placement", Exchange::placement),
           new Route(GET, "/v1/replicas", Exchange::replicas),
@@ -225,6 +226,14 @@ final class Routes {
     void init() {
       bearer().requireAdmin("found the cluster");
       submit(new Request.FoundCluster(), fromUrl());
+    }
+
+    void archival() {
+      bearer().requireAdmin("back up or restore the cluster");
+      desk.submit(
+          Orders.archival(body),
+          Admission.timeoutMillis(fromUrl()),
+          reply -> respond.accept(Responses.encoded(reply.answer())));
     }
 
     void command(Function<Exchange, Command> reader) {

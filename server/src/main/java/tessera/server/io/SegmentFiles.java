@@ -21,7 +21,7 @@ import java.util.regex.Pattern;
 
 /** A directory of segment files. Each call blocks until it is durable; any thread may call. */
 final class SegmentFiles implements Closeable {
-  private static final Pattern SEGMENT = Pattern.compile("(\\d{12})\\.log");
+  static final Pattern SEGMENT = Pattern.compile("(\\d{12})\\.log");
   private static final String UNFINISHED = "next.tmp";
 
   /** Zeros are synced a little at a time, so that the log's own syncs never queue behind many. */

@@ -43,7 +43,7 @@ final class Description {
     if (answer.code() / 100 == 2) {
       neverSucceeded.remove(operation.get("operationId").asString());
       assertThat(operation.has("requestBody")).as(exchange).isEqualTo(!body.isEmpty());
-      if (!body.isEmpty()) {
+      if (operation.at("/requestBody/content").has("application/json")) {
         assertThat(flaws(operation.get("requestBody"), Http.json(body))).as(exchange).isEmpty();
       }
       var parameters = operation.path("parameters").valueStream().map(this::resolve);

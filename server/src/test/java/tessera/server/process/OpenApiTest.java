@@ -57,6 +57,8 @@ class OpenApiTest {
   }
 
   private void lookInside() throws Exception {
+    expect(200, "POST", "/v1/archival", "\0\0"); // Lists the boards.
+    expect(400, "POST", "/v1/archival", "{}");
     String paths =
         "/v1 /v1/openapi.json /v1/cluster /v1/placement /v1/replicas /v1/secrets /metrics /healthz";
     for (String path : paths.split(" ", -1)) {

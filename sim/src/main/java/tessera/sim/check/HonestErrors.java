@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import tessera.api.Answer;
+import tessera.api.Archival;
 import tessera.api.Command;
 import tessera.api.Request;
 import tessera.base.ServerId;
@@ -185,6 +186,14 @@ public final class HonestErrors implements Observer {
     if (call.request() instanceof Request.History history) {
       return reason == Answer.Invalid.Reason.GONE
           || (notFound && !boards.contains(history.board()));
+    }
+    if (call.request() instanceof Archival.Export export) {
+
+      return (reason == Answer.Invalid.Reason.GONE && export instanceof Archival.Tail)
+          || (notFound && !boards.contains(export.board()));
+    }
+    if (call.request() instanceof Archival.Import step) {
+      return reason == Answer.Invalid.Reason.CONFLICT && witness.isBoard(step.board());
     }
     if (call.request() instanceof Command command) {
       // Whether the fleet could have carried it out is for each story to say.

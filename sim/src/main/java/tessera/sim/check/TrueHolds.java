@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import tessera.api.Answer;
+import tessera.api.Archival;
 import tessera.api.EditId;
 import tessera.api.Event;
 import tessera.api.Request;
@@ -189,6 +190,8 @@ final class TrueHolds implements Observer {
       return Witness.boardsOf(edit);
     } else if (request instanceof Request.Read read && read.atLeast().isEmpty()) {
       return List.of(read.board());
+    } else if (request instanceof Archival.Export export && !(export instanceof Archival.Tail)) {
+      return List.of(export.board());
     }
     return request instanceof Request.ReadCut cut ? cut.boards() : List.of();
   }

@@ -58,6 +58,18 @@ public final class Connection {
                             })));
   }
 
+  /** Behind the checkers' backs, for a restored board, whose past they have not seen. */
+  public void submitUnseen(Request request, long timeoutNanos, Consumer<Answer> onAnswer) {
+    Consumer<Reply> replies =
+        reply ->
+            life.emit(
+                () -> {
+                  open.remove(this);
+                  onAnswer.accept(reply.answer());
+                });
+    send(() -> life.node().service().submit(request, timeoutNanos / MILLIS, replies));
+  }
+
   public void watch(
       String board,
       OptionalLong after,

@@ -1,0 +1,24 @@
+package tessera.backup;
+
+import tessera.api.Answer;
+
+/** Ends a backup or a restore. The message is for the operator. */
+public final class BackupException extends RuntimeException {
+  public BackupException(String message) {
+    super(message);
+  }
+
+  /** The answer, if it is of the kind that means success. */
+  static <T extends Answer> T expect(Class<T> kind, Answer answer, String subject) {
+    if (kind.isInstance(answer)) {
+      return kind.cast(answer);
+    } else if (answer instanceof Answer.Invalid invalid) {
+      throw new BackupException(invalid.message());
+    } else if (answer instanceof Answer.Refused refused) {
+      throw new BackupException("gave up waiting for " + subject + ": " + refused.message());
+    } else if (answer instanceof Answer.Unknown unknown) {
+      throw new BackupException("gave up waiting for " + subject + ": " + unknown.message());
+    }
+    throw new BackupException(subject + " gave an unexpected answer: " + answer);
+  }
+}

@@ -1,0 +1,164 @@
+package tessera.backup;
+
+import static tessera.backup.BackupException.expect;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import tessera.api.Answer;
+import tessera.api.Archival;
+import tessera.api.BoardSpec;
+import tessera.api.Image;
+import tessera.base.ServerId;
+import tessera.board.Cargo;
+
+/**
+ * Fills an empty cluster from an {@link Archive}: it <b>loads</b> every board, and only then
+ * <b>opens</b> any. A board that is not open refuses everything, so wherever a restore is
+ * interrupted, no client sees half a move, and none edits what the restore would overwrite.
+ *
+ * <p>It keeps no state of its own. The boards know which restore they belong to and how far it has
+ * come, so starting it again finishes it, and starting it once more changes nothing.
+ */
+public final class Restore {
+  /** A piece must fit one HTTP request, and one message of a group. */
+  static final int PIECE_BYTES = 192 << 10;
+
+  /**
+   * What was restored.
+   *
+   * @param shrunk how many boards have fewer replicas than before, for want of servers
+   * @param unpinned how many were pinned on servers that this cluster lacks
+   */
+  public record Summary(int boards, int shrunk, int unpinned) {}
+
+  private final Cluster cluster;
+  private final Archive archive;
+  private final long origin;
+  private final long skippedSeqs;
+  private final int width;
+  private final Consumer<Summary> done;
+  private final Set<String> entered = new TreeSet<>();
+  private List<ServerId> servers = List.of();
+  private int shrunk;
+  private int unpinned;
+
+  /**
+   * A failure is thrown from within an answer, as a {@link BackupException}.
+   *
+   * @param archiveId the same for the same archive, and for no other
+   * @param skippedSeqs added to every board's {@code seq}
+   * @param width how many boards are asked at a time
+   */
+  public Restore(
+      Cluster cluster,
+      Archive archive,
+      long archiveId,
+      long skippedSeqs,
+      int width,
+      Consumer<Summary> done) {
+    this.cluster = cluster;
+    this.archive = archive;
+    this.origin = archiveId + skippedSeqs;
+    this.skippedSeqs = skippedSeqs;
+    this.width = width;
+    this.done = done;
+  }
+
+  /** Rebuilds every board once, so that a flaw is found before any cluster is touched. */
+  public static void rehearse(Archive archive) {
+    for (Manifest.Entry board : archive.manifest().boards()) {
+      if (archive.imageOf(board).toBytes().length > Cargo.MAX_BYTES) {
+        throw new BackupException("board " + board.spec().name() + " is too large to be restored");
+      }
+    }
+  }
+
+  public void start() {
+    Listings.gather(cluster, this::inspect);
+  }
+
+  /** Writes nothing until it is sure that the cluster is empty, or was begun by this restore. */
+  private void inspect(Answer.Listing listing) {
+    servers = listing.servers();
+    listing.boards().forEach(board -> entered.add(board.spec().name()));
+    List<String> begun =
+        boards().stream().map(board -> board.spec().name()).filter(entered::contains).toList();
+    if (begun.isEmpty() && !entered.isEmpty()) {
+      throw new BackupException("the cluster has other boards; restore into a new one");
+    }
+    boards().forEach(board -> Registrar.requireApp(board.spec().app(), listing.apps()));
+    Wave.run(
+        begun,
+        width,
+        (board, next) -> send(board, new byte[0], 0, next),
+        () -> Wave.run(boards(), width, this::enter, this::openAll));
+  }
+
+  private void enter(Manifest.Entry board, Runnable next) {
+    BoardSpec spec = fit(board.spec());
+    if (entered.contains(spec.name())) {
+      load(board, next);
+      return;
+    }
+    cluster.ask(
+        new Archival.Enter(spec, origin),
+        answer -> {
+          expect(Answer.Created.class, answer, "board " + spec.name());
+          load(board, next);
+        });
+  }
+
+  private BoardSpec fit(BoardSpec spec) {
+    int replicas = Math.min(spec.replicas(), servers.size());
+    boolean keepsPins = spec.pinned().size() == replicas && servers.containsAll(spec.pinned());
+    shrunk += replicas < spec.replicas() ? 1 : 0;
+    unpinned += keepsPins || spec.pinned().isEmpty() ? 0 : 1;
+    List<ServerId> pinned = keepsPins ? spec.pinned() : List.of();
+    return new BoardSpec(
+        spec.name(), spec.app(), replicas, spec.affinity(), pinned, spec.initDigest());
+  }
+
+  private void load(Manifest.Entry board, Runnable next) {
+    Image cut = archive.imageOf(board);
+    var image = new Image(cut.seq() + skippedSeqs, cut.hash(), cut.state(), cut.judged());
+    send(board.spec().name(), image.toBytes(), 0, next);
+  }
+
+  private void send(String board, byte[] image, int offset, Runnable next) {
+    byte[] piece = Arrays.copyOfRange(image, offset, Math.min(image.length, offset + PIECE_BYTES));
+    cluster.ask(
+        new Archival.Load(board, origin, offset, piece),
+        answer -> {
+          long loaded =
+              answer instanceof Answer.Created
+                  ? image.length
+                  : expect(Answer.Reached.class, answer, "board " + board).seq();
+          if (loaded < image.length) {
+            send(board, image, (int) loaded, next);
+          } else {
+            next.run();
+          }
+        });
+  }
+
+  private void openAll() {
+    Wave.run(
+        boards(),
+        width,
+        (board, next) ->
+            cluster.ask(
+                new Archival.Open(board.spec().name(), origin),
+                answer -> {
+                  expect(Answer.Created.class, answer, "board " + board.spec().name());
+                  next.run();
+                }),
+        () -> done.accept(new Summary(boards().size(), shrunk, unpinned)));
+  }
+
+  private List<Manifest.Entry> boards() {
+    return archive.manifest().boards();
+  }
+}

@@ -1,0 +1,103 @@
+package tessera.board;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayOutputStream;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
+import tessera.api.Archival;
+import tessera.api.Image;
+import tessera.app.App;
+import tessera.app.State;
+import tessera.base.Decoder;
+import tessera.base.Encoder;
+
+/**
+ * A restored board's {@link Image}, which is too large for one message, while it arrives; and
+ * afterwards the memory of which restore it came from. Until it is opened the board is not created,
+ * and so refuses all else.
+ *
+ * <p>This is replicated state: it changes only in the group's order.
+ */
+public final class Cargo {
+  /** Several times the largest state of a built-in app. */
+  public static final int MAX_BYTES = 64 << 20;
+
+  /** No client's {@code init} starts so, since that is JSON. */
+  private static final String INIT_PREFIX = "restore:";
+
+  private final String board;
+  private final String app;
+  private final long origin;
+  private ByteArrayOutputStream image = new ByteArrayOutputStream(0);
+
+  private Cargo(String board, String app, long origin) {
+    this.board = board;
+    this.app = app;
+    this.origin = origin;
+  }
+
+  /** The {@code init} of a board that is to await this restore. */
+  public static String initFor(long origin) {
+    return INIT_PREFIX + origin;
+  }
+
+  /** Null for an ordinary board. */
+  static @Nullable Cargo awaitedBy(Message.Create create) {
+    String init = new String(create.initJson(), UTF_8);
+    return init.startsWith(INIT_PREFIX)
+        ? new Cargo(
+            create.name(), create.app(), Long.parseLong(init.substring(INIT_PREFIX.length())))
+        : null;
+  }
+
+  /** The answer to a request that can change nothing, now or later; else null. */
+  static @Nullable Answer settled(@Nullable Cargo cargo, boolean isOpen, Archival.Import request) {
+    if (cargo == null || cargo.origin != request.origin()) {
+      return new Answer.Invalid(
+          Answer.Invalid.Reason.CONFLICT,
+          "board " + request.board() + " exists, and does not come from this restore");
+    }
+    return isOpen ? new Answer.Created(false) : null;
+  }
+
+  Answer load(Archival.Load load) {
+    if (load.offset() == image.size()) {
+      if (load.piece().length > MAX_BYTES - image.size()) {
+        return new Answer.Invalid(
+            Answer.Invalid.Reason.TOO_LARGE, "board " + board + " is too large to be restored");
+      }
+      image.writeBytes(load.piece());
+    }
+    return new Answer.Reached(image.size());
+  }
+
+  /** Makes the board, or gives null. Either way the image is used up. */
+  @Nullable Machine open(Apps apps, Content.Observer observer, Steps steps) {
+    App named = apps.named(app);
+    byte[] bytes = image.toByteArray();
+    image = new ByteArrayOutputStream(0);
+    try {
+      Image whole = Image.fromBytes(bytes);
+      State state = named.restore(whole.state());
+      if (whole.seq() < 0 || !state.hash().equals(whole.hash())) {
+        return null;
+      }
+      var content = new Content(board, named, state, whole.seq(), observer);
+      return new Machine(content, Outcomes.after(whole.judged()), steps::onTurn);
+    } catch (RuntimeException unfit) {
+      // The message is in every replica's log, and must not stop them all.
+      return null;
+    }
+  }
+
+  void write(Encoder out) {
+    out.string(board).string(app).fixed64(origin).bytes(image.toByteArray());
+  }
+
+  static Cargo read(Decoder in) {
+    var cargo = new Cargo(in.string(), in.string(), in.fixed64());
+    cargo.image.writeBytes(in.bytes());
+    return cargo;
+  }
+}

@@ -1,0 +1,144 @@
+package tessera.server.backup;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.file.StandardOpenOption.READ;
+
+import java.io.Closeable;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import tessera.app.App;
+import tessera.backup.Archive;
+import tessera.backup.BackupException;
+import tessera.backup.Manifest;
+import tessera.base.MalformedException;
+
+/**
+ * A backup on a disk: {@link #MAGIC}, {@link #FORMAT}, records that each begin with their length,
+ * the last of them the manifest, and the SHA-256 of all that.
+ */
+public final class BackupFile implements Closeable {
+  static final byte[] MAGIC = "tessera backup\n".getBytes(US_ASCII);
+  static final int FORMAT = 1;
+  static final int BUFFER_BYTES = 1 << 20;
+  private static final int HEADER_BYTES = MAGIC.length + Integer.BYTES;
+  private static final int DIGEST_BYTES = 32;
+
+  private record Span(long offset, int length) {}
+
+  private final Path path;
+  private final FileChannel channel;
+  private final List<Span> records = new ArrayList<>();
+  private final long id;
+  private final Manifest manifest;
+
+  private BackupFile(Path path, FileChannel channel) throws IOException {
+    this.path = path;
+    this.channel = channel;
+    long end = channel.size() - DIGEST_BYTES;
+    if (end <= HEADER_BYTES || !Arrays.equals(read(0, MAGIC.length), MAGIC)) {
+      throw new BackupException(path + " is not a backup, or its beginning is damaged");
+    }
+    byte[] digest = read(end, DIGEST_BYTES);
+    if (!Arrays.equals(digest, digestUpTo(end))) {
+      throw new BackupException(path + " is damaged or cut short: it fails its checksum");
+    }
+    int format = intAt(MAGIC.length);
+    if (format != FORMAT) {
+      throw new BackupException(path + " has format " + format + ", and needs a later release");
+    }
+    this.id = ByteBuffer.wrap(digest).getLong();
+    index(end);
+    this.manifest = Manifest.fromBytes(record(records.size() - 1));
+  }
+
+  /**
+   * Reads every byte of it.
+   *
+   * @throws BackupException if one is not as it was written
+   */
+  public static BackupFile open(Path path) throws IOException {
+    FileChannel channel = FileChannel.open(path, READ);
+    try {
+      return new BackupFile(path, channel);
+    } catch (MalformedException e) {
+      channel.close();
+      throw new BackupException(path + " is damaged: " + e.getMessage());
+    } catch (IOException | RuntimeException e) {
+      channel.close();
+      throw e;
+    }
+  }
+
+  static MessageDigest newDigest() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError("every JVM has SHA-256", e);
+    }
+  }
+
+  /** Tells this backup from any other. */
+  public long id() {
+    return id;
+  }
+
+  /** Good until this is closed. */
+  public Archive archive(List<App> apps) {
+    return new Archive(manifest, this::record, apps);
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+  }
+
+  private byte[] digestUpTo(long end) throws IOException {
+    MessageDigest digest = newDigest();
+    for (long offset = 0; offset < end; offset += BUFFER_BYTES) {
+      digest.update(read(offset, (int) Math.min(BUFFER_BYTES, end - offset)));
+    }
+    return digest.digest();
+  }
+
+  private void index(long end) throws IOException {
+    for (long offset = HEADER_BYTES; offset < end; ) {
+      var span = new Span(offset + Integer.BYTES, intAt(offset));
+      offset = span.offset() + span.length();
+      if (span.length() < 0 || offset > end) {
+        throw new MalformedException("a record runs past the end");
+      }
+      records.add(span);
+    }
+  }
+
+  private byte[] record(int number) {
+    try {
+      return read(records.get(number).offset(), records.get(number).length());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private int intAt(long offset) throws IOException {
+    return ByteBuffer.wrap(read(offset, Integer.BYTES)).getInt();
+  }
+
+  private byte[] read(long offset, int length) throws IOException {
+    var bytes = ByteBuffer.allocate(length);
+    while (bytes.hasRemaining()) {
+      if (channel.read(bytes, offset + bytes.position()) < 0) {
+        throw new EOFException(path + " has shrunk");
+      }
+    }
+    return bytes.array();
+  }
+}

@@ -1,0 +1,53 @@
+package tessera.server.backup;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import tessera.base.Metrics;
+import tessera.cluster.MirrorStore;
+import tessera.directory.BoardEntry;
+import tessera.directory.Mirror;
+import tessera.group.GroupId;
+import tessera.log.Log;
+import tessera.log.LogSettings;
+import tessera.log.SegmentedLog;
+import tessera.runtime.Clock;
+import tessera.runtime.Disk;
+
+/**
+ * What a server would find if it started on a disk. It is the server's own recovery that looks, and
+ * that checks every batch of the log against its checksum.
+ *
+ * @param hasTornTail whether the last write was unfinished, as after any crash; nothing is lost
+ * @param flaws the places where synced bytes are lost
+ * @param damaged the boards whose replicas would have to be mended from their peers
+ */
+public record DiskAudit(
+    int segments, int replicas, boolean hasTornTail, long flaws, List<String> damaged) {
+  public static DiskAudit of(Disk disk) {
+    var metrics = new Metrics();
+    var clock = new Clock();
+    Log log =
+        SegmentedLog.recover(disk, LogSettings.DEFAULT, clock, new SplittableRandom(), metrics);
+    var mirror = new Mirror();
+    new MirrorStore(mirror, log, clock).recover();
+    List<Integer> groups = log.ledgers(Log.Shelf.GROUP);
+    return new DiskAudit(
+        disk.segments().size(),
+        groups.size(),
+        metrics.counter("log_torn_tails_total", "").value() > 0,
+        metrics.counter("log_flaws_total", "").value(),
+        groups.stream()
+            .filter(group -> log.ledger(Log.Shelf.GROUP, group).wasDamaged())
+            .map(group -> nameOf(group, mirror))
+            .toList());
+  }
+
+  public boolean isSound() {
+    return flaws == 0 && damaged.isEmpty();
+  }
+
+  private static String nameOf(int group, Mirror mirror) {
+    BoardEntry board = mirror.directory().boardOf(new GroupId(group));
+    return board == null ? "group " + group : board.name();
+  }
+}

@@ -1,0 +1,173 @@
+package tessera.server.backup;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+import tessera.api.Answer;
+import tessera.api.AnswerCodec;
+import tessera.api.Archival;
+import tessera.backup.Cluster;
+import tessera.base.Decoder;
+import tessera.base.Encoder;
+import tessera.base.MalformedException;
+import tessera.base.ServerId;
+
+/**
+ * A cluster by way of HTTP. A request goes straight to one of its board's servers, so that no one
+ * server carries the whole backup, and on to others if that fails. Answers are given on the thread
+ * that calls {@link #await}.
+ */
+public final class HttpCluster implements Cluster, AutoCloseable {
+  private static final String PATH = "/v1/archival?timeoutMs=3000";
+  private static final int CONNECT_MILLIS = 2_000;
+  private static final int READ_MILLIS = 5_000;
+  private static final long FIRST_PAUSE_MILLIS = 10;
+  private static final long LONGEST_PAUSE_MILLIS = 500;
+
+  /** A paused server would otherwise cost every request that it is offered a timeout. */
+  private static final long SHUN_NANOS = SECONDS.toNanos(10);
+
+  private final URI entrance;
+  private final Map<ServerId, URI> urls;
+  private final String token;
+  private final Duration patience;
+  private final ExecutorService callers;
+  private final Map<URI, Long> failedAtNanos = new ConcurrentHashMap<>();
+  private final Map<String, List<ServerId>> rosters = new HashMap<>();
+
+  /** As long as the number of requests under way, which the asker bounds. */
+  private final BlockingQueue<Runnable> answers = new LinkedBlockingQueue<>();
+
+  /**
+   * Only {@code entrance} need be within the operator's reach.
+   *
+   * @param patience for how long one request is tried
+   */
+  public HttpCluster(
+      URI entrance, Map<ServerId, URI> urls, String token, int width, Duration patience) {
+    System.setProperty("http.maxConnections", Integer.toString(width));
+    this.entrance = entrance;
+    this.urls = urls;
+    this.token = token;
+    this.patience = patience;
+    this.callers = Executors.newFixedThreadPool(width);
+  }
+
+  /** Starts a task, and gives it its answers until it has a result. */
+  public <T> T await(Consumer<Consumer<T>> task) throws InterruptedException {
+    List<T> result = new ArrayList<>(1);
+    task.accept(result::add);
+    while (result.isEmpty()) {
+      answers.take().run();
+    }
+    return result.get(0);
+  }
+
+  @Override
+  public void ask(Archival request, Consumer<Answer> answer) {
+    List<URI> choices = choicesFor(request);
+    callers.execute(
+        () -> {
+          Answer given = insist(request, choices);
+          answers.add(
+              () -> {
+                if (given instanceof Answer.Listing page) {
+                  page.boards().forEach(board -> rosters.put(board.spec().name(), board.roster()));
+                }
+                answer.accept(given);
+              });
+        });
+  }
+
+  @Override
+  public void close() {
+    callers.shutdownNow();
+  }
+
+  /**
+   * Followers come first, as they have less to do. The copy comes from another than the rest, so
+   * that two replicas agree on what is kept.
+   */
+  private List<URI> choicesFor(Archival request) {
+    List<ServerId> roster = rosters.get(request.board());
+    var servers = new ArrayList<>(roster != null ? roster : urls.keySet());
+    int first = request instanceof Archival.Copy ? 1 : 2;
+    Collections.rotate(servers, roster != null ? first : request.board().hashCode());
+    var choices =
+        new ArrayList<>(servers.stream().map(urls::get).filter(Objects::nonNull).toList());
+    choices.add(entrance);
+    return choices;
+  }
+
+  private Answer insist(Archival request, List<URI> choices) {
+    var body = new Encoder();
+    request.write(body);
+    long deadlineNanos = System.nanoTime() + patience.toNanos();
+    long pauseMillis = FIRST_PAUSE_MILLIS;
+    for (int attempt = 0; ; attempt++) {
+      List<URI> usable = choices.stream().filter(url -> !isShunned(url)).toList();
+      List<URI> among = usable.isEmpty() ? choices : usable;
+      Answer answer = attempt(among.get(attempt % among.size()), body.toBytes());
+      boolean mayPass = answer instanceof Answer.Refused || answer instanceof Answer.Unknown;
+      if (!mayPass || System.nanoTime() - deadlineNanos > 0) {
+        return answer;
+      }
+      try {
+        Thread.sleep(pauseMillis);
+      } catch (InterruptedException closed) {
+        return answer;
+      }
+      pauseMillis = Math.min(LONGEST_PAUSE_MILLIS, pauseMillis * 3 / 2);
+    }
+  }
+
+  private boolean isShunned(URI url) {
+    Long failedNanos = failedAtNanos.get(url);
+    return failedNanos != null && System.nanoTime() - failedNanos < SHUN_NANOS;
+  }
+
+  private Answer attempt(URI url, byte[] body) {
+    try {
+      var http = (HttpURLConnection) url.resolve(PATH).toURL().openConnection(Proxy.NO_PROXY);
+      http.setRequestProperty("Authorization", "Bearer " + token);
+      http.setRequestProperty("Content-Type", "application/octet-stream");
+      http.setConnectTimeout(CONNECT_MILLIS);
+      http.setReadTimeout(READ_MILLIS);
+      http.setDoOutput(true);
+      http.getOutputStream().write(body);
+      int status = http.getResponseCode();
+      if (status != HttpURLConnection.HTTP_OK) {
+        http.disconnect();
+        String why = url + " answered with HTTP status " + status;
+        return status == HttpURLConnection.HTTP_UNAUTHORIZED
+                || status == HttpURLConnection.HTTP_FORBIDDEN
+            ? new Answer.Invalid(
+                Answer.Invalid.Reason.FORBIDDEN, why + ": it needs an admin's token")
+            : new Answer.Unknown(why);
+      }
+      try (InputStream in = http.getInputStream()) {
+        return AnswerCodec.read(new Decoder(in.readAllBytes()));
+      }
+    } catch (IOException | MalformedException e) {
+      failedAtNanos.put(url, System.nanoTime());
+      return new Answer.Unknown("no answer from " + url + " (" + e.getMessage() + ")");
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package tessera.server.cli;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
+import picocli.CommandLine.Option;
+import tessera.base.ServerId;
+import tessera.server.backup.HttpCluster;
+import tessera.server.runtime.StartupException;
+import tools.jackson.databind.JsonNode;
+
+/** How hard a backup or a restore leans on a cluster, and how long it waits for it. */
+final class ArchiveOptions {
+  private static final int MAX_WIDTH = 1_024;
+
+  @Option(names = "--parallel", paramLabel = "N", description = "Boards asked at a time; 32.")
+  int width = 32;
+
+  @Option(
+      names = "--wait",
+      paramLabel = "SECONDS",
+      description = "How long to wait for a board that does not answer; 120.")
+  int waitSeconds = 120;
+
+  static Map<ServerId, URI> urlsOf(Remote remote) throws InterruptedException {
+    var urls = new TreeMap<ServerId, URI>();
+    for (JsonNode server : remote.get("/v1/cluster").path("servers")) {
+      urls.put(
+          new ServerId(server.path("name").asString()), URI.create(server.path("url").asString()));
+    }
+    return urls;
+  }
+
+  Duration patience() {
+    return Duration.ofSeconds(Math.max(0, waitSeconds));
+  }
+
+  HttpCluster connect(Remote remote) throws InterruptedException {
+    if (width < 1 || width > MAX_WIDTH) {
+      throw new StartupException("--parallel must be from 1 to " + MAX_WIDTH);
+    }
+    return new HttpCluster(remote.url(), urlsOf(remote), remote.token(), width, patience());
+  }
+}

@@ -1,0 +1,83 @@
+package tessera.server.cli;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tessera.app.App;
+import tessera.backup.Archive;
+import tessera.backup.Backup;
+import tessera.backup.BackupException;
+import tessera.backup.Manifest;
+import tessera.server.apps.Catalogue;
+import tessera.server.backup.BackupFile;
+import tessera.server.backup.BackupWriter;
+import tessera.server.backup.HttpCluster;
+import tessera.server.runtime.StartupException;
+
+@Command(
+    name = "backup",
+    description = "Copies all boards into one file, as one cut, while edits go on.",
+    sortOptions = false)
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+final class BackupCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "FILE", description = "Replaced only once the new backup is whole.")
+  Path file;
+
+  @Mixin Remote remote;
+  @Mixin ArchiveOptions options;
+
+  @Option(
+      names = "--app",
+      paramLabel = "FILE.jar",
+      description = "Your own app, so that its boards are rebuilt as a check; may be repeated.")
+  List<Path> appJars = new ArrayList<>();
+
+  @Override
+  public Integer call() throws InterruptedException {
+    List<App> apps = Catalogue.with(appJars);
+    if (Files.isDirectory(file)) {
+      throw new StartupException(file + " is a folder; name the file to write");
+    }
+    try (HttpCluster cluster = options.connect(remote);
+        var writer = new BackupWriter(file)) {
+      Manifest manifest =
+          cluster.await(done -> new Backup(cluster, writer::append, options.width, done).start());
+      int unchecked;
+      try (BackupFile written = writer.finish(manifest)) {
+        unchecked = rebuildAllKnown(written.archive(apps));
+      }
+      writer.publish();
+      report(manifest.boards().size(), unchecked, Files.size(file));
+      return 0;
+    } catch (BackupException e) {
+      throw new StartupException("no backup was made: " + e.getMessage());
+    } catch (IOException | UncheckedIOException e) {
+      throw new StartupException("no backup was made: cannot write " + file + ": " + e);
+    }
+  }
+
+  /** Gives the number of boards whose app is not at hand. */
+  private static int rebuildAllKnown(Archive archive) {
+    List<Manifest.Entry> all = archive.manifest().boards();
+    List<Manifest.Entry> known = all.stream().filter(archive::hasAppOf).toList();
+    known.forEach(archive::imageOf);
+    return all.size() - known.size();
+  }
+
+  private void report(int boards, int unchecked, long bytes) {
+    remote.say(
+        Remote.object().put("boards", boards).put("unchecked", unchecked).put("bytes", bytes),
+        "Backed up %d boards to %s, in %,d bytes.".formatted(boards, file, bytes)
+            + (unchecked == 0
+                ? " Each was rebuilt from the file, and has its hash."
+                : " " + unchecked + " were not rebuilt as a check, for want of their --app."));
+  }
+}

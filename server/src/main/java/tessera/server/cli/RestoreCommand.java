@@ -1,0 +1,117 @@
+package tessera.server.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tessera.backup.Archive;
+import tessera.backup.BackupException;
+import tessera.backup.Restore;
+import tessera.server.apps.Catalogue;
+import tessera.server.backup.BackupFile;
+import tessera.server.backup.HttpCluster;
+import tessera.server.runtime.StartupException;
+
+@Command(
+    name = "restore",
+    description = "Founds a new cluster from a backup. If it is interrupted, run it again.",
+    sortOptions = false)
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+final class RestoreCommand implements Callable<Integer> {
+  /** Keeps a {@code seq} within what JavaScript counts exactly, restore after restore. */
+  private static final long MAX_SKIPPED_SEQS = 1_000_000_000_000L;
+
+  private static final int FEWEST_SERVERS = 3;
+  private static final long STEADY_MILLIS = 2_000;
+
+  @Parameters(paramLabel = "FILE", description = "What `tessera backup` wrote.")
+  Path file;
+
+  @Mixin Remote remote;
+  @Mixin ArchiveOptions options;
+
+  @Option(
+      names = "--servers",
+      paramLabel = "N",
+      description = "Waits until so many have joined; else until none has for 2 s.")
+  int servers;
+
+  @Option(
+      names = "--skip-seqs",
+      paramLabel = "N",
+      description = "Adds N to every seq, so that clients of the old cluster may stay running.")
+  long skippedSeqs;
+
+  @Option(names = "--app", paramLabel = "FILE.jar", description = "Your own app; may be repeated.")
+  List<Path> appJars = new ArrayList<>();
+
+  @Override
+  public Integer call() throws InterruptedException {
+    if (skippedSeqs < 0 || skippedSeqs > MAX_SKIPPED_SEQS) {
+      throw new StartupException("--skip-seqs must be from 0 to " + MAX_SKIPPED_SEQS);
+    }
+    var admin = new AdminClient(remote.url(), remote.token(), options.patience(), obstacle -> {});
+    try (BackupFile backup = BackupFile.open(file)) {
+      Archive archive = backup.archive(Catalogue.with(appJars));
+      Restore.rehearse(archive);
+      admin.send("POST", "/v1/init", "");
+      awaitServers();
+      report(restore(archive, backup.id()));
+      return 0;
+    } catch (BackupException e) {
+      throw new StartupException("nothing was restored: " + e.getMessage());
+    } catch (IOException e) {
+      throw new StartupException("cannot read " + file + ": " + e);
+    }
+  }
+
+  private Restore.Summary restore(Archive archive, long id) throws InterruptedException {
+    try (HttpCluster cluster = options.connect(remote)) {
+      return cluster.await(
+          done -> new Restore(cluster, archive, id, skippedSeqs, options.width, done).start());
+    } catch (BackupException e) {
+      throw new StartupException("the restore has stopped: " + e.getMessage());
+    }
+  }
+
+  /** A board is placed on the servers that there are, and would keep too few replicas. */
+  private void awaitServers() throws InterruptedException {
+    Instant deadline = Instant.now().plus(options.patience());
+    int wanted = Math.max(servers, FEWEST_SERVERS);
+    for (int before = 0; ; ) {
+      int joined = ArchiveOptions.urlsOf(remote).size();
+      if (joined >= wanted && (servers > 0 || joined == before)) {
+        return;
+      } else if (joined < wanted && Instant.now().isAfter(deadline)) {
+        throw new BackupException("only " + joined + " of " + wanted + " servers have joined");
+      }
+      before = joined;
+      Thread.sleep(servers > 0 ? STEADY_MILLIS / 10 : STEADY_MILLIS);
+    }
+  }
+
+  private void report(Restore.Summary summary) {
+    var lines = new ArrayList<>(List.of("Restored " + summary.boards() + " boards."));
+    if (summary.shrunk() > 0) {
+      lines.add(summary.shrunk() + " have fewer replicas than before, for want of servers.");
+    }
+    if (summary.unpinned() > 0) {
+      lines.add(summary.unpinned() + " were pinned on other servers, and are not pinned now.");
+    }
+    if (skippedSeqs == 0) {
+      lines.add("Restart the old cluster's clients: the seqs that they know may be given again.");
+    }
+    remote.say(
+        Remote.object()
+            .put("boards", summary.boards())
+            .put("shrunk", summary.shrunk())
+            .put("unpinned", summary.unpinned()),
+        String.join(System.lineSeparator(), lines));
+  }
+}

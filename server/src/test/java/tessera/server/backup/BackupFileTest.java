@@ -1,0 +1,96 @@
+package tessera.server.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.api.Answer;
+import tessera.api.AnswerCodec;
+import tessera.api.BoardSpec;
+import tessera.api.Event;
+import tessera.api.Judged;
+import tessera.app.App;
+import tessera.app.StateHash;
+import tessera.backup.Archive;
+import tessera.backup.BackupException;
+import tessera.backup.Manifest;
+import tessera.backup.Restore;
+import tessera.base.Encoder;
+import tessera.guard.GuardedApp;
+import tessera.jsondoc.JsonApp;
+
+class BackupFileTest {
+  private static final App APP = new GuardedApp(new JsonApp(), "1");
+  private static final byte[] STATE = "{\"a\":1}".getBytes(UTF_8);
+  private static final StateHash HASH = APP.create(STATE).hash();
+
+  @Test
+  void aBoardOfAUsersAppComesBackOnlyWithThatApp(@TempDir Path dir) throws IOException {
+    try (BackupFile file = BackupFile.open(write(dir, HASH))) {
+      Archive archive = file.archive(List.of(APP));
+      byte[] saved = archive.imageOf(archive.manifest().boards().get(0)).state();
+
+      assertThat(APP.restore(saved).toJson()).isEqualTo(STATE);
+      assertThatThrownBy(() -> Restore.rehearse(file.archive(List.of(new JsonApp()))))
+          .hasMessageContaining("needs the app json@1");
+    }
+  }
+
+  @Test
+  void anyFlippedBitAndAnyCutIsTurnedDown(@TempDir Path dir) throws IOException {
+    byte[] whole = Files.readAllBytes(write(dir, HASH));
+    for (int at = 0; at < whole.length; at++) {
+      byte[] flipped = whole.clone();
+      flipped[at] ^= (byte) (1 << (at % 8));
+      for (byte[] damaged : List.of(flipped, Arrays.copyOf(whole, at))) {
+        Path path = Files.write(dir.resolve("damaged"), damaged);
+        assertThatThrownBy(() -> BackupFile.open(path)).isInstanceOf(BackupException.class);
+      }
+    }
+  }
+
+  @Test
+  void aStateThatLacksItsHashIsTurnedDownThoughTheFileIsWhole(@TempDir Path dir)
+      throws IOException {
+    try (BackupFile file = BackupFile.open(write(dir, new StateHash(1, 2)))) {
+      assertThatThrownBy(() -> Restore.rehearse(file.archive(List.of(APP))))
+          .hasMessageContaining("its hash at seq 7");
+    }
+  }
+
+  @Test
+  void aBackupThatFailsLeavesTheLastOne(@TempDir Path dir) throws IOException {
+    Path path = write(dir, HASH);
+    byte[] before = Files.readAllBytes(path);
+
+    try (var writer = new BackupWriter(path)) {
+      writer.append(STATE);
+    }
+
+    assertThat(path).hasBinaryContent(before);
+    assertThat(dir.toFile().list()).containsExactly("backup");
+  }
+
+  private static Path write(Path dir, StateHash hash) throws IOException {
+    var copy = new Encoder();
+    AnswerCodec.write(
+        new Answer.Found(new Event.Snapshot("doc", 7, hash, 1, STATE, List.of())), copy);
+    var spec = new BoardSpec("doc", APP.name(), 3, "", List.of(), "");
+    Path path = dir.resolve("backup");
+    try (var writer = new BackupWriter(path)) {
+      var entry =
+          new Manifest.Entry(
+              spec, 7, new Judged(0, List.of()), List.of(writer.append(copy.toBytes())));
+      writer.finish(new Manifest(List.of(entry))).close();
+      writer.publish();
+    }
+    return path;
+  }
+}

@@ -1,0 +1,186 @@
+package tessera.server.process;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.server.testing.Await;
+import tessera.server.testing.Http;
+import tools.jackson.databind.JsonNode;
+
+/** Ships never stop moving between boards, so a torn backup would lose one or hold it twice. */
+class BackupRestoreTest {
+  private static final int BOARDS = 24;
+  private static final int SHIPS = 8;
+  private static final String SETTINGS =
+      "{'app':'berth-plan','replicas':3,'affinity':'oslo','init':{'berths':['B1'],'cranes':[]}}";
+
+  private final AtomicInteger moves = new AtomicInteger();
+  private final Map<Integer, String> firstMoves = new ConcurrentHashMap<>();
+  private volatile boolean isStopping;
+
+  @Test
+  void aClusterIsCopiedUnderMovesAndACrashAndRestoredOntoAnother(@TempDir Path dir)
+      throws Exception {
+    Path file = dir.resolve("fleet.backup");
+    try (var old = new Cluster(Files.createDirectory(dir.resolve("old")), 4)) {
+      old.found();
+      backUpUnderLoad(old, file);
+      verifyDisk(old, old.server("s4"));
+    }
+    try (var fresh = new Cluster(Files.createDirectory(dir.resolve("new")), 3)) {
+      for (Cluster.Server server : fresh.servers) {
+        server.start();
+      }
+      aDamagedBackupIsTurnedDown(fresh, file);
+      assertThat(succeed(run(fresh, "restore", file.toString(), "--servers=3")))
+          .contains("Restored " + BOARDS + " boards");
+
+      Http http = fresh.server("s2").http;
+      assertThat(shipsOn(http))
+          .isEqualTo(IntStream.range(0, SHIPS).mapToObj(n -> "c" + n).toList());
+      assertThat(http.insist("PUT", "/v1/boards/b0", SETTINGS).code()).isEqualTo(200);
+      for (String move : firstMoves.values()) {
+        assertThat(http.insist("POST", "/v1/edits", move).field("reason")).isEqualTo("settled");
+      }
+      assertThat(succeed(run(fresh, "verify"))).contains("agree");
+    }
+  }
+
+  private void backUpUnderLoad(Cluster cluster, Path file) throws Exception {
+    Http http = cluster.server("s1").http;
+    for (int board = 0; board < BOARDS; board++) {
+      assertThat(http.insist("PUT", "/v1/boards/b" + board, SETTINGS).code()).isIn(200, 201);
+    }
+    ExecutorService threads = Executors.newCachedThreadPool();
+    try {
+      var captains = new ArrayList<Future<?>>();
+      IntStream.range(0, SHIPS).forEach(n -> captains.add(threads.submit(() -> sail(n, http))));
+      Await.until("every ship has moved", () -> firstMoves.size() == SHIPS);
+      assertThat(succeed(run(cluster, "verify"))).contains("agree");
+
+      Launch backup = run(cluster, "backup", file.toString(), "--parallel=1");
+      Await.until("the backup has begun", () -> hasDraft(file) || !backup.process().isAlive());
+      int movesBefore = moves.get();
+      cluster.server("s4").kill();
+      assertThat(succeed(backup)).contains("Backed up " + BOARDS + " boards");
+      Await.until("ships move on", () -> moves.get() > movesBefore + SHIPS);
+
+      isStopping = true;
+      for (Future<?> captain : captains) {
+        captain.get();
+      }
+    } finally {
+      threads.shutdownNow();
+    }
+    Launch verify = run(cluster, "verify");
+    assertThat(verify.exitCode()).isEqualTo(3);
+    assertThat(verify.out()).contains("could not compare s4");
+  }
+
+  private int sail(int ship, Http http) throws Exception {
+    var random = RandomGenerator.getDefault();
+    String book =
+        "[{'op':'book','call':{'id':'c%d','berth':'B1','start':%d,'end':%d}}]"
+            .formatted(ship, ship, ship + 1);
+    int here = -1;
+    for (int n = 1; !isStopping; n++) {
+      int there = (here + random.nextInt(1, BOARDS)) % BOARDS;
+      String cancel = "'b%d':[{'op':'cancel','id':'c%d'}],".formatted(here, ship);
+      String edit =
+          "{'client':'ship-%d','n':%d,'boards':{%s'b%d':%s}}"
+              .formatted(ship, n, here < 0 ? "" : cancel, there, book);
+      Http.Response answer = http.insist("POST", "/v1/edits", edit);
+      if (answer.code() != 200) {
+        assertThat(answer.field("reason")).isIn("held", "aborted");
+        continue;
+      }
+      if (here >= 0) {
+        firstMoves.putIfAbsent(ship, edit);
+        moves.incrementAndGet();
+      }
+      here = there;
+    }
+    return here;
+  }
+
+  private static void verifyDisk(Cluster cluster, Cluster.Server stopped) throws Exception {
+    Launch inUse = Launch.in(cluster.dir, "verify", "--data=" + cluster.server("s1").data);
+    assertThat(inUse.exitCode()).isEqualTo(1);
+    assertThat(inUse.err()).contains("in use");
+    assertThat(succeed(Launch.in(cluster.dir, "verify", "--data=" + stopped.data)))
+        .contains("is sound");
+
+    Path segment;
+    try (Stream<Path> files = Files.list(stopped.data)) {
+      segment =
+          files.filter(it -> it.toString().endsWith(".log")).sorted().findFirst().orElseThrow();
+    }
+    byte[] bytes = Files.readAllBytes(segment);
+    bytes[new String(bytes, ISO_8859_1).indexOf("ship-")] ^= 1;
+    Files.write(segment, bytes);
+
+    Launch damaged = Launch.in(cluster.dir, "verify", "--data=" + stopped.data);
+    assertThat(damaged.exitCode()).isEqualTo(1);
+    assertThat(damaged.out()).containsPattern("is damaged.*b\\d+");
+    assertThat(segment).hasBinaryContent(bytes);
+  }
+
+  private static void aDamagedBackupIsTurnedDown(Cluster cluster, Path file) throws Exception {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bytes.length / 2] ^= 1;
+    Path damaged = Files.write(file.resolveSibling("damaged"), bytes);
+
+    Launch restore = run(cluster, "restore", damaged.toString());
+
+    assertThat(restore.exitCode()).isEqualTo(1);
+    assertThat(restore.err())
+        .contains("nothing was restored", "fails its checksum")
+        .hasLineCount(1);
+    Launch init = cluster.init();
+    assertThat(succeed(init)).as("the cluster was not even founded").contains("is founded");
+  }
+
+  private static List<String> shipsOn(Http http) throws Exception {
+    var ships = new ArrayList<String>();
+    for (int board = 0; board < BOARDS; board++) {
+      JsonNode read = http.insist("GET", "/v1/boards/b" + board, "").json();
+      ships.addAll(read.at("/state/calls").propertyNames());
+    }
+    return ships.stream().sorted().toList();
+  }
+
+  private static boolean hasDraft(Path file) throws IOException {
+    try (Stream<Path> files = Files.list(file.resolveSibling("."))) {
+      return files.anyMatch(it -> it.toString().endsWith(".partial"));
+    }
+  }
+
+  private static Launch run(Cluster cluster, String... command) throws IOException {
+    Stream<String> way =
+        Stream.of(
+            "--url=http://127.0.0.1:" + cluster.server("s1").port,
+            "--secret-file=" + cluster.secret);
+    return Launch.in(cluster.dir, Stream.concat(Stream.of(command), way).toArray(String[]::new));
+  }
+
+  private static String succeed(Launch launch) throws Exception {
+    assertThat(launch.exitCode()).as("%s%s", launch.out(), launch.err()).isZero();
+    return launch.out();
+  }
+}

@@ -1,0 +1,110 @@
+package tessera.sim.check;
+
+import static tessera.sim.check.Violation.require;
+
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import tessera.api.Answer;
+import tessera.api.Command;
+import tessera.api.Image;
+import tessera.api.Request;
+
+/**
+ * A backup holds each board as it truly was at one {@code seq}, with all that was confirmed before
+ * the backup began, and every multi-board edit on all of its boards or on none.
+ */
+public final class WholeBackups implements Observer {
+  private static final String TRUE = "a backup holds each board as it was";
+  private static final String RECENT = "a backup holds all that was confirmed before it began";
+  private static final String WHOLE = "a backup holds no half of a move";
+
+  private final Witness witness;
+  private final Map<String, Long> confirmed = new TreeMap<>();
+  private final Map<String, Long> confirmedAtStart = new TreeMap<>();
+  private final Set<String> doomed = new TreeSet<>();
+
+  public WholeBackups(Witness witness) {
+    this.witness = witness;
+  }
+
+  @Override
+  public void onSent(Call call) {
+    if (call.request() instanceof Command.Delete delete) {
+      doomed.add(delete.board());
+    }
+  }
+
+  @Override
+  public void onAnswered(Call call, Answer answer) {
+    if (call.request() instanceof Request.CreateBoard create && answer instanceof Answer.Created) {
+      confirmed.putIfAbsent(create.board(), 0L);
+    } else if (call.request() instanceof Request.Edit && answer instanceof Answer.Confirmed at) {
+      at.seqs().forEach((board, seq) -> confirmed.merge(board, seq, Math::max));
+    }
+  }
+
+  public void onBackupBegun() {
+    confirmedAtStart.clear();
+    confirmedAtStart.putAll(confirmed);
+  }
+
+  public void onBackupEnded(Map<String, Image> backup) {
+    var cut = new TreeMap<String, Long>();
+    // One that is left out must have been deleted, and so stands in the cut with all that it did.
+    doomed.forEach(board -> cut.put(board, backup.containsKey(board) ? 0 : witness.seq(board)));
+    backup.forEach((board, image) -> cut.put(board, image.seq()));
+
+    confirmedAtStart.forEach(
+        (board, seq) ->
+            require(
+                cut.getOrDefault(board, -1L) >= seq,
+                RECENT,
+                "%s had come to %d, and the cut is %s",
+                board,
+                seq,
+                cut));
+    for (String board : cut.keySet()) {
+      Image image = backup.get(board);
+      if (image != null) {
+        requireTrue(board, image);
+        requireWhole(board, image.seq(), cut);
+      } else if (wasThere(board)) {
+        requireWhole(board, witness.seq(board), cut);
+      }
+    }
+  }
+
+  /** One that was made after the backup began may have come and gone after its cut. */
+  private boolean wasThere(String board) {
+    return confirmedAtStart.containsKey(board);
+  }
+
+  private void requireTrue(String board, Image image) {
+    NaivePlan plan = witness.plan(board, image.seq());
+    require(
+        NaivePlan.parse(image.state()).equals(plan)
+            && image.hash().equals(witness.hash(board, image.seq())),
+        TRUE,
+        "%s was %s at seq %d",
+        board,
+        plan,
+        image.seq());
+  }
+
+  private void requireWhole(String board, long seq, Map<String, Long> cut) {
+    for (Witness.Step step : witness.steps(board, seq)) {
+      for (String other : Witness.boardsOf(step.edit())) {
+        require(
+            witness.shows(other, cut.getOrDefault(other, 0L), step.tag()),
+            WHOLE,
+            "%s is on %s but not on %s, in the cut %s",
+            step.tag(),
+            board,
+            other,
+            cut);
+      }
+    }
+  }
+}

@@ -1,0 +1,272 @@
+package tessera.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static tessera.sim.fleet.SimulatedFleet.A;
+import static tessera.sim.fleet.SimulatedFleet.B;
+import static tessera.sim.fleet.SimulatedFleet.C;
+import static tessera.sim.fleet.SimulatedFleet.D;
+import static tessera.sim.fleet.SimulatedFleet.E;
+import static tessera.sim.world.Timeline.MILLIS;
+import static tessera.sim.world.Timeline.SECONDS;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import tessera.api.Answer;
+import tessera.api.Archival;
+import tessera.api.Event;
+import tessera.api.Image;
+import tessera.api.Request;
+import tessera.base.ServerId;
+import tessera.sim.check.Call;
+import tessera.sim.check.Observer;
+import tessera.sim.fleet.Layout;
+import tessera.sim.fleet.Ops;
+import tessera.sim.fleet.SimulatedBoard;
+import tessera.sim.fleet.SimulatedFleet;
+import tessera.sim.fleet.SimulatedOperator;
+
+/** A backup of five servers, with one board that takes several pieces, goes onto three. */
+class RestoreTest {
+  private static final int LARGE_CALLS = 60;
+
+  /** The old fleet's requests, and its backup. */
+  private record Past(List<Request> requests, Archive archive, Map<String, Image> images) {}
+
+  private static final Past PAST = live();
+
+  private SimulatedFleet fleet = found(1);
+
+  static IntStream seeds() {
+    return IntStream.rangeClosed(1, Integer.getInteger("restore.seeds", 12));
+  }
+
+  @Test
+  void everyBoardHasItsSeqStateHashAndSettings() {
+    assertThat(restore(0)).isEqualTo(new Restore.Summary(3, 1, 2));
+
+    assertRestored(0);
+    assertThat(imageOf("large").state()).hasSizeGreaterThan(Restore.PIECE_BYTES);
+    Request making =
+        PAST.requests().stream()
+            .filter(it -> it instanceof Request.CreateBoard made && made.board().equals("north"))
+            .findFirst()
+            .orElseThrow();
+    assertThat(ask(making)).isEqualTo(new Answer.Created(false));
+  }
+
+  @Test
+  void noEditInTheBackupIsAppliedAgain() {
+    restore(0);
+
+    for (Request request : PAST.requests()) {
+      if (request instanceof Request.Edit) {
+        assertThat(ask(request)).isInstanceOf(Answer.Invalid.class);
+      }
+    }
+    assertRestored(0);
+  }
+
+  @Test
+  void theHistoryBeginsWhereTheBackupEnded() {
+    restore(0);
+    long seq = imageOf("north").seq();
+    for (int n = 1; n <= 40; n++) {
+      assertThat(ask(newEdit(n))).isEqualTo(new Answer.Confirmed(Map.of("north", seq + n)));
+    }
+    fleet.restart(A, B, C);
+
+    assertThat(((Answer.Edits) ask(new Request.History("north", seq, 100))).events())
+        .extracting(edit -> edit.seq() - seq, Event.Edit::n)
+        .hasSize(40)
+        .allMatch(pair -> pair.toList().get(0).equals(pair.toList().get(1)));
+    assertThat(((Answer.Invalid) ask(new Request.History("north", seq - 1, 100))).reason())
+        .isEqualTo(Answer.Invalid.Reason.GONE);
+  }
+
+  @Test
+  void seqsMayBeSkipped() {
+    restore(1_000_003);
+
+    assertRestored(1_000_003);
+  }
+
+  @Test
+  void restoringAgainTakesNoEditBack() {
+    restore(0);
+    ask(newEdit(1));
+
+    restore(0);
+
+    assertThat(read("north").seq()).isEqualTo(imageOf("north").seq() + 1);
+  }
+
+  @Test
+  void aClusterInUseIsLeftAlone() {
+    fleet.createBoard("other", A, B, C);
+    assertThatThrownBy(() -> restore(0)).hasMessageContaining("has other boards");
+
+    fleet = found(1);
+    fleet.createBoard("south", A, B, C);
+    assertThatThrownBy(() -> restore(0)).hasMessageContaining("does not come from this restore");
+    assertThat(fleet.server(A).service().placement().next()).containsOnlyKeys("south");
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void oneThatIsInterruptedAgainAndAgainShowsNothingHalfDoneAndEnds(int seed) {
+    fleet = found(seed);
+    RandomGenerator random = fleet.world().newRandom();
+    var operator = new SimulatedOperator(fleet, 5 * MILLIS);
+    var done = new ArrayList<Restore.Summary>();
+    boolean hasOpened = false;
+    for (int requests = 1; done.isEmpty(); requests += random.nextInt(1, 6)) {
+      var mortal = new Mortal(operator, requests);
+      new Restore(mortal, PAST.archive(), 1, 0, 2, done::add).start();
+      ServerId victim = fleet.serverIds().get(random.nextInt(3));
+      fleet.runFor(Duration.ofNanos(random.nextLong(50 * MILLIS)));
+      switch (random.nextInt(3)) {
+        case 0 -> fleet.restart(A, B, C);
+        case 1 -> fleet.wipe(victim);
+        default -> fleet.crash(victim);
+      }
+      fleet.runFor(Duration.ofNanos(random.nextLong(SECONDS)));
+      fleet.heal();
+      fleet.runUntil(() -> mortal.isDead || !done.isEmpty());
+      fleet.runFor(Duration.ofSeconds(3));
+
+      hasOpened |= mortal.hasOpened;
+      for (String board : PAST.images().keySet()) {
+        if (askOnce(new Request.Read(board, OptionalLong.of(0))) instanceof Answer.Found found) {
+          assertThat(hasOpened).as("%s is shown", board).isTrue();
+          assertThat(found.snapshot().hash()).isEqualTo(imageOf(board).hash());
+        }
+      }
+    }
+
+    assertRestored(0);
+    fleet.runUntil(() -> fleet.servers().stream().allMatch(it -> it.service().isReady()));
+  }
+
+  /** A command that is killed as it sends its last request. */
+  private static final class Mortal implements Cluster {
+    private final Cluster way;
+    private int requestsLeft;
+    private boolean isDead;
+    private boolean hasOpened;
+
+    Mortal(Cluster way, int requests) {
+      this.way = way;
+      this.requestsLeft = requests;
+    }
+
+    @Override
+    public void ask(Archival request, Consumer<Answer> answer) {
+      if (!isDead) {
+        isDead = --requestsLeft == 0;
+        hasOpened |= request instanceof Archival.Open;
+        way.ask(request, isDead ? unheard -> {} : answer);
+      }
+    }
+  }
+
+  private static Past live() {
+    var old = SimulatedFleet.withSeed(3, Layout.of(5));
+    var requests = new ArrayList<Request>();
+    old.world()
+        .observe(
+            new Observer() {
+              @Override
+              public void onSent(Call call) {
+                requests.add(call.request());
+              }
+            });
+    SimulatedBoard large = old.createBoard("large", A, B, C, D, E);
+    SimulatedBoard south = old.createBoard("south", C, D, E);
+    SimulatedBoard north = old.createBoard("north", A, B, C);
+    for (int call = 0; call < LARGE_CALLS; call++) {
+      String book = Ops.book("c" + call, "B1", call, call + 1);
+      String annotate = Ops.annotate("c" + call, 4_000);
+      old.runUntil(old.planner("ines").submit(large, book, annotate)::isConfirmed);
+    }
+    for (int call = 0; call < 10; call++) {
+      String book = Ops.book("c" + call, "B1", call, call + 1);
+      old.runUntil(old.planner("omar").submit(north, book)::isConfirmed);
+      if (call % 2 == 0) {
+        var move = old.planner("mei").submit(north.part(Ops.cancel("c" + call)), south.part(book));
+        old.runUntil(move::isConfirmed);
+      }
+    }
+    var operator = new SimulatedOperator(old, 1);
+    var taken = new ArrayList<Archive>();
+    operator.backUp(operator, 2, taken::add);
+    old.runUntil(() -> !taken.isEmpty());
+    return new Past(requests, taken.get(0), SimulatedOperator.imagesIn(taken.get(0)));
+  }
+
+  private static SimulatedFleet found(long seed) {
+    var fresh = SimulatedFleet.withSeed(seed, new Layout(3, 3, seed % 2 == 0));
+    fresh.foundCluster();
+    return fresh;
+  }
+
+  private Restore.Summary restore(long skippedSeqs) {
+    var done = new ArrayList<Restore.Summary>();
+    new Restore(new SimulatedOperator(fleet, 1), PAST.archive(), 1, skippedSeqs, 2, done::add)
+        .start();
+    fleet.runUntil(() -> !done.isEmpty());
+    return done.get(0);
+  }
+
+  private void assertRestored(long skippedSeqs) {
+    PAST.images()
+        .forEach(
+            (board, image) -> {
+              Event.Snapshot found = read(board);
+              assertThat(found.seq()).isEqualTo(image.seq() + skippedSeqs);
+              assertThat(found.hash()).isEqualTo(image.hash());
+              assertThat(found.stateJson()).isEqualTo(image.state());
+            });
+  }
+
+  private static Image imageOf(String board) {
+    return requireNonNull(PAST.images().get(board));
+  }
+
+  private Request newEdit(long n) {
+    byte[] ops = ("[" + Ops.addBerth("new-" + n) + "]").getBytes(UTF_8);
+    long atMillis = fleet.server(A).wallMillis();
+    return new Request.Edit("s", "new", n, atMillis, 0, List.of(new Request.Part("north", ops)));
+  }
+
+  private Event.Snapshot read(String board) {
+    return ((Answer.Found) ask(new Request.Read(board, OptionalLong.empty()))).snapshot();
+  }
+
+  private Answer ask(Request request) {
+    Answer answer = askOnce(request);
+    for (int left = 100; left > 0 && answer instanceof Answer.Refused; left--) {
+      fleet.runFor(Duration.ofMillis(100));
+      answer = askOnce(request);
+    }
+    return answer;
+  }
+
+  private Answer askOnce(Request request) {
+    var answers = new ArrayList<Answer>();
+    fleet.server(A).connect(() -> {}).orElseThrow().submitUnseen(request, SECONDS, answers::add);
+    fleet.runUntil(() -> !answers.isEmpty());
+    return answers.get(0);
+  }
+}
