@@ -14,8 +14,10 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.ByteArrayInputStream;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 
@@ -34,12 +36,23 @@ public final class Tls {
           "TLS_ECDHE_ECDSA_WITH_AES_256_GCM_SHA384",
           "TLS_ECDHE_RSA_WITH_AES_256_GCM_SHA384");
 
+  private static final int HANDSHAKE_THREADS = 2;
+
+  /** One more is closed at once: it would wait for longer than its client does. */
+  private static final int MAX_WAITING_HANDSHAKES = 4096;
+
   private static final int REHEARSAL_BYTES = 128 << 10;
   private static final int REHEARSAL_STEPS = 32;
 
   /** A handshake's signatures take milliseconds, for which no edit on the same loop should wait. */
   private final Executor handshakes =
-      Executors.newFixedThreadPool(2, new DefaultThreadFactory("tls", true));
+      new ThreadPoolExecutor(
+          HANDSHAKE_THREADS,
+          HANDSHAKE_THREADS,
+          0,
+          TimeUnit.SECONDS,
+          new ArrayBlockingQueue<>(MAX_WAITING_HANDSHAKES),
+          new DefaultThreadFactory("tls", true));
 
   private volatile SslContext context;
 

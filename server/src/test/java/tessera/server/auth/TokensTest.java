@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.lang.ref.WeakReference;
 import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -41,6 +42,23 @@ final class TokensTest {
     for (String forgery : forgeries) {
       assertThatThrownBy(() -> tokens.verify(forgery, 0)).isInstanceOf(BadTokenException.class);
     }
+  }
+
+  /** Base 64 is read leniently, so these are all genuine, and the cache is keyed by the text. */
+  @Test
+  void endlessSpellingsOfOneTokenDoNotStayInMemory() throws Exception {
+    String token = tokens.issue(INES);
+    String spelling = token + "=".repeat(30_000);
+    assertThat(tokens.verify(spelling, 0)).isEqualTo(INES);
+    var first = new WeakReference<>(spelling);
+
+    for (int i = 1; i < 1_000; i++) {
+      spelling = token + "=".repeat(30_000 + i);
+      tokens.verify(spelling, 0);
+    }
+    System.gc();
+
+    assertThat(first.refersTo(null)).isTrue();
   }
 
   @ParameterizedTest

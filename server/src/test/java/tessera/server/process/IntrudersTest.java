@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
 
 import com.nimbusds.jose.jwk.JWK;
+import com.nimbusds.jwt.SignedJWT;
 import java.net.InetAddress;
 import java.net.URI;
 import java.nio.file.Files;
@@ -15,7 +16,9 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -154,13 +157,20 @@ final class IntrudersTest {
     Cluster.Server s4 = cluster.server("s4");
     String brief = token(8);
     String lasting = token(3600);
-    long briefUntilNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(4);
+    long halfwayMillis = System.currentTimeMillis() + 4_000;
+    long expiryMillis =
+        SignedJWT.parse(brief).getJWTClaimsSet().getExpirationTime().toInstant().toEpochMilli();
+    var renewedInTime = new AtomicBoolean();
+    Supplier<String> source =
+        () -> {
+          long nowMillis = System.currentTimeMillis();
+          renewedInTime.compareAndSet(
+              false, nowMillis >= halfwayMillis && nowMillis < expiryMillis);
+          return nowMillis < halfwayMillis ? brief : lasting;
+        };
     List<Event> events = new CopyOnWriteArrayList<>();
     try (var client =
-            TesseraClient.builder(
-                    List.of(URI.create("http://" + s4.advertised)),
-                    () -> System.nanoTime() < briefUntilNanos ? brief : lasting)
-                .build();
+            TesseraClient.builder(List.of(URI.create("http://" + s4.advertised)), source).build();
         var expiring = Socket.to(new Http(s4.port, brief))) {
       client.openSession().watch("mine", events::add);
       expiring.send("{'type':'watch','ref':1,'board':'mine'}");
@@ -176,6 +186,7 @@ final class IntrudersTest {
               events.stream()
                   .anyMatch(it -> it instanceof Event.Applied last && last.seq() == seq));
       assertThat(events).noneMatch(Event.Ended.class::isInstance);
+      assertThat(renewedInTime).isTrue();
     }
   }
 
