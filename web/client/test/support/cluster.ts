@@ -18,31 +18,40 @@ export function eventually<T>(check: () => T | Promise<T>): Promise<T> {
   return vi.waitFor(check, { timeout: 60_000, interval: 20 });
 }
 
+/** The PEM files of a self-signed certificate. */
+export interface Tls {
+  readonly cert: string;
+  readonly key: string;
+}
+
 /** Real server processes, named s1, s2 and so on. The first three are the seeds. */
 export class Cluster {
   adminToken = "";
   readonly #dir: string;
+  readonly #tls: Tls | undefined;
   readonly #addresses = new Map<string, string>();
   readonly #processes = new Map<string, ChildProcess>();
 
-  static async found(size: number): Promise<Cluster> {
-    const cluster = new Cluster(await mkdtemp(join(tmpdir(), "tessera-client-")));
+  static async found(size: number, tls?: Tls): Promise<Cluster> {
+    const cluster = new Cluster(await mkdtemp(join(tmpdir(), "tessera-client-")), tls);
     await writeFile(join(cluster.#dir, "secret"), randomUUID());
     // This also builds the server, if need be.
     cluster.adminToken = await cluster.token("root", "--admin");
     for (let i = 1; i <= size; i++)
       cluster.#addresses.set(`s${i}`, `127.0.0.1:${await freePort()}`);
     const ready = [...cluster.#addresses.keys()].map((name) => cluster.start(name));
-    await Promise.all([cluster.#run("init", `--url=${cluster.url("s1")}`), ...ready]);
+    const trust = tls ? [`--ca-file=${tls.cert}`] : [];
+    await Promise.all([cluster.#run("init", `--url=${cluster.url("s1")}`, ...trust), ...ready]);
     return cluster;
   }
 
-  private constructor(dir: string) {
+  private constructor(dir: string, tls: Tls | undefined) {
     this.#dir = dir;
+    this.#tls = tls;
   }
 
   url(name: string): string {
-    return `http://${this.#addresses.get(name)}`;
+    return `${this.#tls ? "https" : "http"}://${this.#addresses.get(name)}`;
   }
 
   token(subject: string, ...flags: string[]): Promise<string> {
@@ -65,6 +74,7 @@ export class Cluster {
       `--seeds=${[...this.#addresses.values()].slice(0, 3).join()}`,
       `--secret-file=${join(this.#dir, "secret")}`,
       `--exit-with=${process.pid}`,
+      ...(this.#tls ? [`--tls-cert=${this.#tls.cert}`, `--tls-key=${this.#tls.key}`] : []),
     ];
     const stdio = ["ignore", "ignore", "inherit"] as const;
     this.#processes.set(name, spawn(LAUNCHER, ["server", ...options], { env, stdio: [...stdio] }));
