@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.net.DatagramSocket;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.URI;
@@ -200,6 +201,9 @@ public final class LocalCluster implements AutoCloseable {
             "--seeds=" + addresses.values().stream().limit(SEEDS).collect(Collectors.joining(",")),
             "--secret-file=" + secretFile,
             "--exit-with=" + ProcessHandle.current().pid());
+    if (!InetAddress.getByName(settings.host).isLoopbackAddress()) {
+      command.command().add("--allow-plaintext");
+    }
     if (settings.zones > 1) {
       command.command().add("--zone=z" + (1 + names().indexOf(name) % settings.zones));
     }
