@@ -63,4 +63,6 @@ while over half is lost, shrinks by a twelfth in place of an eighth, and probes 
 
 A 15-minute torture found two servers refusing every edit for 7 s after some partitions had healed, which broke the
 promise that a drain fails no edit. Refusing had lasted as long as being slow does, 10 to 80 s after the last
-complaint. It now ends a second after it, and the server forwards edits for the rest of that time.
+complaint. It now ends a second after it, and the server forwards edits for the rest of that time
+(`SlowServerTest.itTakesItsClientsBackSoonAfterItHasCaughtUpThoughItIsStillSlow`). The torture had seen it only because a
+drain happened to follow; REFUSALS_END now bounds every such spell.

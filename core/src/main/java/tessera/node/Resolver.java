@@ -120,6 +120,11 @@ final class Resolver {
     }
   }
 
+  /** Calls one of the two by the deadline: the first once no route here is older than this call. */
+  void catchUp(long deadlineNanos, Runnable level, Runnable failed) {
+    directory.catchUp(deadlineNanos, level, unused -> failed.run());
+  }
+
   /** Takes a request to the board of that name, and replies once, by the deadline. */
   void submit(String name, Request request, long deadlineNanos, Consumer<Reply> reply) {
     resolve(
@@ -195,9 +200,12 @@ final class Resolver {
     } else if (mirror.directory().board(name) != null) {
       failed.accept(Refusals.catchingUp("board " + name + " is being founded"));
     } else {
-      failed.accept(
-          new Answer.Invalid(Answer.Invalid.Reason.NO_SUCH_BOARD, "there is no board " + name));
+      failed.accept(noSuchBoard(name));
     }
+  }
+
+  static Answer noSuchBoard(String name) {
+    return new Answer.Invalid(Answer.Invalid.Reason.NO_SUCH_BOARD, "there is no board " + name);
   }
 
   /** Of two groups that bear a name, only the later can be the board. */

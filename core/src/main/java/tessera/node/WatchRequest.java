@@ -2,7 +2,6 @@ package tessera.node;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +33,8 @@ final class WatchRequest implements Service.Watch {
   private int attempts;
   private boolean cancelled;
   private boolean toldCatchingUp;
+  private boolean isLevelling;
+  private boolean isMirrorLevel;
 
   WatchRequest(
       OptionalLong after, long deadlineNanos, Consumer<Reply> reply, Consumer<Event> events) {
@@ -66,10 +67,18 @@ final class WatchRequest implements Service.Watch {
     }
   }
 
-  /** Draws on this server's own replica, through all its ups and downs. */
+  /**
+   * Draws on this server's own replica, through all its ups and downs. One that has yet to catch up
+   * may have been replaced while its server was down, and the mirror on its disk knows no better.
+   * So the answer waits until the replica has caught up, or the mirror has (promise 6).
+   */
   void beginLocally(
       Route first, ServerId self, Resolver resolver, Boards boards, Deadlines deadlines) {
-    Route route = Objects.requireNonNullElse(resolver.latest(first), first);
+    Route route = resolver.latest(first);
+    if (route == null) {
+      answer(Resolver.noSuchBoard(first.board()));
+      return;
+    }
     Board replica = boards.get(route.group());
     if (route.roster().rankOf(self) < 0) {
       answer(
@@ -80,14 +89,23 @@ final class WatchRequest implements Service.Watch {
                   + route.board()
                   + "; ask one of "
                   + route.roster().servers()));
-    } else if (replica != null) {
+    } else if (replica != null
+        && (isMirrorLevel || replica.group().status() != Group.Status.CATCHING_UP)) {
       draw(replica.watch(after, event -> onLocalEvent(route.board(), event)));
       answer(new Answer.Watching());
       mindCatchingUp(route.board(), replica, deadlines);
     } else if (deadlines.nanos() + POLL_NANOS < deadlineNanos) {
+      levelMirror(resolver);
       deadlines.after(POLL_NANOS, () -> beginLocally(route, self, resolver, boards, deadlines));
     } else {
-      answer(Refusals.catchingUp(self + " has no copy of " + route.board() + " yet"));
+      answer(Refusals.catchingUp(self + " has yet to catch up with " + route.board()));
+    }
+  }
+
+  private void levelMirror(Resolver resolver) {
+    if (!isLevelling) {
+      isLevelling = true;
+      resolver.catchUp(deadlineNanos, () -> isMirrorLevel = true, () -> isLevelling = false);
     }
   }
 

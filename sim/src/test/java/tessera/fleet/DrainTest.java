@@ -11,6 +11,7 @@ import static tessera.sim.fleet.SimulatedFleet.F;
 import static tessera.sim.fleet.SimulatedFleet.G;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
@@ -61,6 +62,58 @@ class DrainTest extends FleetStory {
     fleet.runFor(Duration.ofMillis(10));
 
     assertThat(local.isUpToDate()).isTrue();
+  }
+
+  @Test
+  void aServerThatWasReplacedWhileItWasDownTakesNoLocalWatch() {
+    restartAfterBeingReplaced(false);
+
+    assertThat(watchLocally(F))
+        .isInstanceOfSatisfying(
+            Answer.Invalid.class,
+            invalid -> assertThat(invalid.reason()).isEqualTo(Answer.Invalid.Reason.NOT_A_REPLICA));
+  }
+
+  @Test
+  void aServerThatCannotTellWhetherItWasReplacedRefusesALocalWatch() {
+    restartAfterBeingReplaced(true);
+
+    assertThat(watchLocally(F)).isInstanceOf(Answer.Refused.class);
+  }
+
+  @Test
+  void aRestartedMemberTakesALocalWatchWithTheDirectoryDown() {
+    begin(1, 7);
+    fleet.createBoard("north", D, E, F);
+    fleet.runFor(Duration.ofSeconds(1));
+    fleet.crash(A, B, C);
+    fleet.restart(F);
+
+    assertThat(watchLocally(F)).isInstanceOf(Answer.Watching.class);
+  }
+
+  private void restartAfterBeingReplaced(boolean isCutOff) {
+    begin(1, 7);
+    var board = fleet.createBoard("north", D, E, F);
+    fleet.runFor(Duration.ofSeconds(1));
+    fleet.crash(F);
+    order(new Command.Remove(F), A);
+    awaitRoster(board, 3, F);
+    if (isCutOff) {
+      fleet.isolate(F);
+    }
+    fleet.restart(F);
+  }
+
+  private Answer watchLocally(ServerId server) {
+    var answers = new ArrayList<Answer>();
+    fleet
+        .server(server)
+        .connect(() -> {})
+        .orElseThrow()
+        .watch("north", OptionalLong.empty(), true, answers::add, event -> {});
+    fleet.runUntil(() -> !answers.isEmpty());
+    return answers.get(0);
   }
 
   /** The drain takes about two seconds, and the crash falls ever later in it. */

@@ -70,6 +70,17 @@ final class SlowServerTest extends Story {
   }
 
   @Test
+  void itTakesItsClientsBackSoonAfterItHasCaughtUpThoughItIsStillSlow() {
+    beginWithNarrow(D);
+
+    network.heal();
+    fleet.runFor(ofSeconds(3));
+
+    assertThat(fleet.server(D).metric("slow")).isOne();
+    assertThat(answerTo(attemptVia(D))).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
   void nothingIsKeptInMemoryForIt() {
     beginWithNarrow(D);
 

@@ -59,12 +59,13 @@ public final class Checker {
       rosters.check();
       board.founding.check(board, rosters);
       board.views.check(board, rosters);
-      board.watches.checkLocal(rosters, board.views, run);
+      board.watches.checkLocal(rosters);
       Outcomes.check(board);
       Replay.check(board);
       RealTime.check(board);
       Partitions.check(board, rosters);
       Outages.check(board, rosters);
+      Refusals.check(board, rosters);
       Endings.check(board, rosters);
       if (rosters.deletions().isEmpty()) {
         Recovery.check(board);

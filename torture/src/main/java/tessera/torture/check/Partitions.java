@@ -142,8 +142,7 @@ final class Partitions {
 
   private void checkProgress(Fault fault, Collection<String> side) {
     var span = rosters.during(fault.from(), fault.to());
-    long outside = span.holders().stream().filter(holder -> !side.contains(holder)).count();
-    if (span.size() - outside < span.majority() || !run.struckAlone(fault)) {
+    if (!span.hasMajorityAmong(side) || !run.struckAlone(fault)) {
       return;
     }
     var offered =

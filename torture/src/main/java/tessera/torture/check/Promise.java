@@ -38,6 +38,7 @@ enum Promise {
   REFUSAL_TIME("a minority side refuses within 2 s"),
   STALL_NOTICE("a watcher on a minority side is told within 5 s"),
   MAJORITY_WORKS("a majority takes edits again within 3 s of a fault"),
+  REFUSALS_END("no healthy server with a majority refuses a board's edits for over 3 s"),
   CALM_DRAIN("no edit fails while a server is drained"),
   NO_DIRECTORY("without the directory, known boards work through every server"),
   VOUCH_WORKS("a board goes on once its disk is vouched for");

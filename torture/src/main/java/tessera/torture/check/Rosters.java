@@ -1,6 +1,7 @@
 package tessera.torture.check;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -25,6 +26,12 @@ final class Rosters {
   record Span(Set<String> holders, int size, List<String> fixed) {
     int majority() {
       return size / 2 + 1;
+    }
+
+    /** Whether these servers were a majority of every roster that it can have had. */
+    boolean hasMajorityAmong(Collection<String> servers) {
+      return size - holders.stream().filter(holder -> !servers.contains(holder)).count()
+          >= majority();
     }
 
     /** Whether the roster stayed the same, and so is the holders. */

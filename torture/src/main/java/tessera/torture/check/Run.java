@@ -50,12 +50,6 @@ final class Run {
         .anyMatch(f -> f.silencesServers() && f.servers().contains(server) && f.overlaps(from, to));
   }
 
-  /** Whether the server had been given an old or empty disk by then. */
-  boolean swappedDisk(String server, long time) {
-    return faults.stream()
-        .anyMatch(f -> f.swapsDisk() && f.servers().contains(server) && f.from() < time);
-  }
-
   /** Whether a request may have found the board deleted. */
   boolean mayBeDeleted(String board, Exchange request) {
 

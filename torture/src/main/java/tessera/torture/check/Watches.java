@@ -144,11 +144,8 @@ final class Watches {
     return stream.watch;
   }
 
-  /**
-   * A local watch is {@code invalid} exactly where the server is not on the roster. A former member
-   * with an old disk may have forgotten that it left, and ends the watch when it hears again.
-   */
-  void checkLocal(Rosters rosters, Views views, Run run) {
+  /** A local watch is {@code invalid} exactly where the server is not on the roster. */
+  void checkLocal(Rosters rosters) {
     long deleted = rosters.deletions().stream().mapToLong(Exchange::sent).min().orElse(Run.NEVER);
     for (var stream : streams.values()) {
       var answer = stream.answer;
@@ -156,12 +153,8 @@ final class Watches {
         continue;
       }
       var pinned = rosters.during(answer.sent(), answer.got()).fixed();
-      boolean former =
-          !pinned.contains(answer.server())
-              && views.membersBetween(-1, Run.NEVER).contains(answer.server())
-              && run.swappedDisk(answer.server(), answer.got())
-              && stream.endedAt != Run.NEVER;
-      if (!pinned.isEmpty() && !former) {
+
+      if (!pinned.isEmpty()) {
         findings.require(
             WATCH,
             answer.is("ok") == pinned.contains(answer.server()),

@@ -61,6 +61,28 @@ class DoctoredFaultsTest extends Doctoring {
   }
 
   @Test
+  void aServerThatGoesOnRefusingAfterTheFault() {
+    s.fault(Fault.PARTITION, List.of("s3"), () -> s.now += SECOND);
+    refuseForSevenSecondsWhileAnotherConfirms();
+    caught(Promise.REFUSALS_END, "refused 8 edits in a row");
+  }
+
+  @Test
+  void oneServerOfTheMajorityThatRefuses() {
+    s.rest(Story.ROSTER);
+    s.fault(Fault.KILL, List.of("s3"), this::refuseForSevenSecondsWhileAnotherConfirms);
+    caught(Promise.REFUSALS_END, "refused 8 edits in a row");
+  }
+
+  private void refuseForSevenSecondsWhileAnotherConfirms() {
+    for (int i = 0; i < 8; i++) {
+      s.now += SECOND;
+      s.send("s2", s.booking(north), answer("refused", "catching_up"));
+      s.confirm("s1", s.booking(north));
+    }
+  }
+
+  @Test
   void aMajorityThatStops() {
     s.fault(
         Fault.KILL,

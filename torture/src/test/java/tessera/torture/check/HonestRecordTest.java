@@ -35,6 +35,11 @@ class HonestRecordTest {
     s.north.page(0, 5, s.north.history);
     s.send("s1", s.booking(s.north).put("at", 0), answer("invalid", "expired"));
 
+    // A server may refuse for a moment, with no fault to be seen.
+    for (int i = 0; i < 5; i++) {
+      s.send("s4", s.booking(s.north), answer("refused", "catching_up"));
+    }
+
     // Of two edits that end unknown, one takes effect.
     var lucky = s.booking(s.north);
     s.send("s1", lucky, answer("unknown", ""));

@@ -1,0 +1,120 @@
+package tessera.torture.check;
+
+import static tessera.torture.record.Time.SECOND;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import tessera.torture.check.SentEdit.Try;
+import tessera.torture.record.Entry.Fault;
+import tessera.torture.record.Exchange;
+import tessera.torture.record.Time;
+
+/**
+ * For how long a server with no excuse may go on refusing a board's edits. {@link Partitions} asks
+ * only that some server of the majority decides some edit, and only while the fault lasts.
+ */
+final class Refusals {
+  private static final long LONGEST_SPELL = 3 * SECOND + Answers.ALLOWANCE;
+
+  /** So few refusals in a row may be chance, however far apart they are. */
+  private static final int MIN_REFUSED = 5;
+
+  /** A time in which no fault begins or ends, and these servers are well and with the majority. */
+  private record Stretch(long from, long to, List<String> servers) {}
+
+  private final BoardRecord board;
+  private final Rosters rosters;
+  private final Run run;
+  private final long end;
+
+  private Refusals(BoardRecord board, Rosters rosters) {
+    this.board = board;
+    this.rosters = rosters;
+    run = board.run;
+    end = rosters.deletions().stream().mapToLong(Exchange::sent).min().orElse(Run.NEVER);
+  }
+
+  static void check(BoardRecord board, Rosters rosters) {
+    var refusals = new Refusals(board, rosters);
+    var stretches = refusals.stretches();
+    var attempts =
+        board.edits.values().stream()
+            .filter(edit -> !edit.isMultiBoard())
+            .flatMap(edit -> edit.tries.stream())
+            .filter(attempt -> attempt.isFinal() || attempt.is("refused"))
+            .sorted(Comparator.comparingLong(Try::sent))
+            .toList();
+    for (String server : board.run.start.servers()) {
+      refusals.check(
+          attempts.stream().filter(attempt -> attempt.server().equals(server)).toList(),
+          stretches.stream().filter(stretch -> stretch.servers.contains(server)).toList());
+    }
+  }
+
+  /** Both lists are of one server, and in the order of time. */
+  private void check(List<Try> attempts, List<Stretch> stretches) {
+    int next = 0;
+    for (var stretch : stretches) {
+      var spell = new ArrayList<Try>();
+      for (; next < attempts.size() && attempts.get(next).sent() < stretch.to; next++) {
+        var attempt = attempts.get(next);
+        if (attempt.isFinal()) {
+          judge(spell);
+          spell.clear();
+        } else if (stretch.from < attempt.sent() && attempt.got() < Math.min(stretch.to, end)) {
+          spell.add(attempt);
+        }
+      }
+      judge(spell);
+    }
+  }
+
+  private void judge(List<Try> spell) {
+    if (spell.size() >= MIN_REFUSED) {
+      var first = spell.get(0);
+      var last = spell.get(spell.size() - 1);
+      long length = last.sent() - first.sent();
+      board.findings.require(
+          Promise.REFUSALS_END,
+          length - run.lateness(first.sent(), last.sent()) <= LONGEST_SPELL,
+          "refused %s edits in a row for %s, from %s to %s",
+          spell.size(),
+          Time.show(length),
+          first,
+          last);
+    }
+  }
+
+  /** The calms between faults, and the faults that struck alone. A change of roster is no fault. */
+  private List<Stretch> stretches() {
+    var stretches = new ArrayList<Stretch>();
+    long calmFrom = 0;
+    for (var fault : run.faults) {
+      if (!fault.kind().equals(Fault.DRAIN) && !fault.kind().equals(Fault.RESHAPE)) {
+        if (calmFrom < fault.from()) {
+          stretches.add(new Stretch(calmFrom, fault.from(), run.start.servers()));
+        }
+        if (run.struckAlone(fault) && rosters.wasKnown(fault.from())) {
+          stretches.add(new Stretch(fault.from(), fault.to(), majoritySideOf(fault)));
+        }
+        calmFrom = Math.max(calmFrom, fault.to());
+      }
+    }
+    stretches.add(new Stretch(calmFrom, Run.NEVER, run.start.servers()));
+    return stretches;
+  }
+
+  /** Empty if there is none, or if the fault has no clean sides. */
+  private List<String> majoritySideOf(Fault fault) {
+    List<List<String>> sides = List.of();
+    if (fault.kind().equals(Fault.PARTITION)) {
+      sides = fault.sides();
+    } else if (fault.silencesServers()) {
+      var rest = run.start.servers().stream().filter(server -> !fault.servers().contains(server));
+      sides = List.of(rest.toList());
+    }
+    var span = rosters.during(fault.from(), fault.to());
+    return sides.stream().filter(span::hasMajorityAmong).findFirst().orElse(List.of());
+  }
+}
