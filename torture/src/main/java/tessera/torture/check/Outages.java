@@ -14,7 +14,7 @@ import tessera.torture.record.Time;
 /** What a board owes during a drain, without the directory, and while it waits for an operator. */
 final class Outages {
   /** How long a server that listens again may take to serve. */
-  private static final long RESTART_DELAY = 8 * SECOND;
+  static final long RESTART_DELAY = 8 * SECOND;
 
   /** A board that is offered fewer edits than this is not judged. */
   private static final int MIN_OFFERED = 5;

@@ -86,7 +86,10 @@ final class Refusals {
     }
   }
 
-  /** The calms between faults, and the faults that struck alone. A change of roster is no fault. */
+  /**
+   * The calms between faults, and the faults that struck alone. A change of roster is no fault, and
+   * a start is not over until the server has had time to catch up.
+   */
   private List<Stretch> stretches() {
     var stretches = new ArrayList<Stretch>();
     long calmFrom = 0;
@@ -98,7 +101,8 @@ final class Refusals {
         if (run.struckAlone(fault) && rosters.wasKnown(fault.from())) {
           stretches.add(new Stretch(fault.from(), fault.to(), majoritySideOf(fault)));
         }
-        calmFrom = Math.max(calmFrom, fault.to());
+        boolean starts = fault.silencesServers() && !fault.kind().equals(Fault.PAUSE);
+        calmFrom = Math.max(calmFrom, fault.to() + (starts ? Outages.RESTART_DELAY : 0));
       }
     }
     stretches.add(new Stretch(calmFrom, Run.NEVER, run.start.servers()));

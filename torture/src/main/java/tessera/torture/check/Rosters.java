@@ -47,13 +47,22 @@ final class Rosters {
   private final List<Command> commands;
   private final Moment birth;
 
+  /** When the board was last ordered deleted, or never. */
+  private final long end;
+
   Rosters(BoardRecord board) {
     this.board = board;
     var run = board.run;
     var pinned = board.founding.pinned();
     birth = new Moment(0, pinned, -1, List.of());
 
-    commands = run.commands;
+    end =
+        run.commands.stream()
+            .filter(c -> c.is(Command.DELETE, board.id))
+            .mapToLong(c -> c.exchange().got())
+            .max()
+            .orElse(Run.NEVER);
+    commands = run.commands.stream().filter(command -> command.exchange().sent() <= end).toList();
     for (var rest : run.rests) {
       var seats = rest.boards().get(board.id);
       if (seats != null) {
@@ -62,9 +71,9 @@ final class Rosters {
     }
   }
 
-  /** Whether every server had listed the board by then. */
+  /** Whether every server had listed the board by then, and it was not deleted. */
   boolean wasKnown(long time) {
-    return !moments.isEmpty() && moments.get(0).at <= time;
+    return time < end && !moments.isEmpty() && moments.get(0).at <= time;
   }
 
   /** Every sending of the command to delete the board. */
@@ -84,7 +93,7 @@ final class Rosters {
   }
 
   private Span span(Moment before, @Nullable Moment after) {
-    long to = after == null ? Run.NEVER : after.at;
+    long to = after == null ? end : after.at;
     var holders = new TreeSet<>(before.roster);
     holders.addAll(after == null ? board.founding.placedSince(before.at) : after.roster);
     holders.addAll(board.views.membersBetween(before.view, after == null ? Run.NEVER : after.view));
@@ -118,9 +127,8 @@ final class Rosters {
 
   /** A board that may be moving as the run ends has its size judged at rest, if it ever was. */
   boolean endsAtItsSize() {
-    boolean mayMove = birth.roster.isEmpty() || wasTouched(Run.NEVER);
-    return (mayMove && !moments.isEmpty())
-        || board.founding.lastRoster().size() == sizeAt(Run.NEVER);
+    boolean mayMove = birth.roster.isEmpty() || wasTouched(end);
+    return (mayMove && !moments.isEmpty()) || board.founding.lastRoster().size() == sizeAt(end);
   }
 
   private int sizeAt(long time) {
