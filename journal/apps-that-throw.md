@@ -31,6 +31,21 @@ in the course of an edit, the same one everywhere, and is restored before it is 
 the edit is rejected. What this does not do is reject the very edit that spoils `toJson`. That would take
 the fourth column.
 
+## A hold that is broken
+
+At first a part whose `Hold.apply` threw took its `seq` and changed nothing. The move was confirmed with half of it
+missing, and only a log line and a counter said so. That is a wrong answer, where a fault may only cost time.
+
+| option | |
+| --- | --- |
+| Rehearse each part on a copy before voting | A failure's cost, above, on every move. And the state may change before the commit. |
+| Take the other halves back | They have been shown. |
+| **Try it as an ordinary edit, and else leave it pending** | The contract gives `apply` the same effect, so a fault in the hold alone now costs nothing. |
+
+A committed part that has not been applied is nothing new: that is a board in doubt, and reads, moves, resends and `status`
+already know what to do with one. Nor does it need new state, since a committed claim at the head of the queue can mean
+nothing else. The price is that each edit of a stuck board pays for another failed try.
+
 ## Versions
 
 A version that its author declares gets forgotten, and then two replicas run different code. So it is a

@@ -8,8 +8,9 @@ public non-sealed interface Hold extends HoldAttempt {
   /**
    * Applies the part, exactly as {@link State#apply} would now, and frees what was held.
    *
-   * <p><b>It must not throw.</b> The edit is committed, and its other boards apply their parts, so
-   * it would stay half applied and yet be confirmed. Do all that may fail in {@link State#hold}.
+   * <p><b>It must not throw.</b> The edit is committed, and its other boards apply their parts. If
+   * {@link State#apply} cannot stand in, this board is stuck in doubt, and the edit unconfirmed. Do
+   * all that may fail in {@link State#hold}.
    */
   void apply(long seq);
 

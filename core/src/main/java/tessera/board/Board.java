@@ -123,8 +123,11 @@ public final class Board implements Application {
     return vigil.isInDoubt();
   }
 
-  /** The boards whose word it is in doubt for want of. */
+  /** The boards whose word it is in doubt for want of, or itself if its own app is the cause. */
   public List<String> doubts() {
+    if (isInDoubt() && machine().claims().isStuck()) {
+      return List.of(name());
+    }
     return isInDoubt()
         ? machine()
             .claims()
@@ -242,7 +245,7 @@ public final class Board implements Application {
       if (answer instanceof Answer.Rejected) {
         shared.counters().rejected().increment();
       }
-      if (!(message instanceof Message.Edit)) {
+      if (!(message instanceof Message.Edit) || vigil.isInDoubt()) {
         onClaimsChanged();
       }
       if (ticket != NO_TICKET) {

@@ -79,12 +79,23 @@ final class Claim {
     timestamp = finalTimestamp;
   }
 
-  void applyTo(Content content) {
-    if (hold != null) {
-      seq = content.seq() + 1;
-      content.apply(part, hold);
-      hold = null;
+  /**
+   * False if the application fails to. A sealed board goes on regardless, or it would never end.
+   */
+  boolean applyTo(Content content, boolean isSealed) {
+    if (hold == null) {
+      return true;
     }
+    seq = content.seq() + 1;
+    if (!content.apply(part, hold)) {
+      if (!isSealed) {
+        seq = 0;
+        return false;
+      }
+      content.skip(part, hold);
+    }
+    hold = null;
+    return true;
   }
 
   void releaseFrom(Content content) {

@@ -1,7 +1,5 @@
 package tessera.board;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -65,6 +63,7 @@ final class Claims {
   /** From now on the board votes no. */
   void seal() {
     isSealed = true;
+    applyInTurn();
   }
 
   boolean isSealed() {
@@ -181,10 +180,27 @@ final class Claims {
     }
   }
 
-  private void applyInTurn() {
-    while (!waiting.isEmpty() && waiting.first().isCommitted()) {
-      Claim claim = requireNonNull(waiting.pollFirst());
-      claim.applyTo(content);
+  /**
+   * Between messages, whether a part has had its turn, and the application has failed to apply it.
+   * It keeps its place, so the edit is not confirmed, and no default read shows this board without
+   * it.
+   */
+  boolean isStuck() {
+    return isDue();
+  }
+
+  private boolean isDue() {
+    return !waiting.isEmpty() && waiting.first().isCommitted();
+  }
+
+  /** Applies what is due. If the board is stuck, any change of its state is worth another try. */
+  void applyInTurn() {
+    while (isDue()) {
+      Claim claim = waiting.first();
+      if (!claim.applyTo(content, isSealed)) {
+        return;
+      }
+      waiting.remove(claim);
       // Any other claim stays, to repeat its seq until its decider has that.
       if (claim.decider() == null) {
         forget(claim);

@@ -3,9 +3,11 @@ package tessera.board;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.api.Answer;
+import tessera.api.EditId;
 import tessera.app.App;
 import tessera.app.Hold;
 import tessera.app.HoldAttempt;
@@ -45,6 +47,7 @@ final class Content {
   private final Observer observer;
   private long seq;
   private boolean failureLogged;
+  private @Nullable EditId stuckLogged;
 
   Content(String name, App app, State state, long seq, Observer observer) {
     this.name = name;
@@ -106,24 +109,34 @@ final class Content {
     };
   }
 
-  /** The other boards have applied their parts, so this one counts even if the app throws. */
-  void apply(Part part, Hold hold) {
+  /** False if the application threw. The part has then taken no {@code seq}, and is still held. */
+  boolean apply(Part part, Hold hold) {
+    StateHash before = state.hash();
     try {
       hold.apply(seq + 1);
     } catch (RuntimeException e) {
-      LOG.error(
-          "AN EDIT IS HALF APPLIED: app {} broke a hold. {} is on {}, but not on {} at seq {}",
-          app.name(),
-          part.id(),
-          part.with(),
-          name,
-          seq + 1,
-          e);
-      advance(part);
-      observer.onPartLost();
-      return;
+      if (!part.id().equals(stuckLogged)) {
+        stuckLogged = part.id();
+        LOG.error(
+            "A BOARD IS STUCK: app {} cannot apply {} on {}, though it is committed there and on {}",
+            app.name(),
+            part.id(),
+            name,
+            part.with(),
+            e);
+      }
+      observer.onAppFailed(!state.hash().equals(before));
+      return false;
     }
     advance(part);
+    return true;
+  }
+
+  /** Passes over a part that cannot be applied, on a board that nobody will read again. */
+  void skip(Part part, Hold hold) {
+    release(hold);
+    advance(part);
+    observer.onPartLost();
   }
 
   void release(Hold hold) {

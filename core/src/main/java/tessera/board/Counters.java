@@ -31,7 +31,7 @@ record Counters(
         metrics.counter("app_failures_total", "Messages on which an application threw."),
         metrics.counter(
             "parts_lost_total",
-            "Multi-board edits left half applied, because an app broke a hold."),
+            "Parts that an app could not apply, and that were dropped with their board."),
         metrics.counter("board_overloads_total", "Requests that a board refused for lack of room."),
         metrics.counter("history_misses_total", "Reads of history that was no longer kept."),
         metrics.counter(

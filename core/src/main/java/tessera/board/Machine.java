@@ -108,6 +108,7 @@ final class Machine {
             .map(rejection -> Outcome.of(content.toAnswer(rejection)))
             .orElseGet(() -> Outcome.appliedAt(content.seq()));
     outcomes.remember(edit.id(), edit.atMillis(), edit.settled(), outcome);
+    claims.applyInTurn();
     return outcome.toAnswer(content.name());
   }
 

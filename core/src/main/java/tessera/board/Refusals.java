@@ -42,7 +42,7 @@ final class Refusals {
         Refused.Reason.IN_DOUBT,
         "board "
             + board
-            + " has not heard how a multi-board edit ended; until it does, it serves only single-board edits, atLeast reads and watchers",
+            + " has not heard how a multi-board edit ended, or cannot apply it; meanwhile it serves only single-board edits, atLeast reads and watchers",
         LATER_MILLIS);
   }
 

@@ -20,6 +20,8 @@ import tessera.runtime.Clock;
  *       the decider may have committed, so it turns away whatever would only queue up behind the
  *       claim.
  * </ul>
+ *
+ * <p>A board that is {@linkplain Claims#isStuck stuck} is in doubt as well.
  */
 final class Vigil {
   private static final long TICK_NANOS = MILLISECONDS.toNanos(200);
@@ -94,12 +96,12 @@ final class Vigil {
   }
 
   private boolean hasDoubtfulClaim() {
-    return board
-        .machine()
-        .claims()
-        .pending()
-        .takeWhile(claim -> isOlder(claim, DOUBT_TICKS))
-        .anyMatch(claim -> !claim.isCommitted());
+    Claims claims = board.machine().claims();
+    return claims.isStuck()
+        || claims
+            .pending()
+            .takeWhile(claim -> isOlder(claim, DOUBT_TICKS))
+            .anyMatch(claim -> !claim.isCommitted());
   }
 
   private boolean isOlder(Claim claim, int ticks) {

@@ -121,7 +121,7 @@ public final class GuardedState implements State {
    */
   private void rebase() {
     Recipe next = Recipe.of(state());
-    state = withHolds(next.make(app));
+    state = withHolds(next.make(app), null);
     recipe = next;
     writeFailure = null;
   }
@@ -146,16 +146,17 @@ public final class GuardedState implements State {
 
   private void remake() {
     try {
-      state = withHolds(recipe.make(app));
+      state = withHolds(recipe.make(app), null);
     } catch (Throwable thrown) {
       state = null;
       LOG.error("an app is not deterministic, and a board's state is lost here", thrown);
     }
   }
 
-  private State withHolds(State fresh) {
+  private State withHolds(State fresh, @Nullable GuardedHold except) {
     for (GuardedHold hold : holds) {
-      hold.inner = fresh.hold(hold.opsJson) instanceof Hold granted ? granted : null;
+      hold.inner =
+          !hold.equals(except) && fresh.hold(hold.opsJson) instanceof Hold granted ? granted : null;
     }
     return fresh;
   }
@@ -171,20 +172,36 @@ public final class GuardedState implements State {
       this.inner = inner;
     }
 
+    /** If it throws, nothing has changed, and the part is still held. */
     @Override
     public void apply(long seq) {
+      if (inner == null || !applyHeld(inner, seq)) {
+        applyAsAnEdit(seq);
+      }
       holds.remove(this);
+      shortenRecipe();
+    }
+
+    private boolean applyHeld(Hold granted, long seq) {
       try {
-        if (inner != null) {
-          inner.apply(seq);
-        } else {
-          Contract.require(state().apply(opsJson, seq).isEmpty(), "a held part applies");
-        }
-        onApplied(new Recipe.Step(opsJson, seq, inner != null));
+        granted.apply(seq);
+        onApplied(new Recipe.Step(opsJson, seq, true));
+        return true;
+      } catch (Throwable thrown) {
+        LOG.warn("app {} broke a hold, so its part is tried as an edit", app.name(), thrown);
+        return false;
+      }
+    }
+
+    /** The contract gives both ways one effect. The state is made anew, and without this hold. */
+    private void applyAsAnEdit(long seq) {
+      try {
+        state = withHolds(recipe.make(app), this);
+        Contract.require(state.apply(opsJson, seq).isEmpty(), "a held part applies");
+        onApplied(new Recipe.Step(opsJson, seq, false));
       } catch (Throwable thrown) {
         throw undo(thrown);
       }
-      shortenRecipe();
     }
 
     @Override

@@ -10,6 +10,7 @@ import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import tessera.api.Answer;
 import tessera.api.EditId;
+import tessera.api.Request;
 import tessera.api.Step;
 import tessera.group.Application;
 
@@ -58,6 +59,48 @@ final class MachineTest {
   }
 
   @Test
+  void aPartThatTheAppFailsToApplyIsNotConfirmedOrReadPastUntilAnEditMendsTheState() {
+    List<Answer> told = commitADivisionByZero();
+    north.pass(Duration.ofMillis(200));
+    north.settle();
+
+    assertThat(told).isEmpty();
+    assertThat(north.board.pending()).hasSize(1);
+    assertThat(north.board.doubts()).containsExactly("north");
+    assertThat(north.ask(new Request.Read("north", OptionalLong.empty())))
+        .isEqualTo(Refusals.inDoubt("north"));
+
+    var restored = new ScriptedReplica();
+    restored.installSnapshotOf(north);
+    assertThat(restored.board.machine().claims().isStuck()).isTrue();
+
+    assertThat(brief(north.ask(north.edit(9, "4")))).isEqualTo("confirmed 3");
+    assertThat(told).containsExactly(new Answer.Reached(4));
+    assertThat(north.tally()).isEqualTo(25);
+    assertThat(north.board.isInDoubt()).isFalse();
+  }
+
+  @Test
+  void aBoardThatIsStuckCanStillBeDeleted() {
+    commitADivisionByZero();
+
+    north.board.seal();
+    north.deliverAll();
+    north.ask(new Step.Release("north", 1));
+
+    assertThat(north.board.isWoundUp()).isTrue();
+  }
+
+  private List<Answer> commitADivisionByZero() {
+    north.applyEdits(1, "5");
+    long vote = ((Answer.Voted) deliver(ask(77, "divide"))).timestamp();
+    north.applyEdits(1, "-5");
+    List<Answer> told = north.submit(new Step.Commit("north", vote, vote));
+    north.deliverAll();
+    return told;
+  }
+
+  @Test
   void theLargestPartsCannotSwellASnapshotBeyondWhatALinkCarries() {
     String largest = "1" + " ".repeat(256 << 10);
     int held = 0;
@@ -86,23 +129,21 @@ final class MachineTest {
     deliver(commit);
     restored.deliver(commit.toBytes(), Application.NO_TICKET);
 
-    assertThat(restored.board.seq()).isEqualTo(2);
+    assertThat(restored.board.machine().claims().isStuck()).isTrue();
     assertThat(restored.board.digest()).isEqualTo(north.board.digest());
   }
 
   @Test
-  void watchersAreGivenASnapshotAfterAPartThatDidNotApply() {
-    north.applyEdits(1, "5");
-    var hold = (Answer.Voted) deliver(ask(1, "-5"));
-    north.applyEdits(1, "wreck");
-    var restored = new ScriptedReplica();
-    restored.installSnapshotOf(north);
-    List<String> seen = restored.watch(OptionalLong.of(1));
-    restored.settle();
+  void watchersAreGivenASnapshotAfterAPartThatWasDroppedWithItsBoard() {
+    commitADivisionByZero();
+    List<String> seen = north.watch(OptionalLong.of(2));
+    north.settle();
 
-    restored.ask(new Step.Commit("north", hold.timestamp(), hold.timestamp()));
+    north.board.seal();
+    north.deliverAll();
+    north.settle();
 
-    assertThat(seen).containsSequence("edit 2", "snapshot 2");
+    assertThat(seen).containsSequence("edit 3", "snapshot 3");
   }
 
   private Answer deliver(Message message) {

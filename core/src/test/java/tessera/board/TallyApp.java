@@ -14,7 +14,7 @@ import tessera.app.StateHash;
 /**
  * A number, to which an edit adds one of its own; it may not fall below zero. Blanks pad an edit.
  * The edit {@code throw} makes the app throw, and {@code spoil} and {@code wreck} make it throw
- * half way. Its holds reserve nothing.
+ * half way. Its holds reserve nothing, so a held {@code divide} of 100 by it may yet throw.
  */
 final class TallyApp implements App {
   @Override
@@ -49,6 +49,10 @@ final class TallyApp implements App {
     @Override
     public Optional<Rejection> apply(byte[] opsJson, long seq) {
       String op = new String(opsJson, UTF_8).strip();
+      if (op.equals("divide")) {
+        total = 100 / total;
+        return Optional.empty();
+      }
       total += op.equals("spoil") ? 1_000 : op.equals("wreck") ? -total : 0;
       long next = total + Long.parseLong(op);
       if (next < 0) {
@@ -67,7 +71,9 @@ final class TallyApp implements App {
       return new Hold() {
         @Override
         public void apply(long seq) {
-          Tally.this.apply(opsJson, seq);
+          if (Tally.this.apply(opsJson, seq).isPresent()) {
+            throw new IllegalStateException("the tally has fallen since");
+          }
         }
 
         @Override

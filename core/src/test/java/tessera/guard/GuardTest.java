@@ -28,14 +28,30 @@ class GuardTest {
   }
 
   @Test
-  void aHoldThatFailsAtAnyStageLeavesNoMarkAndHoldsNothing() {
+  void aHoldThatFailsBeforeItsCommitLeavesNoMarkAndHoldsNothing() {
     assertFailsWithoutAMark(() -> hold("hold"));
-    Hold commit = hold("commit");
-    assertFailsWithoutAMark(() -> commit.apply(1));
+
     assertFailsWithoutAMark(hold("release")::release);
 
     assertThat(wordIn(state.toJson())).isEqualTo("first");
     assertThat(state.apply(json("alone"), 1)).isEmpty();
+  }
+
+  @Test
+  void aPartWhoseHoldBreaksIsAppliedAsAnEdit() {
+    hold("commit").apply(1);
+
+    assertThat(wordIn(app.restore(state.snapshot()).toJson())).isEqualTo("commit");
+    assertThat(state.apply(json("alone"), 2)).isEmpty();
+  }
+
+  @Test
+  void aPartThatAppliesNeitherWayLeavesNoMarkAndIsStillHeld() {
+    Hold hold = hold("ever");
+
+    assertFailsWithoutAMark(() -> hold.apply(1));
+
+    assertThat(state.apply(json("alone"), 1)).isPresent();
   }
 
   @Test

@@ -65,7 +65,7 @@ final class Saboteur implements App {
         return Optional.of(new Rejection(Rejection.HELD, ""));
       }
       word = wordIn(opsJson);
-      return switch (failIf("apply", word)) {
+      return switch (failIf("ever", failIf("apply", word))) {
         case "null" -> null;
         case "reject" -> Optional.of(new Rejection("no", "but the word has changed"));
         default -> Optional.empty();
@@ -85,7 +85,7 @@ final class Saboteur implements App {
         public void apply(long seq) {
           holds--;
           word = next;
-          failIf("commit", next);
+          failIf("ever", failIf("commit", next));
         }
 
         @Override
