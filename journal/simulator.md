@@ -123,3 +123,10 @@ At `54f9038`, seven seeds failed, for four reasons. None lost an edit or gave a 
   for erasing the view. It now asks which came first after the view was last synced or read back: the bad
   disk or the erasure (`InstalledRostersTest`). That rule took whatever recovery reads for kept, and the
   next run's seed 60285 showed it wrong for flipped bits: recovery reads past the damage, and drops the rest.
+
+## Excuses that never expired
+
+`InstalledRosters` excused a server for the rest of the run once its disk had been bad, a disk stayed "damaged" through
+wipes, and a decree excused its survivors for ever. Now a bad disk excuses only what was synced before it, damage ends
+with its segment, an order justifies the decree of its own turn, and a decree excuses a view only if a survivor has
+synced it and the decree's own view has not been delivered (`InstalledRostersTest`).

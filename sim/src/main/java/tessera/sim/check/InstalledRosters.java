@@ -40,6 +40,8 @@ final class InstalledRosters implements Observer {
 
   private record Holder(GroupId group, ServerId server) {}
 
+  private record Loss(ServerId server, int writesBefore) {}
+
   /** The view that brought a roster in, and the servers that have not erased it. */
   private record Installation(View view, Set<ServerId> holders) {}
 
@@ -51,17 +53,20 @@ final class InstalledRosters implements Observer {
   /** The same for each time that its disk went bad. */
   private final Map<ServerId, TreeSet<Integer>> spoiled = new HashMap<>();
 
-  private final Set<ServerId> damaged = new HashSet<>();
+  /** Those of these times when it had flipped bits. */
+  private final Set<Loss> damage = new HashSet<>();
+
   private final Map<Holder, Long> rememberedEpochs = new HashMap<>();
   private final Map<Link, Installation> installations = new HashMap<>();
 
   /** Their tombstones are dropped, and a stale peer may open them again for a while. */
   private final Set<GroupId> deleted = new HashSet<>();
 
-  private final Set<Decree> decrees = new HashSet<>();
+  /** What operators have decreed in the turn under way, which must take effect in it. */
+  private final Set<Decree> ordered = new HashSet<>();
 
-  /** Each group's latest decree. Its survivors may deliver earlier views that only they hold. */
-  private final Map<GroupId, Roster> latestDecrees = new HashMap<>();
+  private final Map<GroupId, Set<Roster>> decrees = new HashMap<>();
+  private final Map<GroupId, Long> deliveredEpochs = new HashMap<>();
 
   private final Witness witness;
 
@@ -77,11 +82,12 @@ final class InstalledRosters implements Observer {
   @Override
   public void onDiskSpoiled(ServerId server) {
     spoiled.computeIfAbsent(server, unused -> new TreeSet<>()).add(writesOf(server).size());
+    rememberedEpochs.keySet().removeIf(holder -> holder.server().equals(server));
   }
 
   @Override
   public void onDiskDamaged(ServerId server) {
-    damaged.add(server);
+    damage.add(new Loss(server, writesOf(server).size()));
   }
 
   @Override
@@ -93,22 +99,26 @@ final class InstalledRosters implements Observer {
 
   @Override
   public void onDecreed(Copy copy, List<ServerId> survivors) {
-    decrees.add(new Decree(copy.group(), survivors));
+    ordered.add(new Decree(copy.group(), survivors));
+  }
+
+  @Override
+  public void onTurnEnded(ServerId server) {
+    ordered.clear();
   }
 
   @Override
   public void onView(Copy copy, long position, View view) {
     var link = new Link(copy.group(), view.roster().epoch());
+    deliveredEpochs.merge(copy.group(), link.epoch(), Math::max);
     if (view.configuration().next() == null || installations.containsKey(link)) {
       return;
     }
     Set<ServerId> holders = holdersOf(copy.group(), view);
     installations.put(link, new Installation(view, holders));
-    Roster decree = latestDecrees.get(copy.group());
-    boolean isSalvaged =
-        decree != null && decree.contains(copy.server()) && link.epoch() < decree.epoch();
+
     require(
-        areEnough(holders, view) || isSalvaged,
+        areEnough(holders, view) || isSalvaged(copy, view),
         JOINT,
         "%s delivered %s, which only %s have synced",
         copy,
@@ -116,20 +126,31 @@ final class InstalledRosters implements Observer {
         holders);
   }
 
+  /**
+   * Until a decree's own view is delivered, its survivors may deliver those that only they hold.
+   */
+  private boolean isSalvaged(Copy copy, View view) {
+    return decreesOf(copy.group()).stream()
+        .filter(decree -> decree.contains(copy.server()))
+        .filter(decree -> deliveredEpochs.getOrDefault(copy.group(), 0L) < decree.epoch())
+        .flatMap(decree -> decree.servers().stream())
+        .anyMatch(survivor -> hasKeptItsWord(new Holder(copy.group(), survivor), view));
+  }
+
   @Override
   public void onBelieves(Copy copy, Roster installed) {
+    if (installed.isDecreed() && ordered.contains(new Decree(copy.group(), installed.servers()))) {
+      decreesOf(copy.group()).add(installed);
+    }
     require(
         installed.isDecreed()
-            ? decrees.contains(new Decree(copy.group(), installed.servers()))
+            ? decreesOf(copy.group()).contains(installed)
             : installed.epoch() == 0
                 || installations.containsKey(new Link(copy.group(), installed.epoch())),
         BELIEVED,
         "%s goes by %s, which no replica has delivered",
         copy,
         installed);
-    if (installed.isDecreed()) {
-      latestDecrees.merge(copy.group(), installed, Roster::orLater);
-    }
   }
 
   @Override
@@ -142,10 +163,7 @@ final class InstalledRosters implements Observer {
     long remembered = rememberedEpochs.getOrDefault(new Holder(copy.group(), copy.server()), 0L);
     boolean isGivenUp = remembered == Long.MAX_VALUE;
     require(
-        copy.roster().epoch() >= remembered
-            || isGivenUp
-            || spoiled.containsKey(copy.server())
-            || deleted.contains(copy.group()),
+        copy.roster().epoch() >= remembered || isGivenUp || deleted.contains(copy.group()),
         REMEMBERED,
         "%s goes by %s, though it knew of epoch %d",
         copy,
@@ -166,7 +184,7 @@ final class InstalledRosters implements Observer {
         installed);
     Installation next = installations.get(new Link(copy.group(), installed.epoch() + 1));
     if (next != null
-        && !spoiled.containsKey(copy.server())
+        && !hasKeptItsWord(new Holder(copy.group(), copy.server()), next.view())
         && next.holders().remove(copy.server())) {
       require(
           areEnough(next.holders(), next.view()),
@@ -178,13 +196,11 @@ final class InstalledRosters implements Observer {
   }
 
   private Set<ServerId> holdersOf(GroupId group, View view) {
-    var out = new Encoder();
-    view.write(out);
-    String record = new String(out.toBytes(), ISO_8859_1);
+
     var holders = new TreeSet<ServerId>();
     for (Roster roster : List.of(view.configuration().installed(), view.roster())) {
       for (ServerId server : roster.servers()) {
-        if (hasKeptItsWord(new Holder(group, server), record)) {
+        if (hasKeptItsWord(new Holder(group, server), view)) {
           holders.add(server);
         }
       }
@@ -193,11 +209,14 @@ final class InstalledRosters implements Observer {
   }
 
   /**
-   * Whether it synced the record and has not erased it. What a bad disk took, it did not erase.
-   * What an old disk kept, recovery has read, and so reported as synced once more. From a damaged
-   * disk it also reads what it must then drop, for lack of what came before.
+   * Whether it synced the view and has not erased it. What a bad disk took, it did not erase. What
+   * an old disk kept, recovery has read, and so reported as synced once more. From a damaged disk
+   * it also reads what it must then drop, for lack of what came before.
    */
-  private boolean hasKeptItsWord(Holder holder, String record) {
+  private boolean hasKeptItsWord(Holder holder, View view) {
+    var out = new Encoder();
+    view.write(out);
+    String record = new String(out.toBytes(), ISO_8859_1);
     ServerId server = holder.server();
     TreeSet<Integer> erasures = erased.getOrDefault(holder, new TreeSet<>());
     int last = lastSync(server, record, writesOf(server).size());
@@ -209,7 +228,7 @@ final class InstalledRosters implements Observer {
     if (loss == null || last < loss) {
       return loss != null;
     }
-    return damaged.contains(server)
+    return damage.contains(new Loss(server, loss))
         && lastSync(server, record, loss) >= requireNonNullElse(erasures.lower(erasure), 0);
   }
 
@@ -225,6 +244,10 @@ final class InstalledRosters implements Observer {
   private static boolean areEnough(Set<ServerId> holders, View view) {
     return MajorityViews.isMajority(holders, view.configuration().installed())
         && MajorityViews.isMajority(holders, view.roster());
+  }
+
+  private Set<Roster> decreesOf(GroupId group) {
+    return decrees.computeIfAbsent(group, unused -> new HashSet<>());
   }
 
   private List<byte[]> writesOf(ServerId server) {

@@ -112,7 +112,7 @@ public interface Observer {
   /** The disk may have lost what it had synced. */
   default void onDiskSpoiled(ServerId server) {}
 
-  /** The disk is spoiled by flipped bits, as opposed to being old or empty. */
+  /** What has just spoiled the disk is flipped bits, as opposed to its being old or empty. */
   default void onDiskDamaged(ServerId server) {}
 
   default void onWriting(ServerId server, byte[] bytes) {}

@@ -170,7 +170,7 @@ final class Life {
     } catch (RuntimeException | AssertionError e) {
       // On a sound disk, an entry that cannot be read back is a bug that a restart would hide.
       if (e instanceof UnreadableLogException
-          && server.disk().wasDamaged()
+          && server.disk().isDamaged()
           && server.metric("log_read_failures_total") > 0) {
         restartAsASupervisorWould();
         return;

@@ -8,7 +8,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import tessera.runtime.Disk;
@@ -27,8 +29,10 @@ public final class SimulatedDisk implements Disk {
   public static final class Image {
     private final TreeMap<Long, File> files = new TreeMap<>();
     private final Extent lastWrite;
+    private final Set<Long> damaged;
 
-    private Image(Map<Long, File> files, Extent lastWrite) {
+    private Image(Map<Long, File> files, Extent lastWrite, Set<Long> damaged) {
+      this.damaged = new TreeSet<>(damaged);
       files.forEach((number, file) -> this.files.put(number, file.copy()));
       this.lastWrite = lastWrite;
     }
@@ -57,7 +61,9 @@ public final class SimulatedDisk implements Disk {
   private boolean stalled;
   private boolean full;
   private long capacityBytes = Long.MAX_VALUE;
-  private boolean wasDamaged;
+
+  /** The segments that were changed behind the log's back, and that it has not deleted since. */
+  private final Set<Long> damaged = new TreeSet<>();
 
   public SimulatedDisk(RandomGenerator random, Scheduler scheduler) {
     this.random = random;
@@ -135,10 +141,15 @@ public final class SimulatedDisk implements Disk {
   public void delete(long segment, Runnable done) {
     directory.add(
         () -> {
-          files.remove(segment);
+          unlink(segment);
           done.run();
         },
-        maybe(() -> files.remove(segment)));
+        maybe(() -> unlink(segment)));
+  }
+
+  private void unlink(long segment) {
+    files.remove(segment);
+    damaged.remove(segment);
   }
 
   /** Cuts the power: work under way is left half done, and its callbacks never run. */
@@ -214,7 +225,7 @@ public final class SimulatedDisk implements Disk {
 
   /** Flips a bit of one chosen byte. */
   public void flipBit(long segment, int offset) {
-    wasDamaged = true;
+    damaged.add(segment);
     byte[] one = readNow(segment, offset, 1);
     one[0] ^= (byte) (1 << random.nextInt(Byte.SIZE));
     file(segment).put(offset, one, 0, 1);
@@ -222,26 +233,26 @@ public final class SimulatedDisk implements Disk {
 
   /** Removes a segment behind the log's back. */
   public void lose(long segment) {
-    wasDamaged = true;
+    damaged.add(segment);
     files.remove(segment);
   }
 
   /** Shortens a segment behind the log's back. */
   public void truncate(long segment, int size) {
-    wasDamaged = true;
+    damaged.add(segment);
     File file = file(segment);
     file.size = size;
     file.syncedEnd = Math.min(file.syncedEnd, size);
     file.bytes = Arrays.copyOf(file.bytes, Math.min(file.bytes.length, size));
   }
 
-  /** Whether anything has ever been changed behind the log's back. */
-  boolean wasDamaged() {
-    return wasDamaged;
+  /** Whether any damage is still there. */
+  boolean isDamaged() {
+    return !damaged.isEmpty();
   }
 
   public Image image() {
-    return new Image(files, lastWrite);
+    return new Image(files, lastWrite, damaged);
   }
 
   /** Crashes, and comes back as the old disk of that image. */
@@ -249,12 +260,14 @@ public final class SimulatedDisk implements Disk {
     wipe();
     image.files.forEach((number, file) -> files.put(number, file.copy()));
     lastWrite = image.lastWrite;
+    damaged.addAll(image.damaged);
   }
 
   /** Crashes, and comes back empty. */
   public void wipe() {
     crash();
     files.clear();
+    damaged.clear();
     lastWrite = Extent.NONE;
   }
 

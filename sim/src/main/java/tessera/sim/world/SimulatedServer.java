@@ -67,7 +67,7 @@ public final class SimulatedServer {
   public void start() {
     if (life == null) {
       lives++;
-      if (disk.wasDamaged()) {
+      if (disk.isDamaged()) {
         world.tell(observer -> observer.onDiskSpoiled(id()));
         world.tell(observer -> observer.onDiskDamaged(id()));
       }

@@ -20,6 +20,8 @@ final class InstalledRostersTest {
   private static final View JOINT =
       new View(2, Forgery.view(2, A, B, C).members(), new Configuration(BEFORE, BEFORE.with(C)));
 
+  private static final Roster DECREE = new Roster(100, List.of(A), true);
+
   private final InstalledRosters checker = new InstalledRosters(new Witness());
 
   @Test
@@ -50,8 +52,7 @@ final class InstalledRostersTest {
   @Test
   void itsWordStandsIfItReadTheViewFromADamagedDisk() {
     sync(A, B, C);
-    spoil();
-    checker.onDiskDamaged(C);
+    damage();
     sync(C);
     retire();
     deliver();
@@ -59,8 +60,7 @@ final class InstalledRostersTest {
 
   @Test
   void itsWordFallsIfItGaveItAfterTheDamage() {
-    spoil();
-    checker.onDiskDamaged(C);
+    damage();
     sync(A, B, C);
     retire();
     caughtBy(InstalledRosters.class, this::deliver);
@@ -71,6 +71,82 @@ final class InstalledRostersTest {
     sync(A, B);
     spoil();
     caughtBy(InstalledRosters.class, this::deliver);
+  }
+
+  @Test
+  void earlierDamageDoesNotExcuseErasingWhatAnOldDiskHadKept() {
+    damage();
+    sync(A, B, C);
+    spoil();
+    sync(C);
+    retire();
+
+    caughtBy(InstalledRosters.class, this::deliver);
+  }
+
+  @Test
+  void anEarlierBadDiskDoesNotExcuseErasingAnInstalledView() {
+    spoil();
+    sync(A, B, C);
+    deliver();
+
+    caughtBy(InstalledRosters.class, this::retire);
+  }
+
+  @Test
+  void anEarlierBadDiskDoesNotExcuseForgettingThatARosterIsOver() {
+    checker.onRemembers(copy(C), 1);
+    spoil();
+    checker.onOpened(copy(C));
+    checker.onRemembers(copy(C), 1);
+
+    caughtBy(InstalledRosters.class, () -> checker.onOpened(copy(C)));
+  }
+
+  @Test
+  void aSurvivorMayDeliverAViewThatOnlyItHolds() {
+    sync(A);
+    decree();
+
+    deliver();
+  }
+
+  @Test
+  void aDecreeDoesNotExcuseAViewThatNoSurvivorHolds() {
+    sync(B);
+    decree();
+
+    caughtBy(InstalledRosters.class, this::deliver);
+  }
+
+  @Test
+  void aDecreeExcusesNothingOnceItsOwnViewIsDelivered() {
+    sync(A);
+    decree();
+    checker.onView(
+        copy(A), 3, new View(3, Forgery.view(3, A).members(), new Configuration(DECREE, null)));
+
+    caughtBy(InstalledRosters.class, this::deliver);
+  }
+
+  @Test
+  void anOrderJustifiesOneDecree() {
+    decree();
+    var another = new Roster(2 * DECREE.epoch(), List.of(A), true);
+
+    caughtBy(InstalledRosters.class, () -> checker.onBelieves(copy(A), another));
+  }
+
+  private void decree() {
+    checker.onDecreed(copy(A), DECREE.servers());
+    checker.onBelieves(copy(A), DECREE);
+    checker.onTurnEnded(A);
+  }
+
+  private void damage() {
+    checker.onDiskSpoiled(C);
+    checker.onDiskDamaged(C);
+    checker.onSynced(C, new byte[1]);
   }
 
   private void sync(ServerId... servers) {
