@@ -46,8 +46,10 @@ of four several times, there because `Catastrophe` had wiped exactly half.
 
 Two of four meet every majority of three, so we let the whole roster's answer count with half of it intact. The
 seeds passed, and so did the quick searches. The deep search with three lost disks and none old broke `numbersRise`
-after 3.7 million states, where the old rule holds. We did not read the trail. Our guess is that four have become
-three, whose majority is just the two that are lost. Lost disks alone must never give a wrong answer, so the rule
+after 3.7 million states, where the old rule holds. Asking for a *proven* half fails alike, and this time we read the
+trail. Two of the former three cut a view while the change is unfinished, and then both lose their disks. The other half
+of the four never heard of that number, and may cut it again. A half would also have to be a majority of the former
+roster, which a member no longer knows; that we have not modelled. Lost disks alone must never give a wrong answer, so the rule
 is as it was, and the board waits. The simulated operator accepts the loss in that one case, and the checkers
 see that it loses nothing.
 

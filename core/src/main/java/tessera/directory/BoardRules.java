@@ -33,6 +33,8 @@ record BoardRules(Directory directory, Loads loads, Placement placement, Reshapi
       return delete(delete);
     } else if (change instanceof Change.Forget forget) {
       return forget(forget);
+    } else if (change instanceof Change.Abandon abandon) {
+      return abandon(abandon);
     } else if (change instanceof Change.Report report) {
       return report(report);
     }
@@ -155,8 +157,23 @@ record BoardRules(Directory directory, Loads loads, Placement placement, Reshapi
     if (old == null || !old.isClosing()) {
       return Objection.STALE.because("that board is not being deleted");
     }
-    directory.remove(old);
-    directory.graves().add(new Graveyard.Grave(old.name(), old.group()));
+    return bury(old);
+  }
+
+  private Optional<Rejection> abandon(Change.Abandon abandon) {
+    BoardEntry old = directory.boardOf(abandon.group());
+    if (old == null) {
+      return Objection.STALE.because("that board is gone");
+    }
+    return !old.isDirectory() && abandon.without().containsAll(old.involved())
+        ? bury(old)
+        : Objection.CONFLICT.because(
+            Census.nameOf(old) + " may have a copy on one of " + old.involved());
+  }
+
+  private Optional<Rejection> bury(BoardEntry board) {
+    directory.remove(board);
+    directory.graves().add(new Graveyard.Grave(board.name(), board.group()));
     return Optional.empty();
   }
 

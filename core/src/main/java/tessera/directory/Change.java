@@ -47,6 +47,14 @@ public sealed interface Change {
   /** Drops a board that is closed, and has finished its last multi-board edit. */
   record Forget(GroupId group) implements Change {}
 
+  /**
+   * Drops a board of which no copy is left, and which therefore cannot close itself.
+   *
+   * @param without the servers whose disks an operator has given up. The asker's mirror may be old,
+   *     and the board alive on others
+   */
+  record Abandon(GroupId group, List<ServerId> without) implements Change {}
+
   /** Drains a server, removes it, or takes it back. */
   record Assign(ServerId server, Seat.Duty duty, List<ServerId> down) implements Change {}
 

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Command;
@@ -217,7 +218,7 @@ public final class Commands {
 
     private void rescue(String board, List<ServerId> servers, Consumer<Rescues> then) {
       Directory copy = mirror.directory();
-      // A seed holds the directory from the start, and may be lost before it has registered.
+      // A seed may be lost before it has registered.
       Optional<ServerId> unknown =
           servers.stream()
               .filter(server -> copy.seat(server) == null && !copy.roster().contains(server))
@@ -225,7 +226,9 @@ public final class Commands {
       Runnable survey =
           () ->
               diagnose(
-                  found -> then.accept(new Rescues(surveys, found, deadlineNanos, this::finish)));
+                  found ->
+                      then.accept(
+                          new Rescues(surveys, found, deadlineNanos, this::change, this::finish)));
       if (unknown.isPresent()) {
         finish(
             invalid(Answer.Invalid.Reason.NO_SUCH_SERVER, "there is no server " + unknown.get()));
@@ -240,10 +243,12 @@ public final class Commands {
     private void diagnose(Consumer<Diagnosis> then) {
       Directory copy = mirror.directory();
       List<ServerId> servers =
-          copy.seats().stream()
-              .filter(seat -> Summaries.isListed(seat, copy))
-              .sorted(Comparator.comparingInt(Seat::number))
-              .map(Seat::id)
+          Stream.concat(
+                  copy.seats().stream()
+                      .filter(seat -> Summaries.isListed(seat, copy))
+                      .sorted(Comparator.comparingInt(Seat::number))
+                      .map(Seat::id),
+                  Summaries.unregisteredSeeds(copy))
               .toList();
       surveys.gather(
           new Command.Survey(servers, Command.Survey.TROUBLED, surveyMillis()),

@@ -13,6 +13,7 @@ import tessera.api.Command;
 import tessera.api.Command.Rescue.Order;
 import tessera.api.Report;
 import tessera.base.ServerId;
+import tessera.directory.Change;
 import tessera.fleet.Diagnosis.Stall;
 
 /**
@@ -27,19 +28,35 @@ final class Rescues {
       "Confirmed edits that only %s held are lost for good, and a multi-board edit among them may"
           + " be left half applied. Make sure that they cannot come back with their disks.";
 
+  private static final String LAST_COPY_WARNING =
+      "No copy is left but on %s, so the board is deleted, and its name is never used again. A"
+          + " multi-board edit that was under way may be left half applied.";
+
+  /** Changes the directory and goes on, or else answers the operator itself. */
+  interface Registrar {
+    void change(Change change, Runnable then);
+  }
+
   private final Surveys surveys;
   private final Diagnosis diagnosis;
   private final long deadlineNanos;
+  private final Registrar registrar;
   private final Consumer<Answer> answer;
   private final Map<ServerId, List<Order>> orders = new TreeMap<>();
   private final List<String> boards = new ArrayList<>();
   private int unanswered;
   private boolean hasFailed;
 
-  Rescues(Surveys surveys, Diagnosis diagnosis, long deadlineNanos, Consumer<Answer> answer) {
+  Rescues(
+      Surveys surveys,
+      Diagnosis diagnosis,
+      long deadlineNanos,
+      Registrar registrar,
+      Consumer<Answer> answer) {
     this.surveys = surveys;
     this.diagnosis = diagnosis;
     this.deadlineNanos = deadlineNanos;
+    this.registrar = registrar;
     this.answer = answer;
   }
 
@@ -71,10 +88,19 @@ final class Rescues {
       String name = stall.board().name();
       if (!silent.isEmpty()) {
         obstacles.add(name + " also waits for " + silent + ": start them, or name them as lost");
-      } else if (furthest.isEmpty()) {
-        obstacles.add(name + " has no copy left to go on from");
-      } else {
+      } else if (furthest.isPresent()) {
         order(furthest.get().server(), stall, survivors);
+      } else if (stall.board().isDirectory()) {
+        obstacles.add(name + " has no copy left to go on from");
+      } else if (name.equals(loss.board()) && survivors.isEmpty()) {
+        abandon(stall, loss);
+        return;
+      } else {
+        obstacles.add(
+            name
+                + " has no copy left: to delete it, name it, and all of "
+                + stall.roster()
+                + " as lost");
       }
     }
     String warning = LOSS_WARNING.formatted(loss.lost());
@@ -85,6 +111,18 @@ final class Rescues {
     } else {
       String rest = " Left out are " + obstacles.size() + " boards; " + obstacles.get(0) + ".";
       conclude(loss.board(), loss.lost(), loss.isConfirmed(), warning + rest);
+    }
+  }
+
+  private void abandon(Stall stall, Command.AcceptLoss loss) {
+    var report =
+        new Report.Rescue(
+            loss.isConfirmed(), List.of(loss.board()), LAST_COPY_WARNING.formatted(loss.lost()));
+    if (loss.isConfirmed()) {
+      registrar.change(
+          new Change.Abandon(stall.board().group(), loss.lost()), () -> answer.accept(report));
+    } else {
+      answer.accept(report);
     }
   }
 

@@ -22,6 +22,11 @@ final class Summaries {
     return seat.duty() != Seat.Duty.REMOVED || directory.replicasOn(seat.id()) > 0;
   }
 
+  /** They hold the directory from the start, and can register only while that has its majority. */
+  static Stream<ServerId> unregisteredSeeds(Directory directory) {
+    return directory.roster().servers().stream().filter(id -> directory.seat(id) == null);
+  }
+
   static Report.Fleet fleet(ServerId self, Directory directory, Diagnosis diagnosis) {
     List<Seat> seats =
         directory.seats().stream().filter(seat -> isListed(seat, directory)).toList();
@@ -30,7 +35,9 @@ final class Summaries {
     return new Report.Fleet(
         self,
         seats.stream().map(seat -> server(seat, directory, diagnosis)).toList(),
-        seats.stream().map(Seat::id).filter(id -> !diagnosis.hasAnswered(id)).toList(),
+        Stream.concat(seats.stream().map(Seat::id), unregisteredSeeds(directory))
+            .filter(id -> !diagnosis.hasAnswered(id))
+            .toList(),
         directory.boards().size() - 1,
         directory.roster().servers(),
         diagnosis.troubles(),

@@ -65,6 +65,8 @@ public final class Groups {
     metrics.gauge(
         "group_unstable_bytes", "Messages held in memory to be logged or sent.", memory::used);
     metrics.gauge("replicas", "Groups that this server holds a replica of.", replicas::size);
+    metrics.gauge(
+        "tombstones", "Living groups that this server was removed from.", tombstones::size);
     liveness.addListener(neighbours::onJudged);
     links.register(Links.Protocol.GROUP, new Receiver());
     links.register(Links.Protocol.PROGRESS, new ProgressReader());

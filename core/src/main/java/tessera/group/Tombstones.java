@@ -6,7 +6,11 @@ import java.util.Optional;
 import java.util.TreeMap;
 import tessera.log.Log;
 
-/** A server's tombstones, which last until their groups are dissolved. */
+/**
+ * A server's tombstones. There is at most one for each group that exists, so the directory's limit
+ * on boards bounds them. None may go sooner: to a member that slept through the change, a server
+ * that has forgotten its tombstone is a lost disk.
+ */
 final class Tombstones {
   private final Log log;
   private final Map<Integer, Tombstone> byGroup = new TreeMap<>();
@@ -30,6 +34,10 @@ final class Tombstones {
     return find(id)
         .map(old -> new Tombstone(old.roster().orLater(installed), old.promise(), old.lastSerial()))
         .orElseGet(() -> new Tombstone(installed, 0, 0));
+  }
+
+  int size() {
+    return byGroup.size();
   }
 
   List<GroupId> groups() {

@@ -73,6 +73,18 @@ class DirectoryTest {
   }
 
   @Test
+  void aBoardIsNotAbandonedWhileAServerOfItMayHaveACopy() {
+    startFleet(3);
+    apply(create("north", 3, "{}"));
+    GroupId group = board("north").group();
+    apply(new Change.MarkFounded("north", group));
+
+    assertThat(apply(new Change.Abandon(group, ids(1, 2, 4)))).isEqualTo("CONFLICT");
+    apply(new Change.Abandon(group, ids(1, 2, 3)));
+    assertThat(apply(create("north", 3, "{}"))).isEqualTo("RETIRED");
+  }
+
+  @Test
   void aGroupIsMarkedFoundedOrGivenUpButNeverBoth() {
     startFleet(3);
     apply(create("north", 3, "{}"));

@@ -122,6 +122,25 @@ class DeletionTest extends FleetStory {
     assertGoneOn(F);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFormerMemberKeepsOneTombstoneAndOnlyWhileTheBoardLives(boolean sleeps) {
+    begin(4, 7);
+    var board = fleet.createBoard("north", D, E, F);
+    order(new Command.Drain(F), A);
+    awaitRoster(board, 3, F);
+    await(() -> fleet.server(F).metric("tombstones") == 1);
+    fleet.runFor(Duration.ofSeconds(1));
+    if (sleeps) {
+      fleet.crash(F);
+    }
+
+    order(new Command.Delete("north"), A);
+    fleet.server(F).start();
+
+    await(() -> fleet.server(F).metric("tombstones") == 0);
+  }
+
   @Test
   void aDeletionEndsWheneverEverythingCrashes() {
     for (int millis = 0; millis < 200; millis += 15) {

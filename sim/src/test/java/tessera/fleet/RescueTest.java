@@ -98,6 +98,23 @@ class RescueTest extends FleetStory {
   }
 
   @Test
+  void aSurvivingSeedIsSurveyedThoughItHasNotRegistered() {
+    fleet = SimulatedFleet.withSeed(8, Layout.of(6));
+    fleet.requestInit();
+    fleet.runUntil(() -> fleet.directory().isOn(A) && fleet.directory().on(A).seq() > 0);
+    fleet.isolate(A);
+    fleet.runUntil(() -> Stream.of(B, D).allMatch(id -> fleet.server(id).service().isReady()));
+    fleet.wipe(B, C);
+    fleet.network().heal();
+    fleet.runFor(Duration.ofSeconds(3));
+    assertThat(status(D).servers()).noneMatch(server -> server.name().equals(A));
+
+    assertThat(status(D).silent()).containsExactlyInAnyOrder(B, C);
+    var trial = ask(new Command.AcceptLoss(List.of(B, C), Command.ALL_BOARDS, false), D);
+    assertThat(trial).isInstanceOf(Report.Rescue.class);
+  }
+
+  @Test
   void aDecreeThatWasReportedDoneOutlivesACrash() {
     begin(6, 7);
     var board = fleet.createBoard("north", D, E, F);
@@ -157,6 +174,28 @@ class RescueTest extends FleetStory {
         A,
         Answer.Invalid.Reason.NOT_POSSIBLE,
         "no copy left");
+  }
+
+  @Test
+  void aBoardWithNoCopyLeftIsDeletedOnlyByNameAndOnceAllItsServersAreGivenUp() {
+    begin(9, 7);
+    fleet.createBoard("north", D, E, F);
+    fleet.wipe(D, E, F);
+    fleet.restart(D);
+    fleet.runFor(Duration.ofSeconds(3));
+    List<ServerId> lost = List.of(D, E, F);
+    assertTurnedDown(
+        new Command.AcceptLoss(lost, Command.ALL_BOARDS, true),
+        A,
+        Answer.Invalid.Reason.NOT_POSSIBLE,
+        "to delete it");
+    order(new Command.AcceptLoss(lost, "north", false), A);
+    assertThat(status(A).boards()).isOne();
+
+    order(new Command.AcceptLoss(lost, "north", true), A);
+
+    assertThat(status(A).boards()).isZero();
+    assertThat(status(A).troubles()).isEmpty();
   }
 
   @Test
