@@ -26,8 +26,7 @@ final class ArchiveOptions {
   static Map<ServerId, URI> urlsOf(Remote remote) throws InterruptedException {
     var urls = new TreeMap<ServerId, URI>();
     for (JsonNode server : remote.get("/v1/cluster").path("servers")) {
-      urls.put(
-          new ServerId(server.path("name").asString()), URI.create(server.path("url").asString()));
+      urls.put(new ServerId(server.path("name").asString()), remote.urlOf(server));
     }
     return urls;
   }

@@ -68,6 +68,11 @@ final class Remote {
     return url;
   }
 
+  /** An entry of {@code /v1/cluster}, under the operator's scheme: a token must not leave TLS. */
+  URI urlOf(JsonNode server) {
+    return URI.create(server.path("url").asString().replaceFirst("^https?", url().getScheme()));
+  }
+
   String token() {
     if (secretFile != null) {
       return TokenCommand.adminToken(SecretFile.read(secretFile), "operator", Duration.ofDays(1));

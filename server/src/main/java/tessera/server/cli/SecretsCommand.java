@@ -1,6 +1,5 @@
 package tessera.server.cli;
 
-import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,11 +48,9 @@ final class SecretsCommand implements Callable<Integer> {
 
   private ObjectNode ask(JsonNode server, String token) throws InterruptedException {
     ObjectNode row = Remote.object().put("name", server.path("name").asString());
-    // Under the scheme that the operator chose, so that no server can talk the token out of TLS.
-    String url = server.path("url").asString().replaceFirst("^https?", remote.url().getScheme());
     try {
       JsonNode held =
-          new AdminClient(URI.create(url), token, Duration.ZERO, obstacle -> {})
+          new AdminClient(remote.urlOf(server), token, Duration.ZERO, obstacle -> {})
               .send("GET", "/v1/secrets", "")
               .body();
       return row.set("signs", held.path("signs")).set("accepts", held.path("accepts"));

@@ -70,6 +70,11 @@ final class TlsTest {
         Await.until("the command watches", () -> watch.out().contains("snapshot"));
       }
 
+      for (String verb : List.of("secrets", "verify")) {
+        Launch asksEveryServer = command(verb, "--ca-file=" + chain);
+        assertThat(asksEveryServer.exitCode()).as(asksEveryServer.err()).isZero();
+      }
+
       s1.kill();
 
       assertThat(session.edit(EDIT).get()).isInstanceOf(Outcome.Confirmed.class);
