@@ -58,6 +58,8 @@ Figures are of the code as it was when they were taken.
 - [collector](collector.md): which collector, how large a heap, and the compiler on one core.
 - [resting-log](resting-log.md): the tail came from the disk's interrupts.
 - [launcher](launcher.md): builds named by their content.
+- [handing-over](handing-over.md): SIGTERM, by calling oneself slow.
+- [format-versions](format-versions.md): noticing that a format has changed.
 - [client-and-bench](client-and-bench.md): one user's edits in order, and offering the peak load.
 - [generator-speed](generator-speed.md): what an edit costs the load generator, and why it was late.
 - [faults-from-outside](faults-from-outside.md): how the failures of scale are made and judged.

@@ -19,15 +19,16 @@ import tessera.app.App;
 import tessera.backup.Archive;
 import tessera.backup.BackupException;
 import tessera.backup.Manifest;
+import tessera.base.Formats;
 import tessera.base.MalformedException;
 
 /**
- * A backup on a disk: {@link #MAGIC}, {@link #FORMAT}, records that each begin with their length,
- * the last of them the manifest, and the SHA-256 of all that.
+ * A backup on a disk: {@link #MAGIC}, the {@link Formats#DISK} version, records that each begin
+ * with their length, the last of them the manifest, and the SHA-256 of all that.
  */
 public final class BackupFile implements Closeable {
   static final byte[] MAGIC = "tessera backup\n".getBytes(US_ASCII);
-  static final int FORMAT = 1;
+
   static final int BUFFER_BYTES = 1 << 20;
   private static final int HEADER_BYTES = MAGIC.length + Integer.BYTES;
   private static final int DIGEST_BYTES = 32;
@@ -52,8 +53,14 @@ public final class BackupFile implements Closeable {
       throw new BackupException(path + " is damaged or cut short: it fails its checksum");
     }
     int format = intAt(MAGIC.length);
-    if (format != FORMAT) {
-      throw new BackupException(path + " has format " + format + ", and needs a later release");
+    if (!Formats.DISK.contains(format)) {
+      throw new BackupException(
+          path
+              + " has format "
+              + format
+              + ", and needs "
+              + (format > Formats.DISK.newest() ? "a later" : "an earlier")
+              + " release");
     }
     this.id = ByteBuffer.wrap(digest).getLong();
     index(end);

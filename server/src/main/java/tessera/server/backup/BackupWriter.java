@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import tessera.backup.Manifest;
+import tessera.base.Formats;
 
 /**
  * Writes a {@link BackupFile} as a draft beside its place, for its owner's eyes only. So a backup
@@ -39,7 +40,7 @@ public final class BackupWriter implements Closeable {
     var file = new DigestOutputStream(Channels.newOutputStream(channel), digest);
     this.out = new DataOutputStream(new BufferedOutputStream(file, BackupFile.BUFFER_BYTES));
     out.write(BackupFile.MAGIC);
-    out.writeInt(BackupFile.FORMAT);
+    out.writeInt(Formats.DISK_WRITTEN);
   }
 
   /** Gives the record's number. */

@@ -51,9 +51,9 @@ import tessera.server.runtime.StartupException;
     description = "Runs one server; or with list, drain, undrain or remove, manages them.",
     sortOptions = false,
     footer = {
-      "Every option can also be set in the environment, as in TESSERA_SECRET_FILE, or in",
-      "the --config file, as in `secret-file = FILE`. A flag beats the environment,",
-      "which beats the file. A list takes commas."
+      "Every option can also be a variable, as in TESSERA_SECRET_FILE, or a line of",
+      "the --config file, as in `secret-file = FILE`. A flag beats a variable, which",
+      "beats the file. A list takes commas."
     })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class ServerCommand implements Runnable {
