@@ -49,14 +49,14 @@ tests:
 
   - interval: 1m
     input_series:
-      - {series: 'tessera_parts_lost_total{job="tessera", instance="s1"}', values: '0 0 1x30'}
-      - {series: 'tessera_parts_lost_total{job="tessera", instance="s2"}', values: '1x30'}
+      - {series: 'tessera_parts_stuck_total{job="tessera", instance="s1"}', values: '0 0 1x30'}
+      - {series: 'tessera_parts_stuck_total{job="tessera", instance="s2"}', values: '1x30'}
     alert_rule_test:
-      - alertname: TesseraMoveHalfApplied
+      - alertname: TesseraBoardStuck
         eval_time: 5m
         exp_alerts:
           - exp_labels: {severity: page, job: tessera, instance: s1}
-            exp_annotations: {summary: "An app on s1 broke a hold, and left a multi-board edit half applied"}
+            exp_annotations: {summary: "An app on s1 broke a hold, and left its board in doubt"}
 
   - interval: 1m
     input_series:

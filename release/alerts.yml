@@ -31,11 +31,11 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} is full"
 
-      - alert: TesseraMoveHalfApplied
-        expr: increase(tessera_parts_lost_total[1h]) > 0
+      - alert: TesseraBoardStuck
+        expr: increase(tessera_parts_stuck_total[1h]) > 0
         labels: {severity: page}
         annotations:
-          summary: "An app on {{ $labels.instance }} broke a hold, and left a multi-board edit half applied"
+          summary: "An app on {{ $labels.instance }} broke a hold, and left its board in doubt"
 
       - alert: TesseraOverloaded
         expr: rate(tessera_gateway_overloads_total[5m]) + rate(tessera_board_overloads_total[5m]) > 1

@@ -516,8 +516,12 @@ public final class Board implements Application {
     /** A watcher that has applied the edit's operations to its own copy is wrong now. */
     @Override
     public void onPartLost() {
-      shared.counters().partsLost().increment();
-      onAppFailed(true);
+      watchers.onStateReplaced();
+    }
+
+    @Override
+    public void onPartStuck() {
+      shared.counters().partsStuck().increment();
     }
   }
 }

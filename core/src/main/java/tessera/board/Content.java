@@ -39,6 +39,9 @@ final class Content {
 
     /** The edit that was just told of took its {@code seq}, but did not do what it says. */
     void onPartLost();
+
+    /** A committed part could not be applied. Told once, however often that is tried. */
+    void onPartStuck();
   }
 
   private final String name;
@@ -117,6 +120,7 @@ final class Content {
     } catch (RuntimeException e) {
       if (!part.id().equals(stuckLogged)) {
         stuckLogged = part.id();
+        observer.onPartStuck();
         LOG.error(
             "A BOARD IS STUCK: app {} cannot apply {} on {}, though it is committed there and on {}",
             app.name(),

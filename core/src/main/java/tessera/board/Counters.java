@@ -8,7 +8,7 @@ record Counters(
     Counter applied,
     Counter rejected,
     Counter appFailures,
-    Counter partsLost,
+    Counter partsStuck,
     Counter overloads,
     Counter historyMisses,
     Counter backlogOverflows,
@@ -30,8 +30,8 @@ record Counters(
         metrics.counter("edits_rejected_total", "Attempts that they answered with a rejection."),
         metrics.counter("app_failures_total", "Messages on which an application threw."),
         metrics.counter(
-            "parts_lost_total",
-            "Parts that an app could not apply, and that were dropped with their board."),
+            "parts_stuck_total",
+            "Committed parts that an app failed to apply, leaving their board in doubt."),
         metrics.counter("board_overloads_total", "Requests that a board refused for lack of room."),
         metrics.counter("history_misses_total", "Reads of history that was no longer kept."),
         metrics.counter(
