@@ -49,10 +49,31 @@ public sealed interface Command extends Request {
    * Between servers: gather {@link Report.Findings} from these, passing shares of the list on.
    *
    * @param group the one group to look at, or {@link #TROUBLED} for all that are in trouble
+   * @param sites where the servers are, for one that knows only its neighbours
    */
-  record Survey(List<ServerId> servers, int group, long timeoutMillis) implements Command {
+  record Survey(List<ServerId> servers, int group, long timeoutMillis, List<Report.Site> sites)
+      implements Command {
     public static final int TROUBLED = -1;
   }
+
+  /** Between servers: a question to one that keeps the whole directory. It changes nothing. */
+  sealed interface Inquiry extends Command {}
+
+  /**
+   * Asks for a board's {@link Report.Location}.
+   *
+   * @param isFresh whether the directory itself should be asked first, if it can be
+   */
+  record Locate(String board, boolean isFresh) implements Inquiry {}
+
+  /** Asks that the holder's excerpt show these groups too, of which it has something on disk. */
+  record Follow(ServerId holder, List<Integer> groups) implements Inquiry {}
+
+  /** Asks for all the {@link Report.Sites}. */
+  record ListSites() implements Inquiry {}
+
+  /** Asks for the next {@link Report.Rosters}, from after that name. */
+  record ListRosters(String after) implements Inquiry {}
 
   /** Between servers: carry out a confirmed rescue on your own replicas. */
   record Rescue(List<Rescue.Order> orders) implements Command {

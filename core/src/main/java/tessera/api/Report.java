@@ -1,7 +1,9 @@
 package tessera.api;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import tessera.base.Address;
 import tessera.base.ServerId;
 
 /** What a {@link Command} found or did. These records are, field for field, the API's JSON. */
@@ -122,6 +124,24 @@ public sealed interface Report extends Answer {
       return status.equals("member") || status.equals("changing_view");
     }
   }
+
+  /** Between servers: where one is. */
+  record Site(ServerId server, Address address, String zone) {}
+
+  /** Between servers: the answer to {@link Command.ListSites}. */
+  record Sites(List<Site> sites) implements Report {}
+
+  /** Between servers: the answer to a {@link Command.Locate}. */
+  record Location(
+      String app, int group, long epoch, List<ServerId> roster, boolean isDecreed, List<Site> sites)
+      implements Report {}
+
+  /**
+   * Between servers: the answer to {@link Command.ListRosters}.
+   *
+   * @param last the name to go on from, or null at the end
+   */
+  record Rosters(Map<String, List<ServerId>> rosters, @Nullable String last) implements Report {}
 
   /** Between servers: the answer to a {@link Command.Survey}. */
   record Findings(List<Vitals> vitals, List<Replica> replicas) implements Report {}

@@ -13,6 +13,7 @@ public sealed interface Request
         Request.History,
         Request.CreateBoard,
         Request.FoundCluster,
+        Request.Referral,
         Command,
         Step,
         Archival {
@@ -61,4 +62,11 @@ public sealed interface Request
 
   /** Founds the cluster on its seeds, unless it is founded. */
   record FoundCluster() implements Request {}
+
+  /** Between servers: serve this for a server that lacks the whole directory, and in this time. */
+  record Referral(Request request, long timeoutMillis) implements Request {
+    public boolean isQuestion() {
+      return request instanceof Command.Inquiry || request instanceof Archival.ListBoards;
+    }
+  }
 }

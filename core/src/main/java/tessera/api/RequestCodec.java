@@ -5,6 +5,7 @@ import static tessera.base.Invariants.invariant;
 import java.util.OptionalLong;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
+import tessera.base.MalformedException;
 import tessera.base.ServerId;
 
 /** A {@link Request} as it travels between servers. */
@@ -19,7 +20,8 @@ public final class RequestCodec {
     READ_CUT,
     STEP,
     COMMAND,
-    ARCHIVAL
+    ARCHIVAL,
+    REFERRAL
   }
 
   private RequestCodec() {}
@@ -44,6 +46,8 @@ public final class RequestCodec {
       out.choice(Kind.READ_CUT).list(cut.boards(), (board, to) -> to.string(board));
     } else if (request instanceof Command command) {
       out.choice(Kind.COMMAND).bytes(FleetJson.write(command));
+    } else if (request instanceof Request.Referral referral) {
+      write(referral.request(), out.choice(Kind.REFERRAL).number(referral.timeoutMillis()));
     } else if (request instanceof Step step) {
       step.write(out.choice(Kind.STEP));
     } else if (request instanceof Archival archival) {
@@ -55,7 +59,11 @@ public final class RequestCodec {
   }
 
   public static Request read(Decoder in) {
-    return switch (in.choice(Kind.values())) {
+    return read(in.choice(Kind.values()), in);
+  }
+
+  private static Request read(Kind kind, Decoder in) {
+    return switch (kind) {
       case EDIT ->
           new Request.Edit(
               in.string(),
@@ -80,7 +88,17 @@ public final class RequestCodec {
       case ARCHIVAL -> Archival.read(in);
       case STEP -> Step.read(in);
       case COMMAND -> FleetJson.readCommand(in.bytes());
+      case REFERRAL -> readReferral(in);
     };
+  }
+
+  private static Request readReferral(Decoder in) {
+    long timeoutMillis = in.number();
+    Kind kind = in.choice(Kind.values());
+    if (kind != Kind.CREATE_BOARD && kind != Kind.COMMAND && kind != Kind.ARCHIVAL) {
+      throw new MalformedException("only what needs the whole directory is referred");
+    }
+    return new Request.Referral(read(kind, in), timeoutMillis);
   }
 
   /** Writes a sequence number that may be left out. */

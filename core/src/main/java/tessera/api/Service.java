@@ -61,13 +61,14 @@ public interface Service {
   /** Whether this server has joined the cluster and its replicas have caught up. */
   boolean isReady();
 
-  List<ServerInfo> servers();
+  /** Calls one of the two, within a few seconds: in a large fleet another server may be asked. */
+  void servers(Consumer<List<ServerInfo>> found, Consumer<Answer> failed);
 
   /**
-   * Each board's roster as this server knows it, the likely sequencer first. It comes in slices, to
-   * be taken in different turns, since all at once would hold up every edit.
+   * Likewise each board's roster, the likely sequencer first. It comes in slices, to be taken in
+   * different turns, since all at once would hold up every edit.
    */
-  Iterator<Map<String, List<ServerId>>> placement();
+  void placement(Consumer<Iterator<Map<String, List<ServerId>>>> found, Consumer<Answer> failed);
 
   /** In slices too. */
   Iterator<List<ReplicaInfo>> replicas();

@@ -88,6 +88,9 @@ public final class Registrar {
 
   /** A board that is still being founded has taken no edit. */
   private Answer pageAfter(String name) {
+    if (!mirror.isWhole()) {
+      return Refusals.catchingUp("this server has just given up the whole directory");
+    }
     return new Answer.Listing(
         mirror.directory().boardsAfter(name).stream()
             .filter(board -> !board.isDirectory() && board.founding() == null)

@@ -1,5 +1,7 @@
 package tessera.cluster;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,8 +22,14 @@ public final class Downstream implements Mirror.Listener {
 
   private static final int MAX_RECENT_BYTES = 1 << 20;
 
+  /** A burst of edits is kept only for those who fall behind in it. Then just its end is left. */
+  private static final long BURST_NANOS = SECONDS.toNanos(1);
+
+  private static final int EDITS_AT_REST = 128;
+
   private final Mirror mirror;
   private final Clock.Timer starter;
+  private final Clock.Timer forgetter;
   private final ArrayDeque<Event.Edit> recent = new ArrayDeque<>();
 
   /** The routing layer bounds them. */
@@ -32,13 +40,14 @@ public final class Downstream implements Mirror.Listener {
   public Downstream(Mirror mirror, Clock clock, Metrics metrics) {
     this.mirror = mirror;
     this.starter = clock.timer(this::feedAll);
+    this.forgetter = clock.timer(() -> keepLatest(EDITS_AT_REST));
     metrics.gauge("mirrors_fed", "Servers whose mirror is fed by this one's.", followers::size);
     mirror.addListener(this);
   }
 
   /** Events start after this call returns. Null if there is nothing fit to pass on. */
   public Service.@Nullable Watch follow(OptionalLong after, Consumer<Event> events) {
-    if (mirror.seq() == 0 || mirror.needsSnapshot()) {
+    if (mirror.seq() == 0 || mirror.needsSnapshot() || !mirror.isWhole()) {
       return null;
     }
     var follower = new Follower(after.orElse(-1), events);
@@ -52,12 +61,16 @@ public final class Downstream implements Mirror.Listener {
     if (event instanceof Event.Edit edit) {
       recent.add(edit);
       recentBytes += edit.opsJson().length;
+      forgetter.setAfter(BURST_NANOS);
     } else {
-      recent.clear();
-      recentBytes = 0;
+      keepLatest(0);
     }
     feedAll();
-    while (recent.size() > MAX_RECENT_EDITS || recentBytes > MAX_RECENT_BYTES) {
+    keepLatest(MAX_RECENT_EDITS);
+  }
+
+  private void keepLatest(int edits) {
+    while (recent.size() > edits || recentBytes > MAX_RECENT_BYTES) {
       recentBytes -= recent.remove().opsJson().length;
     }
   }
@@ -78,6 +91,11 @@ public final class Downstream implements Mirror.Listener {
     }
 
     void feed() {
+      if (!mirror.isWhole()) {
+        send(Excerpts.NOT_A_KEEPER);
+        followers.remove(this);
+        return;
+      }
       long behind = mirror.seq() - seq;
       if (behind > recent.size()) {
         send(mirror.toSnapshot());

@@ -62,9 +62,12 @@ public final class MirrorStore implements Mirror.Listener {
 
   @Override
   public void onAdvanced(Event event) {
-    if (event instanceof Event.Edit edit && !needsCheckpoint) {
-      unsaved.add(edit);
-      unsavedBytes += edit.opsJson().length;
+    if (Mirror.isStep(event) && !needsCheckpoint) {
+      unsaved.add(event);
+      unsavedBytes +=
+          event instanceof Event.Edit edit
+              ? edit.opsJson().length
+              : ((Event.Snapshot) event).stateJson().length;
     } else {
       needsCheckpoint = true;
     }

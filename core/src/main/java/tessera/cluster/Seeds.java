@@ -33,6 +33,14 @@ public final class Seeds {
             .toList());
   }
 
+  boolean includeThisServer() {
+    return addresses.stream().anyMatch(this::isSelf);
+  }
+
+  String ownZone() {
+    return self.zone();
+  }
+
   List<Address> silent() {
     return addresses.stream().filter(seed -> links.serverAt(seed) == null).toList();
   }

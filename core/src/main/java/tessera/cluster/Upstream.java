@@ -3,12 +3,16 @@ package tessera.cluster;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Event;
@@ -28,15 +32,18 @@ import tessera.routing.Router;
 import tessera.runtime.Clock;
 
 /**
- * Keeps the mirror fed. The servers form a tree by their numbers: the first few watch the
- * directory's replicas, and each of the others its parent's mirror. A source that fails is shunned
- * for a while, in favour of the next one up.
+ * Keeps the mirror fed. The keepers form a tree by their numbers: the first few watch the
+ * directory's replicas, and each of the others its parent's mirror. Every other server draws its
+ * excerpt from one keeper. A source that fails is shunned for a while, in favour of the next.
  */
 public final class Upstream implements Mirror.Listener {
   /** So many servers are fed by the directory itself: four for each of three replicas. */
   static final int ROOTS = 12;
 
   static final int FAN_OUT = 4;
+
+  /** In this zone, and again in the others. All must be tried before the first is forgiven. */
+  private static final int KEEPERS_TRIED = 3;
 
   private static final long WATCH_NANOS = SECONDS.toNanos(5);
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(50);
@@ -87,7 +94,7 @@ public final class Upstream implements Mirror.Listener {
 
   /** The source answers, but is itself behind, or cut off from the directory. */
   void onLagging() {
-    if (watched != null && watched.group().equals(Concierge.GROUP)) {
+    if (watched != null && !watched.group().equals(DirectoryApp.GROUP)) {
       shun(watched);
     }
   }
@@ -111,49 +118,89 @@ public final class Upstream implements Mirror.Listener {
     chooser.setWithin(RETRY_NANOS);
   }
 
+  /** The keeper that feeds this server's excerpt, if one does. */
+  List<ServerId> feeders() {
+    return watched != null && watched.group().equals(Concierge.EXCERPT)
+        ? watched.roster().servers()
+        : List.of();
+  }
+
+  /**
+   * The keepers that are not known to be down, in an order of this server's own (rendezvous
+   * hashing), so that they share the work evenly and few servers move when one comes or goes.
+   */
+  List<ServerId> keepers() {
+    return Stream.concat(mirror.keepers().stream(), mirror.directory().roster().servers().stream())
+        .distinct()
+        .filter(keeper -> !keeper.equals(self) && isUp(keeper))
+        .sorted(Comparator.comparingLong(this::weightOf))
+        .toList();
+  }
+
+  private long weightOf(ServerId keeper) {
+    return Hashing.xxh3_64().hashLongLongToLong(self.name().hashCode(), keeper.name().hashCode());
+  }
+
+  private boolean isUp(ServerId server) {
+    Seat seat = mirror.directory().seat(server);
+    return seat != null && !seat.isDown();
+  }
+
+  private boolean isInOwnZone(ServerId server) {
+    Seat seat = mirror.directory().seat(server);
+    return seat != null && seat.server().zone().equals(seeds.ownZone());
+  }
+
   /** The best first. */
   private List<Route> sources() {
-    Directory directory = mirror.directory();
-    var sources = new ArrayList<Route>();
-    Seat own = directory.seat(self);
-    if (own == null && directory.cluster() != 0 && !directory.roster().contains(self)) {
-      sources.addAll(newcomersSources(directory));
-    }
-    int number = own == null || directory.roster().contains(self) ? 0 : own.number();
-    while (number >= ROOTS) {
-      number = (number - ROOTS) / FAN_OUT;
-      Seat ancestor = directory.seatNumbered(number);
-      if (ancestor != null && !ancestor.isDown()) {
-        sources.add(mirrorsOf(List.of(ancestor.id())));
-      }
-    }
-    sources.add(route());
+    // A seed keeps the whole, for a server whose old mirror knows no keeper that is left.
+    boolean isKeeper = mirror.isKeeper(self) || seeds.includeThisServer();
+    var sources = new ArrayList<>(isKeeper ? ancestors() : excerpters());
+    sources.add(isKeeper ? route() : excerptFrom(route().roster().servers()));
     // The directory may have left the seeds, and even every server that an old mirror knows it on.
     // Those may be the seeds themselves. They take turns, since one of them may be as far behind.
     var guides = new ArrayList<>(seeds.answered().servers());
     guides.remove(self);
     Collections.rotate(guides, replicasShunned);
     if (!guides.isEmpty()) {
-      sources.add(mirrorsOf(guides));
+      sources.add(isKeeper ? mirrorsOf(guides) : excerptFrom(guides));
     }
     return sources;
   }
 
   /**
-   * For a server that has no place in the tree yet. Thousands may start together, and a replica
-   * serves each that falls behind from its disk, where a mirror does so from memory. So they spread
-   * over the servers that came before them, moving on each time that those have doubled.
+   * A server that has no place in the tree yet follows the mirrors of the directory's members.
+   * Thousands may start together, and a replica serves each that falls behind from its disk.
    */
-  private List<Route> newcomersSources(Directory directory) {
-    Route members = mirrorsOf(directory.roster().servers());
-    int choices = Integer.highestOneBit(directory.seats().size());
-    Seat elder =
-        choices < ROOTS
-            ? null
-            : directory.seatNumbered(Math.floorMod(self.name().hashCode(), choices));
-    return elder == null || elder.isDown()
-        ? List.of(members)
-        : List.of(mirrorsOf(List.of(elder.id())), members);
+  private List<Route> ancestors() {
+    Directory directory = mirror.directory();
+    if (directory.cluster() == 0 || directory.roster().contains(self)) {
+      return List.of();
+    } else if (directory.seat(self) == null) {
+      return List.of(mirrorsOf(directory.roster().servers()));
+    }
+    var ancestors = new ArrayList<Route>();
+    for (int place = mirror.keepers().indexOf(self); place >= ROOTS; ) {
+      place = (place - ROOTS) / FAN_OUT;
+      if (isUp(mirror.keepers().get(place))) {
+        ancestors.add(mirrorsOf(List.of(mirror.keepers().get(place))));
+      }
+    }
+    return ancestors;
+  }
+
+  /** Those of its own zone first: they are near, and another zone's loss then goes unnoticed. */
+  private List<Route> excerpters() {
+    List<ServerId> keepers = keepers();
+    return Stream.concat(
+            keepers.stream().filter(this::isInOwnZone).limit(KEEPERS_TRIED),
+            keepers.stream().filter(keeper -> !isInOwnZone(keeper)).limit(KEEPERS_TRIED))
+        .map(keeper -> excerptFrom(List.of(keeper)))
+        .toList();
+  }
+
+  private static Route excerptFrom(List<ServerId> servers) {
+    return new Route(DirectoryApp.NAME, Concierge.EXCERPT, new Roster(servers));
   }
 
   private static Route mirrorsOf(List<ServerId> servers) {
@@ -168,6 +215,9 @@ public final class Upstream implements Mirror.Listener {
     if (mirror.seq() == 0) {
       chooser.setWithin(RETRY_NANOS); // More seeds may answer.
     }
+    if (shunned.size() == new HashSet<>(sources).size() && !sources.contains(route())) {
+      shunned.clear(); // An excerpt has no last resort, and goes round its sources again.
+    }
     Route best =
         sources.stream().filter(source -> !shunned.containsKey(source)).findFirst().orElse(route());
     if (!best.equals(watched)) {
@@ -178,10 +228,10 @@ public final class Upstream implements Mirror.Listener {
 
   private void start(Route source) {
     watched = source;
-    OptionalLong after =
-        mirror.seq() == 0 || mirror.needsSnapshot()
-            ? OptionalLong.empty()
-            : OptionalLong.of(mirror.seq());
+    boolean mayResume =
+        source.group().equals(Concierge.EXCERPT)
+            || (mirror.seq() > 0 && mirror.isWhole() && !mirror.needsSnapshot());
+    OptionalLong after = mayResume ? OptionalLong.of(mirror.seq()) : OptionalLong.empty();
     watch =
         router.watch(
             source,
@@ -204,7 +254,7 @@ public final class Upstream implements Mirror.Listener {
 
   private void shun(Route source) {
     replicasShunned += source.group().equals(DirectoryApp.GROUP) ? 1 : 0;
-    boolean isMirror = source.group().equals(Concierge.GROUP) && mirror.seq() > 0;
+    boolean isMirror = !source.group().equals(DirectoryApp.GROUP) && mirror.seq() > 0;
     shunned.put(source, clock.nanos() + (isMirror ? SHUN_MIRROR_NANOS : SHUN_REPLICAS_NANOS));
     chooser.setWithin(RETRY_NANOS);
   }

@@ -1,9 +1,12 @@
 package tessera.directory;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,6 +24,9 @@ import tessera.group.Roster;
 /**
  * The directory's state: its tables, their hash, and what is derived from them. {@link ServerRules}
  * and {@link BoardRules} say how they may change.
+ *
+ * <p>A copy that is not {@link #isWhole} has only what its {@link Excerpt}s gave it. It answers
+ * truly about those entries, and nothing may be concluded from what it lacks.
  */
 public final class Directory implements State {
 
@@ -36,12 +42,20 @@ public final class Directory implements State {
     default void onBoard(@Nullable BoardEntry before, @Nullable BoardEntry after) {}
   }
 
+  /** One that is forgotten is asked about again, if it ever matters. */
+  private static final int MAX_ORPHANS = 16_384;
+
   private Header header = new Header(0, DirectoryApp.GROUP.number());
   private final TreeMap<ServerId, Seat> seats = new TreeMap<>();
   private final TreeMap<String, BoardEntry> boards = new TreeMap<>();
   private final Graveyard graves = new Graveyard();
 
+  /** Null in a whole copy. The latest orphans that an excerpt was told of. */
+  private final @Nullable Map<GroupId, Excerpt.Orphan> orphans;
+
   // All that follows is derived from the above.
+  private final TreeMap<String, Integer> boardsByApp = new TreeMap<>();
+  private List<String> appsElsewhere = List.of();
 
   private final Map<String, BoardEntry> boardsByName = new HashMap<>();
 
@@ -57,7 +71,14 @@ public final class Directory implements State {
   private long foundingChars;
   private Observer observer = new Observer() {};
 
-  Directory() {}
+  Directory() {
+    this.orphans = null;
+  }
+
+  Directory(Excerpt first) {
+    this.orphans = new LinkedHashMap<>();
+    first.addTo(this);
+  }
 
   static Directory fromJson(byte[] json) {
     Document document = Json.read(json, Document.class);
@@ -67,6 +88,15 @@ public final class Directory implements State {
     document.boards().forEach(directory::put);
     document.graves().forEach(directory.graves::add);
     return directory;
+  }
+
+  public boolean isWhole() {
+    return orphans == null;
+  }
+
+  /** Every app that a board was made with. */
+  public List<String> apps() {
+    return isWhole() ? List.copyOf(boardsByApp.keySet()) : appsElsewhere;
   }
 
   /** The cluster's id, or 0 until it is founded. */
@@ -141,11 +171,14 @@ public final class Directory implements State {
    * too.
    */
   public boolean isOrphan(GroupId group) {
-    return group.number() < nextGroup() && boardOf(group) == null;
+    return boardOf(group) == null
+        && (orphans == null ? group.number() < nextGroup() : orphans.containsKey(group));
   }
 
   public boolean wasDeleted(GroupId group) {
-    return graves.contains(group);
+    return orphans == null
+        ? graves.contains(group)
+        : new Excerpt.Orphan(group, true).equals(orphans.get(group));
   }
 
   /** Whether a {@link Change.Review} under this mandate would change the board's target. */
@@ -200,6 +233,32 @@ public final class Directory implements State {
         new Document(header, List.copyOf(seats()), List.copyOf(boards()), graves.all()));
   }
 
+  Header header() {
+    return header;
+  }
+
+  /** All of a copy that is not whole. */
+  Excerpt toExcerpt() {
+    List<Excerpt.Orphan> told = List.copyOf(requireNonNull(orphans).values());
+    return new Excerpt(header, apps(), List.copyOf(seats()), told, List.copyOf(boards()));
+  }
+
+  void adopt(Header latest, List<String> apps) {
+    header = latest;
+    appsElsewhere = apps;
+  }
+
+  void disown(Excerpt.Orphan orphan) {
+    BoardEntry board = boardOf(orphan.group());
+    if (board != null) {
+      remove(board);
+    }
+    requireNonNull(orphans).put(orphan.group(), orphan);
+    if (orphans.size() > MAX_ORPHANS) {
+      orphans.remove(orphans.keySet().iterator().next());
+    }
+  }
+
   void setObserver(Observer observer) {
     this.observer = observer;
   }
@@ -223,8 +282,8 @@ public final class Directory implements State {
 
   void put(Seat seat) {
     Seat old = seats.put(seat.id(), seat);
-    if (old != null && old.number() != Seat.NONE) {
-      seatsByNumber.remove(old.number());
+    // An excerpt may tell of a number's next owner before it tells of the last.
+    if (old != null && seatsByNumber.remove(old.number(), old)) {
       numbersTaken.clear(old.number());
     }
     if (seat.number() != Seat.NONE) {
@@ -285,12 +344,16 @@ public final class Directory implements State {
 
   private void count(BoardEntry board, int sign) {
     loads.count(board, sign);
+    boardsByApp.merge(
+        board.settings().app(), sign, (had, more) -> had + more == 0 ? null : had + more);
     if (board.founding() != null) {
       foundingChars += (long) sign * board.founding().initJson().length();
     }
   }
 
   private void rehash(@Nullable Object old, @Nullable Object entry) {
-    entriesHash = entriesHash.minus(Json.hash(old)).plus(Json.hash(entry));
+    if (isWhole()) {
+      entriesHash = entriesHash.minus(Json.hash(old)).plus(Json.hash(entry));
+    }
   }
 }

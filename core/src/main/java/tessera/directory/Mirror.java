@@ -7,10 +7,12 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Event;
+import tessera.base.ServerId;
 
 /**
  * One server's copy of the directory, kept by watching it. It is a state that the directory was in,
- * and may be old.
+ * and may be old. A few dozen {@link #keepers} hold it whole, and every other server an {@link
+ * Excerpt}.
  *
  * <p>The exception is a replica that has diverged, which may feed it a wrong edit or snapshot just
  * before the audit finds out. That shows when an edit does not fit. The mirror cannot tell whether
@@ -25,12 +27,13 @@ public final class Mirror {
 
     /**
      * The entry's group has been deleted, or given up for another that may bear its name already.
+     * Or else it is left out of a new excerpt, as {@link Directory#isOrphan} tells.
      */
     default void onBoardGone(BoardEntry board) {}
 
     /**
-     * The mirror has taken this edit, or with any other event has jumped, and has told what
-     * changed.
+     * The mirror has taken this {@link #isStep step}, or with any other event has jumped, and has
+     * told what changed.
      */
     default void onAdvanced(Event event) {}
 
@@ -47,6 +50,7 @@ public final class Mirror {
       new Directory.Observer() {
         @Override
         public void onSeat(Seat seat) {
+          keepers = null;
           news.add(listener -> listener.onSeatChanged(seat));
         }
 
@@ -61,9 +65,20 @@ public final class Mirror {
         }
       };
 
+  private final int maxKeepers;
   private Directory directory = new Directory();
+  private @Nullable List<ServerId> keepers;
   private long seq;
   private boolean needsSnapshot;
+
+  public Mirror(int maxKeepers) {
+    this.maxKeepers = maxKeepers;
+  }
+
+  /** Whether the event builds on what the mirror had, and does not replace it. */
+  public static boolean isStep(Event event) {
+    return event instanceof Event.Edit || Excerpt.isSequel(event);
+  }
 
   public void addListener(Listener listener) {
     listeners.add(listener);
@@ -72,6 +87,26 @@ public final class Mirror {
   /** The present copy. Ask again after any event: a snapshot replaces it. */
   public Directory directory() {
     return directory;
+  }
+
+  public boolean isWhole() {
+    return directory.isWhole();
+  }
+
+  /** The servers that keep the whole directory for the others, by number. */
+  public List<ServerId> keepers() {
+    if (keepers == null) {
+      keepers = Keepers.among(directory.seats(), maxKeepers);
+    }
+    return keepers;
+  }
+
+  /** Whether the server should keep the whole: in a small fleet, even before it has joined. */
+  public boolean isKeeper(ServerId server) {
+    BoardEntry own = directory.boardOf(DirectoryApp.GROUP);
+    return keepers().size() < maxKeepers
+        || keepers().contains(server)
+        || (own != null && own.involved().contains(server));
   }
 
   public long seq() {
@@ -84,6 +119,9 @@ public final class Mirror {
   }
 
   public Event.Snapshot toSnapshot() {
+    if (!isWhole()) {
+      return directory.toExcerpt().toEvent(true, seq);
+    }
     return new Event.Snapshot(
         DirectoryApp.NAME, seq, directory.hash(), 0, directory.toJson(), List.of());
   }
@@ -92,7 +130,7 @@ public final class Mirror {
    * Starts from events that were kept on disk. Listeners hear only of how things stand at the end.
    */
   public void restore(List<Event> events) {
-    var quiet = new Mirror();
+    var quiet = new Mirror(maxKeepers);
     events.forEach(quiet::onEvent);
     if (quiet.seq > 0 && !quiet.needsSnapshot) {
       adopt(quiet.directory);
@@ -115,7 +153,15 @@ public final class Mirror {
       disagree();
       return;
     }
-    adopt(Directory.fromJson(snapshot.stateJson()));
+    if (Excerpt.isSequel(snapshot)) {
+      invariant(!isWhole(), "a sequel follows an excerpt");
+      directory.setObserver(collector);
+      Excerpt.of(snapshot).addTo(directory);
+    } else if (Excerpt.isFirst(snapshot)) {
+      adopt(new Directory(Excerpt.of(snapshot)));
+    } else {
+      adopt(Directory.fromJson(snapshot.stateJson()));
+    }
     advance(snapshot.seq(), snapshot);
   }
 
@@ -125,6 +171,7 @@ public final class Mirror {
     Directory old = directory;
     needsSnapshot = false;
     directory = next;
+    keepers = null;
     for (Seat seat : directory.seats()) {
       if (tellsAll || !seat.equals(old.seat(seat.id()))) {
         collector.onSeat(seat);

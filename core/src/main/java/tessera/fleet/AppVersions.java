@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
+import tessera.api.Event;
 import tessera.api.Request;
 import tessera.app.App;
 import tessera.base.ServerId;
@@ -81,10 +82,11 @@ public final class AppVersions implements Mirror.Listener {
   }
 
   @Override
-  public void onBoardChanged(BoardEntry board) {
-    String app = board.settings().app();
-    if (hasVersion(app) && !names.contains(app)) {
-      fatal.accept(MissingAppException.advice(app));
+  public void onAdvanced(Event event) {
+    for (String app : mirror.directory().apps()) {
+      if (hasVersion(app) && !names.contains(app)) {
+        fatal.accept(MissingAppException.advice(app));
+      }
     }
   }
 

@@ -23,7 +23,7 @@ import tessera.directory.Seat;
 import tessera.routing.Deadlines;
 import tessera.routing.Refusals;
 
-/** Takes the operator's {@link Command}s, on any server. */
+/** Takes the operator's {@link Command}s, on a server whose mirror is whole. */
 public final class Commands {
   /** Beyond this many open commands, new ones are refused. */
   private static final int MAX_OPEN = 4_096;
@@ -212,7 +212,9 @@ public final class Commands {
 
     private void describe(BoardEntry board) {
       surveys.gather(
-          new Command.Survey(board.involved(), board.group().number(), surveyMillis()),
+          board.involved(),
+          board.group().number(),
+          surveyMillis(),
           findings -> finish(Summaries.board(board, findings)));
     }
 
@@ -251,7 +253,9 @@ public final class Commands {
                   Summaries.unregisteredSeeds(copy))
               .toList();
       surveys.gather(
-          new Command.Survey(servers, Command.Survey.TROUBLED, surveyMillis()),
+          servers,
+          Command.Survey.TROUBLED,
+          surveyMillis(),
           findings -> then.accept(new Diagnosis(mirror.directory(), findings)));
     }
 
@@ -265,7 +269,8 @@ public final class Commands {
         isDone = true;
         deadline.cancel();
         open--;
-        answer.accept(last);
+        // What it has concluded from a missing entry is void if its mirror is an excerpt by now.
+        answer.accept(mirror.isWhole() ? last : new Answer.Unknown("ask again"));
       }
     }
   }

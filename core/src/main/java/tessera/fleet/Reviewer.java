@@ -121,7 +121,7 @@ public final class Reviewer implements Mirror.Listener {
     if (own == null || isReviewing) {
       return;
     }
-    if (!own.group().isSequencer() || mirror.needsSnapshot()) {
+    if (!own.group().isSequencer() || mirror.needsSnapshot() || !mirror.isWhole()) {
       // The token may come here without a word to the application.
       timer.setWithin(5 * PASS_NANOS);
       return;

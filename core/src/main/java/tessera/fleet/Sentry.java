@@ -15,6 +15,7 @@ import tessera.base.Member;
 import tessera.base.ServerId;
 import tessera.cluster.DirectoryClient;
 import tessera.directory.Change;
+import tessera.directory.Interests;
 import tessera.directory.Mirror;
 import tessera.directory.Seat;
 import tessera.liveness.Liveness;
@@ -34,9 +35,6 @@ public final class Sentry implements Mirror.Listener {
   private static final long REPEAT_NANOS = SECONDS.toNanos(60);
 
   private static final long RETRY_NANOS = SECONDS.toNanos(1);
-
-  /** How far along the numbers it looks for a server to watch over. */
-  private static final int MAX_SKIPPED = 8;
 
   private final Member self;
   private final Mirror mirror;
@@ -145,7 +143,7 @@ public final class Sentry implements Mirror.Listener {
 
   /** The nearest server after this one by number that is not known to be down. */
   private @Nullable ServerId wardOf(int own) {
-    for (int number = own + 1; number <= own + MAX_SKIPPED; number++) {
+    for (int number = own + 1; number <= own + Interests.WARDS; number++) {
       Seat seat = mirror.directory().seatNumbered(number);
       if (seat != null && !seat.isDown()) {
         return seat.id();

@@ -4,12 +4,16 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
 import tessera.base.ServerId;
+import tessera.cluster.AddressBook;
 import tessera.group.Roster;
 import tessera.routing.Concierge;
 import tessera.routing.Deadlines;
@@ -32,13 +36,21 @@ public final class Surveys {
   private final ServerId self;
   private final Checkup checkup;
   private final Router router;
+  private final AddressBook addresses;
   private final Deadlines deadlines;
 
-  public Surveys(ServerId self, Checkup checkup, Router router, Deadlines deadlines) {
+  public Surveys(
+      ServerId self, Checkup checkup, Router router, AddressBook addresses, Deadlines deadlines) {
+    this.addresses = addresses;
     this.self = self;
     this.checkup = checkup;
     this.router = router;
     this.deadlines = deadlines;
+  }
+
+  void gather(
+      List<ServerId> servers, int group, long timeoutMillis, Consumer<Report.Findings> done) {
+    gather(new Command.Survey(servers, group, timeoutMillis, addresses.sitesOf(servers)), done);
   }
 
   /** Answers once, within the survey's timeout, with what it has by then. */
@@ -58,11 +70,13 @@ public final class Surveys {
     private final long deadlineNanos;
     private final List<Report.Vitals> vitals = new ArrayList<>();
     private final List<Report.Replica> replicas = new ArrayList<>();
+    private final Map<ServerId, Report.Site> sites = new HashMap<>();
     private int open = 1;
 
     Gathering(Command.Survey survey, Consumer<Report.Findings> done) {
       this.survey = survey;
       this.done = done;
+      survey.sites().forEach(site -> sites.put(site.server(), site));
       this.deadlineNanos = deadlines.nanos() + MILLISECONDS.toNanos(survey.timeoutMillis());
     }
 
@@ -83,9 +97,11 @@ public final class Surveys {
       // The delegate must give up on the silent, and answer, before this server gives up on it.
       long timeoutMillis = NANOSECONDS.toMillis(deadlineNanos - deadlines.nanos()) * 3 / 4;
       List<ServerId> delegates = share.subList(0, Math.min(DELEGATES, share.size()));
+      List<Report.Site> theirs = share.stream().map(sites::get).filter(Objects::nonNull).toList();
+      theirs.stream().limit(DELEGATES).forEach(addresses::learn);
       call(
           delegates,
-          new Command.Survey(share, survey.group(), timeoutMillis),
+          new Command.Survey(share, survey.group(), timeoutMillis, theirs),
           deadlineNanos,
           answer -> {
             if (answer instanceof Report.Findings findings) {

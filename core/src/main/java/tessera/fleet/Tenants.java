@@ -3,10 +3,14 @@ package tessera.fleet;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
 import java.util.TreeSet;
 import tessera.api.Event;
+import tessera.base.ServerId;
 import tessera.board.Board;
 import tessera.board.Boards;
+import tessera.cluster.Referrals;
 import tessera.directory.BoardEntry;
 import tessera.directory.Directory;
 import tessera.directory.Mirror;
@@ -21,7 +25,15 @@ import tessera.runtime.Clock;
 public final class Tenants implements Host, Mirror.Listener {
   private static final long VETTING_DELAY_NANOS = MILLISECONDS.toNanos(200);
 
+  /** How often, and about how many groups, it asks for entries that its excerpt lacks. */
+  private static final long ASKING_NANOS = MILLISECONDS.toNanos(500);
+
+  private static final int MAX_ASKED = 4_096;
+
+  private final ServerId self;
   private final Mirror mirror;
+  private final Referrals referrals;
+  private final Clock clock;
   private final Groups groups;
   private final Boards boards;
   private final Steward steward;
@@ -31,8 +43,19 @@ public final class Tenants implements Host, Mirror.Listener {
   private final TreeSet<Integer> unvetted = new TreeSet<>();
 
   private boolean hasSeenTombstones;
+  private long nextAskingNanos;
 
-  public Tenants(Mirror mirror, Groups groups, Boards boards, Steward steward, Clock clock) {
+  public Tenants(
+      ServerId self,
+      Mirror mirror,
+      Referrals referrals,
+      Groups groups,
+      Boards boards,
+      Steward steward,
+      Clock clock) {
+    this.self = self;
+    this.referrals = referrals;
+    this.clock = clock;
     this.mirror = mirror;
     this.groups = groups;
     this.boards = boards;
@@ -83,11 +106,15 @@ public final class Tenants implements Host, Mirror.Listener {
       groups.tombstones().forEach(id -> unvetted.add(id.number()));
     }
     Directory directory = mirror.directory();
+    var unlisted = new ArrayList<Integer>();
     for (int number : new ArrayList<>(unvetted.headSet(directory.nextGroup()))) {
       var id = new GroupId(number);
       BoardEntry board = directory.boardOf(id);
       Board replica = boards.get(id);
-      if (board == null) {
+      if (board == null && !directory.isOrphan(id)) {
+        unlisted.add(number);
+        continue;
+      } else if (board == null) {
         // A group that was given up never took an edit. If the mirror says otherwise, it is wrong.
         if (replica == null || replica.seq() == 0 || directory.wasDeleted(id)) {
           groups.dissolve(id);
@@ -98,6 +125,30 @@ public final class Tenants implements Host, Mirror.Listener {
       if (board == null || board.founding() == null) {
         unvetted.remove(number);
       }
+    }
+    if (!unlisted.isEmpty()) {
+      askAbout(unlisted);
+    }
+  }
+
+  /** An excerpt starts with the boards that the directory puts here, and the disk may have more. */
+  private void askAbout(List<Integer> unlisted) {
+    var buried = new HashSet<>(groups.tombstones());
+    var held = new ArrayList<Integer>();
+    for (int number : unlisted) {
+      var id = new GroupId(number);
+      if (boards.get(id) == null && !buried.contains(id)) {
+        unvetted.remove(number);
+      } else if (held.size() < MAX_ASKED) {
+        held.add(number);
+      }
+    }
+    if (!held.isEmpty()) {
+      if (clock.nanos() >= nextAskingNanos) {
+        nextAskingNanos = clock.nanos() + ASKING_NANOS;
+        referrals.follow(self, held, nextAskingNanos);
+      }
+      vetter.setWithin(nextAskingNanos - clock.nanos());
     }
   }
 }

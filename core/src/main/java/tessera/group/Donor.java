@@ -52,6 +52,10 @@ final class Donor {
   }
 
   private void donateSnapshot(Peer peer, TransferMessage.Fetch fetch) {
+    if (!peer.mayBeGiven()) {
+      peer.donate(fetch, List.of(new TransferMessage.Unavailable(fetch.id())));
+      return;
+    }
     checkpoints.give(
         fetch.need() == Need.SNAPSHOT ? fetch.after() : fetch.after() + 1,
         snapshot ->

@@ -23,7 +23,7 @@ public record GroupSettings(
     int busyEntries,
     int workPerFlush) {
   public static final GroupSettings DEFAULT =
-      new GroupSettings(64 << 10, SECONDS.toNanos(4), 32 << 10, 20_000, 32 << 20, 100, 1024);
+      new GroupSettings(64 << 10, SECONDS.toNanos(4), 32 << 10, 20_000, 20 << 20, 100, 1024);
 
   /** So small that a short simulation reaches every limit. */
   public static GroupSettings small() {

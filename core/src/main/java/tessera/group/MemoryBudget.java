@@ -9,6 +9,7 @@ final class MemoryBudget {
 
   private final long limit;
   private long used;
+  private long donated;
 
   MemoryBudget(long limit) {
     this.limit = limit;
@@ -16,6 +17,17 @@ final class MemoryBudget {
 
   void add(long bytes) {
     used += bytes;
+  }
+
+  /** For the answers to fetches, which can be neither stowed nor given up. */
+  void addDonated(long bytes) {
+    donated += bytes;
+    used += bytes;
+  }
+
+  /** If not, askers are sent to other donors until some of what is under way has left. */
+  boolean mayDonate() {
+    return donated <= limit / 2;
   }
 
   long used() {

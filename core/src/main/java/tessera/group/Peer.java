@@ -191,8 +191,18 @@ final class Peer {
   void donate(TransferMessage.Fetch fetch, List<? extends TransferMessage> answer) {
     if (unanswered == fetch) {
       unanswered = null;
-      enqueue(answer);
+      // A flush waits for its tail, and must not wait for other peers' snapshots too.
+      boolean isPressing = fetch.view() != TransferMessage.Fetch.DELIVERED && answer.size() == 1;
+      enqueue(
+          isPressing || mayBeGiven()
+              ? answer
+              : List.of(new TransferMessage.Unavailable(fetch.id())));
     }
+  }
+
+  /** Whether there is memory for an answer to a fetch. */
+  boolean mayBeGiven() {
+    return memory.mayDonate();
   }
 
   boolean isOwed() {
@@ -216,7 +226,7 @@ final class Peer {
       request = null;
     } else {
       TransferMessage piece = requireNonNull(donation).remove();
-      memory.add(-piece.weight());
+      memory.addDonated(-piece.weight());
       donation = donation.isEmpty() ? null : donation;
       next = piece;
     }
@@ -269,14 +279,14 @@ final class Peer {
 
   private void enqueue(List<? extends TransferMessage> answer) {
     donation = new ArrayDeque<>(answer);
-    answer.forEach(piece -> memory.add(piece.weight()));
+    answer.forEach(piece -> memory.addDonated(piece.weight()));
     wake();
   }
 
   private void dropDonation() {
     unanswered = null;
     if (donation != null) {
-      donation.forEach(piece -> memory.add(-piece.weight()));
+      donation.forEach(piece -> memory.addDonated(-piece.weight()));
       donation = null;
     }
   }

@@ -47,8 +47,17 @@ final class Arrivals {
   private int unacked;
   private long ackDueNanos = Clock.NEVER;
 
-  Arrivals() {
+  /** Whatever has not arrived below {@code highest} counts as a replay, and is sent again. */
+  Arrivals(long highest) {
     Arrays.fill(lowestNews, NONE);
+    if (highest > 0) {
+      ranges.add(new Range(highest));
+      forgottenThrough = highest;
+    }
+  }
+
+  long highest() {
+    return ranges.isEmpty() ? 0 : ranges.get(ranges.size() - 1).high;
   }
 
   boolean isNew(long number) {
@@ -58,7 +67,7 @@ final class Arrivals {
 
   /** Records an authentic datagram that {@link #isNew}. */
   void add(long number, boolean callsForAck, boolean ackNow, long nowNanos) {
-    boolean inOrder = number == (ranges.isEmpty() ? 0 : ranges.get(ranges.size() - 1).high) + 1;
+    boolean inOrder = number == highest() + 1;
     insert(number);
     lowestNews[nextReport] = Math.min(lowestNews[nextReport], number);
     if (!callsForAck) {

@@ -39,9 +39,13 @@ public final class DatagramLinks implements Links {
     peers = handshakes.peers();
     seeds = handshakes.seeds();
     prompts = new Prompts(endpoint, keys, peers, clock);
-    metrics.gauge("peers", "Servers with which there is a session.", peers::sessions);
+    metrics.gauge("peers", "Servers with which there is a session in use.", peers::sessions);
+    metrics.gauge("peers_dormant", "Servers whose session has been put away.", peers::dormant);
+    metrics.gauge(
+        "link_gap_nanos",
+        "The gap that keeps datagrams within their budget.",
+        endpoint.thrift::gapNanos);
     metrics.gauge("wire_version", "The oldest that is spoken with any peer.", this::oldestVersion);
-    metrics.gauge("link_unacked_bytes", "Bytes that links hold for sending.", this::heldBytes);
   }
 
   @Override
@@ -65,8 +69,7 @@ public final class DatagramLinks implements Links {
 
   @Override
   public @Nullable Member sessionWith(ServerId peer) {
-    Session session = peers.sessionWith(peer);
-    return session == null ? null : session.peer();
+    return peers.incarnationOf(peer);
   }
 
   /** Has a signal sent in this turn. Without a session, one attempt is made to open it instead. */
@@ -87,6 +90,7 @@ public final class DatagramLinks implements Links {
 
   /** Takes anything that arrived. {@code from} is never taken to tell who sent it. */
   public void onDatagram(Address from, byte[] datagram) {
+    endpoint.thrift.onReceived(clock.nanos());
     if (datagram.length < Wire.MIN_DATAGRAM_BYTES || datagram.length > Network.MAX_DATAGRAM_BYTES) {
       endpoint.metrics.count(Drop.MALFORMED);
     } else if (datagram[0] != Wire.VERSION) {
@@ -99,6 +103,13 @@ public final class DatagramLinks implements Links {
         default -> endpoint.metrics.count(Drop.MALFORMED);
       }
     }
+  }
+
+  /**
+   * Has busy links send fewer and fuller datagrams, while more than so many a second go or come.
+   */
+  public void setBudget(int datagramsPerSecond) {
+    endpoint.thrift.setBudget(datagramsPerSecond);
   }
 
   /** Polls sources and sends, on just the links where something has happened. */
@@ -163,6 +174,7 @@ public final class DatagramLinks implements Links {
   public void setCluster(long clusterId) {
     if (clusterId != endpoint.cluster()) {
       endpoint.setCluster(clusterId);
+      peers.wakeAll();
       peers.all().forEach(handshakes::endIfForeign);
     }
   }
@@ -195,14 +207,5 @@ public final class DatagramLinks implements Links {
       oldest = session == null ? oldest : Math.min(oldest, session.version());
     }
     return oldest;
-  }
-
-  private long heldBytes() {
-    long bytes = 0;
-    for (Link link : peers.all()) {
-      Session session = link.session();
-      bytes += session == null ? 0 : session.heldBytes();
-    }
-    return bytes;
   }
 }

@@ -9,6 +9,7 @@ final class Endpoint {
   final Member self;
   final Address advertised;
   final LinkMetrics metrics;
+  final Thrift thrift = new Thrift();
 
   // Scratch space: one datagram is written, and one read, at a time.
   final PayloadWriter writer = new PayloadWriter();
@@ -48,6 +49,7 @@ final class Endpoint {
   }
 
   private void count(byte[] datagram) {
+    thrift.onSent();
     metrics.datagramsSent.increment();
     metrics.sentBytes.add(datagram.length);
   }

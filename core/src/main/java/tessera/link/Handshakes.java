@@ -10,6 +10,7 @@ import org.slf4j.LoggerFactory;
 import tessera.base.Address;
 import tessera.base.Formats;
 import tessera.base.MalformedException;
+import tessera.base.Member;
 import tessera.link.Hello.Echo;
 import tessera.runtime.Clock;
 
@@ -46,7 +47,7 @@ final class Handshakes {
     this.listeners = listeners;
     this.random = random;
     this.clock = clock;
-    this.peers = new Peers(random.nextLong(), clock, this::open);
+    this.peers = new Peers(random.nextLong(), clock, this::open, this::sessionWith, listeners);
     this.seeds = new Seeds(clock, this::isMet, this::greet);
     seeds.onOwnAddress(endpoint.advertised, endpoint.self.server());
   }
@@ -184,11 +185,29 @@ final class Handshakes {
 
   private void begin(Hello hello) {
     Link link = peers.linkTo(hello.sender().server());
-    List<SessionCipher> ciphers = keys.ciphers(endpoint.self, hello.sender());
-    var session = new Session(hello, ciphers, link.scheduler(), endpoint, listeners);
+    Session session =
+        sessionWith(
+            hello.sender(),
+            hello.advertised(),
+            hello.sharedVersion().orElseThrow(),
+            hello.cluster(),
+            Dormant.Marks.START,
+            link.scheduler());
     peers.begin(link, session, random.nextLong());
     endpoint.metrics.sessions.increment();
     listeners.onSession(hello.sender());
+  }
+
+  private Session sessionWith(
+      Member peer,
+      Address address,
+      int version,
+      long cluster,
+      Dormant.Marks from,
+      Scheduler scheduler) {
+    List<SessionCipher> ciphers = keys.ciphers(endpoint.self, peer);
+    return new Session(
+        peer, address, version, cluster, from, ciphers, scheduler, endpoint, listeners);
   }
 
   private void end(Link link) {
@@ -203,7 +222,7 @@ final class Handshakes {
   private boolean isMet(Seeds.Occupant occupant) {
     return !endpoint.isForeign(occupant.cluster())
         && (occupant.server().equals(endpoint.self.server())
-            || peers.sessionWith(occupant.server()) != null);
+            || peers.incarnationOf(occupant.server()) != null);
   }
 
   private void open(Link link, Address address) {

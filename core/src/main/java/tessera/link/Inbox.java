@@ -29,9 +29,10 @@ final class Inbox {
   private final Long2ObjectHashMap<ByteArrayOutputStream> piecesByStream =
       new Long2ObjectHashMap<>();
   private long piecesBytes;
-  private long deliveredBelow = 1;
+  private long deliveredBelow;
 
-  Inbox(Delivery delivery, Counter malformed) {
+  Inbox(long deliveredBelow, Delivery delivery, Counter malformed) {
+    this.deliveredBelow = deliveredBelow;
     this.delivery = delivery;
     this.malformed = malformed;
   }
@@ -39,6 +40,10 @@ final class Inbox {
   /** Every lower frame has been delivered. */
   long deliveredBelow() {
     return deliveredBelow;
+  }
+
+  boolean isEmpty() {
+    return deliveredEarly.isEmpty() && waitingByPrevious.isEmpty() && piecesByStream.isEmpty();
   }
 
   /** Whether the sender has kept to the limits that bound this inbox's memory. */

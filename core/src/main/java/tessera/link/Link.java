@@ -3,6 +3,7 @@ package tessera.link;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,7 @@ final class Link {
   private long challenge;
   private boolean isReady;
   private boolean wantsHello;
+  private boolean wasUsed = true;
 
   /** A link puts itself in {@code ready} whenever it should be flushed. */
   Link(long challenge, Clock clock, Queue<Link> ready, BiConsumer<Link, Address> sayHello) {
@@ -100,8 +102,37 @@ final class Link {
       retired.removeFirst();
     }
     retired.addLast(ended.peer());
+    ended.end();
     session = null;
     markReady();
+  }
+
+  /** Gives up the link, if nothing has happened on it since the last call. */
+  @Nullable Dormant putAwayIfIdle() {
+    boolean isIdle = !wasUsed && !isReady && !wantsHello && scheduler.isIdle();
+    wasUsed = false;
+    Dormant.Marks marks = isIdle && session != null ? session.marksAtRest() : null;
+    if (session == null || marks == null) {
+      return null;
+    }
+    timer.cancel();
+    Address address = session.address();
+    return new Dormant(
+        session.peer(),
+        address,
+        session.version(),
+        session.ciphers().stream().mapToLong(SessionCipher::id).toArray(),
+        session.peerCluster(),
+        marks,
+        challenge,
+        address.equals(learned) ? address : learned,
+        List.copyOf(retired));
+  }
+
+  void resume(Dormant dormant, Session resumed) {
+    session = resumed;
+    learned = dormant.learned();
+    retired.addAll(dormant.retired());
   }
 
   void offerSignal() {
@@ -139,6 +170,7 @@ final class Link {
   }
 
   void flush() {
+    wasUsed = true;
     long nowNanos = clock.nanos();
     long dueNanos = Clock.NEVER;
     Session current = session;

@@ -14,6 +14,7 @@ final class LinkMetrics {
   final Counter sentBytes;
   final Counter resentBytes;
   final Counter sessions;
+  final Counter heldBytes;
   final Counter malformedMessages;
   private final Counter dropped;
   private final List<Counter> droppedByReason = new ArrayList<>();
@@ -24,6 +25,7 @@ final class LinkMetrics {
     probesSent = metrics.counter("probe_datagrams_sent_total", "Probes for a lost tail.");
     sentBytes = metrics.counter("sent_bytes_total", "Bytes of the datagrams sent to peers.");
     resentBytes = metrics.counter("resent_bytes_total", "Bytes of messages sent again.");
+    heldBytes = metrics.counter("link_unacked_bytes", "Bytes that links hold for sending.");
     sessions = metrics.counter("sessions_total", "Sessions begun with peers.");
     malformedMessages =
         metrics.counter("messages_malformed_total", "Peers' messages that did not decode.");

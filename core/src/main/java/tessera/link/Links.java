@@ -42,6 +42,9 @@ public interface Links {
      */
     void onSession(Member peer);
 
+    /** The session has been idle, so what is kept for the peer may go. Channels stay good. */
+    default void onDormant(ServerId peer) {}
+
     /**
      * The message is lent for the length of the call. A {@link MalformedException} from here is
      * counted, and the message dropped.

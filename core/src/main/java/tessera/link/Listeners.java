@@ -8,6 +8,7 @@ import tessera.base.Counter;
 import tessera.base.Decoder;
 import tessera.base.MalformedException;
 import tessera.base.Member;
+import tessera.base.ServerId;
 import tessera.link.Links.Protocol;
 import tessera.link.Links.Receiver;
 
@@ -38,6 +39,17 @@ final class Listeners {
     for (Receiver receiver : receivers) {
       if (receiver != null) {
         receiver.onSession(peer);
+      }
+    }
+  }
+
+  void onDormant(ServerId peer) {
+    if (signals != null) {
+      signals.onDormant(peer);
+    }
+    for (Receiver receiver : receivers) {
+      if (receiver != null) {
+        receiver.onDormant(peer);
       }
     }
   }

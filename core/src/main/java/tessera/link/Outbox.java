@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
+import tessera.base.Counter;
 import tessera.base.Member;
 
 /**
@@ -19,6 +20,11 @@ final class Outbox {
 
   /** While this much is half sent, messages are finished, oldest first, instead of begun. */
   static final int MAX_SPLIT_BYTES = 8 << 20;
+
+  /** While all outboxes together hold this much, each begins a message only within its share. */
+  static final int EASY_BYTES = 4 << 20;
+
+  static final int SHARE_BYTES = 32 << 10;
 
   /** A frame that has been sent at least once. */
   static final class Sent {
@@ -45,6 +51,7 @@ final class Outbox {
 
   private final Member peer;
   private final Scheduler scheduler;
+  private final Counter allHeldBytes;
   private final ArrayDeque<Sent> window = new ArrayDeque<>();
 
   /** For the streams that have a frame in the window; any other gives zero. */
@@ -53,12 +60,14 @@ final class Outbox {
   /** By stream and not by channel, so that two channels on one stream can't mix their pieces. */
   private final Map<Long, Cursor> splitByStream = new LinkedHashMap<>();
 
-  private long nextFrame = 1;
+  private long nextFrame;
   private long windowBytes;
   private long splitBytes;
   private long unframedBytes;
 
-  Outbox(Member peer, Scheduler scheduler) {
+  Outbox(long nextFrame, Member peer, Scheduler scheduler, Counter allHeldBytes) {
+    this.allHeldBytes = allHeldBytes;
+    this.nextFrame = nextFrame;
     this.peer = peer;
     this.scheduler = scheduler;
   }
@@ -68,8 +77,8 @@ final class Outbox {
     if (window.size() >= Frame.WINDOW || windowBytes >= WINDOW_BYTES) {
       return null;
     }
-    if (splitBytes >= MAX_SPLIT_BYTES) {
-      return cut(splitByStream.values().iterator().next(), room);
+    if (!mayBegin()) {
+      return splitByStream.isEmpty() ? null : cut(splitByStream.values().iterator().next(), room);
     }
     for (var lane = scheduler.next(); lane != null; lane = scheduler.next()) {
       Cursor cursor = splitByStream.isEmpty() ? null : splitByStream.get(lane.stream());
@@ -81,6 +90,7 @@ final class Outbox {
         invariant(message.length <= Links.MAX_MESSAGE_BYTES, "a message keeps to the size limit");
         cursor = new Cursor(lane.stream(), message);
         unframedBytes += message.length;
+        allHeldBytes.add(message.length);
       }
       Sent sent = cut(cursor, room);
       lane.charge(sent.frame.length() + Frame.MAX_OVERHEAD_BYTES);
@@ -96,11 +106,20 @@ final class Outbox {
       Sent sent = window.removeFirst();
       sent.acked = true;
       windowBytes -= sent.frame.length();
+      allHeldBytes.add(-sent.frame.length());
       // Not when it is acknowledged: until all before it have arrived, it may still be waiting.
       if (newestFrameByStream.get(sent.frame.stream()) == sent.frame.number()) {
         newestFrameByStream.remove(sent.frame.stream());
       }
     }
+  }
+
+  long nextFrame() {
+    return nextFrame;
+  }
+
+  boolean isEmpty() {
+    return window.isEmpty() && splitByStream.isEmpty();
   }
 
   boolean hasSentFramesBelow(long number) {
@@ -109,6 +128,11 @@ final class Outbox {
 
   long heldBytes() {
     return windowBytes + unframedBytes;
+  }
+
+  private boolean mayBegin() {
+    return splitBytes < MAX_SPLIT_BYTES
+        && (allHeldBytes.value() < EASY_BYTES || heldBytes() < SHARE_BYTES);
   }
 
   private Sent cut(Cursor cursor, int room) {

@@ -11,16 +11,23 @@ import tessera.base.MalformedException;
  *
  * @param cluster repeated here because a session can begin before either end knows its cluster
  * @param ackNow whether the sender is waiting for the ack, so that it should not be delayed
+ * @param gapMicros how far apart the sender wants datagrams to come, by its {@link Thrift}
  */
 record Payload(
-    long cluster, Ack ack, List<Frame> frames, byte @Nullable [] signal, boolean ackNow) {
+    long cluster,
+    Ack ack,
+    List<Frame> frames,
+    byte @Nullable [] signal,
+    boolean ackNow,
+    int gapMicros) {
 
   /** The tag before each item. */
   enum Item {
     LAST_FRAME,
     PARTIAL_FRAME,
     SIGNAL,
-    ACK_NOW
+    ACK_NOW,
+    GAP
   }
 
   private static final Item[] ITEMS = Item.values();
@@ -33,15 +40,17 @@ record Payload(
     var frames = new ArrayList<Frame>();
     byte[] signal = null;
     boolean ackNow = false;
+    int gapMicros = 0;
     while (in.remaining() > 0) {
       switch (in.choice(ITEMS)) {
         case LAST_FRAME -> frames.add(readFrame(in, bytes, true));
         case PARTIAL_FRAME -> frames.add(readFrame(in, bytes, false));
         case SIGNAL -> signal = in.bytes();
         case ACK_NOW -> ackNow = true;
+        case GAP -> gapMicros = in.int31();
       }
     }
-    return new Payload(cluster, ack, frames, signal, ackNow);
+    return new Payload(cluster, ack, frames, signal, ackNow, gapMicros);
   }
 
   boolean callsForAck() {

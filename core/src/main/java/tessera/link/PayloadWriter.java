@@ -1,5 +1,7 @@
 package tessera.link;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import tessera.link.Payload.Item;
 import tessera.runtime.Network;
 
@@ -7,8 +9,10 @@ import tessera.runtime.Network;
 final class PayloadWriter {
   private static final int MAX_BYTES = Network.MAX_DATAGRAM_BYTES - Wire.MIN_DATAGRAM_BYTES;
 
-  /** Kept back from frames for the items that follow them: a signal and a request for an ack. */
-  private static final int TRAILER_BYTES = Signals.MAX_SIGNAL_BYTES + 3;
+  /**
+   * Kept back from frames for the items that follow them: a signal, a request for an ack, a gap.
+   */
+  private static final int TRAILER_BYTES = Signals.MAX_SIGNAL_BYTES + 6;
 
   /** Kept back from the largest frame, so that it fits beside the ack of any later datagram. */
   private static final int LEADER_BYTES = 44 + 8 * Ack.MAX_RANGES;
@@ -55,6 +59,11 @@ final class PayloadWriter {
 
   void ackNow() {
     number(Item.ACK_NOW.ordinal());
+  }
+
+  void gap(long nanos) {
+    number(Item.GAP.ordinal());
+    number(NANOSECONDS.toMicros(nanos));
   }
 
   int size() {

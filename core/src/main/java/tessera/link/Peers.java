@@ -1,8 +1,10 @@
 package tessera.link;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static tessera.base.Invariants.invariant;
 
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,19 +19,46 @@ import tessera.runtime.Clock;
 
 /** The table of links, by name and by session, and the queue of those that have work. */
 final class Peers {
-  /** Links are never forgotten, since each holds a challenge. Handshakes add none beyond this. */
+  /** A peer is never quite forgotten, since it has a challenge. Handshakes add none beyond this. */
   static final int MAX_PEERS = 1 << 14;
+
+  /** A link is put away after between one and two of these without a datagram. */
+  private static final long SWEEP_NANOS = MILLISECONDS.toNanos(400);
+
+  /** Makes a session, or the same one again. */
+  interface Opener {
+    Session open(
+        Member peer,
+        Address address,
+        int version,
+        long cluster,
+        Dormant.Marks from,
+        Scheduler scheduler);
+  }
 
   private final Map<ServerId, Link> byName = new LinkedHashMap<>();
   private final Long2ObjectHashMap<Link> bySession = new Long2ObjectHashMap<>();
   private final ArrayDeque<Link> ready = new ArrayDeque<>();
+  private final Map<ServerId, Dormant> dormantByName = new LinkedHashMap<>();
+  private final Long2ObjectHashMap<Dormant> dormantBySession = new Long2ObjectHashMap<>();
+  private final Opener opener;
+  private final Listeners listeners;
+  private final Clock.Timer sweeper;
   private final long firstChallenge;
   private final Clock clock;
   private final BiConsumer<Link, Address> sayHello;
   private Function<ServerId, @Nullable Address> addressBook = unused -> null;
   private int sessions;
 
-  Peers(long firstChallenge, Clock clock, BiConsumer<Link, Address> sayHello) {
+  Peers(
+      long firstChallenge,
+      Clock clock,
+      BiConsumer<Link, Address> sayHello,
+      Opener opener,
+      Listeners listeners) {
+    this.opener = opener;
+    this.listeners = listeners;
+    this.sweeper = clock.timer(this::sweep);
     this.firstChallenge = firstChallenge;
     this.clock = clock;
     this.sayHello = sayHello;
@@ -45,7 +74,7 @@ final class Peers {
   }
 
   Link linkTo(ServerId peer) {
-    Link link = byName.get(peer);
+    Link link = find(peer);
     if (link == null) {
       link = new Link(firstChallenge, clock, ready, sayHello);
       byName.put(peer, link);
@@ -63,14 +92,32 @@ final class Peers {
     }
   }
 
+  /** Wakes a dormant link, as do all the ways of getting one. */
   @Nullable Link find(ServerId peer) {
-    return byName.get(peer);
+    Link link = byName.get(peer);
+    return link != null ? link : wake(dormantByName.get(peer));
   }
 
   @Nullable Link findBySession(long id) {
-    return bySession.get(id);
+    Link link = bySession.get(id);
+    return link != null ? link : wake(dormantBySession.get(id));
   }
 
+  void wakeAll() {
+    List.copyOf(dormantByName.values()).forEach(this::wake);
+  }
+
+  /** Whom the session is with, dormant or not. */
+  @Nullable Member incarnationOf(ServerId peer) {
+    Session session = sessionWith(peer);
+    if (session != null) {
+      return session.peer();
+    }
+    Dormant dormant = dormantByName.get(peer);
+    return dormant == null ? null : dormant.peer();
+  }
+
+  /** Null for a dormant one too. */
   @Nullable Session sessionWith(ServerId peer) {
     Link link = byName.get(peer);
     return link == null ? null : link.session();
@@ -81,23 +128,33 @@ final class Peers {
   }
 
   boolean isFull() {
-    return byName.size() >= MAX_PEERS;
+    return byName.size() + dormant() >= MAX_PEERS;
   }
 
   int sessions() {
     return sessions;
   }
 
+  int dormant() {
+    return dormantByName.size();
+  }
+
   void begin(Link link, Session session, long nextChallenge) {
     invariant(!link.isInSessionWith(session.peer()), "a session is never reset");
     endSession(link);
     link.begin(session, nextChallenge);
+    index(link, session);
+  }
+
+  private void index(Link link, Session session) {
     session.ciphers().forEach(cipher -> bySession.put(cipher.id(), link));
     sessions++;
+    sweeper.setWithin(SWEEP_NANOS);
   }
 
   /** Gives every session new ciphers. Nothing that is sealed under another is heard again. */
   void rekey(Function<Member, List<SessionCipher>> ciphersWith) {
+    wakeAll();
     bySession.clear();
     for (Link link : byName.values()) {
       Session session = link.session();
@@ -125,5 +182,49 @@ final class Peers {
     while (!ready.isEmpty()) {
       ready.removeFirst().flush();
     }
+  }
+
+  private void sweep() {
+    for (Link link : List.copyOf(byName.values())) {
+      Dormant dormant = link.putAwayIfIdle();
+      if (dormant != null) {
+        ServerId peer = dormant.peer().server();
+        link.scheduler().retire(() -> linkTo(peer).scheduler());
+        byName.remove(peer);
+        sessions--;
+        dormantByName.put(peer, dormant);
+        for (long id : dormant.sessionIds()) {
+          bySession.remove(id);
+          dormantBySession.put(id, dormant);
+        }
+        listeners.onDormant(peer);
+      }
+    }
+    if (!bySession.isEmpty()) {
+      sweeper.setAfter(SWEEP_NANOS);
+    }
+  }
+
+  private @Nullable Link wake(@Nullable Dormant dormant) {
+    if (dormant == null) {
+      return null;
+    }
+    ServerId peer = dormant.peer().server();
+    dormantByName.remove(peer);
+    Arrays.stream(dormant.sessionIds()).forEach(dormantBySession::remove);
+    var link = new Link(dormant.challenge(), clock, ready, sayHello);
+    Session session =
+        opener.open(
+            dormant.peer(),
+            dormant.address(),
+            dormant.version(),
+            dormant.peerCluster(),
+            dormant.marks(),
+            link.scheduler());
+    link.resume(dormant, session);
+    byName.put(peer, link);
+    index(link, session);
+    lookUp(peer);
+    return link;
   }
 }

@@ -1,6 +1,7 @@
 package tessera.link;
 
 import java.util.ArrayDeque;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Member;
 import tessera.link.Links.Channel;
@@ -20,20 +21,27 @@ final class Scheduler {
   private final ArrayDeque<Lane> urgent = new ArrayDeque<>();
   private final ArrayDeque<Lane> round = new ArrayDeque<>();
 
+  private @Nullable Supplier<Scheduler> successor;
+
   Scheduler(Runnable onWake) {
     this.onWake = onWake;
   }
 
   Channel channel(long stream, Source source) {
-    return new Lane(stream, true, source);
+    return new Lane(this, stream, true, source);
   }
 
   Channel unorderedChannel(long firstStream, Source source) {
-    return new Lane(firstStream, false, source);
+    return new Lane(this, firstStream, false, source);
   }
 
   boolean isIdle() {
     return urgent.isEmpty() && round.isEmpty();
+  }
+
+  /** The link is being put away. A channel that is woken later moves to the one that it becomes. */
+  void retire(Supplier<Scheduler> next) {
+    successor = next;
   }
 
   /** The lane whose turn it is. That stays so until it rests or has spent its quantum. */
@@ -61,40 +69,44 @@ final class Scheduler {
     return null;
   }
 
-  /** A channel, as the link sees it. It outlasts sessions. */
-  final class Lane implements Channel {
+  /** A channel, as the link sees it. It outlasts sessions, and their dormancy. */
+  static final class Lane implements Channel {
     private final boolean isOrdered;
     private final Source source;
     private long stream;
+    private Scheduler home;
     private int deficitBytes;
     private boolean awake;
     private boolean inUrgent;
     private boolean inRound;
 
-    private Lane(long stream, boolean isOrdered, Source source) {
+    private Lane(Scheduler home, long stream, boolean isOrdered, Source source) {
       this.isOrdered = isOrdered;
+      this.home = home;
       this.stream = stream;
       this.source = source;
     }
 
     @Override
     public void wake() {
+      findHome();
       awake = true;
       if (!inUrgent && !inRound) {
         joinRound();
       }
-      onWake.run();
+      home.onWake.run();
     }
 
     @Override
     public void wakeUrgently() {
+      findHome();
       awake = true;
       if (!inUrgent) {
         inUrgent = true;
         deficitBytes = QUANTUM_BYTES;
-        urgent.addLast(this);
+        home.urgent.addLast(this);
       }
-      onWake.run();
+      home.onWake.run();
     }
 
     long stream() {
@@ -116,12 +128,18 @@ final class Scheduler {
       deficitBytes -= bytes;
     }
 
+    private void findHome() {
+      if (home.successor != null) {
+        home = home.successor.get();
+      }
+    }
+
     private void joinRound() {
       // A debt is carried over, but credit is not saved up.
       deficitBytes = Math.min(deficitBytes, 0) + QUANTUM_BYTES;
       if (!inRound) {
         inRound = true;
-        round.addLast(this);
+        home.round.addLast(this);
       }
     }
   }

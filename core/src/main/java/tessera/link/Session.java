@@ -1,9 +1,11 @@
 package tessera.link;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tessera.base.Address;
 import tessera.base.MalformedException;
 import tessera.base.Member;
@@ -32,7 +34,7 @@ final class Session {
   private final int version;
   private final Endpoint endpoint;
   private final Listeners listeners;
-  private final Arrivals arrivals = new Arrivals();
+  private final Arrivals arrivals;
   private final CongestionWindow window = new CongestionWindow();
   private final Recovery recovery = new Recovery(window);
   private final Inbox inbox;
@@ -40,29 +42,41 @@ final class Session {
 
   private List<SessionCipher> ciphers;
   private long peerCluster;
-  private long nextNumber = 1;
+  private long nextNumber;
   private long highestPrompted;
   private long unansweredSinceNanos = Clock.NEVER;
   private long heldUntilNanos = Clock.NEVER;
+  private long sentNanos;
+  private long peersGapNanos;
+  private long gapEndNanos = Clock.NEVER;
   private Signal signal = Signal.NONE;
 
   Session(
-      Hello hello,
+      Member peer,
+      Address address,
+      int version,
+      long peerCluster,
+      Dormant.Marks from,
       List<SessionCipher> ciphers,
       Scheduler scheduler,
       Endpoint endpoint,
       Listeners listeners) {
-    this.peer = hello.sender();
-    this.address = hello.advertised();
-    this.version = hello.sharedVersion().orElseThrow();
-    this.peerCluster = hello.cluster();
+    this.peer = peer;
+    this.address = address;
+    this.peerCluster = peerCluster;
+    this.version = version;
     this.ciphers = ciphers;
     this.endpoint = endpoint;
     this.listeners = listeners;
-    this.outbox = new Outbox(peer, scheduler);
+    this.nextNumber = from.nextNumber();
+    this.highestPrompted = from.highestPrompted();
+    this.arrivals = new Arrivals(from.highestArrived());
+    this.outbox = new Outbox(from.nextFrame(), peer, scheduler, endpoint.metrics.heldBytes);
     this.inbox =
         new Inbox(
-            message -> listeners.onMessage(peer, message), endpoint.metrics.malformedMessages);
+            from.deliveredBelow(),
+            message -> listeners.onMessage(peer, message),
+            endpoint.metrics.malformedMessages);
   }
 
   /** One for each secret, each with an id of its own. The first seals. */
@@ -80,6 +94,22 @@ final class Session {
     return version;
   }
 
+  /** Null while anything is under way. Otherwise these are all that it takes to go on. */
+  Dormant.@Nullable Marks marksAtRest() {
+    return outbox.isEmpty() && inbox.isEmpty() && dueNanos() == Clock.NEVER
+        ? new Dormant.Marks(
+            nextNumber,
+            arrivals.highest(),
+            Math.max(highestPrompted, recovery.highestAcked()),
+            outbox.nextFrame(),
+            inbox.deliveredBelow())
+        : null;
+  }
+
+  long peerCluster() {
+    return peerCluster;
+  }
+
   Member peer() {
     return peer;
   }
@@ -92,8 +122,9 @@ final class Session {
     return endpoint.isForeign(peerCluster);
   }
 
-  long heldBytes() {
-    return outbox.heldBytes();
+  /** The session is over, and all that it held is let go. */
+  void end() {
+    endpoint.metrics.heldBytes.add(-outbox.heldBytes());
   }
 
   /** When the first frame or signal left after the peer was last heard, if any has. */
@@ -110,7 +141,9 @@ final class Session {
 
   /** When {@link #flush} will have something to do by the mere passing of time. */
   long dueNanos() {
-    return Math.min(Math.min(arrivals.ackDueNanos(), recovery.dueNanos()), heldUntilNanos);
+    return Math.min(
+        Math.min(arrivals.ackDueNanos(), recovery.dueNanos()),
+        Math.min(heldUntilNanos, gapEndNanos));
   }
 
   void ask(Signal wanted) {
@@ -161,6 +194,11 @@ final class Session {
    * Sends all that the congestion window has room for, and any probe, signal or ack that is due.
    */
   void flush(long nowNanos) {
+    gapEndNanos = sentNanos + Math.max(endpoint.thrift.gapNanos(), peersGapNanos);
+    if (signal != Signal.DUE && dueNanos() > nowNanos) {
+      return; // Nothing is overdue, and what there is can wait for company.
+    }
+    gapEndNanos = Clock.NEVER;
     recovery.detectLosses(nowNanos);
     heldUntilNanos = Clock.NEVER;
     while (window.hasRoom()) {
@@ -207,6 +245,7 @@ final class Session {
 
   private void accept(long number, Payload payload, long nowNanos) {
     unansweredSinceNanos = Clock.NEVER;
+    peersGapNanos = Math.min(MICROSECONDS.toNanos(payload.gapMicros()), Thrift.MAX_GAP_NANOS);
     arrivals.add(number, payload.callsForAck(), payload.ackNow(), nowNanos);
     recovery.onAck(payload.ack(), nowNanos);
     outbox.release(payload.ack().framesBelow());
@@ -268,6 +307,10 @@ final class Session {
     if (ackNow) {
       writer.ackNow();
     }
+    if (endpoint.thrift.gapNanos() > 0) {
+      writer.gap(endpoint.thrift.gapNanos());
+    }
+    sentNanos = nowNanos;
     long number = nextNumber++;
     byte[] datagram = writer.seal(ciphers.get(0), number);
     if (!frames.isEmpty()) {

@@ -1,6 +1,7 @@
 package tessera.link;
 
 import tessera.base.Member;
+import tessera.base.ServerId;
 
 /**
  * The user of signals: small, unreliable notes such as heartbeats. A signal is never repaired, and
@@ -11,6 +12,9 @@ public interface Signals {
 
   /** A session with {@code peer} has begun, before any of its signals. */
   void onSession(Member peer);
+
+  /** The session has been idle, so what is kept for the peer may go. */
+  default void onDormant(ServerId peer) {}
 
   /** The signal that was asked for, composed at the moment that its datagram leaves. */
   byte[] compose(Member peer);

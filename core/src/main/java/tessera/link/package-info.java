@@ -2,7 +2,8 @@
  * One encrypted link to each peer, shared by all of a server's groups.
  *
  * <p>A <em>session</em> joins two incarnations and lasts as long as both do. Within it each stream
- * is reliable and in order, and streams do not wait for each other.
+ * is reliable and in order, and streams do not wait for each other. An idle one lies {@code
+ * Dormant}, as a few numbers.
  *
  * <p>{@code Handshakes} begins sessions. On the way out, {@code Scheduler} picks a channel, {@code
  * Outbox} cuts its message into frames, and {@code Session} seals them into a datagram while the

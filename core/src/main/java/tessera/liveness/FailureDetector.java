@@ -299,6 +299,13 @@ public final class FailureDetector implements Liveness {
     }
 
     @Override
+    public void onDormant(ServerId peer) {
+      if (!monitored.containsKey(peer)) {
+        known.remove(peer);
+      }
+    }
+
+    @Override
     public byte[] compose(Member peer) {
       boolean stalled = own.verdict() != Verdict.ALIVE;
       return neighbour(peer.server())

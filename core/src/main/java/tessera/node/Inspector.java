@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import tessera.api.Event;
+import tessera.api.Report;
 import tessera.api.Service;
 import tessera.base.Member;
 import tessera.base.ServerId;
@@ -98,15 +99,20 @@ final class Inspector implements Mirror.Listener {
         && replica.group().status() != Group.Status.DIVERGED;
   }
 
-  List<Service.ServerInfo> servers() {
+  List<Report.Site> sites() {
     Directory directory = mirror.directory();
     return directory.seats().stream()
         .filter(seat -> seat.duty() != Seat.Duty.REMOVED || directory.replicasOn(seat.id()) > 0)
-        .map(Seat::server)
+        .map(seat -> new Report.Site(seat.id(), seat.server().address(), seat.server().zone()))
+        .toList();
+  }
+
+  List<Service.ServerInfo> judge(List<Report.Site> sites) {
+    return sites.stream()
         .map(
-            server ->
+            site ->
                 new Service.ServerInfo(
-                    server.id(), server.address(), server.zone(), statusOf(server.id())))
+                    site.server(), site.address(), site.zone(), statusOf(site.server())))
         .toList();
   }
 
@@ -119,6 +125,29 @@ final class Inspector implements Mirror.Listener {
 
   Iterator<Map<String, List<ServerId>>> placement() {
     return inSlices(mirror.directory().boards(), this::placementOf);
+  }
+
+  /** One slice of the placement, for a server that has only an excerpt. */
+  Report.Rosters rostersAfter(String name) {
+    var slice = new ArrayList<BoardEntry>();
+    Iterator<BoardEntry> rest = mirror.directory().boardsAfter(name).iterator();
+    while (slice.size() < BOARDS_PER_SLICE && rest.hasNext()) {
+      slice.add(rest.next());
+    }
+    boolean isLast = slice.size() < BOARDS_PER_SLICE;
+    return new Report.Rosters(
+        placementOf(slice), isLast ? null : slice.get(BOARDS_PER_SLICE - 1).name());
+  }
+
+  /** A keeper's slice, with what this server knows better of its own boards. */
+  Map<String, List<ServerId>> amended(Map<String, List<ServerId>> slice) {
+    var rosters = new LinkedHashMap<>(slice);
+    rosters.replaceAll(
+        (name, roster) -> {
+          Route route = mirror.directory().board(name) == null ? null : resolver.known(name);
+          return route == null ? roster : sequencerFirst(route);
+        });
+    return rosters;
   }
 
   Iterator<List<Service.ReplicaInfo>> replicas() {

@@ -1,5 +1,7 @@
 package tessera.node;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -22,13 +24,16 @@ import tessera.base.ServerId;
 import tessera.board.Apps;
 import tessera.board.Boards;
 import tessera.board.Courier;
+import tessera.cluster.AddressBook;
 import tessera.cluster.ClusterCreation;
 import tessera.cluster.DirectoryClient;
 import tessera.cluster.Downstream;
 import tessera.cluster.Enrolment;
+import tessera.cluster.Excerpts;
 import tessera.cluster.Founder;
 import tessera.cluster.Identity;
 import tessera.cluster.MirrorStore;
+import tessera.cluster.Referrals;
 import tessera.cluster.Seeds;
 import tessera.cluster.Upstream;
 import tessera.directory.Assignments;
@@ -72,7 +77,11 @@ public final class Node {
 
   /** The gauges that add up to all the memory held for resending. */
   private static final List<String> UNSTABLE =
-      List.of("group_unstable_bytes", "link_unacked_bytes", "routing_queued_bytes");
+      List.of(
+          "group_unstable_bytes",
+          "link_unacked_bytes",
+          "routing_queued_bytes",
+          "routing_outsize_bytes");
 
   private final Clock clock = new Clock();
   private final Metrics metrics = new Metrics();
@@ -83,7 +92,9 @@ public final class Node {
   private final Groups groups;
   private final Founder founder;
   private final Downstream downstream;
+  private final Excerpts excerpts;
   private final Commands commands;
+  private final DirectoryRequests directoryRequests;
   private final Courier courier;
   private final Service service;
   private final Departure departure;
@@ -126,6 +137,7 @@ public final class Node {
     this.links =
         new DatagramLinks(
             self, config.advertised(), config.secret(), network, clock, random, metrics);
+    links.setBudget(config.datagramBudget());
     var liveness = new FailureDetector(name, links, healthOf(log), clock, random, metrics);
     this.groups = new Groups(self, links, liveness, log, config.groups(), clock, random, metrics);
     List<App> apps = Stream.concat(config.apps().stream(), Stream.of(new DirectoryApp())).toList();
@@ -133,7 +145,7 @@ public final class Node {
 
     var deadlines = new Deadlines(clock);
     var neighbours = new Neighbours(liveness, clock);
-    var mirror = new Mirror();
+    var mirror = new Mirror(config.fleet().keepers());
     var versions = new AppVersions(config.apps(), mirror, this::stop);
     var entry = new ServerEntry(self, config.advertised(), config.zone(), versions.loaded());
     var seeds = new Seeds(entry, config.seeds(), links);
@@ -148,20 +160,35 @@ public final class Node {
         new Enrolment(entry, identity, seeds, links, mirror, directory, clock, this::stop);
     this.founder = new Founder(name, identity, seeds, groups, boards);
     this.downstream = new Downstream(mirror, clock, metrics);
+    this.excerpts = new Excerpts(mirror, clock, metrics);
+    var referrals = new Referrals(upstream, router, clock, metrics);
+    var addresses = new AddressBook(mirror, links);
 
     var sentry = new Sentry(self, mirror, directory, liveness, clock, random);
     var foundings =
         new Foundings(self, mirror, directory, groups, boards, neighbours, sentry, clock, metrics);
     var steward = new Steward(name, mirror, directory, boards, clock);
-    var tenants = new Tenants(mirror, groups, boards, steward, clock);
+    var tenants = new Tenants(name, mirror, referrals, groups, boards, steward, clock);
     var pulse = new Pulse(clock);
     var assignments = new Assignments(name, mirror);
     var checkup = new Checkup(name, assignments, boards, log::afterSync, pulse, metrics);
-    var surveys = new Surveys(name, checkup, router, deadlines);
+    var surveys = new Surveys(name, checkup, router, addresses, deadlines);
     this.commands = new Commands(name, mirror, directory, sentry, surveys, checkup, deadlines);
     mirror.addListener(new Reviewer(config.fleet(), mirror, directory, boards, clock));
 
-    var resolver = new Resolver(mirror, directory, boards, router, clock);
+    var lookups = new Lookups(referrals, addresses, clock);
+    var resolver = new Resolver(mirror, directory, lookups, boards, router, clock);
+    var creations =
+        new BoardCreations(
+            config.apps(), versions, mirror, directory, router, foundings, sentry, deadlines);
+    var inspector =
+        new Inspector(
+            name, enrolment, mirror, assignments, boards, resolver, router, neighbours, clock);
+    var registrar = new Registrar(config.apps(), mirror, directory, sentry::serversDown);
+    this.directoryRequests =
+        new DirectoryRequests(
+            mirror, referrals, creations, commands, registrar, resolver, inspector, excerpts,
+            addresses);
     this.courier = new Couriers(resolver, clock);
     this.service =
         new NodeService(
@@ -170,8 +197,7 @@ public final class Node {
             router,
             new MultiBoardRequests(self, resolver, courier, new Apps(apps), deadlines),
             boards,
-            new BoardCreations(
-                config.apps(), versions, mirror, directory, router, foundings, sentry, deadlines),
+            directoryRequests,
             (deadlineNanos, answer) ->
                 new ClusterCreation(
                         seeds,
@@ -183,11 +209,9 @@ public final class Node {
                         deadlineNanos,
                         answer)
                     .step(),
-            commands,
-            new Registrar(config.apps(), mirror, directory, sentry::serversDown),
+            new Listings(mirror, inspector, referrals, clock),
             pulse,
-            new Inspector(
-                name, enrolment, mirror, assignments, boards, resolver, router, neighbours, clock),
+            inspector,
             new Rooms(name, links, resolver::rosterOf, neighbours::mayBeUp, clock, metrics),
             deadlines);
 
@@ -285,6 +309,9 @@ public final class Node {
     public void serve(Request request, Consumer<Answer> answer) {
       if (request instanceof Command command) {
         commands.serve(command, answer);
+      } else if (request instanceof Request.Referral referral) {
+        long deadlineNanos = clock.nanos() + MILLISECONDS.toNanos(referral.timeoutMillis());
+        directoryRequests.serve(referral.request(), deadlineNanos, answer);
       } else if (request instanceof Request.FoundCluster) {
         answer.accept(founder.tryFounding());
       }
@@ -293,6 +320,12 @@ public final class Node {
     @Override
     public Service.@Nullable Watch relay(OptionalLong after, Consumer<Event> events) {
       return downstream.follow(after, events);
+    }
+
+    @Override
+    public Service.@Nullable Watch excerpt(
+        ServerId peer, OptionalLong after, Consumer<Event> events) {
+      return excerpts.follow(peer, after, events);
     }
   }
 

@@ -16,6 +16,7 @@ import tessera.log.LogSettings;
  *     this one
  * @param secret the cluster's secret, from which the links derive their keys
  * @param apps the kinds of board that clients may make
+ * @param datagramBudget how many a second the machine can afford to send, and to receive
  */
 public record NodeConfig(
     ServerId name,
@@ -26,7 +27,14 @@ public record NodeConfig(
     List<App> apps,
     LogSettings log,
     GroupSettings groups,
-    FleetSettings fleet) {
+    FleetSettings fleet,
+    int datagramBudget) {
+
+  /** A core moves about 10,000 datagrams a second each way, if it does nothing else. */
+  public static final int ONE_CORES_DATAGRAMS = 5_000;
+
+  public static final int NO_BUDGET = Integer.MAX_VALUE;
+
   public NodeConfig {
     seeds = seeds.stream().distinct().toList();
     apps = List.copyOf(apps);
@@ -41,10 +49,16 @@ public record NodeConfig(
       List<App> apps,
       LogSettings log,
       GroupSettings groups) {
-    this(name, advertised, zone, seeds, secret, apps, log, groups, FleetSettings.DEFAULT);
+    this(
+        name, advertised, zone, seeds, secret, apps, log, groups, FleetSettings.DEFAULT, NO_BUDGET);
   }
 
   public NodeConfig with(FleetSettings other) {
-    return new NodeConfig(name, advertised, zone, seeds, secret, apps, log, groups, other);
+    return new NodeConfig(
+        name, advertised, zone, seeds, secret, apps, log, groups, other, datagramBudget);
+  }
+
+  public NodeConfig withDatagramBudget(int budget) {
+    return new NodeConfig(name, advertised, zone, seeds, secret, apps, log, groups, fleet, budget);
   }
 }

@@ -9,18 +9,14 @@ import java.util.OptionalLong;
 import java.util.function.Consumer;
 import tessera.api.Answer;
 import tessera.api.Archival;
-import tessera.api.Command;
 import tessera.api.Event;
 import tessera.api.Presence;
 import tessera.api.Reply;
 import tessera.api.Request;
 import tessera.api.Service;
-import tessera.backup.Registrar;
 import tessera.base.ServerId;
 import tessera.board.Boards;
 import tessera.cluster.ClusterCreation;
-import tessera.fleet.BoardCreations;
-import tessera.fleet.Commands;
 import tessera.fleet.Pulse;
 import tessera.presence.Rooms;
 import tessera.routing.Deadlines;
@@ -41,10 +37,9 @@ final class NodeService implements Service {
   private final Router router;
   private final MultiBoardRequests multiBoard;
   private final Boards boards;
-  private final BoardCreations boardCreations;
+  private final DirectoryRequests directoryRequests;
   private final ClusterCreator clusterCreator;
-  private final Commands commands;
-  private final Registrar registrar;
+  private final Listings listings;
   private final Pulse pulse;
   private final Inspector inspector;
   private final Rooms rooms;
@@ -56,10 +51,9 @@ final class NodeService implements Service {
       Router router,
       MultiBoardRequests multiBoard,
       Boards boards,
-      BoardCreations boardCreations,
+      DirectoryRequests directoryRequests,
       ClusterCreator clusterCreator,
-      Commands commands,
-      Registrar registrar,
+      Listings listings,
       Pulse pulse,
       Inspector inspector,
       Rooms rooms,
@@ -69,10 +63,9 @@ final class NodeService implements Service {
     this.router = router;
     this.multiBoard = multiBoard;
     this.boards = boards;
-    this.boardCreations = boardCreations;
+    this.directoryRequests = directoryRequests;
     this.clusterCreator = clusterCreator;
-    this.commands = commands;
-    this.registrar = registrar;
+    this.listings = listings;
     this.pulse = pulse;
     this.inspector = inspector;
     this.rooms = rooms;
@@ -91,18 +84,13 @@ final class NodeService implements Service {
       return;
     }
     Consumer<Answer> answer = given -> reply.accept(new Reply(given, null));
-    if (request instanceof Request.CreateBoard create) {
-      boardCreations.submit(create, deadlineNanos, answer);
+    if (DirectoryRequests.includes(request)) {
+      directoryRequests.submit(request, deadlineNanos, answer);
     } else if (request instanceof Request.FoundCluster) {
       clusterCreator.submit(deadlineNanos, answer);
-    } else if (request instanceof Command command) {
-      commands.submit(command, deadlineNanos, answer);
     } else if (request instanceof Request.ReadCut cut) {
       multiBoard.read(cut, deadlineNanos, answer);
-    } else if (request instanceof Archival.ListBoards list) {
-      registrar.list(list, deadlineNanos, answer);
-    } else if (request instanceof Archival.Enter enter) {
-      registrar.enter(enter, deadlineNanos, answer);
+
     } else {
       resolver.submit(boardOf(request), request, deadlineNanos, reply);
     }
@@ -164,13 +152,14 @@ final class NodeService implements Service {
   }
 
   @Override
-  public List<ServerInfo> servers() {
-    return inspector.servers();
+  public void servers(Consumer<List<ServerInfo>> found, Consumer<Answer> failed) {
+    listings.servers(found, failed);
   }
 
   @Override
-  public Iterator<Map<String, List<ServerId>>> placement() {
-    return inspector.placement();
+  public void placement(
+      Consumer<Iterator<Map<String, List<ServerId>>>> found, Consumer<Answer> failed) {
+    listings.placement(found, failed);
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
+import tessera.api.Command;
 import tessera.api.Reply;
 import tessera.api.Request;
 import tessera.base.ServerId;
@@ -32,6 +33,7 @@ final class Resolver {
 
   private final Mirror mirror;
   private final DirectoryClient directory;
+  private final Lookups lookups;
   private final Boards boards;
   private final Router router;
   private final Clock clock;
@@ -39,7 +41,14 @@ final class Resolver {
   /** The latest group of each name that a replica here has borne, until the mirror knows it too. */
   private final Map<String, GroupId> unlisted = new HashMap<>();
 
-  Resolver(Mirror mirror, DirectoryClient directory, Boards boards, Router router, Clock clock) {
+  Resolver(
+      Mirror mirror,
+      DirectoryClient directory,
+      Lookups lookups,
+      Boards boards,
+      Router router,
+      Clock clock) {
+    this.lookups = lookups;
     this.mirror = mirror;
     this.directory = directory;
     this.boards = boards;
@@ -57,7 +66,7 @@ final class Resolver {
 
           @Override
           public void onBoardGone(BoardEntry board) {
-            if (known(board.name()) == null) {
+            if (unlistedRoute(board.name()) == null) {
               unlisted.remove(board.name(), board.group());
             }
           }
@@ -70,7 +79,16 @@ final class Resolver {
     if (board != null && board.founding() == null) {
       return new Route(name, board.group(), board.roster());
     }
-    // Only a founded group is given edits, so one that has applied any needs no directory.
+    Route route = unlistedRoute(name);
+    if (route != null || board != null || mirror.isWhole()) {
+      return route;
+    }
+    Lookups.Card card = lookups.cardOf(name);
+    return card == null || mirror.directory().isOrphan(card.route().group()) ? null : card.route();
+  }
+
+  /** Only a founded group is given edits, so one that has applied any needs no directory. */
+  private @Nullable Route unlistedRoute(String name) {
     GroupId group = unlisted.get(name);
     Board replica =
         group == null || mirror.directory().wasDeleted(group) ? null : boards.get(group);
@@ -81,14 +99,20 @@ final class Resolver {
 
   /** The routes that this server knows by its replicas alone. */
   List<Route> unlistedRoutes() {
-    return unlisted.keySet().stream().sorted().map(this::known).filter(Objects::nonNull).toList();
+    return unlisted.keySet().stream()
+        .sorted()
+        .map(this::unlistedRoute)
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   /** The same group's route by the latest roster known here, or null if its board is deleted. */
   @Nullable Route latest(Route route) {
     BoardEntry board = mirror.directory().boardOf(route.group());
-    if (board == null) {
-      return mirror.directory().isOrphan(route.group()) ? null : route;
+    if (mirror.directory().isOrphan(route.group())) {
+      return null;
+    } else if (board == null) {
+      return mirror.isWhole() ? route : lookups.latest(route);
     }
     Board replica = boards.get(route.group());
     boolean isAhead = replica != null && replica.group().roster().epoch() > board.roster().epoch();
@@ -98,16 +122,29 @@ final class Resolver {
         isAhead ? requireNonNull(replica).group().roster() : board.roster());
   }
 
-  /** Empty unless this server knows the board without asking. */
+  /** Empty unless this server knows the board without asking, though it may know next time. */
   List<ServerId> rosterOf(String name) {
     Route route = known(name);
+    if (!mirror.isWhole()) {
+      if (route == null) {
+        lookups.refresh(name, () -> {});
+      } else {
+        route = latest(route);
+      }
+    }
     return route == null ? List.of() : route.roster().servers();
   }
 
   /** The kind of a board that this server has just been given a route to. */
   String appOf(Route route) {
     BoardEntry board = mirror.directory().boardOf(route.group());
-    return board != null ? board.settings().app() : requireNonNull(boards.get(route.group())).app();
+    if (board != null) {
+      return board.settings().app();
+    }
+    Board replica = boards.get(route.group());
+    return replica != null && replica.isCreated()
+        ? replica.app()
+        : requireNonNull(lookups.cardOf(route.board())).app();
   }
 
   /** Calls one of the two by the deadline. "No such board" is said only on the directory's word. */
@@ -115,8 +152,29 @@ final class Resolver {
     Route route = known(name);
     if (route != null) {
       found.accept(route);
-    } else {
+    } else if (mirror.isWhole()) {
       directory.catchUp(deadlineNanos, () -> onLevel(name, found, failed), failed::accept);
+    } else {
+      lookups.fetch(new Command.Locate(name, false), deadlineNanos, found, failed);
+    }
+  }
+
+  /** As {@link #resolve}, but by the directory's latest word, or else by the best that is known. */
+  void resolveAfresh(
+      String name, long deadlineNanos, Consumer<Route> found, Consumer<Answer> failed) {
+    Consumer<Answer> unlessKnown =
+        failure -> {
+          Route route = failure instanceof Answer.Refused ? known(name) : null;
+          if (route != null) {
+            found.accept(route);
+          } else {
+            failed.accept(failure);
+          }
+        };
+    if (mirror.isWhole()) {
+      directory.catchUp(deadlineNanos, () -> onLevel(name, found, failed), unlessKnown::accept);
+    } else {
+      lookups.fetch(new Command.Locate(name, true), deadlineNanos, found, unlessKnown);
     }
   }
 
@@ -187,16 +245,19 @@ final class Resolver {
       failed.accept(refused);
       return;
     }
-    directory.catchUp(
+    resolveAfresh(
+        tried.board(),
         Math.min(deadlineNanos, clock.nanos() + SECOND_THOUGHTS_NANOS),
-        () -> onLevel(tried.board(), unlessSame, failed),
-        unused -> unlessSame.accept(Objects.requireNonNullElse(known(tried.board()), tried)));
+        unlessSame,
+        failed);
   }
 
   private void onLevel(String name, Consumer<Route> found, Consumer<Answer> failed) {
     Route route = known(name);
     if (route != null) {
       found.accept(route);
+    } else if (!mirror.isWhole()) {
+      failed.accept(Refusals.catchingUp("this server has just given up the whole directory"));
     } else if (mirror.directory().board(name) != null) {
       failed.accept(Refusals.catchingUp("board " + name + " is being founded"));
     } else {

@@ -1,6 +1,7 @@
 package tessera.routing;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -57,12 +58,14 @@ final class Calls {
 
   /** Forwards a request, or returns null if too much waits for that peer. The reply comes later. */
   @Nullable Call call(ServerId peer, GroupId group, Request request, Consumer<Reply> reply) {
-    if (!lanes.hasRoom(peer, Lanes.CALLS)) {
-      return null;
-    }
+
     long number = ++lastNumber;
     var ask = new Message.Ask(number, liveness.latestStampNanos(peer), group, request);
-    var call = new Call(peer, number, lanes.send(peer, Lanes.CALLS, ask), reply);
+    Lane.Parcel parcel = lanes.offer(peer, Lanes.CALLS, ask);
+    if (parcel == null) {
+      return null;
+    }
+    var call = new Call(peer, number, parcel, reply);
     openTo(peer).put(number, call);
     liveness.monitor(peer); // A call may outlast the lease, and must still end if the peer dies.
     forwarded.increment();
@@ -83,6 +86,10 @@ final class Calls {
       Answer answer = call.withdraw() ? Refusals.noMajority(message) : new Answer.Unknown(message);
       call.reply.accept(new Reply(answer, null));
     }
+  }
+
+  void forgetIfIdle(ServerId peer) {
+    open.remove(peer, Collections.emptyMap());
   }
 
   private @Nullable Call close(ServerId peer, long number) {

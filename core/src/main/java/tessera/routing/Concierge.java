@@ -7,6 +7,7 @@ import tessera.api.Answer;
 import tessera.api.Event;
 import tessera.api.Request;
 import tessera.api.Service;
+import tessera.base.ServerId;
 import tessera.group.GroupId;
 
 /** Serves the peers' requests and feeds that are for this server itself, and not for a replica. */
@@ -14,9 +15,15 @@ public interface Concierge {
   /** The group that such a request or feed is addressed to. No board has it. */
   GroupId GROUP = new GroupId(Integer.MAX_VALUE);
 
+  /** Stands for the feed of a peer's own excerpt of the directory. No board has it either. */
+  GroupId EXCERPT = new GroupId(Integer.MAX_VALUE - 1);
+
   /** Answers at most once, perhaps at once. */
   void serve(Request request, Consumer<Answer> answer);
 
   /** Streams this server's copy of the directory, after this call returns; null if it has none. */
   Service.@Nullable Watch relay(OptionalLong after, Consumer<Event> events);
+
+  /** Likewise, but only what concerns the peer. */
+  Service.@Nullable Watch excerpt(ServerId peer, OptionalLong after, Consumer<Event> events);
 }

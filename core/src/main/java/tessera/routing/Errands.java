@@ -234,6 +234,10 @@ final class Errands {
 
     /** Refused and invalid both promise that nothing happened, so doubt outranks them. */
     private void fail(Answer answer) {
+      if (inDoubt && request instanceof Request.Referral referral && !referral.isQuestion()) {
+        finish(new Reply(new Answer.Unknown("the outcome is not known: ask again"), null));
+        return;
+      }
       boolean unknown = inDoubt && request instanceof Request.Edit;
       finish(
           new Reply(

@@ -29,11 +29,13 @@ final class Lane implements Links.Source {
   /** A queued message. */
   final class Parcel {
     private final boolean expendable;
+    private final Counter total;
     private byte @Nullable [] bytes;
     private int sentBytes;
     private boolean sent;
 
-    private Parcel(byte[] bytes, boolean expendable) {
+    private Parcel(byte[] bytes, boolean expendable, Counter total) {
+      this.total = total;
       this.bytes = bytes;
       this.expendable = expendable;
     }
@@ -50,17 +52,21 @@ final class Lane implements Links.Source {
       }
       return !sent;
     }
+
+    private void account(int change) {
+      queuedBytes += change;
+      total.add(change);
+    }
   }
 
   private final Links.Channel channel;
-  private final Counter allQueuedBytes;
+
   private final boolean isUrgent;
   private final ArrayDeque<Parcel> queue = new ArrayDeque<>();
   private long queuedBytes;
   private @Nullable ByteArrayOutputStream arriving;
 
-  Lane(Links links, ServerId peer, int stream, Counter allQueuedBytes) {
-    this.allQueuedBytes = allQueuedBytes;
+  Lane(Links links, ServerId peer, int stream) {
     this.isUrgent = stream == Lanes.CALLS;
     this.channel = links.channel(peer, Links.Protocol.ROUTING, stream, this);
   }
@@ -69,11 +75,22 @@ final class Lane implements Links.Source {
     return queuedBytes < MAX_QUEUED_BYTES;
   }
 
-  /** Queues a message. An expendable one is dropped by {@link #shed}. */
-  Parcel send(byte[] message, boolean expendable) {
-    var parcel = new Parcel(message, expendable);
+  long queuedBytes() {
+    return queuedBytes;
+  }
+
+  boolean isIdle() {
+    return queuedBytes == 0 && arriving == null;
+  }
+
+  /**
+   * Queues a message, and counts it in {@code total} meanwhile. An expendable one is dropped by
+   * {@link #shed}.
+   */
+  Parcel send(byte[] message, boolean expendable, Counter total) {
+    var parcel = new Parcel(message, expendable, total);
     queue.add(parcel);
-    account(message.length);
+    parcel.account(message.length);
     if (isUrgent) {
       // Every call shares this one lane, which on a full link would wait behind each group in turn.
       channel.wakeUrgently();
@@ -115,7 +132,7 @@ final class Lane implements Links.Source {
     frame[0] = (byte) ((parcel.sentBytes == 0 ? FIRST : 0) | (parcel.sent ? LAST : 0));
     parcel.sentBytes += length;
     if (parcel.sent) {
-      account(-bytes.length);
+      parcel.account(-bytes.length);
       parcel.bytes = null;
       queue.remove();
     }
@@ -146,10 +163,5 @@ final class Lane implements Links.Source {
     }
     arriving = message;
     return null;
-  }
-
-  private void account(int bytes) {
-    queuedBytes += bytes;
-    allQueuedBytes.add(bytes);
   }
 }

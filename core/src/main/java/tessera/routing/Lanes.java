@@ -25,14 +25,24 @@ final class Lanes {
   private static final int FIRST_FEED = 2;
   private static final int FEED_LANES = 4;
 
-  /** Beyond this over all peers, only {@link #CALLS} has room. */
-  private static final int MAX_QUEUED_BYTES = 48 << 20;
+  /**
+   * Beyond this over all peers, a lane other than {@link #CALLS} has room only within its share.
+   */
+  private static final int EASY_BYTES = 6 << 20;
+
+  private static final int SHARE_BYTES = 64 << 10;
+
+  /**
+   * All that is offered keeps to this, which has room for the largest board beside the easy part.
+   */
+  static final int MAX_QUEUED_BYTES = 24 << 20;
 
   /** Enough for one read of eight of the largest boards. */
   private static final int MAX_QUEUED_BYTES_FOR_CUTS = 128 << 20;
 
   private final Links links;
   private final Counter queuedBytes;
+  private final Counter outsizeBytes;
   private final Map<ServerId, @Nullable Lane[]> byPeer = new HashMap<>();
 
   Lanes(Links links, Metrics metrics) {
@@ -40,6 +50,10 @@ final class Lanes {
     this.queuedBytes =
         metrics.counter(
             "routing_queued_bytes", "Requests, answers and events that wait for a link");
+    this.outsizeBytes =
+        metrics.counter(
+            "routing_outsize_bytes",
+            "Copies for reads of several boards, and outsize snapshots, that wait for a link");
   }
 
   /** The stream of a feed's events. One board's snapshot delays only a share of the others. */
@@ -47,25 +61,50 @@ final class Lanes {
     return FIRST_FEED + Math.floorMod(feed, FEED_LANES);
   }
 
-  boolean hasRoom(ServerId peer, int stream) {
-    return lane(peer, stream).hasRoom()
-        && (stream == CALLS || queuedBytes.value() < MAX_QUEUED_BYTES);
+  /** Queues a message if there is room, and otherwise returns null. */
+  Lane.@Nullable Parcel offer(ServerId peer, int stream, Message message) {
+    Lane lane = lane(peer, stream);
+    long queued = queuedBytes.value();
+    if (!lane.hasRoom()
+        || (queued >= EASY_BYTES && stream != CALLS && lane.queuedBytes() >= SHARE_BYTES)) {
+      return null;
+    }
+    byte[] bytes = encode(message);
+    if (bytes.length > MAX_QUEUED_BYTES - EASY_BYTES) {
+      // The whole directory of a large fleet. It might never fit, so one at a time goes beside.
+      return outsizeBytes.value() == 0
+          ? lane.send(bytes, isExpendable(message), outsizeBytes)
+          : null;
+    }
+    return queued + bytes.length <= MAX_QUEUED_BYTES
+        ? lane.send(bytes, isExpendable(message), queuedBytes)
+        : null;
   }
 
   /**
    * The copies for a read of several boards are made at one moment, and none can be asked for
    * again. If the first took the room of the second, that read would be refused every time.
    */
-  boolean hasRoomForCut() {
-    return queuedBytes.value() < MAX_QUEUED_BYTES_FOR_CUTS;
+  Lane.@Nullable Parcel offerForCut(ServerId peer, Message message) {
+    return outsizeBytes.value() < MAX_QUEUED_BYTES_FOR_CUTS
+        ? lane(peer, BULK).send(encode(message), isExpendable(message), outsizeBytes)
+        : null;
   }
 
-  Lane.Parcel send(ServerId peer, int stream, Message message) {
+  /** For the few bytes that open or close a feed, which must not be lost. */
+  void send(ServerId peer, int stream, Message message) {
+    lane(peer, stream).send(encode(message), false, queuedBytes);
+  }
+
+  private static byte[] encode(Message message) {
     var out = new Encoder(256);
     Message.write(message, out);
-    // A lost answer ends in a timeout, and lost events are followed by a Closed.
-    boolean expendable = message instanceof Message.Tell || message instanceof Message.Publish;
-    return lane(peer, stream).send(out.toBytes(), expendable);
+    return out.toBytes();
+  }
+
+  /** A lost answer ends in a timeout, and lost events are followed by a Closed. */
+  private static boolean isExpendable(Message message) {
+    return message instanceof Message.Tell || message instanceof Message.Publish;
   }
 
   @Nullable Message onFrame(ServerId peer, int stream, byte[] frame) {
@@ -83,12 +122,19 @@ final class Lanes {
     }
   }
 
+  void forgetIfIdle(ServerId peer) {
+    @Nullable Lane[] lanes = byPeer.get(peer);
+    if (lanes != null && Arrays.stream(lanes).allMatch(lane -> lane == null || lane.isIdle())) {
+      byPeer.remove(peer);
+    }
+  }
+
   private Lane lane(ServerId peer, int stream) {
     @Nullable Lane[] lanes =
         byPeer.computeIfAbsent(peer, unused -> new Lane[FIRST_FEED + FEED_LANES]);
     Lane lane = lanes[stream];
     if (lane == null) {
-      lane = new Lane(links, peer, stream, queuedBytes);
+      lane = new Lane(links, peer, stream);
       lanes[stream] = lane;
     }
     return lane;

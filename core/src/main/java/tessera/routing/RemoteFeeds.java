@@ -1,6 +1,7 @@
 package tessera.routing;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -62,6 +63,10 @@ final class RemoteFeeds {
         feed.onClosed();
       }
     }
+  }
+
+  void forgetIfIdle(ServerId peer) {
+    open.remove(peer, Collections.emptyMap());
   }
 
   private @Nullable Feed unsubscribe(ServerId peer, long number) {

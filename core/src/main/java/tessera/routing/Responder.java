@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -98,18 +99,16 @@ final class Responder {
     if (!asker.equals(links.sessionWith(peer))) {
       return;
     }
-    if (reply.answer() instanceof Answer.Found || reply.answer() instanceof Answer.Edits) {
-      if (isStep ? lanes.hasRoomForCut() : lanes.hasRoom(peer, Lanes.BULK)) {
-        lanes.send(peer, Lanes.BULK, new Message.Tell(call, reply));
-      } else {
-        tell(
-            asker,
-            call,
-            isStep,
-            new Reply(Refusals.overloaded("too many reads are under way"), null));
-      }
-    } else if (lanes.hasRoom(peer, Lanes.CALLS)) {
-      lanes.send(peer, Lanes.CALLS, new Message.Tell(call, reply));
+    var tell = new Message.Tell(call, reply);
+    if (!(reply.answer() instanceof Answer.Found || reply.answer() instanceof Answer.Edits)) {
+      lanes.offer(peer, Lanes.CALLS, tell);
+    } else if ((isStep ? lanes.offerForCut(peer, tell) : lanes.offer(peer, Lanes.BULK, tell))
+        == null) {
+      tell(
+          asker,
+          call,
+          isStep,
+          new Reply(Refusals.overloaded("too many reads are under way"), null));
     }
   }
 
@@ -127,11 +126,15 @@ final class Responder {
     liveness.monitor(peer);
   }
 
-  private Service.@Nullable Watch open(Message.Subscribe subscribe, Feed feed) {
-    if (!subscribe.group().equals(Concierge.GROUP)) {
+  private Service.@Nullable Watch open(Message.Subscribe subscribe, Relay feed) {
+    Service.Watch source;
+    if (subscribe.group().equals(Concierge.GROUP)) {
+      source = concierge.relay(subscribe.after(), feed::onEvent);
+    } else if (subscribe.group().equals(Concierge.EXCERPT)) {
+      source = concierge.excerpt(feed.peer, subscribe.after(), feed::onEvent);
+    } else {
       return localFeeds.open(subscribe.group(), subscribe.after(), feed);
     }
-    Service.Watch source = concierge.relay(subscribe.after(), feed::onEvent);
     if (source != null) {
       feed.onOpened(false);
     }
@@ -152,6 +155,10 @@ final class Responder {
 
   void onRestarted(ServerId peer) {
     new ArrayList<>(to(peer).values()).forEach(Relay::stop);
+  }
+
+  void forgetIfIdle(ServerId peer) {
+    relays.remove(peer, Collections.emptyMap());
   }
 
   private Map<Long, Relay> to(ServerId peer) {
@@ -175,9 +182,7 @@ final class Responder {
 
     @Override
     public void onEvent(Event event) {
-      if (lanes.hasRoom(peer, Lanes.streamOf(number))) {
-        send(new Message.Publish(number, event));
-      } else {
+      if (lanes.offer(peer, Lanes.streamOf(number), new Message.Publish(number, event)) == null) {
         feedsOverflowed.increment();
         onClosed();
       }

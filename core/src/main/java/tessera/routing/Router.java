@@ -116,6 +116,14 @@ public final class Router {
     }
 
     @Override
+    public void onDormant(ServerId peer) {
+      lanes.forgetIfIdle(peer);
+      calls.forgetIfIdle(peer);
+      remoteFeeds.forgetIfIdle(peer);
+      responder.forgetIfIdle(peer);
+    }
+
+    @Override
     public void onMessage(Member from, int stream, Decoder frame) {
       ServerId peer = from.server();
       Message message = lanes.onFrame(peer, stream, frame.rest());

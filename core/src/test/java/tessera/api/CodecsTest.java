@@ -13,6 +13,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import tessera.app.StateHash;
+import tessera.base.Address;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.base.MalformedException;
@@ -37,6 +38,9 @@ class CodecsTest {
           S1, "north", 1, "member", 2, SOME, null, 3, "ab", 4, SOME, SOME, List.of("south"));
   private static final Event.Edit EDIT =
       new Event.Edit("north", 8, HASH, 3, "ines", "9f2c", 12, JSON, List.of("south"));
+
+  private static final List<Report.Site> SITES =
+      List.of(new Report.Site(S1, new Address("::1", 7400), "a"));
 
   @Test
   void everyRequestSurvivesTheWire() {
@@ -75,7 +79,12 @@ class CodecsTest {
             new Command.Delete("north"),
             new Command.Vouch(S1, "north", true),
             new Command.AcceptLoss(SOME, Command.ALL_BOARDS, true),
-            new Command.Survey(SOME, Command.Survey.TROUBLED, 750),
+            new Command.Survey(SOME, Command.Survey.TROUBLED, 750, SITES),
+            new Request.Referral(new Command.Locate("north", true), 750),
+            new Command.Locate("north", false),
+            new Command.Follow(S1, List.of(7)),
+            new Command.ListSites(),
+            new Command.ListRosters("north"),
             new Command.Rescue(List.of(new Command.Rescue.Order(4, 2, SOME))),
             new Request.ReadCut(List.of("north", "south")),
             new Step.Ask("south", ID, 1_799, List.of("north", "south"), 4, JSON),
@@ -108,6 +117,9 @@ class CodecsTest {
             new Answer.Cut(List.of(SNAPSHOT)),
             new Answer.Voted(5),
             new Report.Accepted("done"),
+            new Report.Sites(SITES),
+            new Report.Location("berth-plan", 4, 2, SOME, true, SITES),
+            new Report.Rosters(Map.of("north", SOME), null),
             new Report.Rescue(true, List.of("north"), "beware"),
             new Report.Boards(List.of(ENTRY)),
             new Report.Board(ENTRY, 2, S1, List.of(REPLICA), SOME),

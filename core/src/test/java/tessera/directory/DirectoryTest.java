@@ -23,7 +23,7 @@ import tessera.group.Roster;
 
 class DirectoryTest {
   private final Directory directory = new Directory();
-  private final Mirror mirror = new Mirror();
+  private final Mirror mirror = new Mirror(64);
   private long seq;
 
   @Test

@@ -10,7 +10,7 @@ final class ArrivalsTest {
   @Test
   void noNumberIsAcceptedTwiceAndNoneIsAckedThatDidNotArrive() {
     var random = new Random(1);
-    var arrivals = new Arrivals();
+    var arrivals = new Arrivals(0);
     var accepted = new HashSet<Long>();
     for (long i = 0; i < 20_000; i++) {
       // Mostly near the front, and sometimes from far behind the window.
@@ -30,7 +30,7 @@ final class ArrivalsTest {
 
   @Test
   void anOldGapSoonStopsTakingRoomInAcks() {
-    var arrivals = new Arrivals();
+    var arrivals = new Arrivals(0);
     arrivals.add(1, true, false, 0);
     arrivals.add(3, true, false, 0);
     assertThat(arrivals.ack(1, 0).ranges()).containsExactly(3, 3, 1, 1);

@@ -28,6 +28,22 @@ final class StreamsTest {
   }
 
   @Test
+  void manySilentPeersHoldLittleEachAndLeaveASoundOneItsLink() {
+    List<TestServer> silent = IntStream.range(0, 48).mapToObj(i -> network.start("s" + i)).toList();
+    silent.forEach(peer -> a.send(peer, 0, new byte[1]));
+    network.runMillis(50);
+    silent.forEach(network::kill);
+
+    for (TestServer peer : silent) {
+      IntStream.range(0, 40).forEach(stream -> a.flood(peer, stream, 64 << 10));
+    }
+    a.send(b, 1, new byte[1 << 20]);
+    network.runUntil(() -> b.received.size() == 1, 500);
+
+    assertThat(a.metric("link_unacked_bytes")).isLessThan(10 << 20);
+  }
+
+  @Test
   void aLoneMessageLeavesAtOnceAndThenTheLinkFallsSilent() {
     a.send(b, 1, new byte[200]);
     assertThat(network.runUntil(() -> b.received.size() == 1, 1)).isEqualTo(0.5);

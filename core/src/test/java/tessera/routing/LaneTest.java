@@ -17,13 +17,13 @@ class LaneTest {
   private static final Member PEER = new Member(new ServerId("s2"), 2);
 
   private final Counter queued = new Counter();
-  private final Lane sender = new Lane(new NoLinks(), PEER.server(), 0, queued);
-  private final Lane receiver = new Lane(new NoLinks(), PEER.server(), 0, new Counter());
+  private final Lane sender = new Lane(new NoLinks(), PEER.server(), 0);
+  private final Lane receiver = new Lane(new NoLinks(), PEER.server(), 0);
 
   @Test
   void aMessageLargerThanALinkCarriesArrivesWhole() {
     byte[] state = randomBytes(16 << 20);
-    sender.send(encode(state), false);
+    sender.send(encode(state), false, queued);
     assertThat(sender.hasRoom()).isFalse();
 
     assertThat(carry(Integer.MAX_VALUE)).containsExactly(state);
@@ -33,9 +33,9 @@ class LaneTest {
   @Test
   void aMessageCanBeWithdrawnUntilItsLastFrameLeaves() {
     byte[] kept = randomBytes(10);
-    Lane.Parcel halfSent = sender.send(encode(randomBytes(3 * Lane.FRAME_BYTES)), false);
-    Lane.Parcel unsent = sender.send(encode(randomBytes(20)), false);
-    Lane.Parcel sent = sender.send(encode(kept), false);
+    Lane.Parcel halfSent = sender.send(encode(randomBytes(3 * Lane.FRAME_BYTES)), false, queued);
+    Lane.Parcel unsent = sender.send(encode(randomBytes(20)), false, queued);
+    Lane.Parcel sent = sender.send(encode(kept), false, queued);
     assertThat(carry(2)).isEmpty();
 
     assertThat(halfSent.withdraw()).isTrue();
@@ -48,8 +48,8 @@ class LaneTest {
   @Test
   void sheddingKeepsWhatThePeerMustHear() {
     byte[] kept = randomBytes(10);
-    sender.send(encode(randomBytes(1000)), true);
-    sender.send(encode(kept), false);
+    sender.send(encode(randomBytes(1000)), true, queued);
+    sender.send(encode(kept), false, queued);
 
     sender.shed();
 

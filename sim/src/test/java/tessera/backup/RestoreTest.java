@@ -120,7 +120,7 @@ class RestoreTest {
     fleet = found(1);
     fleet.createBoard("south", A, B, C);
     assertThatThrownBy(() -> restore(0)).hasMessageContaining("does not come from this restore");
-    assertThat(fleet.server(A).service().placement().next()).containsOnlyKeys("south");
+    assertThat(fleet.server(A).placement().next()).containsOnlyKeys("south");
   }
 
   @ParameterizedTest

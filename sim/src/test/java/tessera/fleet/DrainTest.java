@@ -182,7 +182,7 @@ class DrainTest extends FleetStory {
     assertThat(board.on(E).view().number()).isEqualTo(view);
     assertThat(replicasOn(D)).isZero();
     assertThat(fleet.server(D).service().isReady()).isFalse();
-    assertThat(fleet.server(A).service().servers()).noneMatch(server -> server.id().equals(D));
+    assertThat(fleet.server(A).listedServers()).noneMatch(server -> server.id().equals(D));
   }
 
   @Test

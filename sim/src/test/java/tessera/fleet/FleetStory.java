@@ -33,7 +33,11 @@ abstract class FleetStory {
   private boolean isEditing;
 
   void begin(long seed, int servers, ServerId... absent) {
-    var settings = new FleetSettings(REPLACE_AFTER.toNanos(), CALM.toNanos());
+    begin(seed, servers, FleetSettings.DEFAULT.keepers(), absent);
+  }
+
+  void begin(long seed, int servers, int keepers, ServerId... absent) {
+    var settings = new FleetSettings(REPLACE_AFTER.toNanos(), CALM.toNanos(), keepers);
     fleet = SimulatedFleet.withSeed(seed, Layout.of(servers).with(settings));
     fleet.crash(absent);
     fleet.foundCluster();

@@ -119,7 +119,7 @@ class MirrorTest extends FleetStory {
     fleet.restart(A, B);
 
     assertThat(ask(new Request.FoundCluster(), A)).isEqualTo(new Answer.Created(false));
-    assertThat(fleet.server(A).service().placement().next()).containsOnlyKeys("north");
+    assertThat(fleet.server(A).placement().next()).containsOnlyKeys("north");
     assertThat(replicasOn(A) + replicasOn(B) + replicasOn(C)).isZero();
   }
 
@@ -139,7 +139,7 @@ class MirrorTest extends FleetStory {
 
     assertThat(fleet.servers())
         .filteredOn(SimulatedServer::isUp)
-        .allMatch(server -> server.service().placement().next().containsKey("b0"));
+        .allMatch(server -> server.placement().next().containsKey("b0"));
     assertThat(status(B).silent()).containsExactly(parents.get(0).id());
   }
 
@@ -162,7 +162,7 @@ class MirrorTest extends FleetStory {
     var rosters = new ArrayList<Integer>();
     var replicas = new ArrayList<Integer>();
 
-    fleet.server(A).service().placement().forEachRemaining(slice -> rosters.add(slice.size()));
+    fleet.server(A).placement().forEachRemaining(slice -> rosters.add(slice.size()));
     fleet.server(A).service().replicas().forEachRemaining(slice -> replicas.add(slice.size()));
 
     // The directory is first in both, and is not listed.

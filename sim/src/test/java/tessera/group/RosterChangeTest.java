@@ -210,7 +210,7 @@ final class RosterChangeTest extends Story {
     network.cut(F, D);
     network.cut(F, E);
     fleet.restart(F);
-    fleet.runUntil(() -> !fleet.server(F).service().placement().next().isEmpty());
+    fleet.runUntil(() -> !fleet.server(F).placement().next().isEmpty());
     network.heal();
     fleet.runUntil(() -> board.isOn(F));
     network.cut(F, D);

@@ -39,7 +39,7 @@ class ClusterFoundingTest {
 
     assertThat(init(fleet, outsider)).isEqualTo(new Answer.Created(true));
 
-    assertThat(fleet.server(outsider).service().servers())
+    assertThat(fleet.server(outsider).listedServers())
         .map(Service.ServerInfo::id)
         .containsAll(fleet.directory().roster());
   }
@@ -79,7 +79,7 @@ class ClusterFoundingTest {
     fleet.restart(A);
 
     assertThat(init(fleet, A)).isEqualTo(new Answer.Created(false));
-    assertThat(fleet.server(A).service().placement().next()).containsOnlyKeys(board.name());
+    assertThat(fleet.server(A).placement().next()).containsOnlyKeys(board.name());
   }
 
   @Test

@@ -120,7 +120,9 @@ class OperatorMistakesTest {
     runSeconds(5);
 
     assertThat(moved.isReady()).isTrue();
-    assertThat(s1.node.service().servers())
+    var listed = new ArrayList<Service.ServerInfo>();
+    s1.node.service().servers(listed::addAll, unused -> {});
+    assertThat(listed)
         .map(Service.ServerInfo::address)
         .contains(address(5))
         .doesNotContain(address(4));

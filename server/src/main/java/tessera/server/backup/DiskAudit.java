@@ -6,6 +6,7 @@ import tessera.base.Metrics;
 import tessera.cluster.MirrorStore;
 import tessera.directory.BoardEntry;
 import tessera.directory.Mirror;
+import tessera.fleet.FleetSettings;
 import tessera.group.GroupId;
 import tessera.log.Log;
 import tessera.log.LogSettings;
@@ -28,7 +29,7 @@ public record DiskAudit(
     var clock = new Clock();
     Log log =
         SegmentedLog.recover(disk, LogSettings.DEFAULT, clock, new SplittableRandom(), metrics);
-    var mirror = new Mirror();
+    var mirror = new Mirror(FleetSettings.DEFAULT.keepers());
     new MirrorStore(mirror, log, clock).recover();
     List<Integer> groups = log.ledgers(Log.Shelf.GROUP);
     return new DiskAudit(

@@ -44,6 +44,11 @@ final class Desk {
 
   private record Encoded(Event event, byte[] json) {}
 
+  /** Has the service call one of the two, now or later. */
+  interface Question<T> {
+    void put(Service service, Consumer<T> found, Consumer<Answer> failed);
+  }
+
   Desk(ServiceThread thread, ScheduledExecutorService loop, Shared shared) {
     this.thread = thread;
     this.loop = loop;
@@ -112,15 +117,23 @@ final class Desk {
 
   /** Asks the service's thread a question, and tells {@code answer} or {@code refused}. */
   <T> void ask(Function<Service, T> question, Consumer<T> answer, Consumer<Reply> refused) {
+    inquire((service, found, unused) -> found.accept(question.apply(service)), answer, refused);
+  }
+
+  /** As {@link #ask}, where the service may take its time. */
+  <T> void inquire(Question<T> question, Consumer<T> answer, Consumer<Reply> refused) {
     Ticket ticket = ticket(refused);
+    Consumer<Reply> failed = unlessAnswered(ticket, refused);
     call(
         service -> {
           if (ticket.take()) {
-            T value = question.apply(service);
-            post(() -> unlessAnswered(ticket, answer).accept(value));
+            question.put(
+                service,
+                value -> post(() -> unlessAnswered(ticket, answer).accept(value)),
+                failure -> post(() -> failed.accept(new Reply(failure, null))));
           }
         },
-        unlessAnswered(ticket, refused));
+        failed);
   }
 
   /** From the service's thread: runs {@code delivery} on the loop, in the order posted. */

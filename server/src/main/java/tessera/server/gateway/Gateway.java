@@ -84,14 +84,14 @@ public final class Gateway implements AutoCloseable {
   }
 
   private void learnOrigins() {
-    if (thread.hasStarted()) {
-      thread.offer(
-          service -> {
-            List<Service.ServerInfo> servers = service.servers();
-            loops.execute(
-                () -> origins.onServers(servers.stream().map(it -> perimeter.urlOf(it.address()))));
-          });
+    if (thread.hasStarted() && origins.wantsServers()) {
+      thread.offer(service -> service.servers(this::onServers, unused -> {}));
     }
+  }
+
+  private void onServers(List<Service.ServerInfo> servers) {
+    loops.execute(
+        () -> origins.onServers(servers.stream().map(it -> perimeter.urlOf(it.address()))));
   }
 
   private void onKeysChanged() {

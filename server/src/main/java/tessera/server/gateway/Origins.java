@@ -36,9 +36,13 @@ final class Origins {
   private static final Pattern LOOPBACK =
       Pattern.compile("https?://(localhost|127(\\.\\d+){3}|\\[::1])(:\\d+)?");
 
+  /** In a larger fleet, most servers must fetch the list of the others from a keeper. */
+  private static final int FEW_SERVERS = 64;
+
   private final List<String> named;
   private final boolean isLocal;
   private volatile Set<String> servers = Set.of();
+  private volatile boolean hasMetStranger;
 
   /** A server that {@code isLocal} listens on loopback, and takes pages from there on any port. */
   Origins(List<String> named, boolean isLocal) {
@@ -46,19 +50,30 @@ final class Origins {
     this.isLocal = isLocal;
   }
 
+  /** A large fleet's list is fetched again only once a page has been turned away. */
+  boolean wantsServers() {
+    return servers.size() <= FEW_SERVERS || hasMetStranger;
+  }
+
   /** A page that came from one server turns to another when that one fails. */
   void onServers(Stream<String> urls) {
+    hasMetStranger = false;
     servers = urls.map(Origins::normal).collect(Collectors.toSet());
   }
 
   /** Only browsers send an origin, and a page cannot make them leave it out or change it. */
   boolean permit(HttpRequest request) {
     String origin = request.headers().get(ORIGIN);
-    return origin == null
-        || origin.endsWith("://" + request.headers().get(HOST, ""))
-        || servers.contains(origin)
-        || (isLocal && LOOPBACK.matcher(origin).matches())
-        || Globs.anyMatches(named, origin);
+    boolean isPermitted =
+        origin == null
+            || origin.endsWith("://" + request.headers().get(HOST, ""))
+            || servers.contains(origin)
+            || (isLocal && LOOPBACK.matcher(origin).matches())
+            || Globs.anyMatches(named, origin);
+    if (!isPermitted) {
+      hasMetStranger = true;
+    }
+    return isPermitted;
   }
 
   static Denial denial(HttpRequest request) {

@@ -26,6 +26,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Command;
+import tessera.api.Reply;
 import tessera.api.Request;
 import tessera.api.Service;
 import tessera.base.ServerId;
@@ -248,21 +249,24 @@ final class Routes {
 
     void cluster() {
       bearer();
-      inspect(
+      desk.<List<Service.ServerInfo>>inquire(
           Service::servers,
-          servers -> Responses.ok(json -> Wire.servers(json, servers, perimeter)));
+          servers -> respond.accept(Responses.ok(json -> Wire.servers(json, servers, perimeter))),
+          this::refuse);
     }
 
     void placement() {
       Rights rights = bearer().rights();
       var rosters = new LinkedHashMap<String, List<ServerId>>();
-      gather(
-          Service::placement,
-          rosters::putAll,
+      Supplier<FullHttpResponse> show =
           () -> {
             rosters.keySet().removeIf(id -> !rights.mayRead(id));
             return Responses.ok(json -> Wire.placement(json, rosters));
-          });
+          };
+      desk.<Iterator<Map<String, List<ServerId>>>>inquire(
+          Service::placement,
+          slices -> gather(unused -> slices, rosters::putAll, show),
+          this::refuse);
     }
 
     void replicas() {
@@ -388,14 +392,15 @@ final class Routes {
               gather(unused -> slice.get().getValue(), collect, show);
             }
           },
-          refusal -> respond.accept(Responses.of(refusal)));
+          this::refuse);
     }
 
     private <T> void inspect(Function<Service, T> question, Function<T, FullHttpResponse> show) {
-      desk.ask(
-          question,
-          value -> respond.accept(show.apply(value)),
-          refusal -> respond.accept(Responses.of(refusal)));
+      desk.ask(question, value -> respond.accept(show.apply(value)), this::refuse);
+    }
+
+    private void refuse(Reply refusal) {
+      respond.accept(Responses.of(refusal));
     }
   }
 }

@@ -15,6 +15,7 @@ import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -24,6 +25,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.api.Reply;
 import tessera.api.Request;
+import tessera.api.Service;
+import tessera.base.ServerId;
 import tessera.server.auth.Rights;
 
 /**
@@ -212,8 +215,9 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
 
   /** Names this server too, since a client may know it by another URL than it advertises. */
   private void listServers(String ref) {
-    desk.ask(
-        service -> Map.entry(service.name(), service.servers()),
+    desk.<Map.Entry<ServerId, List<Service.ServerInfo>>>inquire(
+        (service, found, failed) ->
+            service.servers(all -> found.accept(Map.entry(service.name(), all)), failed),
         found ->
             sender.ok(
                 ref,

@@ -158,15 +158,16 @@ final class FakeServer implements Service, ServiceThread, AutoCloseable {
   }
 
   @Override
-  public List<ServerInfo> servers() {
-    return List.of(new ServerInfo(S1, new Address(host, 7400), "a", "up"));
+  public void servers(Consumer<List<ServerInfo>> found, Consumer<Answer> failed) {
+    found.accept(List.of(new ServerInfo(S1, new Address(host, 7400), "a", "up")));
   }
 
   @Override
-  public Iterator<Map<String, List<ServerId>>> placement() {
+  public void placement(
+      Consumer<Iterator<Map<String, List<ServerId>>>> found, Consumer<Answer> failed) {
     Map<String, List<ServerId>> all =
         Map.of("north", List.of(S1), "south", List.of(S1), "west", List.of(S1));
-    return List.of(all).iterator();
+    found.accept(List.of(all).iterator());
   }
 
   @Override

@@ -26,6 +26,7 @@ public record Layout(int servers, int seeds, boolean small, FleetSettings fleet)
   private static final byte[] SECRET = "a secret that only simulated servers share".getBytes(UTF_8);
   private static final int PORT = 7400;
   private static final int ZONES = 3;
+  private static final int SMALL_DATAGRAM_BUDGET = 500;
   private static final int SEGMENT_BYTES = 128 << 10;
 
   public Layout(int servers, int seeds, boolean small) {
@@ -62,7 +63,9 @@ public record Layout(int servers, int seeds, boolean small, FleetSettings fleet)
         List.of(new ObservedApp(new BerthPlanApp())),
         small ? LogSettings.small() : ordinaryLog(),
         small ? GroupSettings.small() : GroupSettings.DEFAULT,
-        fleet);
+        fleet,
+        // With small settings, every other server is short of datagrams too.
+        small && index % 2 == 1 ? SMALL_DATAGRAM_BUDGET : NodeConfig.NO_BUDGET);
   }
 
   /** As in production but for shorter segments: scanning their zeros would take most of a run. */

@@ -13,6 +13,8 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import tessera.fleet.FleetSettings;
+import tessera.node.NodeConfig;
 
 /** The command {@code ./tessera simulate fleet}. */
 @Command(
@@ -36,6 +38,12 @@ public final class FleetCommand implements Callable<Integer> {
 
   @Option(names = "--seconds", paramLabel = "N", description = "Simulated, for each phase (2).")
   private int seconds = 2;
+
+  @Option(
+      names = "--datagram-budget",
+      paramLabel = "N",
+      description = "Of each server, a second (5000, as on one core).")
+  private int datagramBudget = NodeConfig.ONE_CORES_DATAGRAMS;
 
   @Option(names = "--seed", paramLabel = "S", description = "It decides the whole run (1).")
   private long seed = 1;
@@ -71,7 +79,14 @@ public final class FleetCommand implements Callable<Integer> {
       long startNanos = System.nanoTime();
       Figures figures =
           Trial.run(
-              new Trial.Plan(servers, boardsEach, seconds * SECONDS, seed, threads),
+              new Trial.Plan(
+                  servers,
+                  boardsEach,
+                  seconds * SECONDS,
+                  seed,
+                  threads,
+                  FleetSettings.DEFAULT.keepers(),
+                  datagramBudget),
               news ->
                   System.err.printf(
                       "%5d s  %s%n", (System.nanoTime() - startNanos) / SECONDS, news));

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Set;
 import org.agrona.UnsafeApi;
 import org.jspecify.annotations.Nullable;
-import tessera.cluster.Downstream;
 import tessera.directory.Directory;
 import tessera.node.Node;
 
@@ -37,19 +36,24 @@ final class Footprint {
 
   private final Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
   private final ArrayDeque<Object> unvisited = new ArrayDeque<>();
-  private final List<Object> directories = new ArrayList<>();
+  private final List<Directory> directories = new ArrayList<>();
   private final long ownBytes;
 
   Footprint(Node node) {
     ownBytes = walk(node);
   }
 
-  /** All but its copies of the directory, and the recent edits of it that it keeps for others. */
+  /** All but its copies of the directory. */
   long ownBytes() {
     return ownBytes;
   }
 
-  /** Its mirror, and its replica of the directory if it has one. This takes long. */
+  /** Whether it keeps the whole directory. */
+  boolean isKeeper() {
+    return directories.stream().anyMatch(Directory::isWhole);
+  }
+
+  /** Its mirror, and its replica of the directory if it has one. */
   long directoryBytes() {
     return List.copyOf(directories).stream().mapToLong(this::walk).sum();
   }
@@ -83,8 +87,8 @@ final class Footprint {
     if (object == null || isOutside(object) || !seen.add(object)) {
       return;
     }
-    if (object instanceof Directory || object instanceof Downstream) {
-      directories.add(object);
+    if (object instanceof Directory directory) {
+      directories.add(directory);
     } else {
       unvisited.add(object);
     }

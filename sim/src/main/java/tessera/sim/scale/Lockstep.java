@@ -18,6 +18,7 @@ import java.util.stream.LongStream;
 import tessera.base.Address;
 import tessera.base.ServerId;
 import tessera.berthplan.BerthPlanApp;
+import tessera.fleet.FleetSettings;
 import tessera.group.GroupSettings;
 import tessera.log.LogSettings;
 import tessera.node.NodeConfig;
@@ -44,11 +45,11 @@ final class Lockstep implements AutoCloseable {
   private final Map<ServerId, Machine> byId = new HashMap<>();
   private final ForkJoinPool pool;
 
-  Lockstep(int servers, int threads, SplittableRandom random) {
-    this.pool = new ForkJoinPool(threads);
+  Lockstep(Trial.Plan plan, SplittableRandom random) {
+    this.pool = new ForkJoinPool(plan.threads());
     var byAddress = new HashMap<Address, Machine>();
-    for (int i = 0; i < servers; i++) {
-      var machine = new Machine(config(i), to -> requireNonNull(byAddress.get(to)), random);
+    for (int i = 0; i < plan.servers(); i++) {
+      var machine = new Machine(config(i, plan), to -> requireNonNull(byAddress.get(to)), random);
       machines.add(machine);
       byAddress.put(address(i), machine);
       byId.put(machine.id(), machine);
@@ -103,7 +104,7 @@ final class Lockstep implements AutoCloseable {
     busy.forEach(Machine::deliver);
   }
 
-  private static NodeConfig config(int index) {
+  private static NodeConfig config(int index, Trial.Plan plan) {
     LogSettings log = LogSettings.DEFAULT;
     return new NodeConfig(
         new ServerId("s" + (index + 1)),
@@ -121,7 +122,9 @@ final class Lockstep implements AutoCloseable {
             log.lingerNanos(),
             log.reclaimPauseNanos(),
             log.retryNanos()),
-        GroupSettings.DEFAULT);
+        GroupSettings.DEFAULT,
+        FleetSettings.DEFAULT.withKeepers(plan.keepers()),
+        plan.datagramBudget());
   }
 
   private static Address address(int index) {

@@ -38,6 +38,7 @@ final class Machine {
   private final Node node;
   private State state = State.RUNNING;
   private long timerNanos;
+  private long received;
 
   @SuppressWarnings("NullAway") // The callbacks are first used in a turn.
   Machine(NodeConfig config, Function<Address, Machine> peers, SplittableRandom random) {
@@ -108,6 +109,7 @@ final class Machine {
       // Each step tells the node of one finished write or read.
     }
     datagrams.forEach(datagram -> node.onDatagram(datagram.from, datagram.bytes));
+    received += datagrams.size();
     datagrams.clear();
     requests.forEach(request -> request.accept(node.service()));
     requests.clear();
@@ -118,6 +120,10 @@ final class Machine {
   void deliver() {
     output.forEach(Runnable::run);
     output.clear();
+  }
+
+  long datagramsReceived() {
+    return received;
   }
 
   long metric(String name) {

@@ -40,7 +40,12 @@ final class Opening {
     }
     awaitReady();
     Map<String, List<ServerId>> rosters = new HashMap<>();
-    fleet.machines().get(0).node().service().placement().forEachRemaining(rosters::putAll);
+    fleet
+        .machines()
+        .get(0)
+        .node()
+        .service()
+        .placement(slices -> slices.forEachRemaining(rosters::putAll), unused -> {});
     for (Quay quay : quays) {
       quay.roster = requireNonNull(rosters.get(quay.name)).stream().map(fleet::machine).toList();
     }

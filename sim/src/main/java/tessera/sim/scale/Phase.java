@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import tessera.api.Service;
 
@@ -16,9 +17,24 @@ final class Phase {
   private static final String SYNCS = "log_syncs_total";
   private static final String DIRECTORY_REQUESTS = "directory_requests_total";
 
-  private record Counts(long datagrams, long syncs, long directoryRequests) {
+  private static final String REFERRALS = "referrals_total";
+  private static final String HANDSHAKES = "sessions_total";
+
+  private record Counts(
+      long datagrams,
+      long received,
+      long syncs,
+      long directoryRequests,
+      long referrals,
+      long handshakes) {
     Counts(Machine machine) {
-      this(machine.metric(DATAGRAMS), machine.metric(SYNCS), machine.metric(DIRECTORY_REQUESTS));
+      this(
+          machine.metric(DATAGRAMS),
+          machine.datagramsReceived(),
+          machine.metric(SYNCS),
+          machine.metric(DIRECTORY_REQUESTS),
+          machine.metric(REFERRALS),
+          machine.metric(HANDSHAKES));
     }
   }
 
@@ -49,6 +65,14 @@ final class Phase {
     figures.putMeanAndWorst(
         name + ".datagrams", spent.stream().mapToDouble(counts -> counts.datagrams / seconds));
     figures.putMeanAndWorst(
+        name + ".received", spent.stream().mapToDouble(counts -> counts.received / seconds));
+    figures.putMeanAndWorst(
+        name + ".referrals", spent.stream().mapToDouble(counts -> counts.referrals / seconds));
+    figures.putMeanAndWorst(
+        name + ".handshakes", spent.stream().mapToDouble(counts -> counts.handshakes / seconds));
+    figures.putMeanAndWorst(
+        name + ".dormant", running.stream().mapToDouble(one -> one.metric("peers_dormant")));
+    figures.putMeanAndWorst(
         name + ".syncs", spent.stream().mapToDouble(counts -> counts.syncs / seconds));
     figures.putMeanAndWorst(
         name + ".monitored", running.stream().mapToDouble(one -> one.metric("neighbours")));
@@ -73,7 +97,15 @@ final class Phase {
 
   /** Once every edit is confirmed. */
   void countWaits() {
-    long[] nanos = waits.ascending();
+    for (Planners.Kind kind : Planners.Kind.values()) {
+      long[] nanos = waits.ascending(kind::equals);
+      if (nanos.length > 0) {
+        figures.put(
+            name + ".wait_ms.p99." + kind.name().toLowerCase(Locale.ROOT),
+            (double) nanos[nanos.length * 99 / 100] / MILLIS);
+      }
+    }
+    long[] nanos = waits.ascending(kind -> true);
     figures.put(name + ".edits", nanos.length);
     figures.put(name + ".wait_ms.p99", (double) nanos[nanos.length * 99 / 100] / MILLIS);
     figures.put(name + ".wait_ms.longest", (double) nanos[nanos.length - 1] / MILLIS);
@@ -84,8 +116,11 @@ final class Phase {
     var now = new Counts(machine);
     return new Counts(
         now.datagrams - then.datagrams,
+        now.received - then.received,
         now.syncs - then.syncs,
-        now.directoryRequests - then.directoryRequests);
+        now.directoryRequests - then.directoryRequests,
+        now.referrals - then.referrals,
+        now.handshakes - then.handshakes);
   }
 
   private static Map<String, Long> views(Lockstep fleet) {

@@ -3,13 +3,15 @@ package tessera.sim.scale;
 import static java.util.Objects.requireNonNull;
 import static tessera.sim.world.Timeline.MILLIS;
 
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.agrona.collections.LongArrayList;
 import tessera.api.Answer;
 import tessera.api.Reply;
 import tessera.api.Request;
@@ -29,15 +31,27 @@ final class Planners {
   private static final int BOOKINGS_AND_CANCELLATIONS_PERCENT = 15;
   private static final int CREW = 5;
 
+  /** What an edit is, for its wait. A far move is to another port. */
+  enum Kind {
+    SINGLE,
+    NEAR_MOVE,
+    FAR_MOVE
+  }
+
   /** The waits of the edits that were confirmed in one stretch of time. */
   static final class Waits {
-    private final LongStream.Builder nanos = LongStream.builder();
+    private final Map<Kind, LongArrayList> nanos = new TreeMap<>();
 
-    /** Once, when all are confirmed. */
-    long[] ascending() {
-      long[] all = nanos.build().toArray();
-      Arrays.sort(all);
-      return all;
+    long[] ascending(Predicate<Kind> wanted) {
+      return nanos.entrySet().stream()
+          .filter(entry -> wanted.test(entry.getKey()))
+          .flatMapToLong(entry -> entry.getValue().longStream())
+          .sorted()
+          .toArray();
+    }
+
+    private void add(Kind kind, long waitedNanos) {
+      nanos.computeIfAbsent(kind, unused -> new LongArrayList()).addLong(waitedNanos);
     }
   }
 
@@ -226,8 +240,15 @@ final class Planners {
       }
       settle();
       open--;
-      waits.nanos.add(timeline.nanos() - dueNanos);
+      waits.add(kind(), timeline.nanos() - dueNanos);
       onConfirmed.run();
+    }
+
+    private Kind kind() {
+      if (shares.size() == 1) {
+        return Kind.SINGLE;
+      }
+      return shares.get(1).quay.port == decider.port ? Kind.NEAR_MOVE : Kind.FAR_MOVE;
     }
 
     private void settle() {

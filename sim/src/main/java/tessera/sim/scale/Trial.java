@@ -34,7 +34,14 @@ final class Trial {
    *
    * @param phaseNanos how long the calm lasts, and the time after a death and a zone's loss
    */
-  record Plan(int servers, int boardsPerServer, long phaseNanos, long seed, int threads) {}
+  record Plan(
+      int servers,
+      int boardsPerServer,
+      long phaseNanos,
+      long seed,
+      int threads,
+      int keepers,
+      int datagramBudget) {}
 
   private final Plan plan;
   private final Lockstep fleet;
@@ -58,7 +65,7 @@ final class Trial {
   /** Throws at a wrong answer, at replicas that disagree, and at an edit that waits for ever. */
   static Figures run(Plan plan, Consumer<String> progress) {
     var random = new SplittableRandom(plan.seed);
-    try (var fleet = new Lockstep(plan.servers, plan.threads, random.split())) {
+    try (var fleet = new Lockstep(plan, random.split())) {
       var trial = new Trial(plan, fleet, random, progress);
       trial.open();
       trial.disturb();
@@ -178,18 +185,29 @@ final class Trial {
         "neighbours", company.values().stream().mapToDouble(others -> others.size() - 1));
   }
 
-  /** All mirrors are alike, so one is weighed; and the first server's, which has a replica too. */
   private void weigh() {
-    var own = new ConcurrentHashMap<Machine, Long>();
-    fleet.forEachRunning(machine -> own.put(machine, new Footprint(machine.node()).ownBytes()));
-    figures.putMeanAndWorst(
-        "memory_mib",
-        fleet.machines().stream().mapToDouble(one -> own.getOrDefault(one, 0L) / MIB));
-    figures.put("directory_mib.mean", directoryMib(plan.servers - 1));
-    figures.put("directory_mib.worst", directoryMib(0));
-  }
-
-  private double directoryMib(int server) {
-    return new Footprint(fleet.machines().get(server).node()).directoryBytes() / MIB;
+    record Weight(double ownMib, double directoryMib, boolean isKeeper) {}
+    var byMachine = new ConcurrentHashMap<Machine, Weight>();
+    fleet.forEachRunning(
+        machine -> {
+          var footprint = new Footprint(machine.node());
+          byMachine.put(
+              machine,
+              new Weight(
+                  footprint.ownBytes() / MIB,
+                  footprint.directoryBytes() / MIB,
+                  footprint.isKeeper()));
+        });
+    List<Weight> all = fleet.running().stream().map(byMachine::get).toList();
+    figures.putMeanAndWorst("memory_mib", all.stream().mapToDouble(Weight::ownMib));
+    figures.putMeanAndWorst("directory_mib", all.stream().mapToDouble(Weight::directoryMib));
+    figures.put(
+        "directory_mib.excerpt",
+        all.stream()
+            .filter(one -> !one.isKeeper)
+            .mapToDouble(Weight::directoryMib)
+            .max()
+            .orElse(0));
+    figures.put("keepers", (double) all.stream().filter(Weight::isKeeper).count());
   }
 }

@@ -8,6 +8,7 @@ import java.util.SortedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.base.ServerId;
+import tessera.sim.fleet.Layout;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.fleet.SimulationFailure;
@@ -42,7 +43,12 @@ public record Run(
     if (traceLines != null) {
       traceLines.accept(swarm.toString());
     }
-    var fleet = new SimulatedFleet(world, swarm.layout());
+    // In two of five, any server that is no seed has only an excerpt, as most have in a large
+    // fleet.
+    Layout layout = swarm.layout();
+    var fleet =
+        new SimulatedFleet(
+            world, seed % 5 < 2 ? layout.with(layout.fleet().withKeepers(1)) : layout);
     Throwable failure = null;
     try {
       play(fleet, swarm, dice);

@@ -3,6 +3,8 @@ package tessera.sim.world;
 import static java.util.Objects.requireNonNull;
 import static tessera.sim.world.Timeline.MILLIS;
 
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -200,6 +202,20 @@ public final class SimulatedServer {
   /** For looking inside a server that is up. Requests go through {@link #connect}. */
   public Service service() {
     return node().service();
+  }
+
+  /** The servers that it lists without asking another. */
+  public List<Service.ServerInfo> listedServers() {
+    var listed = new ArrayList<Service.ServerInfo>();
+    service().servers(listed::addAll, unused -> {});
+    return listed;
+  }
+
+  /** The slices of the placement that it lists without asking another. */
+  public Iterator<Map<String, List<ServerId>>> placement() {
+    var slices = new ArrayList<Map<String, List<ServerId>>>();
+    service().placement(all -> all.forEachRemaining(slices::add), unused -> {});
+    return slices.iterator();
   }
 
   /** One of the present life's metrics; 0 if it is down, or has not mentioned that one. */

@@ -7,6 +7,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.node.NodeConfig;
 
 /**
  * One cell against two, at the same load per server. Both runs check every answer as they go. All
@@ -18,8 +19,22 @@ class FlatnessTest {
 
   @BeforeAll
   static void runBoth() {
-    small = Trial.run(new Trial.Plan(25, Harbour.BOARDS_PER_SERVER, SECONDS, 1, 1), news -> {});
-    large = Trial.run(new Trial.Plan(50, Harbour.BOARDS_PER_SERVER, SECONDS, 1, 2), news -> {});
+    small = run(25, 1);
+    large = run(50, 2);
+  }
+
+  /** With so few keepers that most servers have an excerpt, as in a large fleet. */
+  private static Figures run(int servers, int threads) {
+    return Trial.run(
+        new Trial.Plan(
+            servers,
+            Harbour.BOARDS_PER_SERVER,
+            SECONDS,
+            1,
+            threads,
+            9,
+            NodeConfig.ONE_CORES_DATAGRAMS),
+        news -> {});
   }
 
   @ParameterizedTest
@@ -34,6 +49,17 @@ class FlatnessTest {
   void norMoreNeighboursOrMemory() {
     assertThat(large.get("neighbours.worst")).isLessThan(1.2 * small.get("neighbours.worst"));
     assertThat(large.get("memory_mib.mean")).isLessThan(1.2 * small.get("memory_mib.mean"));
+    assertThat(large.get("memory_mib.worst")).isLessThan(1.2 * small.get("memory_mib.worst"));
+    assertThat(large.get("directory_mib.mean")).isLessThan(1.2 * small.get("directory_mib.mean"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"calm", "pause", "death", "zone"})
+  void evenTheBusiestServerKeepsToItsBudgetOfDatagrams(String phase) {
+    assertThat(large.get(phase + ".datagrams.worst"))
+        .isLessThan(1.1 * NodeConfig.ONE_CORES_DATAGRAMS);
+    assertThat(large.get(phase + ".received.worst"))
+        .isLessThan(1.1 * NodeConfig.ONE_CORES_DATAGRAMS);
   }
 
   @ParameterizedTest

@@ -1,0 +1,111 @@
+package tessera.directory;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import tessera.api.Event;
+import tessera.base.ServerId;
+import tessera.group.GroupId;
+
+/**
+ * What of the directory concerns one server, and how much of that it has yet to be told: its own
+ * boards and the directory's, their servers, the keepers, and the servers that it may watch over.
+ *
+ * <p>An entry that was told once is told at each change, for as long as the feed lasts. So the
+ * server hears how a board fares that it has left, and never holds an entry that has gone stale.
+ */
+public final class Interests {
+  /** How many servers after its own, by number, a server knows. */
+  public static final int WARDS = 8;
+
+  private final ServerId server;
+  private final Mirror mirror;
+  private final Set<GroupId> groups = new HashSet<>();
+  private final Set<ServerId> servers = new HashSet<>();
+  private final Set<GroupId> changedGroups = new LinkedHashSet<>();
+  private final Set<ServerId> changedServers = new LinkedHashSet<>();
+  private boolean hasBegun;
+
+  public Interests(ServerId server, Mirror mirror) {
+    this.server = server;
+    this.mirror = mirror;
+  }
+
+  public void onSeatChanged(Seat seat) {
+    if (servers.contains(seat.id())) {
+      changedServers.add(seat.id());
+    }
+  }
+
+  /** Also for a board that is gone. */
+  public void onBoardChanged(BoardEntry board) {
+    if (concerns(board) || groups.contains(board.group())) {
+      include(board.group());
+    }
+  }
+
+  public void include(GroupId group) {
+    groups.add(group);
+    changedGroups.add(group);
+  }
+
+  /** Whether the next excerpt will say more than how far the directory has come. */
+  public boolean hasNews() {
+    return !hasBegun || !changedGroups.isEmpty() || !changedServers.isEmpty();
+  }
+
+  /** The next event of the server's feed. The mirror must be whole. */
+  public Event.Snapshot next() {
+    Directory whole = mirror.directory();
+    boolean isFirst = !hasBegun;
+    hasBegun = true;
+    if (isFirst) {
+      whole.boards().stream().filter(this::concerns).map(BoardEntry::group).forEach(this::include);
+    }
+    var boards = new ArrayList<BoardEntry>();
+    var orphans = new ArrayList<Excerpt.Orphan>();
+    for (GroupId group : changedGroups) {
+      BoardEntry board = whole.boardOf(group);
+      if (board != null) {
+        boards.add(board);
+        board.involved().forEach(this::introduce);
+      } else if (whole.isOrphan(group)) {
+        orphans.add(new Excerpt.Orphan(group, whole.wasDeleted(group)));
+        groups.remove(group);
+      }
+    }
+    introduceAcquaintances(whole);
+    List<Seat> seats = changedServers.stream().map(whole::seat).filter(Objects::nonNull).toList();
+    changedGroups.clear();
+    changedServers.clear();
+    return new Excerpt(whole.header(), whole.apps(), seats, orphans, boards)
+        .toEvent(isFirst, mirror.seq());
+  }
+
+  private boolean concerns(BoardEntry board) {
+    return board.roster().contains(server)
+        || board.target().contains(server)
+        || board.isDirectory();
+  }
+
+  private void introduceAcquaintances(Directory whole) {
+    introduce(server);
+    mirror.keepers().forEach(this::introduce);
+    Seat own = whole.seat(server);
+    for (int ahead = 1; own != null && ahead <= WARDS; ahead++) {
+      Seat ward = whole.seatNumbered(own.number() + ahead);
+      if (ward != null) {
+        introduce(ward.id());
+      }
+    }
+  }
+
+  private void introduce(ServerId other) {
+    if (servers.add(other)) {
+      changedServers.add(other);
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package tessera.node;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import tessera.api.Answer;
+import tessera.api.Command;
+import tessera.api.Report;
+import tessera.api.Service;
+import tessera.base.ServerId;
+import tessera.cluster.Referrals;
+import tessera.directory.Mirror;
+import tessera.routing.Refusals;
+import tessera.runtime.Clock;
+
+/** Lists the whole fleet's servers and boards: from the mirror, or else as a keeper does. */
+final class Listings {
+  /** Each holds all the rosters until its last page has come. */
+  private static final int MAX_OPEN = 32;
+
+  private static final long TIMEOUT_NANOS = SECONDS.toNanos(4);
+
+  private final Mirror mirror;
+  private final Inspector inspector;
+  private final Referrals referrals;
+  private final Clock clock;
+  private int open;
+
+  Listings(Mirror mirror, Inspector inspector, Referrals referrals, Clock clock) {
+    this.mirror = mirror;
+    this.inspector = inspector;
+    this.referrals = referrals;
+    this.clock = clock;
+  }
+
+  void servers(Consumer<List<Service.ServerInfo>> found, Consumer<Answer> failed) {
+    if (mirror.isWhole()) {
+      found.accept(inspector.judge(inspector.sites()));
+      return;
+    }
+    referrals.refer(
+        new Command.ListSites(),
+        clock.nanos() + TIMEOUT_NANOS,
+        answer -> {
+          if (answer instanceof Report.Sites all) {
+            found.accept(inspector.judge(all.sites()));
+          } else {
+            failed.accept(answer);
+          }
+        });
+  }
+
+  void placement(Consumer<Iterator<Map<String, List<ServerId>>>> found, Consumer<Answer> failed) {
+    if (mirror.isWhole()) {
+      found.accept(inspector.placement());
+    } else if (open >= MAX_OPEN) {
+      failed.accept(Refusals.overloaded("too many ask this server for the placement"));
+    } else {
+      open++;
+      new Pages(found, failed).fetchAfter("");
+    }
+  }
+
+  private final class Pages {
+    private final List<Map<String, List<ServerId>>> pages = new ArrayList<>();
+    private final long deadlineNanos = clock.nanos() + TIMEOUT_NANOS;
+    private final Consumer<Iterator<Map<String, List<ServerId>>>> found;
+    private final Consumer<Answer> failed;
+
+    Pages(Consumer<Iterator<Map<String, List<ServerId>>>> found, Consumer<Answer> failed) {
+      this.found = found;
+      this.failed = failed;
+    }
+
+    void fetchAfter(String name) {
+      referrals.refer(new Command.ListRosters(name), deadlineNanos, this::onAnswer);
+    }
+
+    private void onAnswer(Answer answer) {
+      if (!(answer instanceof Report.Rosters page)) {
+        open--;
+        failed.accept(answer);
+        return;
+      }
+      pages.add(inspector.amended(page.rosters()));
+      if (page.last() != null) {
+        fetchAfter(page.last());
+      } else {
+        open--;
+        found.accept(pages.iterator());
+      }
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package tessera.node;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
+import tessera.api.Command;
+import tessera.api.Report;
+import tessera.cluster.AddressBook;
+import tessera.cluster.Referrals;
+import tessera.group.GroupId;
+import tessera.group.Roster;
+import tessera.routing.Route;
+import tessera.runtime.Clock;
+
+/**
+ * Finds boards that this server's excerpt lacks, by asking a keeper, and remembers the latest. What
+ * it remembers may be old, as a mirror may, and is put right when the former members refuse.
+ */
+final class Lookups {
+  static final int MAX_REMEMBERED = 4_096;
+
+  /** A watch that has lost its feed asks for the route twice a second, and is given news. */
+  private static final long FRESH_NANOS = MILLISECONDS.toNanos(400);
+
+  private static final long REFRESH_TIMEOUT_NANOS = SECONDS.toNanos(2);
+
+  record Card(Route route, String app, long fetchedNanos) {}
+
+  private final Referrals referrals;
+  private final AddressBook addresses;
+  private final Clock clock;
+
+  /** The least recently used first. */
+  private final Map<String, Card> cards = new LinkedHashMap<>(16, 0.75f, true);
+
+  private final Set<GroupId> deleted = new LinkedHashSet<>();
+
+  /** At most one for each board that is watched, or has somebody present. */
+  private final Set<String> refreshing = new HashSet<>();
+
+  Lookups(Referrals referrals, AddressBook addresses, Clock clock) {
+    this.referrals = referrals;
+    this.addresses = addresses;
+    this.clock = clock;
+  }
+
+  @Nullable Card cardOf(String board) {
+    return cards.get(board);
+  }
+
+  /** Calls one of the two by the deadline. */
+  void fetch(
+      Command.Locate question, long deadlineNanos, Consumer<Route> found, Consumer<Answer> failed) {
+    referrals.refer(
+        question,
+        deadlineNanos,
+        answer -> {
+          if (answer instanceof Report.Location location) {
+            found.accept(remember(question.board(), location));
+            return;
+          }
+          if (answer instanceof Answer.Invalid) {
+            cards.remove(question.board());
+          }
+          failed.accept(answer);
+        });
+  }
+
+  /** As {@link Resolver#latest}. It asks in the background, so the next call may know better. */
+  @Nullable Route latest(Route route) {
+    Card card = cards.get(route.board());
+    if (deleted.contains(route.group())
+        || (card != null && card.route().group().number() > route.group().number())) {
+      return null;
+    }
+    if (card == null || clock.nanos() - card.fetchedNanos() > FRESH_NANOS) {
+      // The group was founded before the question is asked, so "no such board" means "no longer".
+      refresh(route.board(), () -> addBounded(deleted, route.group()));
+    }
+    return card != null && isLater(card.route(), route) ? card.route() : route;
+  }
+
+  /** Asks in the background, unless it is asking already. */
+  void refresh(String board, Runnable ifMissing) {
+    if (refreshing.add(board)) {
+      fetch(
+          new Command.Locate(board, false),
+          clock.nanos() + REFRESH_TIMEOUT_NANOS,
+          unused -> refreshing.remove(board),
+          failure -> {
+            refreshing.remove(board);
+            if (failure instanceof Answer.Invalid) {
+              ifMissing.run();
+            }
+          });
+    }
+  }
+
+  private Route remember(String board, Report.Location location) {
+    var roster = new Roster(location.epoch(), location.roster(), location.isDecreed());
+    var route = new Route(board, new GroupId(location.group()), roster);
+    Card old = cards.get(board);
+    if (old != null && isLater(old.route(), route)) {
+      return old.route(); // That keeper is behind the last one.
+    }
+    location.sites().forEach(addresses::learn);
+    cards.put(board, new Card(route, location.app(), clock.nanos()));
+    dropEldest(cards.keySet());
+    return route;
+  }
+
+  private static boolean isLater(Route one, Route other) {
+    return one.group().equals(other.group())
+        ? one.roster().epoch() > other.roster().epoch()
+        : one.group().number() > other.group().number();
+  }
+
+  private static <T> void addBounded(Set<T> set, T item) {
+    set.add(item);
+    dropEldest(set);
+  }
+
+  private static void dropEldest(Set<?> set) {
+    if (set.size() > MAX_REMEMBERED) {
+      set.remove(set.iterator().next());
+    }
+  }
+}
