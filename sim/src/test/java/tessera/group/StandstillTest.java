@@ -45,16 +45,18 @@ class StandstillTest {
     SimulatedBoard board = fleet.createBoard("north", D, E, F);
     SimulatedBoard filler = fleet.createBoard("filler", A, B, D);
     fleet.restart(D);
-    fleet.runUntil(() -> board.hasSequencer(E));
+    // Which of the two takes over is a race, and no part of this story.
+    fleet.runUntil(() -> board.hasSequencer(E) || board.hasSequencer(F));
+    ServerId passer = board.hasSequencer(E) ? E : F;
 
     // The token is on its way home when home runs out of room to log it.
-    fleet.runUntil(() -> D.equals(board.on(E).replica().group().sequencer()));
+    fleet.runUntil(() -> D.equals(board.on(passer).replica().group().sequencer()));
     fleet.network().hold(E, D);
     fleet.network().hold(F, D);
     fill(filler, D);
     fleet.network().heal();
 
-    Submission edit = fleet.planner("ines").via(E).submit(board);
+    Submission edit = fleet.planner("ines").via(passer).submit(board);
     fleet.runUntil(edit::isConfirmed);
     assertThat(isFull(D)).isTrue();
   }
