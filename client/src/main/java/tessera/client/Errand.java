@@ -47,7 +47,7 @@ abstract class Errand implements Link.Call {
     // These two are the board's troubles more than the server's: asking around would add to them.
     boolean moves =
         setback && !answer.reason.equals("overloaded") && !answer.reason.equals("in_doubt");
-    if (moves && answer.status.equals("refused")) {
+    if (moves && !answer.reason.equals(Link.UNREACHABLE)) {
       link.onRefused();
     }
     if (moves && !links.isClosed()) {

@@ -30,6 +30,7 @@ final class Acknowledgements {
   private static final int COLUMNS = 4;
 
   private final int group;
+  private final long startPosition;
   private final Seats seats;
   private final Transcript transcript;
   private final Audit audit;
@@ -45,7 +46,8 @@ final class Acknowledgements {
 
   private boolean isClosed;
 
-  Acknowledgements(Seats seats, Holdings holdings, Log log) {
+  Acknowledgements(long startPosition, Seats seats, Holdings holdings, Log log) {
+    this.startPosition = startPosition;
     this.group = holdings.id().number();
     this.seats = seats;
     this.transcript = holdings.transcript();
@@ -84,13 +86,25 @@ final class Acknowledgements {
     return get(seat, SYNCED);
   }
 
-  /** Takes a place in the feeds of the members that are owed news. */
+  /**
+   * Takes a place in the feeds of the members that are owed news. That of a new view which nobody
+   * waits for goes with the next bulletin.
+   */
   void announce() {
+    boolean mayLinger = transcript.last() == startPosition && !waker.isPressed();
     for (int seat = 0; seat < seats.count(); seat++) {
-      if ((posted & (1 << seat)) == 0 && owes(seat)) {
-        posted |= 1 << seat;
-        seats.neighbour(seat).feed().post(this);
+      if (!mayLinger) {
+        announceTo(seat);
+      } else if (owes(seat)) {
+        seats.peer(seat).post();
       }
+    }
+  }
+
+  void announceTo(int seat) {
+    if ((posted & 1 << seat) == 0 && owes(seat)) {
+      posted |= 1 << seat;
+      seats.neighbour(seat).feed().post(this);
     }
   }
 

@@ -11,11 +11,15 @@ final class Availability {
   /** Longer than a failover takes, and short enough to refuse within 2 s of a cut. */
   private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(1200);
 
+  /** A view change that nobody waits for must still end before it would be taken for a stall. */
+  private static final long LEISURE_NANOS = MILLISECONDS.toNanos(900);
+
   private final Peers peers;
   private final Audit audit;
   private final Waker waker;
   private boolean hasCaughtUp;
   private long troubledSinceNanos = Clock.NEVER;
+  private boolean isChanging;
 
   Availability(Peers peers, Audit audit, Waker waker) {
     this.peers = peers;
@@ -26,6 +30,7 @@ final class Availability {
   /** The replica's status, given whether it is delivering in a view. */
   Group.Status assess(boolean isDelivering) {
     hasCaughtUp |= isDelivering;
+    isChanging = false;
     boolean isWell = isDelivering && peers.self().standing().mood().isSatisfied();
     troubledSinceNanos = isWell ? Clock.NEVER : Math.min(troubledSinceNanos, waker.nowNanos());
     if (audit.isInDoubt()) {
@@ -38,26 +43,43 @@ final class Availability {
       return Group.Status.MEMBER;
     }
     boolean hasHope = !peers.self().isSuspected() && peers.isMajority(peer -> !peer.isSuspected());
-    return hasHope && !isLeftOut() && !waker.isPast(troubledSinceNanos + PATIENCE_NANOS)
-        ? Group.Status.CHANGING_VIEW
-        : Group.Status.STALLED;
+    isChanging =
+        hasHope
+            && !isLeftOut()
+            && !(waker.isPast(troubledSinceNanos + LEISURE_NANOS)
+                && waker.isPast(troubledSinceNanos + PATIENCE_NANOS));
+    return isChanging ? Group.Status.CHANGING_VIEW : Group.Status.STALLED;
+  }
+
+  /** Whether it has been between views for nearly as long as it may. */
+  boolean isOverdue() {
+    return isChanging && waker.nowNanos() - troubledSinceNanos >= LEISURE_NANOS;
   }
 
   /** Getting back in is paced, and may take seconds. Meanwhile the others can serve at once. */
   private boolean isLeftOut() {
+    return worksWithoutUsAfter(peers.self().standing().lastView());
+  }
+
+  private boolean worksWithoutUsAfter(long view) {
     if (!peers.self().standing().mood().isSeeking()) {
       return false;
     }
     for (Peer peer : peers.all()) {
       Entry.ViewStart theirs = peer.standing().workingIn();
       if (theirs != null
-          && theirs.viewNumber() > peers.self().standing().lastView()
+          && theirs.viewNumber() > view
           && peer.standing().mood().isSatisfied()
           && !theirs.view().members().contains(peers.identity())) {
         return true;
       }
     }
     return false;
+  }
+
+  /** Whether the group works in a view that this incarnation is not in, though it should be. */
+  boolean isAbsent() {
+    return peers.self().isOnRoster() && worksWithoutUsAfter(0);
   }
 
   List<ServerId> waitingFor() {

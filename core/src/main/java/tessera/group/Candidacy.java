@@ -17,6 +17,10 @@ import tessera.runtime.Clock;
  */
 final class Candidacy {
   private static final long TURN_NANOS = MILLISECONDS.toNanos(100);
+
+  /** Where nobody waits, a proposal may be long on its way, and a rival would only add work. */
+  private static final long LEISURELY_TURN_NANOS = MILLISECONDS.toNanos(400);
+
   private static final long FOUNDING_NANOS = SECONDS.toNanos(3);
   private static final long BACKOFF_NANOS = MILLISECONDS.toNanos(25);
   private static final long GREETING_NANOS = MILLISECONDS.toNanos(10);
@@ -43,6 +47,7 @@ final class Candidacy {
   private long foundingUntilNanos;
   private long backoffNanos;
   private int attempts;
+  private boolean wasPressed;
 
   Candidacy(Peers peers, Succession succession, Waker waker, RandomGenerator random) {
     this.succession = succession;
@@ -71,10 +76,29 @@ final class Candidacy {
       withdraw();
       return Optional.empty();
     }
-    wantedSinceNanos = Math.min(wantedSinceNanos, waker.nowNanos());
-    long turn = seekers.stream().filter(peer -> BEST_FIRST.compare(peer, peers.self()) < 0).count();
-    long delayNanos = backoffNanos + turn * TURN_NANOS + (isStillGreeting() ? GREETING_NANOS : 0);
+    boolean isPressed = waker.isPressed() || isFounding();
+    if (wantedSinceNanos == Clock.NEVER || (isPressed && !wasPressed)) {
+      wantedSinceNanos = waker.nowNanos();
+      wasPressed = isPressed;
+    }
+    long turn = seekers.stream().filter(this::isBetterPlaced).count();
+    long delayNanos =
+        backoffNanos
+            + turn * (wasPressed ? TURN_NANOS : LEISURELY_TURN_NANOS)
+            + (isStillGreeting() ? GREETING_NANOS : 0);
+    if (turn == 0 && alive.stream().anyMatch(this::isAboutToSeek)) {
+      delayNanos += wasPressed ? GREETING_NANOS : LEISURELY_TURN_NANOS;
+    }
     return waker.isPast(wantedSinceNanos + delayNanos) ? Optional.of(alive) : Optional.empty();
+  }
+
+  private boolean isBetterPlaced(Peer peer) {
+    return BEST_FIRST.compare(peer, peers.self()) < 0;
+  }
+
+  /** Members miss a sequencer a moment apart, and the best placed would be a rival to the first. */
+  private boolean isAboutToSeek(Peer peer) {
+    return peer.standing().mood() == Standing.Mood.CONTENT && isBetterPlaced(peer);
   }
 
   /** Servers that start together meet a moment apart, and the last would need a second view. */

@@ -24,7 +24,7 @@ final class Donor {
     long through = deliveredOnly ? delivered : transcript.last();
     // The asker will drop what disagrees with our answer, so we must be on the very order it names.
     if (!deliveredOnly && transcript.lastView() != fetch.view()) {
-      peer.donate(fetch, List.of(new TransferMessage.Unavailable(fetch.id())));
+      peer.donate(fetch, List.of(unavailable(fetch)));
     } else if (fetch.need() == Need.SNAPSHOT
         || !transcript.keeps(fetch.after() + 1)
         || (fetch.need() == Need.ANYTHING && prefersSnapshot(fetch.after()))) {
@@ -46,6 +46,10 @@ final class Donor {
     }
   }
 
+  private TransferMessage unavailable(TransferMessage.Fetch fetch) {
+    return new TransferMessage.Unavailable(fetch.id(), transcript.delivered().end());
+  }
+
   private boolean prefersSnapshot(long after) {
     return transcript.deliveredPosition() - after > settings.longestTail()
         && checkpoints.reaches(after + 1);
@@ -53,7 +57,7 @@ final class Donor {
 
   private void donateSnapshot(Peer peer, TransferMessage.Fetch fetch) {
     if (!peer.mayBeGiven()) {
-      peer.donate(fetch, List.of(new TransferMessage.Unavailable(fetch.id())));
+      peer.donate(fetch, List.of(unavailable(fetch)));
       return;
     }
     checkpoints.give(
@@ -63,7 +67,7 @@ final class Donor {
                 fetch,
                 snapshot
                     .map(bytes -> chunks(fetch.id(), bytes))
-                    .orElse(List.of(new TransferMessage.Unavailable(fetch.id())))));
+                    .orElse(List.of(unavailable(fetch)))));
   }
 
   private List<TransferMessage> chunks(long id, byte[] bytes) {

@@ -115,6 +115,10 @@ final class Fetcher {
         onSnapshot(current, Snapshot.fromBytes(current.takeChunks()));
       }
     } else {
+      Point delivered = ((TransferMessage.Unavailable) answer).delivered();
+      if (transcript.holds(delivered)) {
+        transcript.markSafe(delivered.position());
+      }
       fail();
     }
   }

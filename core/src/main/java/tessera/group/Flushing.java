@@ -13,6 +13,7 @@ final class Flushing implements Phase {
   private final Credentials credentials;
   private final Transcript transcript;
   private final Fetcher fetcher;
+  private boolean hasAskedMembers;
 
   Flushing(Entry.ViewStart start, Holdings holdings) {
     this.start = start;
@@ -41,6 +42,9 @@ final class Flushing implements Phase {
   @Override
   public Phase step(Next next) {
     long number = start.viewNumber();
+    if (credentials.promise() > number) {
+      return next.seek(); // An outsider has given it entries of a later view.
+    }
     if (transcript.lastView() == number) {
       return next.work(start);
     }
@@ -61,9 +65,30 @@ final class Flushing implements Phase {
       return next.seek();
     }
     if (fetcher.isIdle()) {
-      fetcher.fetchView(donors, number);
+      fetch(donors);
     }
     return this;
+  }
+
+  /**
+   * After each failure those outside the view get a try. Its only other member may be unable to
+   * read what it has delivered, and have nobody to vouch for a snapshot until this one is in.
+   */
+  private void fetch(List<Peer> donors) {
+    List<Peer> outsiders = hasAskedMembers ? peers.othersAlive(this::isSoundOutsider) : List.of();
+    hasAskedMembers = outsiders.isEmpty();
+    if (hasAskedMembers) {
+      fetcher.fetchView(donors, start.viewNumber());
+    } else {
+      fetcher.catchUp(outsiders);
+    }
+  }
+
+  /** One that goes by an earlier roster may hold an order that a decree gave up. */
+  private boolean isSoundOutsider(Peer peer) {
+    return peer.isOnRoster()
+        && peer.standing().mood().isSeeking()
+        && peer.standing().roster().equals(peers.roster());
   }
 
   @Override

@@ -2,9 +2,11 @@ package tessera.group;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -22,9 +24,6 @@ import tessera.runtime.Clock;
 public final class Groups {
   private static final int MAX_CATCH_UPS = 64;
 
-  // In routine steps.
-  private static final int FULL_STEP_WORK = 4;
-
   private final Links links;
   private final Clock clock;
   private final Site site;
@@ -32,7 +31,11 @@ public final class Groups {
   private final Tombstones tombstones;
   private final Lodging lodging = new Lodging();
   private final Int2ObjectHashMap<Replica> replicas = new Int2ObjectHashMap<>();
-  private final ArrayDeque<Waker> awake = new ArrayDeque<>();
+  private final Agenda agenda;
+
+  /** One for each link at most, until it is dormant. */
+  private final Map<ServerId, Bulletins> bulletins = new HashMap<>();
+
   private @Nullable Host host;
 
   public Groups(
@@ -58,10 +61,13 @@ public final class Groups {
             new GroupCounters(metrics),
             memory,
             new Permits(MAX_CATCH_UPS, clock),
-            new Pace(),
+            Pace.ofViewChanges(),
+            Pace.ofHomecomings(),
+            new Absences(liveness),
             new Scrubbing(),
             new Balancer(settings.busyEntries(), liveness, clock, metrics),
             new Encoder());
+    this.agenda = new Agenda(site.catchUps(), settings.workPerFlush());
     metrics.gauge(
         "group_unstable_bytes", "Messages held in memory to be logged or sent.", memory::used);
     metrics.gauge("replicas", "Groups that this server holds a replica of.", replicas::size);
@@ -70,6 +76,7 @@ public final class Groups {
     liveness.addListener(neighbours::onJudged);
     links.register(Links.Protocol.GROUP, new Receiver());
     links.register(Links.Protocol.PROGRESS, new ProgressReader());
+    links.register(Links.Protocol.BULLETIN, new BulletinReader());
   }
 
   /** Recovers the replicas in the log. One whose roster was lost waits for a peer to name it. */
@@ -121,7 +128,7 @@ public final class Groups {
   }
 
   public boolean wantsFlush() {
-    return !awake.isEmpty() || site.catchUps().canWakeNext();
+    return !agenda.isEmpty();
   }
 
   /**
@@ -130,14 +137,7 @@ public final class Groups {
    * heartbeat would be suspected in its turn, and so on round the fleet.
    */
   public boolean flush() {
-    for (int work = 0; work < site.settings().workPerFlush() && wantsFlush(); ) {
-      if (awake.isEmpty()) {
-        site.catchUps().wakeNext();
-      }
-      Waker next = awake.remove();
-      work += next.isDisturbed() ? FULL_STEP_WORK : 1;
-      next.step();
-    }
+    agenda.run();
     return !wantsFlush();
   }
 
@@ -169,8 +169,8 @@ public final class Groups {
 
   private final class Lodging implements Replica.Landlord {
     @Override
-    public Waker waker(Runnable step) {
-      return new Waker(clock, awake, step);
+    public Waker waker(Waker.Sleeper replica) {
+      return new Waker(clock, agenda, replica);
     }
 
     @Override
@@ -184,8 +184,15 @@ public final class Groups {
     }
 
     @Override
+    public Bulletins.Column column(ServerId server, GroupId id, Bulletins.Author author) {
+      return bulletins
+          .computeIfAbsent(server, unused -> new Bulletins(server, links, clock))
+          .column(id, author);
+    }
+
+    @Override
     public void sendNotice(ServerId server, GroupId id) {
-      channel(server, id, new Notice(id)).wakeUrgently();
+      column(server, id, out -> wordNotice(server, id, out)).post(false);
     }
 
     @Override
@@ -197,27 +204,17 @@ public final class Groups {
     }
   }
 
-  /** Is worded only when it leaves, so that it cannot contradict anything said meanwhile. */
-  private final class Notice implements Links.Source {
-    private final GroupId id;
-    private boolean isSent;
-
-    Notice(GroupId id) {
-      this.id = id;
-    }
-
-    @Override
-    public byte @Nullable [] poll(Member peer) {
-      if (isSent) {
-        return null;
-      }
-      isSent = true;
-      Replica replica = replicas.get(id.number());
-      Standing standing =
-          replica != null
-              ? replica.noticeFor(peer.server())
-              : tombstones.find(id).map(Tombstone::standing).orElse(null);
-      return standing == null ? null : standing.toBytes();
+  /**
+   * A notice is worded only when it leaves, so that it cannot contradict anything said meanwhile.
+   */
+  private void wordNotice(ServerId server, GroupId id, Consumer<GroupMessage> out) {
+    Replica replica = replicas.get(id.number());
+    Standing standing =
+        replica != null
+            ? replica.noticeFor(server)
+            : tombstones.find(id).map(Tombstone::standing).orElse(null);
+    if (standing != null) {
+      out.accept(standing);
     }
   }
 
@@ -251,20 +248,48 @@ public final class Groups {
     public void onMessage(Member from, int stream, Decoder in) {
       GroupMessage message = GroupMessage.read(in);
       Replica replica = replicas.get(stream);
-      if (replica == null && message instanceof Standing standing) {
-        replica = onStandingOfUnheld(from.server(), new GroupId(stream), standing);
-      }
-      if (replica == null && message instanceof Standing.Update) {
-        tombstones
-            .find(new GroupId(stream))
-            .ifPresent(unused -> lodging.sendNotice(from.server(), new GroupId(stream)));
-      }
       if (replica == null) {
         site.counters().staleMessages.increment();
       } else if (message instanceof ViewMessage traffic) {
         replica.onTraffic(neighbours.find(from.server()), traffic);
       } else {
         replica.onMessage(from.server(), message);
+      }
+    }
+  }
+
+  private final class BulletinReader implements Links.Receiver {
+    @Override
+    public void onDormant(ServerId peer) {
+      if (neighbours.find(peer) == null) {
+        bulletins.remove(peer);
+      }
+    }
+
+    @Override
+    public void onSession(Member peer) {}
+
+    @Override
+    public void onMessage(Member from, int stream, Decoder in) {
+      for (Bulletin.Item item : Bulletin.read(in).items()) {
+        onItem(from.server(), item.group(), item.message());
+      }
+    }
+
+    private void onItem(ServerId sender, int group, GroupMessage message) {
+      Replica replica = replicas.get(group);
+      if (replica == null && message instanceof Standing standing) {
+        replica = onStandingOfUnheld(sender, new GroupId(group), standing);
+      }
+      if (replica == null && message instanceof Standing.Update) {
+        tombstones
+            .find(new GroupId(group))
+            .ifPresent(unused -> lodging.sendNotice(sender, new GroupId(group)));
+      }
+      if (replica == null) {
+        site.counters().staleMessages.increment();
+      } else {
+        replica.onMessage(sender, message);
       }
     }
 

@@ -11,4 +11,5 @@ record Holdings(
     Barriers barriers,
     Audit audit,
     Fetcher fetcher,
+    Demand demand,
     Waker waker) {}

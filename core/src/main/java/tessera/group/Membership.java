@@ -126,15 +126,21 @@ final class Membership implements Phase.Next {
     succession.step();
     Prefix logged = holdings.transcript().logged();
     Entry.ViewStart start = phase instanceof Working working ? working.start() : null;
+    Standing.Mood mood = phase.mood();
     peers.publish(
         new Standing(
             succession.announced(),
             credentials.promise(),
-            phase.mood(),
+            mood,
             start == null ? 0 : start.viewNumber(),
             start,
             logged.view().number(),
             new QuorumRule.Witness(credentials.trust(), logged.hasMessages()),
-            Reach.of(peers)));
+            Reach.of(peers),
+            holdings.demand().isAwaited() && !(mood.isSatisfied() && isInstalled(start))));
+  }
+
+  private boolean isInstalled(Entry.@Nullable ViewStart start) {
+    return start != null && holdings.transcript().isSafe(start.position());
   }
 }

@@ -53,8 +53,14 @@ final class Neighbours {
   void onJudged(ServerId server) {
     Neighbour neighbour = byServer.get(server);
     if (neighbour != null) {
+      Liveness.Verdict verdict = neighbour.verdict;
+      boolean hadRoom = neighbour.room;
       neighbour.refresh();
-      neighbour.peers.forEach(Peer::onJudged);
+      boolean isPaceOnly =
+          verdict == neighbour.verdict
+              && hadRoom == neighbour.room
+              && !server.equals(self.server());
+      neighbour.peers.forEach(isPaceOnly ? Peer::onPaceJudged : Peer::onJudged);
     }
   }
 

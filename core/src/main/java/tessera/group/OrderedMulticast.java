@@ -30,7 +30,7 @@ final class OrderedMulticast {
     this.sender = new Sender(seats, holdings.outbox(), batchBytes);
     this.sequencer = new Sequencer(seats, transcript, batchBytes);
     this.assembler = new Assembler(seats, transcript, holdings.outbox(), site.memory());
-    this.acknowledgements = new Acknowledgements(seats, holdings, site.log());
+    this.acknowledgements = new Acknowledgements(startPosition, seats, holdings, site.log());
     this.repair = new Repair(seats, transcript, holdings.fetcher(), holdings.waker());
     this.reads = new ReadRounds(seats, transcript, holdings.barriers());
   }
@@ -96,6 +96,10 @@ final class OrderedMulticast {
         seats.peer(seat).wake();
       }
     }
+  }
+
+  void announceTo(int seat) {
+    acknowledgements.announceTo(seat);
   }
 
   /** The short messages that others wait for go first, so that a busy link cannot starve them. */

@@ -3,20 +3,41 @@ package tessera.group;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
- * Spreads out the view changes that can wait, so that one server's fate starts no flush storm. They
- * go in bursts, since changes that go together share their datagrams and syncs.
+ * Spreads out work that can wait, so that one server's fate starts no storm. It goes in bursts,
+ * since what goes together shares its datagrams and syncs.
  */
 final class Pace {
-  private static final int BURST = 32;
-  private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(40);
+  private static final int VIEWS_A_BURST = 512;
+  private static final int TOKENS_A_BURST = 16;
 
+  private final int burst;
+  private final long intervalNanos;
   private long burstNanos;
-  private int booked = BURST;
+  private int booked;
+
+  private Pace(int burst, long intervalNanos) {
+    this.burst = burst;
+    this.intervalNanos = intervalNanos;
+    this.burstNanos = -intervalNanos;
+  }
+
+  /** For the view changes that admit a joiner or drop a silent member. */
+  static Pace ofViewChanges() {
+    return new Pace(VIEWS_A_BURST, MILLISECONDS.toNanos(200));
+  }
+
+  /**
+   * For tokens that go home. Their clients follow them, and a server that has just started must
+   * compile its code as they come.
+   */
+  static Pace ofHomecomings() {
+    return new Pace(TOKENS_A_BURST, MILLISECONDS.toNanos(400));
+  }
 
   /** Books a place in the next burst that has one. */
   long book(long nowNanos) {
-    if (booked == BURST || burstNanos < nowNanos) {
-      burstNanos = Math.max(burstNanos + INTERVAL_NANOS, nowNanos);
+    if (booked == burst || burstNanos < nowNanos) {
+      burstNanos = Math.max(burstNanos + intervalNanos, nowNanos);
       booked = 0;
     }
     booked++;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Member;
 import tessera.base.ServerId;
@@ -20,6 +21,7 @@ final class Peer {
   private final Waker waker;
   private @Nullable ArrayDeque<TransferMessage> donation;
   private Links.@Nullable Channel channel;
+  private Bulletins.@Nullable Column column;
   private int rank = -1;
   private boolean isClosed;
   private Standing standing;
@@ -49,11 +51,13 @@ final class Peer {
   }
 
   /** The replica's own server has no channel. */
-  void connect(Links.Channel channel) {
+  void connect(Links.Channel channel, Bulletins.Column column) {
     this.channel = channel;
+    this.column = column;
     // A session that is yet to begin will bring the peer's standing unasked.
     isOwedQuery = incarnation() != null;
-    oweStanding();
+    isOwedStanding = true;
+    column.post(false);
   }
 
   /** Its place on the installed roster, or -1 for a guest: one that is on its way in or out. */
@@ -140,8 +144,12 @@ final class Peer {
     change = null;
     request = null;
     dropDonation();
-    oweStanding();
-    waker.wake();
+    toldConfiguration = null;
+    isOwedStanding = true;
+    if (column != null) {
+      column.post(false);
+    }
+    waker.wakeWithMany();
   }
 
   void onJudged() {
@@ -149,9 +157,16 @@ final class Peer {
       // A snapshot is too large to keep for a peer that may be dead. If it is not, it asks again.
       long id = unanswered != null ? unanswered.id() : requireNonNull(donation).getFirst().id();
       dropDonation();
-      enqueue(List.of(new TransferMessage.Unavailable(id)));
+      enqueue(List.of(unavailable(id)));
     }
-    waker.wake();
+    waker.wakeWithMany();
+  }
+
+  /** It is more or less steady or slow than it was, which is nothing to a settled follower. */
+  void onPaceJudged() {
+    if (!waker.isSettledFollower()) {
+      waker.wakeWithMany();
+    }
   }
 
   /** For one that may know nothing of this replica. */
@@ -162,17 +177,17 @@ final class Peer {
 
   void oweUpdate() {
     isOwedStanding = true;
-    wakeUrgently();
+    post();
   }
 
   void query() {
     isOwedQuery = true;
-    wake();
+    post();
   }
 
   void send(ChangeMessage message) {
     change = message;
-    wakeUrgently();
+    post();
   }
 
   void request(TransferMessage.Fetch fetch) {
@@ -193,10 +208,7 @@ final class Peer {
       unanswered = null;
       // A flush waits for its tail, and must not wait for other peers' snapshots too.
       boolean isPressing = fetch.view() != TransferMessage.Fetch.DELIVERED && answer.size() == 1;
-      enqueue(
-          isPressing || mayBeGiven()
-              ? answer
-              : List.of(new TransferMessage.Unavailable(fetch.id())));
+      enqueue(isPressing || mayBeGiven() ? answer : List.of(unavailable(fetch.id())));
     }
   }
 
@@ -205,32 +217,45 @@ final class Peer {
     return memory.mayDonate();
   }
 
-  boolean isOwed() {
-    return isOwedStanding || isOwedQuery || change != null || request != null || donation != null;
+  /** Somebody waits for the replica now, so its news must linger no longer. */
+  void hurry() {
+    if (hasNews()) {
+      post();
+    }
   }
 
-  /** The most pressing message that is owed. A standing goes before whatever presumes it. */
-  GroupMessage poll(Peer self) {
-    GroupMessage next;
+  /** Words the news that is owed. A standing goes before whatever presumes it. */
+  void tellNews(Peer self, Consumer<GroupMessage> out) {
     if (isOwedStanding) {
-      next = tell(self.standing(), self.server());
-      isOwedStanding = false;
-    } else if (isOwedQuery) {
-      next = new Standing.Query();
-      isOwedQuery = false;
-    } else if (change != null) {
-      next = change;
-      change = null;
-    } else if (request != null) {
-      next = request;
-      request = null;
-    } else {
-      TransferMessage piece = requireNonNull(donation).remove();
-      memory.addDonated(-piece.weight());
+      out.accept(tell(self.standing(), self.server()));
+    }
+    if (isOwedQuery) {
+      out.accept(new Standing.Query());
+    }
+    if (change != null) {
+      out.accept(change);
+    }
+    isOwedStanding = false;
+    isOwedQuery = false;
+    change = null;
+  }
+
+  @Nullable TransferMessage pollTransfer() {
+    TransferMessage next = request;
+    request = null;
+    if (next == null && donation != null) {
+      next = donation.remove();
+      memory.addDonated(-next.weight());
       donation = donation.isEmpty() ? null : donation;
-      next = piece;
     }
     return next;
+  }
+
+  /** Asks for a column in the next bulletin. */
+  void post() {
+    if (column != null) {
+      column.post(waker.isPressed());
+    }
   }
 
   void wake() {
@@ -271,10 +296,12 @@ final class Peer {
         && requireNonNull(own.workingIn()).view().members().get(0).server().equals(self);
   }
 
-  private void wakeUrgently() {
-    if (channel != null) {
-      channel.wakeUrgently();
-    }
+  private static TransferMessage unavailable(long id) {
+    return new TransferMessage.Unavailable(id, Prefix.EMPTY.end());
+  }
+
+  private boolean hasNews() {
+    return isOwedStanding || isOwedQuery || change != null;
   }
 
   private void enqueue(List<? extends TransferMessage> answer) {

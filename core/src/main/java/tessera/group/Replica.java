@@ -12,16 +12,18 @@ import tessera.log.Ledger;
 import tessera.log.Log;
 
 /** One server's member of one group. It joins the parts, and decides nothing itself. */
-final class Replica implements Group {
+final class Replica implements Group, Waker.Sleeper {
   private static final int MAX_MESSAGE_BYTES = 512 << 10;
 
   /** What a replica needs of the server that holds it. */
   interface Landlord {
-    Waker waker(Runnable step);
+    Waker waker(Waker.Sleeper replica);
 
     Application open(Group group);
 
     Links.Channel channel(ServerId server, GroupId id, Links.Source source);
+
+    Bulletins.Column column(ServerId server, GroupId id, Bulletins.Author author);
 
     /** Tells a server that this one has no dealings with it in the group, and by which roster. */
     void sendNotice(ServerId server, GroupId id);
@@ -46,11 +48,13 @@ final class Replica implements Group {
   private final Delivery delivery;
   private final Donor donor;
   private final Fetcher fetcher;
+  private final Demand demand;
   private final Membership membership;
   private final Availability availability;
   private final Standstill standstill;
   private Status status = Status.CATCHING_UP;
   private boolean isDissolved;
+  private boolean isAbsent;
 
   // As of the last full step, so that the traffic of a settled view need not ask.
   private @Nullable Working routine;
@@ -63,7 +67,7 @@ final class Replica implements Group {
     this.site = site;
     this.neighbours = neighbours;
     this.landlord = landlord;
-    this.waker = landlord.waker(this::step);
+    this.waker = landlord.waker(this);
     this.credentials = new Credentials(ledger, earlier);
     this.peers = new Peers(credentials.roster(), site.self(), new Contacts());
     this.transcript = new Transcript(ledger, site.memory(), site.scratch(), site.counters());
@@ -76,6 +80,8 @@ final class Replica implements Group {
     this.donor = new Donor(transcript, checkpoints, site.settings());
     this.fetcher =
         new Fetcher(earlier.lastSerial(), transcript, credentials, delivery, site, waker);
+    this.availability = new Availability(peers, audit, waker);
+    this.demand = new Demand(peers, outbox, barriers, availability);
     var holdings =
         new Holdings(
             id,
@@ -87,10 +93,10 @@ final class Replica implements Group {
             barriers,
             audit,
             fetcher,
+            demand,
             waker);
     this.membership = new Membership(holdings, site);
     this.standstill = new Standstill(holdings, application, site);
-    this.availability = new Availability(peers, audit, waker);
 
     delivery.recover();
     credentials.witness(transcript.lastView());
@@ -174,6 +180,7 @@ final class Replica implements Group {
 
   void dissolve() {
     isDissolved = true;
+    noteAbsence(false);
     routine = null;
     status = Status.STALLED;
     membership.close();
@@ -201,12 +208,19 @@ final class Replica implements Group {
       membership.onChangeMessage(from, change);
     } else if (message instanceof TransferMessage.Fetch fetch) {
       donor.onFetch(from, fetch);
-    } else {
-      fetcher.onAnswer(from, (TransferMessage) message);
+    } else if (message instanceof TransferMessage answer) {
+      fetcher.onAnswer(from, answer);
+      waker.nudge(); // It holds a permit, or else its group may need it.
     }
   }
 
-  private void step() {
+  @Override
+  public boolean isPressed() {
+    return demand.isPressed();
+  }
+
+  @Override
+  public void step() {
     if (isDissolved) {
       return;
     }
@@ -230,6 +244,7 @@ final class Replica implements Group {
       report(availability.assess(working.isDelivering()));
     }
     spareMemory(working);
+    waker.notePressed(!outbox.isEmpty() || barriers.latest() != 0);
   }
 
   private void fullStep() {
@@ -247,10 +262,23 @@ final class Replica implements Group {
     Working working = membership.working();
     afterDelivery(working);
     majorityHasRoom = peers.isMajority(Peer::hasRoom);
+    noteAbsence(availability.isAbsent());
     report(availability.assess(working != null && working.isDelivering()));
     routine = status == Status.MEMBER && working != null && working.isRoutine() ? working : null;
-    waker.setSettled(routine != null);
+    waker.setSettled(routine != null, isSequencer());
     spareMemory(working);
+    boolean isPressed = demand.isPressed();
+    waker.notePressed(isPressed);
+    if (isPressed) {
+      peers.all().forEach(Peer::hurry);
+    }
+  }
+
+  private void noteAbsence(boolean isAbsentNow) {
+    if (isAbsent != isAbsentNow) {
+      isAbsent = isAbsentNow;
+      site.absences().add(isAbsent ? 1 : -1);
+    }
   }
 
   private void spareMemory(@Nullable Working working) {
@@ -302,7 +330,7 @@ final class Replica implements Group {
     if (peer.isClosed()) {
       return null;
     }
-    GroupMessage message = peer.isOwed() ? peer.poll(peers.self()) : null;
+    GroupMessage message = peer.pollTransfer();
     Working working = working();
     if (message == null && working != null) {
       message = working.poll(peer);
@@ -312,6 +340,17 @@ final class Replica implements Group {
     }
     message.write(site.scratch().clear());
     return site.scratch().toBytes();
+  }
+
+  private void writeColumn(Peer peer, Consumer<GroupMessage> out) {
+    if (peer.isClosed()) {
+      return;
+    }
+    peer.tellNews(peers.self(), out);
+    Working working = working();
+    if (working != null) {
+      working.announceTo(peer);
+    }
   }
 
   @Override
@@ -412,7 +451,9 @@ final class Replica implements Group {
     public Peer open(ServerId server) {
       var peer = new Peer(credentials.roster(), neighbours.of(server), site.memory(), waker);
       if (!server.equals(site.self().server())) {
-        peer.connect(landlord.channel(server, id, unused -> poll(peer)));
+        peer.connect(
+            landlord.channel(server, id, unused -> poll(peer)),
+            landlord.column(server, id, out -> writeColumn(peer, out)));
       }
       return peer;
     }

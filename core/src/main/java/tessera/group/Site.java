@@ -10,6 +10,7 @@ import tessera.log.Log;
  *
  * @param catchUps paces the state transfers of joiners
  * @param optionalChanges paces the view changes that admit a joiner or drop a silent member
+ * @param homecomings paces the tokens that go back to their rosters' first servers
  * @param scratch for whoever writes a message and is done with it before the next call
  */
 record Site(
@@ -21,6 +22,8 @@ record Site(
     MemoryBudget memory,
     Permits catchUps,
     Pace optionalChanges,
+    Pace homecomings,
+    Absences absences,
     Scrubbing scrubbing,
     Balancer balancer,
     Encoder scratch) {}

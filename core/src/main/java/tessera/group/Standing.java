@@ -3,6 +3,7 @@ package tessera.group;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
+import tessera.base.Member;
 
 /**
  * Where a replica stands, told to its roster whenever that changes and to each new incarnation.
@@ -13,6 +14,7 @@ import tessera.base.Encoder;
  * @param workingView the view that the replica has logged and is not wedged in, or 0
  * @param workingIn that view's first entry, unless an {@link Update} has left it out
  * @param lastView the view of its last entry
+ * @param isPressed somebody waits for the replica, and it waits for a view
  */
 record Standing(
     Configuration configuration,
@@ -22,9 +24,41 @@ record Standing(
     Entry.@Nullable ViewStart workingIn,
     long lastView,
     QuorumRule.Witness witness,
-    Reach reach)
+    Reach reach,
+    boolean isPressed)
     implements GroupMessage {
   static final int TAG = 0;
+
+  /** The rosters and incarnations that the standings of one message have spelled out so far. */
+  record Names(Glossary<Configuration> configurations, Glossary<Member> members) {
+    Names() {
+      this(new Glossary<>(), new Glossary<>());
+    }
+
+    private void write(Configuration configuration, Encoder out) {
+      configurations.write(configuration, out, Configuration::write);
+    }
+
+    private void write(Entry.ViewStart start, Encoder out) {
+      out.number(start.position()).number(start.previousView()).number(start.viewNumber());
+      out.list(start.view().members(), (member, to) -> members.write(member, to, Member::write));
+      write(start.view().configuration(), out);
+    }
+
+    private Configuration readConfiguration(Decoder in) {
+      return configurations.read(in, Configuration::read);
+    }
+
+    private Entry.ViewStart readViewStart(Decoder in) {
+      return new Entry.ViewStart(
+          in.number(),
+          in.number(),
+          new View(
+              in.number(),
+              in.list(from -> members.read(from, Member::read)),
+              readConfiguration(in)));
+    }
+  }
 
   /** What a replica thinks should happen. */
   enum Mood {
@@ -70,7 +104,8 @@ record Standing(
       long workingView,
       long lastView,
       QuorumRule.Witness witness,
-      Reach reach)
+      Reach reach,
+      boolean isPressed)
       implements GroupMessage {
     static final int TAG = 21;
 
@@ -81,7 +116,8 @@ record Standing(
           in.number(),
           in.number(),
           QuorumRule.Witness.read(in),
-          in.choice(REACHES));
+          in.choice(REACHES),
+          in.flag());
     }
 
     Standing appliedTo(Standing last) {
@@ -93,26 +129,26 @@ record Standing(
           workingView == last.workingView() ? last.workingIn() : null,
           lastView,
           witness,
-          reach);
+          reach,
+          isPressed);
     }
 
     @Override
     public void write(Encoder out) {
       witness.write(
           out.number(TAG).number(promise).choice(mood).number(workingView).number(lastView));
-      out.choice(reach);
+      out.choice(reach).flag(isPressed);
     }
   }
 
   private static final Mood[] MOODS = Mood.values();
   private static final Reach[] REACHES = Reach.values();
 
-  static Standing read(Decoder in) {
-    Configuration configuration = Configuration.read(in);
+  static Standing read(Decoder in, Names names) {
+    Configuration configuration = names.readConfiguration(in);
     long promise = in.number();
     Mood mood = in.choice(MOODS);
-    Entry.ViewStart start =
-        in.flag() && Entry.read(in) instanceof Entry.ViewStart entry ? entry : null;
+    Entry.ViewStart start = in.flag() ? names.readViewStart(in) : null;
     return new Standing(
         configuration,
         promise,
@@ -121,7 +157,8 @@ record Standing(
         start,
         in.number(),
         QuorumRule.Witness.read(in),
-        in.choice(REACHES));
+        in.choice(REACHES),
+        in.flag());
   }
 
   /** What is assumed of a replica that has not spoken yet. */
@@ -144,7 +181,8 @@ record Standing(
         null,
         lastView,
         new QuorumRule.Witness(Trust.NONE, true),
-        Reach.NO_MAJORITY);
+        Reach.NO_MAJORITY,
+        false);
   }
 
   Roster roster() {
@@ -152,17 +190,22 @@ record Standing(
   }
 
   Update asUpdate() {
-    return new Update(promise, mood, workingView, lastView, witness, reach);
+    return new Update(promise, mood, workingView, lastView, witness, reach, isPressed);
   }
 
   @Override
   public void write(Encoder out) {
-    configuration.write(out.number(TAG));
+    write(out, new Names());
+  }
+
+  @Override
+  public void write(Encoder out, Names names) {
+    names.write(configuration, out.number(TAG));
     out.number(promise).choice(mood).flag(workingIn != null);
     if (workingIn != null) {
-      workingIn.write(out);
+      names.write(workingIn, out);
     }
     witness.write(out.number(lastView));
-    out.choice(reach);
+    out.choice(reach).flag(isPressed);
   }
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.base.ServerId;
+import tessera.runtime.Clock;
 
 /**
  * Decides whether a sequencer keeps the ordering token, and to whom it goes if not.
@@ -30,6 +31,7 @@ final class Token implements Balancer.Burden {
 
   private long turn;
   private long stayUntilNanos;
+  private long homecomingNanos = Clock.NEVER;
   private @Nullable Peer lighter;
 
   Token(Seats seats, OrderedMulticast multicast, Holdings holdings, Site site) {
@@ -46,6 +48,7 @@ final class Token implements Balancer.Burden {
     if (turn != tokenPosition) {
       turn = tokenPosition;
       stayUntilNanos = waker.nowNanos() + TRIAL_NANOS;
+      homecomingNanos = Clock.NEVER;
       lighter = null;
     }
     Peer self = holdings.peers().self();
@@ -58,7 +61,7 @@ final class Token implements Balancer.Burden {
           && (mustGo
               || isRelief
               || peer.equals(lighter)
-              || (peer.rank() == 0 && peer.isSteady() && waker.isPast(stayUntilNanos)))) {
+              || (peer.rank() == 0 && isHomecomingDue(peer)))) {
         // A slow server hears acknowledgements late, so that nobody ever looks level to it.
         boolean isReady =
             isLevel(peer) || (isRelief && multicast.syncedBy(seats.of(peer)) >= tokenPosition);
@@ -102,6 +105,18 @@ final class Token implements Balancer.Burden {
    */
   private boolean hasSteadyTaker() {
     return holdings.peers().all().stream().anyMatch(peer -> isFit(peer) && peer.isSteady());
+  }
+
+  private boolean isHomecomingDue(Peer home) {
+    Waker waker = holdings.waker();
+    if (!home.isSteady() || !waker.isPast(stayUntilNanos)) {
+      homecomingNanos = Clock.NEVER;
+      return false;
+    }
+    if (homecomingNanos == Clock.NEVER) {
+      homecomingNanos = site.homecomings().book(waker.nowNanos());
+    }
+    return waker.isPast(homecomingNanos);
   }
 
   private boolean isFit(Peer peer) {

@@ -76,13 +76,18 @@ sealed interface TransferMessage extends GroupMessage {
     }
   }
 
-  /** The donor cannot vouch for what was asked. */
-  record Unavailable(long id) implements TransferMessage {
+  /**
+   * The donor cannot vouch for what was asked.
+   *
+   * @param delivered how far it has delivered, at least. The asker may hold those very entries, and
+   *     lack only the word that they are safe
+   */
+  record Unavailable(long id, Point delivered) implements TransferMessage {
     static final int TAG = 13;
 
     @Override
     public void write(Encoder out) {
-      out.number(TAG).number(id);
+      delivered.write(out.number(TAG).number(id));
     }
   }
 }

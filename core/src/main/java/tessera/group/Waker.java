@@ -1,6 +1,5 @@
 package tessera.group;
 
-import java.util.Collection;
 import tessera.runtime.Clock;
 
 /**
@@ -8,49 +7,91 @@ import tessera.runtime.Clock;
  *
  * <p>Nearly all steps are for the traffic of a settled view, which cannot change who is in it. Such
  * traffic only <em>nudges</em> the replica, and the step then leaves membership alone. Anything
- * else <em>wakes</em> it, to look at everything.
+ * else <em>wakes</em> it, to look at everything; but if nobody waits for the replica, that step is
+ * at the {@link Agenda}'s leisure.
  */
 final class Waker {
+  /** A replica, as the agenda sees it. */
+  interface Sleeper {
+    void step();
+
+    /** Whether somebody waits for it. */
+    boolean isPressed();
+  }
+
   private final Clock clock;
-  private final Collection<Waker> awake;
-  private final Runnable step;
+  private final Agenda agenda;
+  private final Sleeper replica;
   private final Clock.Timer timer;
   private boolean isQueued;
+  private boolean isQueuedAtLeisure;
   private boolean isDisturbed;
   private boolean isSettled;
+  private boolean isSequencer;
+  private boolean wasPressed;
 
-  Waker(Clock clock, Collection<Waker> awake, Runnable step) {
+  Waker(Clock clock, Agenda agenda, Sleeper replica) {
     this.clock = clock;
-    this.awake = awake;
-    this.step = step;
+    this.agenda = agenda;
+    this.replica = replica;
     this.timer = clock.timer(this::wake);
   }
 
   void wake() {
+    wake(isQueued || replica.isPressed());
+  }
+
+  private void wake(boolean isPressed) {
     isDisturbed = true;
-    nudge();
+    if (isQueued || isPressed) {
+      nudge();
+    } else if (!isQueuedAtLeisure) {
+      isQueuedAtLeisure = true;
+      agenda.addLeisurely(this);
+    }
   }
 
   void nudge() {
     if (!isQueued) {
       isQueued = true;
-      awake.add(this);
+      agenda.addPressing(this);
     }
   }
 
   /** For news that calls for no step in itself, but may be what an unsettled replica waits for. */
   void nudgeUnlessSettled() {
     if (!isSettled) {
-      nudge();
+      wake();
     }
   }
 
-  void setSettled(boolean isSettled) {
+  void setSettled(boolean isSettled, boolean isSequencer) {
     this.isSettled = isSettled;
+    this.isSequencer = isSequencer;
+  }
+
+  boolean isSettledFollower() {
+    return isSettled && !isSequencer;
   }
 
   boolean isQueued() {
     return isQueued;
+  }
+
+  boolean isPressed() {
+    return replica.isPressed();
+  }
+
+  /**
+   * As {@link #wake}, for news that comes to thousands of replicas at once. It goes by what each
+   * said after its last step, since to ask them all would itself take a long turn.
+   */
+  void wakeWithMany() {
+    wake(wasPressed);
+  }
+
+  void notePressed(boolean isPressed) {
+    wasPressed = isPressed;
   }
 
   boolean isDisturbed() {
@@ -79,6 +120,14 @@ final class Waker {
 
   void step() {
     isQueued = false;
-    step.run();
+    replica.step();
+  }
+
+  /** Does nothing if a nudge has brought the step forward. */
+  void stepAtLeisure() {
+    isQueuedAtLeisure = false;
+    if (isDisturbed && !isQueued) {
+      replica.step();
+    }
   }
 }

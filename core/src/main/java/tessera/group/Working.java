@@ -84,6 +84,14 @@ final class Working implements Phase {
     return seat < 0 ? null : multicast.poll(seat);
   }
 
+  /** A bulletin is leaving for that peer, and an acknowledgement may have waited for it. */
+  void announceTo(Peer peer) {
+    int seat = seats.of(peer);
+    if (seat >= 0) {
+      multicast.announceTo(seat);
+    }
+  }
+
   /** Whether the last full step left nothing open that the view's own traffic could settle. */
   boolean isRoutine() {
     return isRoutine;

@@ -14,7 +14,8 @@
  *   <li><b>Within a view:</b> {@code OrderedMulticast} joins {@code Sender}, {@code Sequencer},
  *       {@code Assembler}, {@code Acknowledgements}, {@code Repair} and {@code ReadRounds}.
  *   <li><b>Between views:</b> {@code Membership} moves through the {@code Phase}s, and {@code
- *       QuorumRule} says whose word is enough.
+ *       QuorumRule} says whose word is enough. Its messages travel in {@code Bulletins}, and {@code
+ *       Demand} says how soon.
  *   <li><b>Between rosters:</b> {@code Succession} follows the chain of {@link tessera.group.Roster
  *       rosters}, and a replica that is left out becomes a {@code Tombstone}.
  *   <li><b>State transfer:</b> {@code Fetcher} asks and {@code Donor} gives.

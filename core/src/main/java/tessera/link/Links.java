@@ -12,7 +12,8 @@ public interface Links {
     GROUP,
     ROUTING,
     PRESENCE,
-    PROGRESS
+    PROGRESS,
+    BULLETIN
   }
 
   /** Holds what is to be sent on one stream, and gives it up only when the link has room. */

@@ -151,6 +151,11 @@ public final class FailureDetector implements Liveness {
   }
 
   @Override
+  public void announceReturning(boolean isReturning) {
+    slowness.setReturning(isReturning);
+  }
+
+  @Override
   public long load(ServerId server) {
     Neighbour neighbour = known.get(server);
     if (neighbour != null) {

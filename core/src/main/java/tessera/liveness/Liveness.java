@@ -29,9 +29,9 @@ public interface Liveness {
   boolean isSteady(ServerId server);
 
   /**
-   * Whether it last said that it can't keep up with what it is sent, has just woken from a pause,
-   * or is about to stop. It still counts for majorities, but is not steady, and gets no work that
-   * another can do.
+   * Whether it last said that it can't keep up with what it is sent, is on its way back from a
+   * failure, or is about to stop. It still counts for majorities, but is not steady, and gets no
+   * work that another can do.
    */
   boolean isSlow(ServerId server);
 
@@ -46,6 +46,9 @@ public interface Liveness {
 
   /** Sets the figure that this server's heartbeats carry, by which neighbours share out work. */
   void announceLoad(long load);
+
+  /** Says whether this server has many groups to catch up with. It is slow meanwhile. */
+  void announceReturning(boolean isReturning);
 
   /** The load that it last announced; 0 if it has not been heard. */
   long load(ServerId server);

@@ -24,6 +24,17 @@ final class Neighbour {
 
   static final long SUSPECT_AFTER_NANOS = MILLISECONDS.toNanos(375);
 
+  /**
+   * Beats that ride on data come twice as often. A neighbour whose last few all came that soon is
+   * <em>punctual</em>: it is busy, so that clients wait for it, and neither it nor the path has
+   * been stumbling. Its silence says more, and sooner.
+   */
+  private static final long PUNCTUAL_GAP_NANOS = MILLISECONDS.toNanos(80);
+
+  private static final long PUNCTUAL_AFTER_NANOS = MILLISECONDS.toNanos(500);
+
+  private static final long PUNCTUAL_SILENCE_NANOS = MILLISECONDS.toNanos(200);
+
   private final ServerId server;
   private final Reputation reputation = new Reputation();
   private final Lag lag = new Lag();
@@ -38,6 +49,7 @@ final class Neighbour {
   private long heardNanos;
   private long sentNanos;
   private boolean probing;
+  private long punctualSinceNanos;
 
   Neighbour(ServerId server) {
     this.server = server;
@@ -65,6 +77,7 @@ final class Neighbour {
       return false;
     }
     inTouchNanos = nowNanos;
+    punctualSinceNanos = nowNanos;
     hasEvidence = false;
     probing = true;
     return true;
@@ -127,6 +140,9 @@ final class Neighbour {
       return false;
     }
     boolean endsSilence = isOverdue(nowNanos);
+    if (latest == null || beat.kind() != Kind.BEAT || nowNanos - heardNanos > PUNCTUAL_GAP_NANOS) {
+      punctualSinceNanos = nowNanos;
+    }
     latest = beat;
     heardNanos = nowNanos;
     if (beat.echoNanos() != Heartbeat.NO_STAMP) {
@@ -171,6 +187,8 @@ final class Neighbour {
 
   boolean isMissed(long nowNanos) {
     return nowNanos - inTouchNanos >= patienceNanos(nowNanos)
+        || (isPunctual()
+            && nowNanos - heardNanos >= PUNCTUAL_SILENCE_NANOS * reputation.patience(nowNanos))
         || (latest != null && latest.diskStalled());
   }
 
@@ -204,6 +222,12 @@ final class Neighbour {
   }
 
   private boolean lacksEvidence(long nowNanos) {
-    return !hasEvidence || nowNanos - inTouchNanos > OVERDUE_NANOS;
+    return !hasEvidence
+        || nowNanos - inTouchNanos > OVERDUE_NANOS
+        || (isPunctual() && nowNanos - heardNanos > PUNCTUAL_GAP_NANOS);
+  }
+
+  private boolean isPunctual() {
+    return latest != null && heardNanos - punctualSinceNanos >= PUNCTUAL_AFTER_NANOS;
   }
 }

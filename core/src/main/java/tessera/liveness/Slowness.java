@@ -29,6 +29,7 @@ final class Slowness {
   private long swampedUntilNanos;
   private long relievedNanos = -FORGIVE_NANOS;
   private int relapses;
+  private boolean isReturning;
   private boolean isSlow;
   private boolean mayComplain;
   private boolean isLeaving;
@@ -62,6 +63,10 @@ final class Slowness {
     isLeaving = true;
   }
 
+  void setReturning(boolean isReturning) {
+    this.isReturning = isReturning;
+  }
+
   /** True if the opinion changed. */
   boolean judge(Collection<Neighbour> neighbours, long nowNanos) {
     int lagging = 0;
@@ -80,6 +85,9 @@ final class Slowness {
             nowNanos - relievedNanos < FORGIVE_NANOS ? Math.min(relapses + 1, MAX_RELAPSES) : 0;
       }
       relievedNanos = nowNanos + (AFTER_COMPLAINTS_NANOS << relapses);
+    }
+    if (isReturning) {
+      onWoken(nowNanos);
     }
     boolean wasSlow = isSlow;
     isSlow = isLeaving || nowNanos < Math.max(awakeNanos, relievedNanos);

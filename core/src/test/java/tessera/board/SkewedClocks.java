@@ -80,4 +80,7 @@ final class SkewedClocks implements Liveness {
   public void addListener(Consumer<ServerId> listener) {
     throw new UnsupportedOperationException();
   }
+
+  @Override
+  public void announceReturning(boolean isReturning) {}
 }

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import tessera.base.Decoder;
 import tessera.base.MalformedException;
 import tessera.base.Member;
 import tessera.base.ServerId;
@@ -31,8 +34,9 @@ final class GroupMessageTest {
               START,
               9,
               WITNESS,
-              Reach.STARVED),
-          new Standing.Update(11, Standing.Mood.CONTENT, 10, 9, WITNESS, Reach.STARVED),
+              Reach.STARVED,
+              true),
+          new Standing.Update(11, Standing.Mood.CONTENT, 10, 9, WITNESS, Reach.STARVED, true),
           new ChangeMessage.Propose(12),
           new ChangeMessage.Report(12, new Point(9, 400), true, WITNESS, 3),
           new ChangeMessage.Recheck(12, 2),
@@ -50,7 +54,7 @@ final class GroupMessageTest {
           new TransferMessage.Tail(
               3, List.of(START, new Entry.Message(301, 9, 1, MULTICAST)), 299, true),
           new TransferMessage.Chunk(3, new byte[] {4}, false),
-          new TransferMessage.Unavailable(3));
+          new TransferMessage.Unavailable(3, new Point(9, 299)));
 
   @Test
   void eachReadsBackAsWrittenEvenWithALaterVersionsFieldsAfterIt() {
@@ -62,6 +66,29 @@ final class GroupMessageTest {
           .withStrictTypeChecking()
           .isEqualTo(message);
     }
+  }
+
+  @Test
+  void aBulletinKeepsTheOrderOfEachGroupsMessages() {
+    var items =
+        IntStream.of(70_000, 0, Integer.MAX_VALUE, 3, -1)
+            .boxed()
+            .flatMap(group -> ONE_OF_EACH.stream().map(each -> new Bulletin.Item(group, each)))
+            .toList();
+
+    assertThat(Bulletin.read(new Decoder(new Bulletin(items).toBytes())).items())
+        .usingRecursiveComparison()
+        .isEqualTo(items.stream().sorted(Comparator.comparingInt(Bulletin.Item::group)).toList());
+  }
+
+  @Test
+  void whatManyGroupsSayAlikeTakesTwoBytesForEach() {
+    var items =
+        IntStream.range(0, 1_000)
+            .mapToObj(i -> new Bulletin.Item(20 * i, new ChangeMessage.Recheck(12, 2)))
+            .toList();
+
+    assertThat(new Bulletin(items).toBytes()).hasSizeLessThan(2_010);
   }
 
   @Test

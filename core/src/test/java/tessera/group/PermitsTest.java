@@ -3,7 +3,6 @@ package tessera.group;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -14,7 +13,7 @@ final class PermitsTest {
 
   private final Clock clock = new Clock();
   private final Permits permits = new Permits(64, clock);
-  private final ArrayDeque<Waker> awake = new ArrayDeque<>();
+  private final Agenda agenda = new Agenda(permits, 1024);
   private final List<Long> begunNanos = new ArrayList<>();
 
   @Test
@@ -41,11 +40,8 @@ final class PermitsTest {
       new CatchUp(bytes).waker.wake();
     }
     while (true) {
-      while (!awake.isEmpty() || permits.canWakeNext()) {
-        if (awake.isEmpty()) {
-          permits.wakeNext();
-        }
-        awake.remove().step();
+      while (!agenda.isEmpty()) {
+        agenda.run();
       }
       if (clock.nextDueNanos() == Clock.NEVER) {
         return;
@@ -55,15 +51,21 @@ final class PermitsTest {
     }
   }
 
-  private final class CatchUp {
-    final Waker waker = new Waker(clock, awake, this::step);
+  private final class CatchUp implements Waker.Sleeper {
+    final Waker waker = new Waker(clock, agenda, this);
     private final long bytes;
 
     CatchUp(long bytes) {
       this.bytes = bytes;
     }
 
-    private void step() {
+    @Override
+    public boolean isPressed() {
+      return false;
+    }
+
+    @Override
+    public void step() {
       if (permits.tryAcquire(waker)) {
         begunNanos.add(clock.nanos());
         permits.release(bytes);

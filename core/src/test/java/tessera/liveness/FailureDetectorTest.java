@@ -86,6 +86,28 @@ final class FailureDetectorTest {
   }
 
   @Test
+  void aBusyServerThatFallsSilentIsSuspectedSooner() {
+    befriend();
+    converse(1_000);
+    network.kill(b.server);
+
+    assertThat(network.runUntil(() -> a.verdict(b) == SUSPECTED, 226)).isGreaterThan(150);
+  }
+
+  @Test
+  void trafficThatComesAndGoesThroughFivePercentLossRaisesNoSuspicion() {
+    befriend();
+    network.loss = 0.05;
+    for (int burst = 0; burst < 300; burst++) {
+      converse(1_000);
+      network.runMillis(300);
+    }
+
+    assertThat(a.verdictsOn(b)).isEmpty();
+    assertThat(b.verdictsOn(a)).isEmpty();
+  }
+
+  @Test
   void aServerThatNeverAnswersIsSuspected() {
     var nobody = new ServerId("nobody");
     a.detector.monitor(nobody);
@@ -272,6 +294,14 @@ final class FailureDetectorTest {
     assertThat(a.detector.isSteady(b.id) && b.detector.isSteady(a.id)).isTrue();
     a.told.clear();
     b.told.clear();
+  }
+
+  private void converse(int millis) {
+    for (int i = 0; i < millis; i += 5) {
+      a.server.send(b.server, 1, new byte[10]);
+      b.server.send(a.server, 1, new byte[10]);
+      network.runMillis(5);
+    }
   }
 
   private void flap() {

@@ -20,6 +20,9 @@ final class DecreeTest extends Story {
     fleet.runUntil(() -> board.hasView(D, E, F) && !board.hasSequencer(D));
     ServerId passer = board.sequencer().orElseThrow();
     ServerId survivor = passer.equals(E) ? F : E;
+    // Until shortly before the token goes home. After a longer silence the survivor may report D
+    // down, and the directory would then not want it back.
+    fleet.runFor(ofSeconds(8));
     network.cut(D, survivor);
     network.cut(passer, survivor);
     fleet.runUntil(() -> board.hasSequencer(D));
@@ -27,7 +30,7 @@ final class DecreeTest extends Story {
 
     fleet.crash(passer);
     network.partition(List.of(D));
-    groupOn(survivor).acceptLoss(List.of(survivor));
+    fleet.server(survivor).inNextTurn(() -> groupOn(survivor).acceptLoss(List.of(survivor)));
     fleet.runUntil(() -> board.hasView(survivor));
     Submission edit = confirmVia(survivor);
     fleet.runFor(AGES);

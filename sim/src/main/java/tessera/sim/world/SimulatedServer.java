@@ -260,4 +260,9 @@ public final class SimulatedServer {
       }
     }
   }
+
+  /** Runs the action in a turn of the running server, as an operator's command would be. */
+  public void inNextTurn(Runnable action) {
+    requireNonNull(life).post(action);
+  }
 }
