@@ -439,8 +439,8 @@ public final class Board implements Application {
   /** The board as it stands, unless its app fails to write it. */
   Answer show() {
     try {
-      return new Answer.Found(
-          new Event.Snapshot(name(), seq(), hash(), view, state().toJson(), pending()));
+      byte[] json = shared.lastShown().jsonOf(machine().content());
+      return new Answer.Found(new Event.Snapshot(name(), seq(), hash(), view, json, pending()));
     } catch (AppFailure failure) {
       machine().content().onFailure(failure, hash());
       return new Answer.Invalid(

@@ -35,7 +35,8 @@ public final class Boards {
             clock,
             new FloorClock(liveness, clock),
             courier,
-            Counters.in(metrics));
+            Counters.in(metrics),
+            new LastShown());
   }
 
   /** Makes the application of a replica that has just come to be. */

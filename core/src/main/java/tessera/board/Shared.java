@@ -5,4 +5,10 @@ import tessera.runtime.Clock;
 
 /** What all the boards on one server share. */
 record Shared(
-    Apps apps, Log log, Clock clock, FloorClock floorClock, Courier courier, Counters counters) {}
+    Apps apps,
+    Log log,
+    Clock clock,
+    FloorClock floorClock,
+    Courier courier,
+    Counters counters,
+    LastShown lastShown) {}

@@ -2,21 +2,25 @@ package tessera.server.gateway;
 
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntSupplier;
 
 /**
  * Memory that all connections share for one purpose. Each may always use a little, so that greedy
- * ones can't starve the rest, and more while the whole has room.
+ * ones can't starve the rest, and more while the whole has room. The little shrinks as connections
+ * grow many, so that all of them together never hold much over twice the budget.
  */
 final class Budget {
   private static final long GUARANTEED_BYTES = 64 << 10;
 
   private final long maxBytesEach;
   private final long maxBytesInAll;
+  private final IntSupplier connections;
 
   /** Written for every message by every thread, and read only for connections that hold much. */
   private final LongAdder total = new LongAdder();
 
-  Budget(long maxBytesEach, long maxBytesInAll) {
+  Budget(long maxBytesEach, long maxBytesInAll, IntSupplier connections) {
+    this.connections = connections;
     this.maxBytesEach = maxBytesEach;
     this.maxBytesInAll = maxBytesInAll;
   }
@@ -27,7 +31,15 @@ final class Budget {
 
   /** For a connection that holds nothing yet. */
   boolean hasRoomFor(long bytes) {
-    return bytes < GUARANTEED_BYTES || total.sum() < maxBytesInAll / 2;
+    return isGuaranteed(bytes) || !isTight();
+  }
+
+  boolean isTight() {
+    return total.sum() >= maxBytesInAll / 2;
+  }
+
+  private boolean isGuaranteed(long bytes) {
+    return bytes < GUARANTEED_BYTES && bytes * connections.getAsInt() < maxBytesInAll;
   }
 
   Account newAccount() {
@@ -38,18 +50,18 @@ final class Budget {
   final class Account {
     private final AtomicLong used = new AtomicLong();
 
-    /** Asks only about what is already held, so that a message of any size can get through. */
-    boolean hasRoom() {
-      return isUnder(maxBytesEach, maxBytesInAll);
+    /** While the whole has room, only what is already held counts, so any message gets through. */
+    boolean hasRoomFor(long bytes) {
+      return isUnder(bytes, maxBytesEach, maxBytesInAll);
     }
 
-    boolean isHalfEmpty() {
-      return isUnder(maxBytesEach / 2, maxBytesInAll / 2);
+    boolean isHalfEmpty(long bytes) {
+      return isUnder(bytes, maxBytesEach / 2, maxBytesInAll / 2);
     }
 
-    private boolean isUnder(long each, long inAll) {
-      long bytes = used.get();
-      return bytes < GUARANTEED_BYTES || (bytes < each && total.sum() < inAll);
+    private boolean isUnder(long wanted, long each, long inAll) {
+      long held = used.get();
+      return isGuaranteed(held + wanted) || (held < each && total.sum() < inAll);
     }
 
     void charge(long bytes) {

@@ -31,6 +31,7 @@ final class Desk {
   private final Executor loop;
   private final Shared shared;
   private final Timekeeper timekeeper;
+  private final Budget.Account inTransit;
 
   /** Owned by the service's thread. */
   private List<Runnable> batch = new ArrayList<>();
@@ -54,6 +55,7 @@ final class Desk {
     this.loop = loop;
     this.shared = shared;
     this.timekeeper = new Timekeeper(loop);
+    this.inTransit = shared.unsent.newAccount();
   }
 
   ServiceThread thread() {
@@ -95,8 +97,8 @@ final class Desk {
   /** Tells {@code reply} exactly once, on the loop. For HTTP, which has one answer at a time. */
   void submit(Request request, long timeoutMillis, Consumer<Reply> reply) {
     Ticket ticket = ticket(request, timeoutMillis, reply);
-    Consumer<Reply> once = unlessAnswered(ticket, given -> reply.accept(ifAffordable(given)));
-    Consumer<Reply> answer = given -> post(() -> once.accept(given));
+    Consumer<Reply> once = unlessAnswered(ticket, reply);
+    Consumer<Reply> answer = given -> postCharged(ifAffordable(given), once);
     call(service -> submitInTime(service, request, timeoutMillis, ticket, answer), once);
   }
 
@@ -106,6 +108,17 @@ final class Desk {
         answer.accept(given);
       }
     };
+  }
+
+  /** One turn may answer thousands of reads, so they count before the loop has seen any. */
+  private void postCharged(Reply reply, Consumer<Reply> recipient) {
+    long bytes = Wire.bytes(reply.answer());
+    inTransit.charge(bytes);
+    post(
+        () -> {
+          recipient.accept(reply);
+          inTransit.release(bytes);
+        });
   }
 
   /** Only reads have large answers, and a read may be refused even after it was done. */

@@ -10,9 +10,6 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpRequestDecoder;
-import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -27,12 +24,10 @@ import tessera.server.runtime.Transport;
 /** Listens for clients. */
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing is to be done about a failed close.
 public final class Gateway implements AutoCloseable {
-  private static final int MAX_CONNECTIONS = 65_536;
   private static final int ORIGINS_SECONDS = 5;
-  private static final int MAX_HEADER_BYTES = 32 << 10;
 
-  private final Shared shared = new Shared();
-  private final Map<EventLoop, Desk> desks = new ConcurrentHashMap<>();
+  private final Shared shared;
+  private final Map<EventLoop, Reception> receptions = new ConcurrentHashMap<>();
   private final Page page;
   private final Perimeter perimeter;
   private final Origins origins;
@@ -46,6 +41,7 @@ public final class Gateway implements AutoCloseable {
       Perimeter perimeter,
       ServiceThread thread,
       Page page) {
+    this.shared = new Shared(threads);
     this.page = page;
     this.perimeter = perimeter;
     this.origins = new Origins(perimeter.origins(), address.getAddress().isLoopbackAddress());
@@ -105,7 +101,7 @@ public final class Gateway implements AutoCloseable {
 
   private void accept(Channel channel) {
     channel.closeFuture().addListener(closed -> shared.connections.decrementAndGet());
-    if (shared.connections.incrementAndGet() > MAX_CONNECTIONS) {
+    if (shared.connections.incrementAndGet() > Shared.MAX_CONNECTIONS) {
       shared.overloads.increment();
       channel.close();
       return;
@@ -113,17 +109,11 @@ public final class Gateway implements AutoCloseable {
     if (perimeter.tls() != null) {
       perimeter.tls().protect(channel);
     }
-    Desk desk = desks.computeIfAbsent(channel.eventLoop(), loop -> new Desk(thread, loop, shared));
-    channel
-        .pipeline()
-        .addLast(
-            new HttpResponseEncoder(),
-            new HttpRequestDecoder(new HttpDecoderConfig().setMaxHeaderSize(MAX_HEADER_BYTES)),
-            new HttpConnection(
-                new Routes(perimeter, desk, page),
-                origins,
-                shared.unsent.newAccount(),
-                () -> new WebSocketConnection(channel, perimeter, desk, shared)));
+    receptions
+        .computeIfAbsent(
+            channel.eventLoop(),
+            loop -> new Reception(loop, perimeter, origins, page, thread, shared))
+        .admit(channel);
     shared.farewell.admit(channel);
   }
 

@@ -29,8 +29,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
-import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
-import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameDecoder;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
@@ -50,7 +49,8 @@ import org.slf4j.LoggerFactory;
  * keeps responses in order, and bounds a connection's memory to one read and one response.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
-final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
+final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
+    implements SlowSenders.Holder {
   private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
 
   /** Longer than any request may take. */
@@ -62,6 +62,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** A request, as far as it has arrived. */
   private static final class Incoming {
     final HttpRequest head;
+    final long headBytes;
     final ByteArrayOutputStream body = new ByteArrayOutputStream();
     long bytes;
     boolean keepAlive;
@@ -69,24 +70,43 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     Incoming(HttpRequest head) {
       this.head = head;
+      this.headBytes = RequestDecoder.heldBytes(head);
       this.keepAlive = HttpUtil.isKeepAlive(head);
+    }
+
+    /** The body's buffer grows by doubling. */
+    long heldBytes() {
+      return headBytes + 2L * body.size();
     }
   }
 
   private final Routes routes;
   private final Origins origins;
+  private final RequestDecoder decoder;
+  private final SlowSenders.Intake intake;
   private final Budget.Account unsent;
   private final Supplier<ChannelHandler> webSocket;
   private final Queue<Incoming> waiting = new ArrayDeque<>();
   private @Nullable Incoming arriving;
   private boolean serving;
+
+  /** What the requests that wait or are being served hold. */
+  private long arrivedBytes;
+
   private boolean inputEnded;
   private boolean leaving;
 
   HttpConnection(
-      Routes routes, Origins origins, Budget.Account unsent, Supplier<ChannelHandler> webSocket) {
+      Routes routes,
+      Origins origins,
+      RequestDecoder decoder,
+      SlowSenders.Intake intake,
+      Budget.Account unsent,
+      Supplier<ChannelHandler> webSocket) {
     this.routes = routes;
     this.origins = origins;
+    this.decoder = decoder;
+    this.intake = intake;
     this.unsent = unsent;
     this.webSocket = webSocket;
   }
@@ -122,6 +142,17 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
   }
 
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    account();
+  }
+
+  private void account() {
+    intake.hold(
+        decoder.heldBytes() + arrivedBytes + (arriving == null ? 0 : arriving.heldBytes()),
+        !serving && waiting.isEmpty() && (arriving != null || decoder.isInsideRequest()));
+  }
+
   private void onContent(ChannelHandlerContext context, Incoming request, HttpContent content) {
     ByteBuf bytes = content.content();
     request.bytes += bytes.readableBytes();
@@ -155,6 +186,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     arriving = null;
     inputEnded |= !request.keepAlive;
     waiting.add(request);
+    arrivedBytes += request.heldBytes();
+    intake.onRequestFinished();
     serveNext(context);
   }
 
@@ -199,6 +232,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (request.head.method().equals(HttpMethod.HEAD)) {
       response.content().clear();
     }
+    arrivedBytes -= request.heldBytes();
     int bytes = response.content().readableBytes();
     unsent.charge(bytes);
     context
@@ -220,6 +254,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private void resume(ChannelHandlerContext context) {
     serving = false;
+    account();
     serveNext(context);
   }
 
@@ -238,24 +273,21 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         new DefaultFullHttpRequest(
             head.protocolVersion(), head.method(), head.uri(), Unpooled.EMPTY_BUFFER);
     request.headers().set(head.headers());
-    var frames =
-        WebSocketDecoderConfig.newBuilder()
-            .maxFramePayloadLength(WebSocketConnection.MAX_FRAME_BYTES)
-            .build();
     context.channel().config().setAutoRead(true);
     context.pipeline().remove(IdleStateHandler.class);
-    context
-        .pipeline()
-        .remove(this)
-        .addLast(
-            new WebSocketFrameAggregator(WebSocketConnection.MAX_FRAME_BYTES), webSocket.get());
-    new WebSocketServerHandshaker13(Routes.WEBSOCKET_PATH, null, frames)
-        .handshake(context.channel(), request);
+    context.pipeline().remove(this).addLast(webSocket.get());
+    new WebSocketServerHandshaker13(Routes.WEBSOCKET_PATH, null, false, 0) {
+      @Override
+      protected WebSocketFrameDecoder newWebsocketDecoder() {
+        return new FrameDecoder(intake);
+      }
+    }.handshake(context.channel(), request);
+    intake.hold(0, false);
   }
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event instanceof IdleStateEvent) {
+    if (event instanceof IdleStateEvent || event.equals(SlowReader.STALLED)) {
       context.close();
     } else if (event == Farewell.Stage.LEAVING) {
       leaving = true;

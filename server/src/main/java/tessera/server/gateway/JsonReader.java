@@ -15,6 +15,7 @@ final class JsonReader {
 
   private final JsonScanner json;
   private Message message = new Message();
+  private int messageStart;
 
   private JsonReader(byte[] utf8) {
     json = new JsonScanner(utf8);
@@ -70,7 +71,7 @@ final class JsonReader {
       flaw("a request must be a JSON object");
       return;
     }
-    int start = json.offset();
+    messageStart = json.offset();
     for (boolean more = json.enter(); more; more = json.hasMore('}')) {
       String name = json.name();
       // Elsewhere null means "left out", but it is a document like any other.
@@ -80,7 +81,7 @@ final class JsonReader {
         readField(name);
       }
     }
-    message.bytes = json.offset() - start;
+    message.bytes = json.offset() - messageStart;
     if (message.bytes > Message.MAX_BYTES) {
       message.flaw(Denial.tooLarge());
     }
@@ -125,12 +126,19 @@ final class JsonReader {
     for (boolean more = json.enter(); more; more = json.hasMore('}')) {
       String board = json.name();
       boolean isArray = json.peek() == '[';
-      parts.add(new Request.Part(board, raw()));
+      collect(parts, new Request.Part(board, raw()));
       if (!isArray) {
         flaw("the operations for " + Denial.quote(board) + " must be an array");
       }
     }
     return parts;
+  }
+
+  /** A frame's worth of tiny items would take twenty times its size, only to be turned down. */
+  private <T> void collect(List<T> items, T item) {
+    if (json.offset() - messageStart <= Message.MAX_BYTES) {
+      items.add(item);
+    }
   }
 
   private @Nullable String string(String name) {
@@ -163,7 +171,7 @@ final class JsonReader {
     if (expect(json.peek() == '[', name, kind)) {
       for (boolean more = json.enter(); more; more = json.hasMore(']')) {
         if (expect(json.peek() == '"', name, kind)) {
-          strings.add(json.string());
+          collect(strings, json.string());
         }
       }
     }

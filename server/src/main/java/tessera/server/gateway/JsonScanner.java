@@ -26,6 +26,7 @@ final class JsonScanner {
   private final byte[] in;
   private int at;
   private int latestSpace = -1;
+  private int latestEscape = -1;
 
   JsonScanner(byte[] utf8) {
     in = utf8;
@@ -199,6 +200,10 @@ final class JsonScanner {
     skipString();
     int end = at;
     require(end - start <= MAX_NAME_BYTES, "a shorter name");
+    // Jackson fails on half a pair in a name, and a watcher would lose the whole frame with it.
+    require(
+        latestEscape < start || UTF_8.newEncoder().canEncode(text(start, end)),
+        "whole surrogate pairs in a name");
     require(take(':'), "a colon");
     return end;
   }
@@ -229,6 +234,7 @@ final class JsonScanner {
 
   private void skipEscape() {
     if (step('u')) {
+      latestEscape = at;
       for (int i = 0; i < 4; i++, at++) {
         require(HexFormat.isHexDigit(current()), "four hexadecimal digits");
       }

@@ -5,6 +5,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tessera.api.Answer;
 import tessera.api.Event;
 import tessera.api.Reply;
@@ -16,6 +18,9 @@ import tessera.api.Reply;
  * <p>Methods named {@code post...} are for the service's thread, and the rest for the loop.
  */
 final class Sender {
+  private static final Logger LOG = LoggerFactory.getLogger(Sender.class);
+
+  private final Channel channel;
   private final Desk desk;
   private final Shared shared;
   private final Budget.Account unsent;
@@ -26,6 +31,7 @@ final class Sender {
   private boolean overflowed;
 
   Sender(Channel channel, Desk desk, Shared shared, Runnable onTooSlow) {
+    this.channel = channel;
     this.desk = desk;
     this.shared = shared;
     this.unsent = shared.unsent.newAccount();
@@ -43,7 +49,7 @@ final class Sender {
 
   /** From any thread. A client that asks for more than it reads is refused before it is closed. */
   boolean hasRoomForBoard() {
-    return unsent.isHalfEmpty();
+    return unsent.isHalfEmpty(0);
   }
 
   Reply backlogged() {
@@ -64,7 +70,7 @@ final class Sender {
   }
 
   private void send(Consumer<JsonWriter> fields) {
-    if (unsent.hasRoom()) {
+    if (unsent.hasRoomFor(Wire.ENVELOPE_BYTES)) {
       unsent.charge(Wire.ENVELOPE_BYTES);
       outbox.add(Wire.ENVELOPE_BYTES, desk.encode(fields));
       outbox.flushSoon();
@@ -75,7 +81,9 @@ final class Sender {
 
   void postAnswer(String ref, Ticket ticket, Reply reply) {
     Reply sent =
-        reply.answer() instanceof Answer.Found && !hasRoomForBoard() ? backlogged() : reply;
+        reply.answer() instanceof Answer.Found found && !unsent.isHalfEmpty(Wire.bytes(found))
+            ? backlogged()
+            : reply;
     long charge = Wire.bytes(sent.answer());
     if (tryCharge(charge)) {
       desk.post(
@@ -115,7 +123,7 @@ final class Sender {
   }
 
   private boolean tryCharge(long charge) {
-    if (!overflowed && !unsent.hasRoom()) {
+    if (!overflowed && !unsent.hasRoomFor(charge)) {
       overflowed = true;
       desk.post(this::tooSlow);
     }
@@ -125,9 +133,15 @@ final class Sender {
     return !overflowed;
   }
 
-  private void tooSlow() {
+  void tooSlow() {
     if (!outbox.isClosed()) {
-      shared.slowReaders.increment();
+      long count = shared.slowReaders.incrementAndGet();
+      if (Long.bitCount(count) == 1) {
+        LOG.warn(
+            "Closing the WebSocket from {}, which reads too slowly ({} so far)",
+            channel.remoteAddress(),
+            count);
+      }
       onTooSlow.run();
     }
   }

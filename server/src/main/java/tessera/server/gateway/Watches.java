@@ -20,11 +20,18 @@ import tessera.api.Service;
 final class Watches {
   private static final int MAX_WATCHES = 50_000;
 
+  /** About what one takes, here and in the service. */
+  private static final int WATCH_BYTES = 512;
+
+  static final long MAX_BYTES = (long) MAX_WATCHES * WATCH_BYTES;
+
   private final Desk desk;
   private final Sender sender;
+  private final Budget.Account account;
   private final Map<String, Subscription> byBoard = new HashMap<>();
 
-  Watches(Desk desk, Sender sender) {
+  Watches(Desk desk, Sender sender, Budget.Account account) {
+    this.account = account;
     this.desk = desk;
     this.sender = sender;
   }
@@ -40,7 +47,12 @@ final class Watches {
           ref, desk.overloaded("a connection carries " + MAX_WATCHES + " watches; open another"));
       return;
     }
+    if (!account.hasRoomFor(WATCH_BYTES)) {
+      sender.answer(ref, desk.overloaded("this server has too many watches; try another"));
+      return;
+    }
     var subscription = new Subscription(ref, board);
+    account.charge(WATCH_BYTES);
     byBoard.put(board, subscription);
     desk.call(
         service -> subscription.start(service, after, local),
@@ -48,14 +60,16 @@ final class Watches {
   }
 
   void cancel(String board) {
-    Subscription subscription = byBoard.remove(board);
+    Subscription subscription = byBoard.get(board);
     if (subscription != null) {
+      subscription.forget();
       subscription.cancel();
     }
   }
 
   void cancelAll() {
     byBoard.values().forEach(Subscription::cancel);
+    account.release((long) byBoard.size() * WATCH_BYTES);
     byBoard.clear();
   }
 
@@ -92,14 +106,20 @@ final class Watches {
       answered = true;
       sender.postAnswer(ref, ticket, reply);
       if (!(reply.answer() instanceof Answer.Watching)) {
-        desk.post(() -> byBoard.remove(board, this));
+        desk.post(this::forget);
       } else if (cancelled) {
         desk.thread().execute(this::stop);
       }
     }
 
+    void forget() {
+      if (byBoard.remove(board, this)) {
+        account.release(WATCH_BYTES);
+      }
+    }
+
     void refuse(Reply refusal) {
-      byBoard.remove(board, this);
+      forget();
       sender.answer(ref, refusal);
     }
 

@@ -35,8 +35,6 @@ import tessera.server.auth.Rights;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFrame> {
-  static final int MAX_FRAME_BYTES = 8 << 20;
-
   /** The event upon which a connection checks its token again. */
   static final Object KEYS_CHANGED = new Object();
 
@@ -68,7 +66,7 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
     this.desk = desk;
     this.inFlight = shared.inFlight.newAccount();
     this.sender = new Sender(channel, desk, shared, this::closeAsTooSlow);
-    this.watches = new Watches(desk, sender);
+    this.watches = new Watches(desk, sender, shared.watches.newAccount());
     this.seats = new Seats(channel, desk, sender);
     this.deadline = closeIn(HELLO_WITHIN_MILLIS, "unauthorized: send a hello with a good token");
   }
@@ -186,11 +184,11 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
       sender.answer(ref, Farewell.REFUSAL);
       return;
     }
-    if (!inFlight.hasRoom()) {
+    int bytes = message.bytes + REQUEST_OVERHEAD_BYTES;
+    if (!inFlight.hasRoomFor(bytes)) {
       sender.answer(ref, desk.overloaded("too many requests are in flight; wait for answers"));
       return;
     }
-    int bytes = message.bytes + REQUEST_OVERHEAD_BYTES;
     inFlight.charge(bytes);
     Ticket ticket = desk.ticket(request, timeoutMillis, late -> sender.answer(ref, late));
     Consumer<Reply> postAnswer =
@@ -237,7 +235,6 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
   }
 
   private void closeAsTooSlow() {
-    LOG.warn("Closing the WebSocket from {}, which reads too slowly", channel.remoteAddress());
     close(
         WebSocketCloseStatus.POLICY_VIOLATION,
         "too_slow: events were not read in time; connect again, and watch with \"after\"");
@@ -260,6 +257,8 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof ChannelInputShutdownEvent) {
       channel.close();
+    } else if (event.equals(SlowReader.STALLED)) {
+      sender.tooSlow();
     } else if (event == Farewell.Stage.LEAVING) {
       sender.announce("leaving");
     } else if (event == Farewell.Stage.CLOSING) {
