@@ -20,6 +20,7 @@
     <module>server</module>
     <module>torture</module>
     <module>bench</module>
+    <module>fuzz</module>
   </modules>
 
   <properties>
@@ -83,6 +84,11 @@
       <dependency>
         <groupId>tessera</groupId>
         <artifactId>tessera-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>tessera</groupId>
+        <artifactId>tessera-server</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -7,6 +7,7 @@ import tessera.api.AnswerCodec;
 import tessera.api.EditId;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
+import tessera.base.MalformedException;
 
 /**
  * What one board remembers of one client: how far it has settled, and the outcomes of its later
@@ -215,6 +216,9 @@ final class ClientOutcomes {
     long expiresMillis = 0;
     for (int left = in.int31(); left > 0; left--) {
       n += in.number();
+      if (client.size() > 0 && n <= client.get(client.end - 1, N)) {
+        throw new MalformedException("a client's outcomes are out of order");
+      }
       seq += in.number();
       expiresMillis += in.number();
       client.add(n, seq, in.flag() ? in.bytes() : null, expiresMillis);

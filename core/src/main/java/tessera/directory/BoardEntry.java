@@ -36,6 +36,9 @@ public record BoardEntry(
   public record Founding(List<Member> founders, String initJson) {}
 
   public BoardEntry {
+    if (roster.size() == 0) {
+      throw new IllegalArgumentException("a board is on some server");
+    }
     target = List.copyOf(target);
   }
 

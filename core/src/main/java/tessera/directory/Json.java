@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import org.jspecify.annotations.Nullable;
 import tessera.app.BadInputException;
 import tessera.app.StateHash;
+import tessera.base.NoNulls;
 import tessera.base.ServerId;
 import tessera.group.GroupId;
 import tools.jackson.core.JacksonException;
@@ -25,6 +26,7 @@ final class Json {
 
   private static final JsonMapper MAPPER =
       JsonMapper.builder()
+          .addModule(NoNulls.module())
           .addMixIn(ServerId.class, AsName.class)
           .addMixIn(GroupId.class, AsNumber.class)
           .changeDefaultVisibility(
@@ -39,7 +41,11 @@ final class Json {
 
   static <T> T read(byte[] json, Class<T> type) {
     try {
-      return MAPPER.readValue(json, type);
+      T value = MAPPER.readValue(json, type);
+      if (value == null) {
+        throw new BadInputException("null is not a " + type.getSimpleName());
+      }
+      return value;
     } catch (JacksonException e) {
       throw new BadInputException("not a " + type.getSimpleName() + ": " + e.getOriginalMessage());
     }

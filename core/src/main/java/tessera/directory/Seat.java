@@ -12,6 +12,13 @@ import tessera.base.ServerId;
 public record Seat(ServerEntry server, int number, int cell, Duty duty, boolean isDown) {
   public static final int NONE = -1;
 
+  /** Its number indexes a table, whose size no snapshot may dictate. */
+  public Seat {
+    if (number < NONE || number >= ServerRules.MAX_SERVERS) {
+      throw new IllegalArgumentException("a seat's number is out of range");
+    }
+  }
+
   /** What the operator wants of a server. */
   public enum Duty {
     ACTIVE,

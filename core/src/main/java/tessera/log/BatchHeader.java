@@ -70,18 +70,35 @@ record BatchHeader(
   }
 
   /** Reads a header that {@link #saltAt} has found. */
-  static BatchHeader read(byte[] bytes, int offset) {
+  static BatchHeader read(byte[] bytes, long position) {
+    int offset = Position.offset(position);
     ByteBuffer header = ByteBuffer.wrap(bytes, offset + CHECKED, BYTES - CHECKED);
     Formats.requireReadable("the log", header.getInt());
-    return new BatchHeader(
-        header.getLong(),
-        header.getInt(),
-        header.getLong(),
-        header.getLong(),
-        header.getLong(),
-        header.getInt(),
-        header.getInt(),
-        header.getInt(),
-        header.getInt());
+    var found =
+        new BatchHeader(
+            header.getLong(),
+            header.getInt(),
+            header.getLong(),
+            header.getLong(),
+            header.getLong(),
+            header.getInt(),
+            header.getInt(),
+            header.getInt(),
+            header.getInt());
+    if (!found.isPossibleAt(position)) {
+      throw UnreadableLogException.impossible("a batch's header");
+    }
+    return found;
+  }
+
+  private boolean isPossibleAt(long position) {
+    return segmentBytes >= LogSettings.MIN_SEGMENT_BYTES
+        && segmentBytes <= Place.MAX_SEGMENT_BYTES
+        && serial >= 0
+        && (syncedThrough == Position.NONE || Position.offset(syncedThrough) >= 0)
+        && syncedThrough <= position
+        && manifestBytes >= 0
+        && framesBytes >= 0
+        && (long) Position.offset(position) + BYTES + manifestBytes + framesBytes <= segmentBytes;
   }
 }

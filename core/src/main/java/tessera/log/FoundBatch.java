@@ -15,7 +15,7 @@ record FoundBatch(
     long position, BatchHeader header, byte @Nullable [] manifest, @Nullable List<Frame> frames) {
 
   static FoundBatch read(byte[] segment, long position, Checksum checksum) {
-    BatchHeader header = BatchHeader.read(segment, Position.offset(position));
+    BatchHeader header = BatchHeader.read(segment, position);
     int manifestStart = Position.offset(position) + BatchHeader.BYTES;
     int framesStart = manifestStart + header.manifestBytes();
     byte[] manifest = Arrays.copyOfRange(segment, manifestStart, framesStart);

@@ -66,7 +66,11 @@ record Frame(byte[] bytes, int offset) {
   }
 
   Kind kind() {
-    return KINDS.get((int) tag() & KIND_MASK);
+    int ordinal = (int) tag() & KIND_MASK;
+    if (ordinal >= KINDS.size()) {
+      throw UnreadableLogException.impossible("a kind of frame");
+    }
+    return KINDS.get(ordinal);
   }
 
   boolean has(int flag) {

@@ -28,6 +28,8 @@ public record LogSettings(
   private static final int MIN_BATCH_BYTES = 128;
   private static final int MAX_BATCH_BYTES = 1 << 20;
 
+  static final int MIN_SEGMENT_BYTES = 4 * MIN_BATCH_BYTES;
+
   public static final LogSettings DEFAULT =
       new LogSettings(
           16 << 20,

@@ -4,6 +4,7 @@ import java.util.List;
 import org.agrona.collections.LongArrayList;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
+import tessera.base.MalformedException;
 
 /**
  * The owner and length of each frame of a batch. It is stored in the <em>next</em> batch, since a
@@ -41,6 +42,10 @@ final class Manifest {
 
   static Listing read(byte[] bytes) {
     var in = new Decoder(bytes);
-    return new Listing(in.int31(), in.list(line -> new Line(line.number(), line.int31())));
+    try {
+      return new Listing(in.int31(), in.list(line -> new Line(line.number(), line.int31())));
+    } catch (MalformedException e) {
+      throw UnreadableLogException.impossible("a manifest");
+    }
   }
 }

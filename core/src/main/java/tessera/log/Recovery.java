@@ -125,6 +125,9 @@ final class Recovery implements Scanner.Listener {
 
   private static Part toPart(Frame frame, long position) {
     Kind kind = frame.kind();
+    if (kind != Kind.RESUME && (frame.index() < 0 || frame.index() == Long.MAX_VALUE)) {
+      throw UnreadableLogException.impossible("a record's index");
+    }
     byte[] payload = Part.NO_PAYLOAD;
     if (kind == Kind.STATE) {
       payload = new byte[frame.payloadBytes()];

@@ -179,7 +179,11 @@ final class Scanner {
     if (latest == null && start > Position.of(oldestSegment(), 0)) {
       loseBlindly(); // No earlier serial shows it, but more than this batch is missing.
     }
-    long position = end - listing.lines().stream().mapToInt(Manifest.Line::length).sum();
+    long framesBytes = listing.lines().stream().mapToLong(Manifest.Line::length).sum();
+    if (framesBytes > Position.offset(end)) {
+      throw UnreadableLogException.impossible("a manifest");
+    }
+    long position = end - framesBytes;
     startManifest(listing.batchOffset());
     for (Manifest.Line line : listing.lines()) {
       var frame = new Frame(readIfThere(position, line.length()), 0);

@@ -174,7 +174,9 @@ final class StoredLedger implements Ledger {
     for (long index = isHistory() ? firstIndex() : contents.checkpointIndex() + 1;
         index <= last; ) {
       List<byte[]> some = reader.readNow(placesFrom(index, REPLAY_BYTES));
-      invariant(!some.isEmpty(), "the records after a checkpoint are kept");
+      if (some.isEmpty()) {
+        throw UnreadableLogException.impossible("a gap after a checkpoint");
+      }
       some.forEach(records);
       index += some.size();
     }

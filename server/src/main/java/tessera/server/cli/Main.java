@@ -24,6 +24,7 @@ import tessera.server.runtime.StartupException;
       "  release   Makes an archive of both that needs only Java.",
       "Tools, each with its own --help:",
       "  bench     Measures a cluster under load.",
+      "  fuzz      Fuzzes every decoder.",
       "  simulate  Runs the protocol under simulated faults.",
       "  torture   Checks the promises on real processes under faults."
     })

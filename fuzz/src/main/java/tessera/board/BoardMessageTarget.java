@@ -1,0 +1,62 @@
+package tessera.board;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.List;
+import java.util.stream.Stream;
+import tessera.api.Answer;
+import tessera.api.EditId;
+import tessera.api.Step;
+import tessera.app.StateHash;
+import tessera.base.Encoder;
+import tessera.fuzz.Codec;
+import tessera.fuzz.Target;
+
+/** What a board's replicas multicast, and the notes of its history: every input is read as both. */
+public final class BoardMessageTarget implements Target {
+  private final Codec<Message> messages = new Codec<>(Message::read, Message::toBytes);
+  private final Codec<List<Note>> sheets = new Codec<>(Note::readAll, BoardMessageTarget::sheet);
+
+  /** They leave a board with outcomes of both kinds, a hold, a fence and a commitment. */
+  static List<Message> history() {
+    var rejected = new Answer.Rejected("o", 1, "held", "");
+    return List.of(
+        edit(1, "a"),
+        edit(2, "a"),
+        new Message.Decide(edit(3, "b"), List.of(new Vote("o", 4)), null),
+        new Message.Decide(edit(4, "c"), List.of(), rejected),
+        new Message.Asked(
+            new Step.Ask("n", new EditId("s", "d", 1), 9, List.of("m", "n"), 2, equip("d"))),
+        new Message.Asked(new Step.Fence("n", new EditId("s", "e", 1))),
+        new Message.Seal());
+  }
+
+  private static Message.Edit edit(long n, String berth) {
+    return new Message.Edit(new EditId("s", "c", n), 9, 0, new Floors(3, 2, 1), equip(berth));
+  }
+
+  private static byte[] equip(String berth) {
+    return ("[{\"op\":\"equip\",\"addBerths\":[\"" + berth + "\"]}]").getBytes(UTF_8);
+  }
+
+  private static byte[] sheet(List<Note> notes) {
+    var out = new Encoder();
+    notes.forEach(note -> note.write(out));
+    return out.toBytes();
+  }
+
+  @Override
+  public List<byte[]> seeds() {
+    return Stream.concat(
+            history().stream().map(messages::write),
+            Stream.of(
+                messages.write(new Message.Create("n", "json", new byte[2])),
+                sheet(List.of(new Note(1, 2, 3, StateHash.ZERO)))))
+        .toList();
+  }
+
+  @Override
+  public boolean feed(byte[] input) {
+    return Codec.feedAll(input, messages, sheets);
+  }
+}

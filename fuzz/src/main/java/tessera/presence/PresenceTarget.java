@@ -1,0 +1,23 @@
+package tessera.presence;
+
+import java.util.List;
+import tessera.api.Presence;
+import tessera.fuzz.Codec;
+import tessera.fuzz.Target;
+
+/** The cursors that servers relay. */
+public final class PresenceTarget implements Target {
+  private final Codec<Note> codec = new Codec<>(Note::read, Note::toBytes);
+
+  @Override
+  public List<byte[]> seeds() {
+    return List.of(
+        codec.write(Note.listen("b")),
+        codec.write(new Note(Note.Kind.OFFER, new Presence("b", "s", "c", new byte[] {'1'}))));
+  }
+
+  @Override
+  public boolean feed(byte[] input) {
+    return codec.feed(input);
+  }
+}
