@@ -16,6 +16,7 @@ final class Deletions {
   private final Set<SimulatedBoard> doomed = new HashSet<>();
 
   private final Set<GroupId> groups = new HashSet<>();
+  private int replacements;
 
   Deletions(SimulatedFleet fleet) {
     this.fleet = fleet;
@@ -28,6 +29,11 @@ final class Deletions {
   /** Whether the group is that of a board that was to be deleted. */
   boolean include(GroupId group) {
     return groups.contains(group);
+  }
+
+  /** How many boards it has asked for, on top of those that the run was to have. */
+  int replacements() {
+    return replacements;
   }
 
   /** Whether the operator still waits to hear what became of a board. */
@@ -53,6 +59,7 @@ final class Deletions {
               if (board.isDeleted()) {
                 stage.workload.haunt(board);
                 if (!stage.isOver() && !stage.dice.oneIn(4)) {
+                  replacements++;
                   fleet.requestBoard(board.name() + "-next", 3, List.of());
                 }
               }

@@ -160,7 +160,7 @@ final class Stage {
   }
 
   boolean isFounding() {
-    return fleet.boardsRequested() < swarm.replicas().size()
+    return fleet.boardsRequested() < swarm.replicas().size() + deletions.replacements()
         || !fleet.boards().stream().allMatch(SimulatedBoard::isCreated);
   }
 
