@@ -103,7 +103,8 @@ its vote is always above that.
 
 ## Roster changes
 
-Only every third seed changes a roster. These hunts ended at three failures or 900 seeds.
+Only every third seed changes a roster. These hunts ended at three failures. The last row was taken again after
+`InstalledRosters` was made stricter; the others date from before.
 
 | Bug | First seed | Seeds failing | First caught by |
 | --- | ---: | ---: | --- |
@@ -112,7 +113,7 @@ Only every third seed changes a roster. These hunts ended at three failures or 9
 | `no-tombstone` | 6 | 3 of 30 | a server stops |
 | `half-made-change-dropped` | 42 | 3 of 48 | promise 5 |
 | `second-change-early` | 45 | 3 of 219 | a roster is taken for installed, and is not |
-| `newcomer-erases-early` | 612 | 1 of 900 | a majority of both |
+| `newcomer-erases-early` | 912 | 3 of 2,281 | a majority of both |
 
 Four are caught first by `InstalledRosters`, which judges the rule itself. We have not measured whether the
 seeds would also carry them as far as a lost edit.

@@ -66,3 +66,8 @@ promise that a drain fails no edit. Refusing had lasted as long as being slow do
 complaint. It now ends a second after it, and the server forwards edits for the rest of that time
 (`SlowServerTest.itTakesItsClientsBackSoonAfterItHasCaughtUpThoughItIsStillSlow`). The torture had seen it only because a
 drain happened to follow; REFUSALS_END now bounds every such spell.
+
+Its first form counted from the moment that a restarted server listens, which is before it has read its log. It now
+allows a restart the 8 s that NO_DIRECTORY does. Even so, two runs of 7 minutes on a machine with a load average of 60 to
+90 broke it, by spells of up to 7 s. In those that we traced, the server had spent 6 to 9 s reading its log. The spells
+after partitions, in the first run, were under 2 s. It has yet to be run on a quiet machine.

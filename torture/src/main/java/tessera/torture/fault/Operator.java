@@ -124,8 +124,11 @@ final class Operator {
   void inspectRemoved(Server removed) throws IOException, InterruptedException {
     health.await(
         () -> {
-          var held = get(removed, "/v1/replicas").answer().path("replicas");
-          return held.isEmpty() ? List.of() : List.of(removed.name + " to erase " + held);
+          // One that is still reading its log refuses, which lists no replicas either.
+          var held = get(removed, "/v1/replicas");
+          return held.is("ok") && held.answer().path("replicas").isEmpty()
+              ? List.of()
+              : List.of(removed.name + " to erase " + held.answer());
         });
     dice.sleep(2_000, 3_000);
     recorder.write(
