@@ -21,7 +21,7 @@ be told to leave, and connect again without end. For the same reason the librari
 **In the simulator**, five servers restart in turn under 200 edits a second, a fifth of them moves. In 300 seeds every edit was confirmed at its first
 attempt, within 250 ms. With `kill` in place of SIGTERM the same story goes over that.
 
-**On real processes it has not been shown.** One run, on cores that were shared with builds (the generator was starved a third of the time):
+**On real processes it has not been shown.** The first run, on cores that were shared with builds (the generator was starved a third of the time):
 
     ./tessera bench --workload rolling --servers 5 --size 0.1 --scale 0.06 \
         --set warmup=15 --set faultAt=8 --set faultFor=60 --set seconds=80
@@ -29,6 +29,11 @@ attempt, within 250 ms. With `kill` in place of SIGTERM the same story goes over
 No edit failed of 240,692. The longest wait was 213 ms over the first three restarts, and **532 ms** over the last two, when the median had risen fivefold and stayed there
 after the last. Most peaks fell in the second of a hand-over. One heartbeat then disturbs every replica that the leaver shares, on all its neighbours at once, and
 that grows with the boards; whether that is the cause was not measured.
+
+A second run, with no idle core at all, had a longest wait of 1,098 ms, again as a server handed over, and was void for taking too long. The logs of its first hand-over show 635 tokens gone
+in a third of a second, and no suspicion until the server had exited. Four short runs of the first hand-over alone were meant to tell the boards' share from the clients'. They gave 133 ms (a fifteenth
+of the connections, no watches), 418 (no watches), 281 (a tenth of the boards) and 122 (unchanged), so the machine's noise outweighs both. Tokens and notices
+still all go at once. Spreading them over the notice is the next thing to try, on a quiet machine.
 
 **A wrong guess.** A first scenario restarted one follower and stopped the other in the same instant, and expected it to wait. It left at once, having heard
 nothing yet. No hand-over can cover a failure that is younger than the detector's timeout.
