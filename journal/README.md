@@ -47,6 +47,8 @@ Figures are of the code as it was when they were taken.
 - [directory-and-founding](directory-and-founding.md): finding any board, and founding it exactly once.
 - [placement](placement.md): cells that split, and what growing costs.
 - [moving-boards](moving-boards.md): who chooses, who is dead, deleting safely, and a tree of mirrors.
+- [excerpts](excerpts.md): 64 servers keep the whole directory, and the others their own part.
+- [datagram-budget](datagram-budget.md): keeping the busiest board's sequencer within what one core can send.
 - [fleet-at-scale](fleet-at-scale.md): 800 simulated servers and 60 real ones, and what is not flat.
 - [local-watches](local-watches.md): what a restarted server must know before it takes one.
 - [boards-made-again](boards-made-again.md): why a deleted board's name is never used again.

@@ -29,6 +29,22 @@ true. A restart takes the claim back in the way that is already checked, as dama
 went on; the stowed entries were dropped and never read. Only the story with the damaged entry showed it.
 
 **What is left.** A stowed entry still counts 64 bytes. A diverged replica stows nothing, since its new
-snapshot is logged with the entries after it. Snapshots on their way to peers count against the same
-budget, and nothing bounds how many are made at once. `tessera_unstable_bytes` also includes routing's
-queues, which have a bound of their own.
+snapshot is logged with the entries after it.
+
+## The 64 MiB
+
+`tessera_unstable_bytes` adds up three layers, whose own limits came to far more than 64 MiB: 48 for groups and
+any number of snapshots, 48 for routing and 4 a peer besides, and 10 for each link. Each now has a fixed share, so that
+none can starve another. The shares are reasoned, not tuned.
+
+| | MiB | when it runs short |
+| --- | --- | --- |
+| groups | 30 | As above, from a budget of 20. With 10 on their way to peers, no further snapshot is given; the asker tries another donor. |
+| routing | 24 | From 6 on, a lane that holds 64 KiB gets no more. Nothing is queued that does not fit: a call is refused, a feed closed. |
+| links | 10 | From 4 on, a link that holds 32 KiB begins no message. |
+
+**It is still not a proof.** A link can't drop what it has begun, and dead peers must not stop the others, so links
+hold 4 MiB plus 32 KiB and one message *for each peer*: under 10 with 48 silent peers and 64 KiB messages, which
+is tested, but more with larger ones. A group may pass its share by one snapshot until it has stowed its entries. And
+two things that may themselves exceed 64 MiB are counted but go beside the shares (`tessera_routing_outsize_bytes`): the
+copies for a read of several boards, up to 128 MiB and one board, and one snapshot of a directory of over 18 MiB.

@@ -36,6 +36,9 @@ public final class FleetCommand implements Callable<Integer> {
           "Boards per server (25, the most). Fewer leaves out the quietest, to save memory.")
   private int boardsEach = Harbour.BOARDS_PER_SERVER;
 
+  @Option(names = "--busiest-replicas", paramLabel = "N", description = "Of the busiest board (3).")
+  private int busiestReplicas = 3;
+
   @Option(names = "--seconds", paramLabel = "N", description = "Simulated, for each phase (2).")
   private int seconds = 2;
 
@@ -82,6 +85,7 @@ public final class FleetCommand implements Callable<Integer> {
               new Trial.Plan(
                   servers,
                   boardsEach,
+                  busiestReplicas,
                   seconds * SECONDS,
                   seed,
                   threads,

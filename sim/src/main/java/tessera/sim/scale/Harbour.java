@@ -34,7 +34,7 @@ final class Harbour {
   private final RandomGenerator random;
 
   /** With fewer than {@link #BOARDS_PER_SERVER}, the quietest are left out, edits and all. */
-  Harbour(int servers, int boardsPerServer, RandomGenerator random) {
+  Harbour(int servers, int boardsPerServer, int busiestReplicas, RandomGenerator random) {
     this.random = random;
     this.ports = servers / SERVERS_PER_PORT;
     int count = servers * boardsPerServer;
@@ -50,7 +50,7 @@ final class Harbour {
           new Quay(
               "p" + rank % ports + "-" + random.nextInt(100, 1_000) + "." + rank / ports,
               rank % ports,
-              REPLICAS[rank % REPLICAS.length]));
+              rank == 0 ? busiestReplicas : REPLICAS[rank % REPLICAS.length]));
     }
   }
 
@@ -61,6 +61,10 @@ final class Harbour {
 
   double rate() {
     return cumulativeRates[quays.size() - 1];
+  }
+
+  double busiestRate() {
+    return cumulativeRates[0];
   }
 
   Quay nextEdited() {

@@ -37,6 +37,7 @@ final class Trial {
   record Plan(
       int servers,
       int boardsPerServer,
+      int busiestReplicas,
       long phaseNanos,
       long seed,
       int threads,
@@ -58,7 +59,8 @@ final class Trial {
     this.fleet = fleet;
     this.progress = progress;
     this.random = random;
-    this.harbour = new Harbour(plan.servers, plan.boardsPerServer, random.split());
+    this.harbour =
+        new Harbour(plan.servers, plan.boardsPerServer, plan.busiestReplicas, random.split());
     this.planners = new Planners(fleet, harbour, random.split());
   }
 
@@ -78,6 +80,7 @@ final class Trial {
     figures.put("servers", plan.servers);
     figures.put("boards", harbour.quays().size());
     figures.put("edits_per_second", harbour.rate());
+    figures.put("edits_per_second.busiest", harbour.busiestRate());
     var opening = new Opening(fleet);
     opening.foundCluster();
     figures.put("seconds_to_join", fleet.timeline().nanos() / 1e9);

@@ -29,6 +29,7 @@ class FlatnessTest {
         new Trial.Plan(
             servers,
             Harbour.BOARDS_PER_SERVER,
+            3,
             SECONDS,
             1,
             threads,

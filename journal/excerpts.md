@@ -1,0 +1,37 @@
+# Who keeps the whole directory
+
+**Problem.** Every server mirrored every board, at 690 bytes each: 0.8, 3.3 and 13 MiB among 50, 200 and 800
+servers. Each also applied every edit of the directory, so 3,200 servers with 80,000 boards could not even be
+simulated. We had kept that because a server with less would need the directory for its first move to each
+other port.
+
+**Weighed.** Only the last was built.
+
+| | |
+| --- | --- |
+| Pack the entries | Perhaps a fifteenth of the bytes, but the same slope, and everyone still applies every edit. |
+| Share the boards out within each cell | A tenth, with three copies. The same slope again. |
+| Share them out over the fleet, by hash | Flat everywhere. But listing and `status` would need every shard, and shards would move as servers join. |
+| A fixed number of whole copies | Flat for all but those, which cost what the directory's own replicas do anyway. |
+
+**We chose 64 keepers**, the first to join in each zone. The directory's members and the seeds keep it whole too.
+64 is the root of the largest fleet, so a keeper feeds about as many servers at most; and a fleet of up to 64 works as it
+always did. By number alone, zones that start one after another would have put all the keepers in the first.
+
+Any other server has an **excerpt**: its own boards, their servers, and the keepers. It is fed entries and not
+edits, since an edit can be applied only to the whole. It asks a keeper for any other board and remembers the
+last 4,096 (`Lookups`); new boards, commands and listings are referred to one (`DirectoryRequests`). A keeper answers from
+its mirror, so the directory is still on the path of no edit. It is asked only before a 404, as before.
+
+**Absence proves nothing any more.** A whole mirror knows a group to be deleted by lacking it, and replicas are erased on
+that word. An excerpt is told of each orphan by name, and a server asks about whatever it finds on its disk that
+its excerpt lacks (`Tenants`). A server may also give up the whole while it waits for the directory, so each
+place that concludes something from a missing entry looks again first.
+
+**The price.** A server's first request for a board elsewhere takes one more round trip. One that reaches no
+keeper serves its own boards and those that it remembers, and refuses the others, `/v1/placement` and `status`; what it
+remembers does not outlast a restart. Dead keepers are not replaced until they are removed.
+
+**Evidence.** `ExcerptTest` tells seven stories, and in two of five of the swarm's seeds every server that is no seed has
+an excerpt. [fleet-at-scale](fleet-at-scale.md) has the figures. No run of real processes has had more than 64
+servers, so excerpts have not yet crossed a real network.
