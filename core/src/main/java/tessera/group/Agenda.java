@@ -1,6 +1,9 @@
 package tessera.group;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.util.ArrayDeque;
+import tessera.runtime.Clock;
 
 /**
  * The replicas that are due a step. One verdict on a neighbour disturbs thousands, and somebody
@@ -14,13 +17,21 @@ final class Agenda {
   /** The work that nobody waits for gets one part in so many, however much there is of the rest. */
   private static final int LEISURE_DIVISOR = 8;
 
+  /** So many at once are the doing of a whole server, and more will follow for a while. */
+  private static final int FLOOD_REPLICAS = 64;
+
+  private static final long FLOOD_NANOS = SECONDS.toNanos(2);
+
   // A replica is in each at most once.
   private final ArrayDeque<Waker> pressing = new ArrayDeque<>();
   private final ArrayDeque<Waker> leisurely = new ArrayDeque<>();
   private final Permits catchUps;
   private final int workPerTurn;
+  private final Clock clock;
+  private long floodUntilNanos;
 
-  Agenda(Permits catchUps, int workPerTurn) {
+  Agenda(Permits catchUps, int workPerTurn, Clock clock) {
+    this.clock = clock;
     this.catchUps = catchUps;
     this.workPerTurn = workPerTurn;
   }
@@ -31,6 +42,13 @@ final class Agenda {
 
   void addLeisurely(Waker replica) {
     leisurely.add(replica);
+    if (leisurely.size() > FLOOD_REPLICAS) {
+      floodUntilNanos = clock.nanos() + FLOOD_NANOS;
+    }
+  }
+
+  boolean isFlooded() {
+    return clock.nanos() < floodUntilNanos;
   }
 
   boolean isEmpty() {

@@ -1,7 +1,6 @@
 package tessera.group;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -18,17 +17,12 @@ import tessera.runtime.Clock;
  * stream of {@link Bulletin}s. A replica only asks for a column, and words it when the bulletin
  * leaves, so news that has been overtaken by then is never sent.
  *
- * <p>News that somebody waits for leaves at once. So does any other, unless there is a flood of it:
- * then it lingers, so that datagrams leave full.
+ * <p>News that somebody waits for leaves at once. So does any other, unless the server is flooded
+ * with such work: then it lingers, so that datagrams leave full.
  */
 final class Bulletins implements Links.Source {
   /** A view change has eight steps, and even an idle board's should be over within a second. */
   private static final long LINGER_NANOS = MILLISECONDS.toNanos(40);
-
-  /** More columns than this within a second are a flood. */
-  private static final int FLOOD_COLUMNS = 64;
-
-  private static final long FLOOD_NANOS = SECONDS.toNanos(1);
 
   /** The recipient reads a bulletin at one go, and a pressing one may be behind it. */
   private static final int MAX_COLUMNS = 256;
@@ -63,18 +57,15 @@ final class Bulletins implements Links.Source {
     }
   }
 
-  private final Clock clock;
+  private final Agenda agenda;
   private final Links.Channel channel;
   private final Clock.Timer timer;
   private final ArrayDeque<Column> pressing = new ArrayDeque<>();
   private final ArrayDeque<Column> lingering = new ArrayDeque<>();
   private boolean isDue;
-  private int recentColumns;
-  private long recentUntilNanos;
-  private long floodUntilNanos;
 
-  Bulletins(ServerId recipient, Links links, Clock clock) {
-    this.clock = clock;
+  Bulletins(ServerId recipient, Links links, Agenda agenda, Clock clock) {
+    this.agenda = agenda;
     this.channel = links.channel(recipient, Links.Protocol.BULLETIN, 0, this);
     this.timer = clock.timer(this::release);
   }
@@ -109,15 +100,7 @@ final class Bulletins implements Links.Source {
   }
 
   private void onLingering() {
-    long nowNanos = clock.nanos();
-    if (nowNanos >= recentUntilNanos) {
-      recentUntilNanos = nowNanos + FLOOD_NANOS;
-      recentColumns = 0;
-    }
-    if (++recentColumns > FLOOD_COLUMNS) {
-      floodUntilNanos = nowNanos + FLOOD_NANOS;
-    }
-    if (nowNanos < floodUntilNanos) {
+    if (agenda.isFlooded()) {
       timer.setWithin(LINGER_NANOS);
     } else {
       release();

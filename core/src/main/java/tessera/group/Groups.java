@@ -67,7 +67,7 @@ public final class Groups {
             new Scrubbing(),
             new Balancer(settings.busyEntries(), liveness, clock, metrics),
             new Encoder());
-    this.agenda = new Agenda(site.catchUps(), settings.workPerFlush());
+    this.agenda = new Agenda(site.catchUps(), settings.workPerFlush(), clock);
     metrics.gauge(
         "group_unstable_bytes", "Messages held in memory to be logged or sent.", memory::used);
     metrics.gauge("replicas", "Groups that this server holds a replica of.", replicas::size);
@@ -186,7 +186,7 @@ public final class Groups {
     @Override
     public Bulletins.Column column(ServerId server, GroupId id, Bulletins.Author author) {
       return bulletins
-          .computeIfAbsent(server, unused -> new Bulletins(server, links, clock))
+          .computeIfAbsent(server, unused -> new Bulletins(server, links, agenda, clock))
           .column(id, author);
     }
 

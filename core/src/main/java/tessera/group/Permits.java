@@ -23,14 +23,22 @@ final class Permits {
   /** So that the turns' own beat does not slow the pace. */
   private static final long SLACK_NANOS = MILLISECONDS.toNanos(1);
 
+  /**
+   * Once all are out, the next wait so long for the rest to come back, and then share datagrams.
+   */
+  private static final long GATHER_NANOS = MILLISECONDS.toNanos(20);
+
+  private final int count;
   private final Clock clock;
   private final Clock.Timer timer;
   private final Set<Waker> waiting = new LinkedHashSet<>();
   private int free;
   private long usualBytes;
   private long nextNanos;
+  private long gatheredNanos;
 
   Permits(int count, Clock clock) {
+    this.count = count;
     this.free = count;
     this.clock = clock;
     this.timer = clock.timer(this::wakeNext);
@@ -42,7 +50,9 @@ final class Permits {
       waiting.add(replica);
       return false;
     }
-    free--;
+    if (--free == 0) {
+      gatheredNanos = clock.nanos() + GATHER_NANOS;
+    }
     nextNanos =
         Math.max(nextNanos, clock.nanos() - SLACK_NANOS)
             + SECONDS.toNanos(usualBytes) / BYTES_A_SECOND;
@@ -51,7 +61,9 @@ final class Permits {
 
   void release(long fetchedBytes) {
     usualBytes += (fetchedBytes - usualBytes) / AVERAGED;
-    free++;
+    if (++free == count) {
+      gatheredNanos = 0;
+    }
   }
 
   boolean canWakeNext() {
@@ -69,8 +81,9 @@ final class Permits {
 
   /** If it is only too early, there will be a turn when it no longer is. */
   private boolean isOnOffer() {
-    if (free > 0 && clock.nanos() < nextNanos) {
-      timer.setWithin(nextNanos - clock.nanos());
+    long dueNanos = Math.max(nextNanos, gatheredNanos);
+    if (free > 0 && clock.nanos() < dueNanos) {
+      timer.setWithin(dueNanos - clock.nanos());
       return false;
     }
     return free > 0;

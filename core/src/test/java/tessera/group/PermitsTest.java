@@ -13,7 +13,7 @@ final class PermitsTest {
 
   private final Clock clock = new Clock();
   private final Permits permits = new Permits(64, clock);
-  private final Agenda agenda = new Agenda(permits, 1024);
+  private final Agenda agenda = new Agenda(permits, 1024, clock);
   private final List<Long> begunNanos = new ArrayList<>();
 
   @Test
