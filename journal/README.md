@@ -21,6 +21,7 @@ Figures are of the code as it was when they were taken.
 - [witnesses](witnesses.md): keeping a wrong state from getting a second vote.
 - [flush-storms](flush-storms.md): view changes that fed on themselves when processors were short.
 - [slow-servers](slow-servers.md): a server that answers its heartbeats and nothing else in time.
+- [demand](demand.md): which boards go first after a failure, and where the long waits went.
 - [flush-bytes](flush-bytes.md): what a failover sends for each board, and a target that is missed.
 - [stragglers](stragglers.md): a view change waits for a quorum and nobody else.
 - [tokens-and-steps](tokens-and-steps.md): tokens follow load, and most steps skip membership.

@@ -20,7 +20,7 @@ Syncs were 1.0 a board, and 0.7 with the larger bursts. Passing the tokens home 
 0.25 syncs. With a tenth of the boards, leaving took 882 datagrams in place of 3,253, and returning 1,455 in
 place of 9,391.
 
-**The target is missed,** and by this protocol it can't be met: 4,200 bytes are three full datagrams.
+**That missed the target,** and could not meet it: 4,200 bytes are three full datagrams.
 It would take messages that speak for many boards at once. We kept the small bursts, since a burst's boards are
 all wedged until its work is done.
 
@@ -28,3 +28,31 @@ all wedged until its work is done.
 a return is a trickle of catch-ups and bursts, so most datagrams are far from full. On real processes (5,000
 boards, a busy machine, one run each) we saw no gain at all: 15.9 datagrams and 1.26 syncs a board with updates,
 and 12.0 and 0.70 without. The victims had 420 and 728 boards, and a smaller number bears the same cost per peer.
+
+## Bulletins
+
+So a server now speaks for many boards at once. Standings and the messages of a view change leave their groups'
+streams for one stream a neighbour (`Bulletins`). A bulletin lists its groups by distance, and spells out each
+message, roster and incarnation once (`Glossary`), so most messages take two bytes and no frame of their own. News
+that nobody waits for lingers up to 40 ms while the server has a flood of it, and views are admitted 128 at a time.
+Larger bursts do less harm now, because a board that gets an edit goes first ([demand.md](demand.md)).
+
+Extra for each board that the paused server sequenced, leaving and returning together:
+
+| | bytes | datagrams | syncs |
+| --- | --- | --- | --- |
+| simulated as above, 10,000 boards: updates | 4,200 | 11.4 | 1.0 |
+| bulletins, lingering once a link had had 64 columns | 1,350 | 6.1 | 0.5 |
+| real processes, 20,000 boards, one run each: updates | 3,200 | 9.3 | 0.5 |
+| bulletins, as above, and still in bursts of 32 | 1,400 | 4.7 | 0.8 |
+
+**A second wrong guess.** We judged a flood link by link. But an agenda hands a link its first 64 columns one or two
+a turn, and with 3,000 simulated boards those were most of the cost. Judging it by the agenda's length took leaving from 2,070 datagrams to 620 and returning from 3,090 to 1,690.
+Catch-ups also begin 64 together now, which we did not measure alone.
+
+**The target is still missed.** The bytes alone now fill about one datagram a board. The rest is by the peer: some
+twenty steps, on each of 72 links, with their acks. What would meet it is to leave an idle board unflushed until it is
+used. We did not build that: a member that has lost only its own link to the sequencer would show its watchers an old
+board and not know it, and an idle board is promised a sequencer within a second, unasked.
+
+**Not tried:** deflating a bulletin. Its output may differ between libraries, and a seed must replay anywhere.

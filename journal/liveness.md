@@ -20,7 +20,8 @@ of idle servers over ten simulated hours:
 | 30% | 71 | 15.6 |
 
 Phi accrual was not built: it adapts to jitter, but what we must survive is loss and sudden pauses.
-A neighbour that is often merely slow has since been given up to 1.5 s ([flush-storms.md](flush-storms.md)).
+A neighbour that is often merely slow has since been given up to 1.5 s ([flush-storms.md](flush-storms.md)),
+and one that is busy and punctual only 200 ms ([demand.md](demand.md)).
 
 **A server's own pause.** Verdicts get worse only on the detector's tick. A tick that is 100 ms late
 shows that this server was paused, and it then listens for 250 ms before it blames anyone. The price

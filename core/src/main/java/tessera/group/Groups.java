@@ -62,6 +62,7 @@ public final class Groups {
             memory,
             new Permits(MAX_CATCH_UPS, clock),
             Pace.ofViewChanges(),
+            Pace.ofDismissals(),
             Pace.ofHomecomings(),
             new Absences(liveness),
             new Scrubbing(),

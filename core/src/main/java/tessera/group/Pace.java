@@ -7,7 +7,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * since what goes together shares its datagrams and syncs.
  */
 final class Pace {
-  private static final int VIEWS_A_BURST = 512;
+  private static final int VIEWS_A_BURST = 128;
+  private static final int DISMISSALS_A_BURST = VIEWS_A_BURST / 4;
   private static final int TOKENS_A_BURST = 16;
 
   private final int burst;
@@ -21,9 +22,14 @@ final class Pace {
     this.burstNanos = -intervalNanos;
   }
 
-  /** For the view changes that admit a joiner or drop a silent member. */
+  /** For the view changes that admit a joiner or change a roster. */
   static Pace ofViewChanges() {
     return new Pace(VIEWS_A_BURST, MILLISECONDS.toNanos(200));
+  }
+
+  /** For those that drop a silent member. Nobody gains by them soon, and it may be restarting. */
+  static Pace ofDismissals() {
+    return new Pace(DISMISSALS_A_BURST, MILLISECONDS.toNanos(200));
   }
 
   /**

@@ -30,6 +30,7 @@ final class Working implements Phase {
   private final Token token;
   private final Balancer.Tally tally;
   private final long settledNanos;
+  private @Nullable Pace changePace;
   private long changeNanos = Clock.NEVER;
   private long starvedSinceNanos = Clock.NEVER;
   private boolean isRoutine;
@@ -237,22 +238,35 @@ final class Working implements Phase {
   }
 
   private boolean isChangeDue() {
-    if (!needsOtherMembers()) {
+    Pace pace =
+        needsOtherMembers() ? site.optionalChanges() : hasGoneMember() ? site.dismissals() : null;
+    if (pace == null || !pace.equals(changePace)) {
+      changePace = pace;
       changeNanos = Clock.NEVER;
+    }
+    if (pace == null) {
       return false;
     }
     Waker waker = holdings.waker();
     if (changeNanos == Clock.NEVER && waker.isPast(settledNanos)) {
-      changeNanos = site.optionalChanges().book(waker.nowNanos());
+      changeNanos = pace.book(waker.nowNanos());
     }
     return changeNanos != Clock.NEVER && waker.isPast(changeNanos);
   }
 
   /** A member that is merely silent costs nothing, since the majority carries on without it. */
+  private boolean hasGoneMember() {
+    for (Peer peer : peers.all()) {
+      if (peer.isGone() && seats.includes(peer)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private boolean needsOtherMembers() {
     for (Peer peer : peers.all()) {
-      boolean isUnfit = peer.isGone() || !peer.isOnRoster();
-      if (isUnfit ? seats.includes(peer) : isJoiner(peer)) {
+      if (peer.isOnRoster() ? isJoiner(peer) : seats.includes(peer)) {
         return true;
       }
     }

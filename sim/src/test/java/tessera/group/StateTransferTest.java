@@ -39,6 +39,31 @@ final class StateTransferTest extends Story {
   }
 
   @Test
+  void aFlushGoesOnThoughItsCoordinatorCannotReadWhatItDelivered() {
+    begin(THREE);
+    network.partition(List.of(F));
+
+    // E delivers an edit that D holds, but never learns to be safe.
+    fleet.server(E).stallDisk(true);
+    var edit = attemptVia(E);
+    fleet.runFor(MOMENT);
+    network.hold(E, D);
+    fleet.server(E).stallDisk(false);
+    fleet.runUntil(edit::isConfirmed);
+    assertThat(fleet.server(E).disk().flipBitInLastWrite()).isTrue();
+
+    // E and F begin a view, for which F needs that edit.
+    network.cut(D, E);
+    network.mend(E, F);
+    fleet.runFor(AGES);
+    assertThat(board.on(F).appliedEdits()).isEmpty();
+
+    network.heal();
+    fleet.runUntil(() -> board.hasView(D, E, F));
+    assertThat(board.on(F).appliedEdits()).containsExactly(edit.id());
+  }
+
+  @Test
   void aMemberWithAStalledDiskCostsTheSequencerNoMoreThanItsBudget() {
     begin(THREE.withSmallSettings());
     fleet.server(F).stallDisk(true);
