@@ -111,7 +111,9 @@ public final class Groups {
 
   /** Erases all that this server has of a group that is no more. */
   public void dissolve(GroupId id) {
-    if (replicas.containsKey(id.number())) {
+    Replica replica = replicas.get(id.number());
+    if (replica != null) {
+      tombstones.onForgotten(replica.lastSerial());
       erase(id);
       site.counters().dissolved.increment();
     }

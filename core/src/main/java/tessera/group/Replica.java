@@ -178,6 +178,11 @@ final class Replica implements Group, Waker.Sleeper {
     return Dependence.of(peers);
   }
 
+  /** The highest number that it has given to a message or a fetch. */
+  long lastSerial() {
+    return Math.max(outbox.lastSeq(), fetcher.lastId());
+  }
+
   void dissolve() {
     isDissolved = true;
     noteAbsence(false);
@@ -305,10 +310,7 @@ final class Replica implements Group, Waker.Sleeper {
     peers.all().stream()
         .filter(peer -> !peer.equals(peers.self()))
         .forEach(peer -> landlord.sendNotice(peer.server(), id));
-    landlord.onRetired(
-        id,
-        new Tombstone(
-            roster(), credentials.promise() + 1, Math.max(outbox.lastSeq(), fetcher.lastId())));
+    landlord.onRetired(id, new Tombstone(roster(), credentials.promise() + 1, lastSerial()));
   }
 
   private void report(Status assessed) {

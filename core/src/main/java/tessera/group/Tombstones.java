@@ -15,6 +15,8 @@ final class Tombstones {
   private final Log log;
   private final Map<Integer, Tombstone> byGroup = new TreeMap<>();
 
+  private long forgottenSerial;
+
   Tombstones(Log log) {
     this.log = log;
     for (int number : log.ledgers(Log.Shelf.TOMBSTONE)) {
@@ -33,7 +35,7 @@ final class Tombstones {
   Tombstone of(GroupId id, Roster installed) {
     return find(id)
         .map(old -> new Tombstone(old.roster().orLater(installed), old.promise(), old.lastSerial()))
-        .orElseGet(() -> new Tombstone(installed, 0, 0));
+        .orElseGet(() -> new Tombstone(installed, 0, forgottenSerial));
   }
 
   int size() {
@@ -49,8 +51,18 @@ final class Tombstones {
     log.ledger(Log.Shelf.TOMBSTONE, id.number()).putState(tombstone.toBytes());
   }
 
+  /**
+   * A mirror that goes back in time may let a dissolved group return. Its new replica must not take
+   * the old one's messages for its own, so every new one starts above what was forgotten.
+   */
+  void onForgotten(long serial) {
+    forgottenSerial = Math.max(forgottenSerial, serial);
+  }
+
   void remove(GroupId id) {
-    if (byGroup.remove(id.number()) != null) {
+    Tombstone removed = byGroup.remove(id.number());
+    if (removed != null) {
+      onForgotten(removed.lastSerial());
       log.ledger(Log.Shelf.TOMBSTONE, id.number()).erase();
     }
   }
