@@ -2,6 +2,7 @@ package tessera.server.cli;
 
 import java.net.URI;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -31,6 +32,7 @@ final class Inspection {
   private static final int LOOKS = 3;
 
   private static final long PAUSE_MILLIS = 500;
+  private static final Duration TOO_SLOW = Duration.ofSeconds(2);
   private static final int PARALLEL_REQUESTS = 16;
 
   private final Remote remote;
@@ -38,7 +40,7 @@ final class Inspection {
   private final Map<ServerId, URI> urls;
   private final Map<String, Finding> findings = new TreeMap<>();
 
-  /** Those that gave no list in this look, and are asked nothing more in it. */
+  /** Those that have let a request time out in this look, and are asked nothing more in it. */
   private final Set<String> silent = ConcurrentHashMap.newKeySet();
 
   Inspection(Remote remote) throws InterruptedException {
@@ -114,11 +116,15 @@ final class Inspection {
     if (url == null || silent.contains(server)) {
       return Remote.object();
     }
+    Instant asked = Instant.now();
     try {
-      return new AdminClient(url, token, Duration.ZERO, obstacle -> silent.add(server))
+      return new AdminClient(url, token, Duration.ZERO, obstacle -> {})
           .send("GET", path, "")
           .body();
     } catch (StartupException | InterruptedException e) {
+      if (Instant.now().isAfter(asked.plus(TOO_SLOW))) {
+        silent.add(server);
+      }
       return Remote.object();
     }
   }

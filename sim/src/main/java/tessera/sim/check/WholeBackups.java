@@ -2,6 +2,8 @@ package tessera.sim.check;
 
 import static tessera.sim.check.Violation.require;
 
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -20,7 +22,10 @@ public final class WholeBackups implements Observer {
   private static final String RECENT = "a backup holds all that was confirmed before it began";
   private static final String WHOLE = "a backup holds no half of a move";
 
+  private static final String ONCE = "no edit in a backup can be applied again";
+
   private final Witness witness;
+  private final Map<Tag, Long> earliestAtMillis = new HashMap<>();
   private final Map<String, Long> confirmed = new TreeMap<>();
   private final Map<String, Long> confirmedAtStart = new TreeMap<>();
   private final Set<String> doomed = new TreeSet<>();
@@ -33,6 +38,8 @@ public final class WholeBackups implements Observer {
   public void onSent(Call call) {
     if (call.request() instanceof Command.Delete delete) {
       doomed.add(delete.board());
+    } else if (call.request() instanceof Request.Edit edit) {
+      earliestAtMillis.merge(Tag.of(edit), edit.atMillis(), Math::min);
     }
   }
 
@@ -69,6 +76,7 @@ public final class WholeBackups implements Observer {
       Image image = backup.get(board);
       if (image != null) {
         requireTrue(board, image);
+        requireJudged(board, image);
         requireWhole(board, image.seq(), cut);
       } else if (wasThere(board)) {
         requireWhole(board, witness.seq(board), cut);
@@ -91,6 +99,24 @@ public final class WholeBackups implements Observer {
         board,
         plan,
         image.seq());
+  }
+
+  /** A resend goes to the first of its boards by name. */
+  private void requireJudged(String board, Image image) {
+    for (Witness.Step step : witness.steps(board, image.seq())) {
+      Request.Edit edit = step.edit();
+      require(
+          !Collections.min(Witness.boardsOf(edit)).equals(board)
+              || earliestAtMillis.getOrDefault(step.tag(), Long.MAX_VALUE)
+                  < image.judged().floorMillis()
+              || image.judged().clients().stream()
+                  .anyMatch(it -> it.name().endsWith(edit.client()) && it.n() >= edit.n()),
+          ONCE,
+          "%s is on %s, which has only judged %s",
+          step.tag(),
+          board,
+          image.judged());
+    }
   }
 
   private void requireWhole(String board, long seq, Map<String, Long> cut) {
