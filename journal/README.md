@@ -53,6 +53,7 @@ Figures are of the code as it was when they were taken.
 - [fleet-at-scale](fleet-at-scale.md): 800 simulated servers and 60 real ones, and what is not flat.
 - [local-watches](local-watches.md): what a restarted server must know before it takes one.
 - [boards-made-again](boards-made-again.md): why a deleted board's name is never used again.
+- [backup](backup.md): one cut of 20,000 boards, for which no edit waits.
 - [routing](routing.md): when a forwarded edit may be called refused.
 - [wrong-name-wrong-folder](wrong-name-wrong-folder.md): two mistakes of operators that must do no harm.
 - [security](security.md): rotating the secret under live sessions, and what writing the claims down found.

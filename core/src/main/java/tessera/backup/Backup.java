@@ -4,8 +4,11 @@ import static tessera.backup.BackupException.expect;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -71,7 +74,14 @@ public final class Backup {
   }
 
   public void start() {
-    list(this::beginRound);
+    // Only to learn which are busy.
+    list(
+        () ->
+            Wave.run(
+                tracks.values(),
+                width,
+                (track, next) -> mark(track, next, next),
+                this::beginRound));
   }
 
   private void beginRound() {
@@ -99,9 +109,13 @@ public final class Backup {
         });
   }
 
+  /** The busiest come last, since all edits after a copy have to be read too. */
   private void copyTheRest(boolean readsAll, Runnable then) {
     Wave.run(
-        tracks.values().stream().filter(track -> !track.isCopied()).toList(),
+        tracks.values().stream()
+            .filter(track -> !track.isCopied())
+            .sorted(Comparator.comparingLong(Track::markSeq))
+            .toList(),
         width,
         (track, next) ->
             ask(
@@ -119,33 +133,52 @@ public final class Backup {
   /** All marks come before any history, so that they lie close together in time. */
   private void markAll() {
     upset = ""; // A board that has vanished so far did so before every mark.
-    forAll(
-        (track, next) -> mark(track, next, next),
-        () ->
-            forAll(
-                (track, next) -> read(track, () -> false, next, next),
-                () -> {
-                  tracks.values().forEach(track -> include(track.cutAt(track.markSeq())));
-                  close();
-                }));
+    forEach(tracks.values(), (track, next) -> mark(track, next, next), this::markTheBusyAgain);
   }
 
-  private void forAll(BiConsumer<Track, Runnable> task, Runnable then) {
-    Wave.run(tracks.values(), width, task, () -> unlessUpset(then));
+  /** Were they marked for the search only later, all that they did until then would be read. */
+  private void markTheBusyAgain() {
+    tracks.values().forEach(Track::aimAtMark);
+    List<Track> busy = tracks.values().stream().filter(Track::hasEditsToRead).toList();
+    forEach(busy, (track, next) -> mark(track, next, next), () -> readAll(Set.copyOf(busy)));
   }
 
-  private void close() {
+  private void readAll(Set<Track> markedAgain) {
+    forEach(
+        tracks.values(),
+        (track, next) -> read(track, track.aimSeq(), () -> false, next, next),
+        () -> {
+          tracks.values().forEach(track -> include(track.cutAt(track.aimSeq())));
+          close(markedAgain);
+        });
+  }
+
+  private void forEach(Collection<Track> some, BiConsumer<Track, Runnable> task, Runnable then) {
+    Wave.run(some, width, task, () -> unlessUpset(then));
+  }
+
+  /**
+   * Only a mark that was asked for after a move was shown tells where that move is not. The given
+   * boards have one.
+   */
+  private void close(Set<Track> markedSince) {
     if (sought.isEmpty() && upset.isEmpty()) {
       done.accept(new Manifest(tracks.values().stream().map(Track::toEntry).toList()));
       return;
     }
-    // Only a mark that is asked for after a move was shown tells where that move is not.
+
     Map<String, List<Move>> shown = sought;
     sought = new TreeMap<>();
-    unlessUpset(() -> Wave.run(shown.entrySet(), width, this::seek, this::close));
+    unlessUpset(
+        () ->
+            Wave.run(
+                shown.entrySet(),
+                width,
+                (moves, next) -> seek(moves, markedSince, next),
+                () -> close(Set.of())));
   }
 
-  private void seek(Map.Entry<String, List<Move>> moves, Runnable next) {
+  private void seek(Map.Entry<String, List<Move>> moves, Set<Track> markedSince, Runnable next) {
     Track track = tracks.get(moves.getKey());
     if (track == null || !upset.isEmpty()) {
       next.run();
@@ -160,10 +193,11 @@ public final class Backup {
               .forEach(this::include);
           next.run();
         };
-    if (hasAll.getAsBoolean()) {
-      finish.run();
+    Runnable search = () -> read(track, track.markSeq(), hasAll, next, finish);
+    if (hasAll.getAsBoolean() || markedSince.contains(track)) {
+      search.run();
     } else {
-      mark(track, next, () -> read(track, hasAll, next, finish));
+      mark(track, next, search);
     }
   }
 
@@ -201,9 +235,10 @@ public final class Backup {
         });
   }
 
-  /** Reads the history up to the latest mark, or until it has enough. */
-  private void read(Track track, BooleanSupplier hasEnough, Runnable failed, Runnable then) {
-    int count = (int) Math.min(MAX_EDITS_PER_READ, track.markSeq() - track.readSeq());
+  /** Reads the history up to a marked {@code seq}, or until it has enough. */
+  private void read(
+      Track track, long seq, BooleanSupplier hasEnough, Runnable failed, Runnable then) {
+    int count = (int) Math.min(MAX_EDITS_PER_READ, seq - track.readSeq());
     if (count <= 0 || hasEnough.getAsBoolean()) {
       then.run();
       return;
@@ -215,7 +250,7 @@ public final class Backup {
         failed,
         page -> {
           track.onRead(page.events(), keep(page));
-          read(track, hasEnough, failed, then);
+          read(track, seq, hasEnough, failed, then);
         });
   }
 

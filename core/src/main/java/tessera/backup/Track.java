@@ -38,6 +38,7 @@ final class Track {
   private long copySeq;
   private StateHash copyHash = StateHash.ZERO;
   private long readSeq;
+  private long aimSeq;
   private long cutSeq;
   private Answer.@Nullable Marked mark;
 
@@ -70,11 +71,24 @@ final class Track {
   /** False if the replica that was copied is contradicted, and one of the two has gone wrong. */
   boolean onMarked(Answer.Marked latest) {
     mark = latest;
-    return latest.seq() != copySeq || latest.hash().equals(copyHash);
+    return !isCopied() || latest.seq() != copySeq || latest.hash().equals(copyHash);
   }
 
   long markSeq() {
-    return requireNonNull(mark).seq();
+    return mark == null ? 0 : mark.seq();
+  }
+
+  /** The cut is to reach the latest mark, whatever later ones say. */
+  void aimAtMark() {
+    aimSeq = markSeq();
+  }
+
+  long aimSeq() {
+    return aimSeq;
+  }
+
+  boolean hasEditsToRead() {
+    return readSeq < aimSeq;
   }
 
   long readSeq() {

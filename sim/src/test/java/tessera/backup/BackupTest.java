@@ -27,6 +27,7 @@ class BackupTest {
   private final List<Runnable> heldUp = new ArrayList<>();
   private final List<Archive> taken = new ArrayList<>();
   private Predicate<Archival> holdsUp = request -> false;
+  private boolean hasCopied;
   private boolean losesHistory;
 
   @Test
@@ -55,8 +56,23 @@ class BackupTest {
     assertThat(finish()).isEqualTo(Map.of("a", 0L, "b", 0L, "c", 1L, "d", 1L));
   }
 
-  @Test
-  void whatIsMovedOffABoardJustBeforeItsDeletionIsNotLostWithIt() {
+  @Test void soDoesOneWhoseMoveIsHiddenInACopy() {
+beginAndStopAt(Archival.Copy.class, "c");
+move(c, fleet.createBoard("d", A, B, C));
+
+assertThat(finish()).isEqualTo(Map.of("a", 0L, "b", 0L, "c", 1L, "d", 1L));
+}
+
+@Test void andOneWhoseMoveIsHiddenInALatecomersCopy() {
+beginAndStopAt(Archival.Copy.class, "c");
+SimulatedBoard d = fleet.createBoard("d", A, B, C);
+goOnTo(Archival.Copy.class, "d");
+move(d, fleet.createBoard("e", A, B, C));
+
+assertThat(finish()).containsEntry("d", 1L).containsEntry("e", 1L);
+}
+
+@Test void whatIsMovedOffABoardJustBeforeItsDeletionIsNotLostWithIt() {
     beginAndStopAt(Archival.Mark.class, "c");
     move(a, c);
     fleet.runUntil(fleet.requestDeletion(c, A)::isFinal);
@@ -83,9 +99,9 @@ class BackupTest {
   }
 
   private void beginAndStopAt(Class<? extends Archival> kind, String board) {
-    holdsUp = request -> kind.isInstance(request) && request.board().equals(board);
     operator.backUp(
         (request, answer) -> {
+          hasCopied |= request instanceof Archival.Copy;
           if (holdsUp.test(request)) {
             heldUp.add(() -> operator.ask(request, answer));
           } else if (losesHistory && request instanceof Archival.Tail) {
@@ -96,9 +112,13 @@ class BackupTest {
           }
         },
         1,
-        taken::add);
-    fleet.runUntil(() -> !heldUp.isEmpty());
-  }
+        taken::add); goOnTo(kind, board); }
+
+/** The marks before the first copy only set the order. */
+private void goOnTo(Class<? extends Archival> kind, String board) {
+holdsUp = request -> hasCopied && kind.isInstance(request) && request.board().equals(board);
+heldUp.forEach(Runnable::run); heldUp.clear();
+fleet.runUntil(() -> !heldUp.isEmpty()); }
 
   private void move(SimulatedBoard from, SimulatedBoard to) {
     fleet.runUntil(fleet.planner("ines").submit(from.part(), to.part())::isConfirmed);

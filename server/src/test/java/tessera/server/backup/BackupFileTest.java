@@ -14,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tessera.api.Answer;
 import tessera.api.AnswerCodec;
 import tessera.api.BoardSpec;
+import tessera.api.EditId;
 import tessera.api.Event;
 import tessera.api.Judged;
 import tessera.app.App;
@@ -23,6 +24,7 @@ import tessera.backup.BackupException;
 import tessera.backup.Manifest;
 import tessera.backup.Restore;
 import tessera.base.Encoder;
+import tessera.base.ServerId;
 import tessera.guard.GuardedApp;
 import tessera.jsondoc.JsonApp;
 
@@ -78,16 +80,41 @@ class BackupFileTest {
     assertThat(dir.toFile().list()).containsExactly("backup");
   }
 
+  /** If this fails, backups that were made earlier can no longer be read. */
+  @Test
+  void theFormatStaysAsItIs(@TempDir Path dir) throws IOException {
+    var hash = new StateHash(1, 2);
+    var copy =
+        new Answer.Found(
+            new Event.Snapshot(
+                "a", 3, hash, 4, STATE, List.of(new Event.Held(new EditId("s", "c", 5), STATE))));
+    var page =
+        new Answer.Edits(
+            List.of(new Event.Edit("a", 4, hash, 4, "s", "c", 5, STATE, List.of("b"))));
+    var spec = new BoardSpec("a", "json", 3, "oslo", List.of(new ServerId("s1")), "0f");
+    var judged = new Judged(6, List.of(new Judged.Client("1:sc", 5, 7)));
+    try (var writer = new BackupWriter(dir.resolve("backup"))) {
+      List<Integer> records = List.of(writer.append(encode(copy)), writer.append(encode(page)));
+      try (BackupFile file =
+          writer.finish(new Manifest(List.of(new Manifest.Entry(spec, 4, judged, records))))) {
+        assertThat(file.id()).isEqualTo(86068900722870219L);
+      }
+    }
+  }
+
+  private static byte[] encode(Answer answer) {
+    var out = new Encoder();
+    AnswerCodec.write(answer, out);
+    return out.toBytes();
+  }
+
   private static Path write(Path dir, StateHash hash) throws IOException {
-    var copy = new Encoder();
-    AnswerCodec.write(
-        new Answer.Found(new Event.Snapshot("doc", 7, hash, 1, STATE, List.of())), copy);
+    byte[] copy = encode(new Answer.Found(new Event.Snapshot("doc", 7, hash, 1, STATE, List.of())));
     var spec = new BoardSpec("doc", APP.name(), 3, "", List.of(), "");
     Path path = dir.resolve("backup");
     try (var writer = new BackupWriter(path)) {
       var entry =
-          new Manifest.Entry(
-              spec, 7, new Judged(0, List.of()), List.of(writer.append(copy.toBytes())));
+          new Manifest.Entry(spec, 7, new Judged(0, List.of()), List.of(writer.append(copy)));
       writer.finish(new Manifest(List.of(entry))).close();
       writer.publish();
     }
