@@ -3,15 +3,11 @@ package tessera.backup;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
-import tessera.api.Answer;
-import tessera.api.AnswerCodec;
-import tessera.api.Event;
 import tessera.api.Image;
 import tessera.app.App;
 import tessera.app.Hold;
 import tessera.app.State;
 import tessera.app.StateHash;
-import tessera.base.Decoder;
 import tessera.guard.GuardedApp;
 import tessera.guard.GuardedState;
 
@@ -37,7 +33,7 @@ public record Archive(Manifest manifest, IntFunction<byte[]> records, List<App> 
   }
 
   private Image rollForward(Manifest.Entry board, App app) {
-    Event.Snapshot copy = ((Answer.Found) record(board, 0)).snapshot();
+    Records.Copy copy = Records.copyIn(record(board, 0));
     State state =
         app instanceof GuardedApp guarded
             ? guarded.restoreJson(copy.stateJson())
@@ -45,7 +41,7 @@ public record Archive(Manifest manifest, IntFunction<byte[]> records, List<App> 
     long seq = copy.seq();
     requireHash(state, copy.hash(), seq);
     for (int page = 1; page < board.records().size() && seq < board.seq(); page++) {
-      for (Event.Edit edit : ((Answer.Edits) record(board, page)).events()) {
+      for (Records.Edit edit : Records.pageIn(record(board, page))) {
         if (edit.seq() == seq + 1 && seq < board.seq()) {
           apply(edit, state);
           requireHash(state, edit.hash(), ++seq);
@@ -59,12 +55,10 @@ public record Archive(Manifest manifest, IntFunction<byte[]> records, List<App> 
     return new Image(seq, state.hash(), saved, board.judged());
   }
 
-  /** The hash tells whether it worked. A part on which the app threw took its seq, and no more. */
-  private static void apply(Event.Edit edit, State state) {
-    if (edit.hash().equals(state.hash())) {
-      return;
-    }
-    if (edit.with().isEmpty()) {
+  /** The hash tells whether it worked. */
+  private static void apply(Records.Edit edit, State state) {
+
+    if (!edit.wasHeld()) {
       state.apply(edit.opsJson(), edit.seq());
     } else if (state.hold(edit.opsJson()) instanceof Hold hold) {
       hold.apply(edit.seq());
@@ -77,8 +71,8 @@ public record Archive(Manifest manifest, IntFunction<byte[]> records, List<App> 
     }
   }
 
-  private Answer record(Manifest.Entry board, int index) {
-    return AnswerCodec.read(new Decoder(records.apply(board.records().get(index))));
+  private byte[] record(Manifest.Entry board, int index) {
+    return records.apply(board.records().get(index));
   }
 
   private Optional<App> appOf(Manifest.Entry board) {

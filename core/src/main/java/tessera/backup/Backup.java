@@ -15,10 +15,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import tessera.api.Answer;
-import tessera.api.AnswerCodec;
 import tessera.api.Archival;
 import tessera.backup.Track.Move;
-import tessera.base.Encoder;
 
 /**
  * Takes one cut of all boards, in which every multi-board edit, or <em>move</em>, is whole or
@@ -124,7 +122,8 @@ public final class Backup {
                 Answer.Found.class,
                 next,
                 found -> {
-                  track.onCopied(found.snapshot(), keep(found), readsAll);
+                  int record = archive.applyAsInt(Records.ofCopy(found.snapshot()));
+                  track.onCopied(found.snapshot(), record, readsAll);
                   next.run();
                 }),
         then);
@@ -249,7 +248,7 @@ public final class Backup {
         Answer.Edits.class,
         failed,
         page -> {
-          track.onRead(page.events(), keep(page));
+          track.onRead(page.events(), archive.applyAsInt(Records.ofPage(page.events())));
           read(track, seq, hasEnough, failed, then);
         });
   }
@@ -285,11 +284,5 @@ public final class Backup {
     } else {
       beginRound();
     }
-  }
-
-  private int keep(Answer answer) {
-    var out = new Encoder();
-    AnswerCodec.write(answer, out);
-    return archive.applyAsInt(out.toBytes());
   }
 }

@@ -56,23 +56,26 @@ class BackupTest {
     assertThat(finish()).isEqualTo(Map.of("a", 0L, "b", 0L, "c", 1L, "d", 1L));
   }
 
-  @Test void soDoesOneWhoseMoveIsHiddenInACopy() {
-beginAndStopAt(Archival.Copy.class, "c");
-move(c, fleet.createBoard("d", A, B, C));
+  @Test
+  void soDoesOneWhoseMoveIsHiddenInACopy() {
+    beginAndStopAt(Archival.Copy.class, "c");
+    move(c, fleet.createBoard("d", A, B, C));
 
-assertThat(finish()).isEqualTo(Map.of("a", 0L, "b", 0L, "c", 1L, "d", 1L));
-}
+    assertThat(finish()).isEqualTo(Map.of("a", 0L, "b", 0L, "c", 1L, "d", 1L));
+  }
 
-@Test void andOneWhoseMoveIsHiddenInALatecomersCopy() {
-beginAndStopAt(Archival.Copy.class, "c");
-SimulatedBoard d = fleet.createBoard("d", A, B, C);
-goOnTo(Archival.Copy.class, "d");
-move(d, fleet.createBoard("e", A, B, C));
+  @Test
+  void andOneWhoseMoveIsHiddenInALatecomersCopy() {
+    beginAndStopAt(Archival.Copy.class, "c");
+    SimulatedBoard d = fleet.createBoard("d", A, B, C);
+    goOnTo(Archival.Copy.class, "d");
+    move(d, fleet.createBoard("e", A, B, C));
 
-assertThat(finish()).containsEntry("d", 1L).containsEntry("e", 1L);
-}
+    assertThat(finish()).containsEntry("d", 1L).containsEntry("e", 1L);
+  }
 
-@Test void whatIsMovedOffABoardJustBeforeItsDeletionIsNotLostWithIt() {
+  @Test
+  void whatIsMovedOffABoardJustBeforeItsDeletionIsNotLostWithIt() {
     beginAndStopAt(Archival.Mark.class, "c");
     move(a, c);
     fleet.runUntil(fleet.requestDeletion(c, A)::isFinal);
@@ -112,13 +115,17 @@ assertThat(finish()).containsEntry("d", 1L).containsEntry("e", 1L);
           }
         },
         1,
-        taken::add); goOnTo(kind, board); }
+        taken::add);
+    goOnTo(kind, board);
+  }
 
-/** The marks before the first copy only set the order. */
-private void goOnTo(Class<? extends Archival> kind, String board) {
-holdsUp = request -> hasCopied && kind.isInstance(request) && request.board().equals(board);
-heldUp.forEach(Runnable::run); heldUp.clear();
-fleet.runUntil(() -> !heldUp.isEmpty()); }
+  /** The marks before the first copy only set the order. */
+  private void goOnTo(Class<? extends Archival> kind, String board) {
+    holdsUp = request -> hasCopied && kind.isInstance(request) && request.board().equals(board);
+    heldUp.forEach(Runnable::run);
+    heldUp.clear();
+    fleet.runUntil(() -> !heldUp.isEmpty());
+  }
 
   private void move(SimulatedBoard from, SimulatedBoard to) {
     fleet.runUntil(fleet.planner("ines").submit(from.part(), to.part())::isConfirmed);

@@ -9,12 +9,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import tessera.api.Answer;
-import tessera.api.AnswerCodec;
 import tessera.api.BoardSpec;
-import tessera.api.EditId;
 import tessera.api.Event;
 import tessera.api.Judged;
 import tessera.app.App;
@@ -22,8 +20,8 @@ import tessera.app.StateHash;
 import tessera.backup.Archive;
 import tessera.backup.BackupException;
 import tessera.backup.Manifest;
+import tessera.backup.Records;
 import tessera.backup.Restore;
-import tessera.base.Encoder;
 import tessera.base.ServerId;
 import tessera.guard.GuardedApp;
 import tessera.jsondoc.JsonApp;
@@ -84,32 +82,27 @@ class BackupFileTest {
   @Test
   void theFormatStaysAsItIs(@TempDir Path dir) throws IOException {
     var hash = new StateHash(1, 2);
-    var copy =
-        new Answer.Found(
-            new Event.Snapshot(
-                "a", 3, hash, 4, STATE, List.of(new Event.Held(new EditId("s", "c", 5), STATE))));
-    var page =
-        new Answer.Edits(
-            List.of(new Event.Edit("a", 4, hash, 4, "s", "c", 5, STATE, List.of("b"))));
+    byte[] copy = Records.ofCopy(new Event.Snapshot("a", 3, hash, 4, STATE, List.of()));
+    byte[] page =
+        Records.ofPage(List.of(new Event.Edit("a", 4, hash, 4, "s", "c", 5, STATE, List.of("b"))));
     var spec = new BoardSpec("a", "json", 3, "oslo", List.of(new ServerId("s1")), "0f");
     var judged = new Judged(6, List.of(new Judged.Client("1:sc", 5, 7)));
     try (var writer = new BackupWriter(dir.resolve("backup"))) {
-      List<Integer> records = List.of(writer.append(encode(copy)), writer.append(encode(page)));
-      try (BackupFile file =
-          writer.finish(new Manifest(List.of(new Manifest.Entry(spec, 4, judged, records))))) {
-        assertThat(file.id()).isEqualTo(86068900722870219L);
-      }
+      List<Integer> records = List.of(writer.append(copy), writer.append(page));
+      writer.finish(new Manifest(List.of(new Manifest.Entry(spec, 4, judged, records)))).close();
+      writer.publish();
     }
-  }
 
-  private static byte[] encode(Answer answer) {
-    var out = new Encoder();
-    AnswerCodec.write(answer, out);
-    return out.toBytes();
+    byte[] file = Files.readAllBytes(dir.resolve("backup"));
+    int versionEnd = BackupFile.MAGIC.length + Integer.BYTES;
+    var records = new CRC32C();
+    records.update(
+        file, versionEnd, file.length - versionEnd - BackupFile.newDigest().getDigestLength());
+    assertThat(records.getValue()).isEqualTo(81485160L);
   }
 
   private static Path write(Path dir, StateHash hash) throws IOException {
-    byte[] copy = encode(new Answer.Found(new Event.Snapshot("doc", 7, hash, 1, STATE, List.of())));
+    byte[] copy = Records.ofCopy(new Event.Snapshot("doc", 7, hash, 1, STATE, List.of()));
     var spec = new BoardSpec("doc", APP.name(), 3, "", List.of(), "");
     Path path = dir.resolve("backup");
     try (var writer = new BackupWriter(path)) {
