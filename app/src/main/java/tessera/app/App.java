@@ -21,4 +21,12 @@ public interface App {
    * @throws BadInputException if no state could make sense of {@code opsJson}
    */
   void validate(byte[] opsJson);
+
+  /**
+   * Whether different states may be used by different threads at once, which a busy server then
+   * does.
+   */
+  default boolean isThreadSafe() {
+    return false;
+  }
 }

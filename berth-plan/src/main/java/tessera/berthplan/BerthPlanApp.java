@@ -33,6 +33,11 @@ public final class BerthPlanApp implements App {
     Parser.ops(opsJson);
   }
 
+  @Override
+  public boolean isThreadSafe() {
+    return true;
+  }
+
   /** Call by call, each by the {@link Shortcut}. */
   private static State build(Parser.Contents contents) {
     var plan = new BerthPlan();

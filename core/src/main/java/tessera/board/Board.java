@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +25,7 @@ import tessera.group.Application;
 import tessera.group.Group;
 import tessera.group.View;
 import tessera.guard.AppFailure;
+import tessera.runtime.Workers;
 
 /**
  * This server's replica of one board.
@@ -53,6 +55,13 @@ public final class Board implements Application {
   private @Nullable Cargo cargo;
   private long view;
 
+  /** While there is one, the machine and the history are another thread's. See {@link #recall}. */
+  private @Nullable Outing outing;
+
+  private Workers.@Nullable Job job;
+  private boolean outingHasSteps;
+  private boolean mayGoOut;
+
   private boolean creating;
   private boolean sealing;
   private boolean closed;
@@ -65,7 +74,7 @@ public final class Board implements Application {
     this.group = group;
     this.shared = shared;
     this.listener = listener;
-    this.history = new History(group, shared.log(), shared.counters());
+    this.history = new History(group, shared.log(), shared.counters(), this::atHome);
     this.tickets = new Tickets(group);
     this.reads = new Reads(this, history, shared.counters());
     this.steps = new Steps(this, tickets, reads, shared.apps());
@@ -99,11 +108,11 @@ public final class Board implements Application {
   }
 
   public long seq() {
-    return machine == null ? 0 : machine.content().seq();
+    return machine == null ? 0 : machine().content().seq();
   }
 
   public StateHash hash() {
-    return machine == null ? StateHash.ZERO : machine.content().state().hash();
+    return machine == null ? StateHash.ZERO : machine().content().state().hash();
   }
 
   /** The state of a created board, to be looked at only. A restore replaces the object. */
@@ -113,13 +122,14 @@ public final class Board implements Application {
 
   /** The multi-board edits that hold something here, oldest first. */
   public List<Event.Held> pending() {
-    return machine == null || machine.claims().isEmpty()
+    return machine == null || machine().claims().isEmpty()
         ? List.of()
-        : machine.claims().pending().map(Claim::toHeld).toList();
+        : machine().claims().pending().map(Claim::toHeld).toList();
   }
 
   /** Whether it has voted for a multi-board edit, and has long been waiting for the outcome. */
   public boolean isInDoubt() {
+    recall();
     return vigil.isInDoubt();
   }
 
@@ -225,11 +235,13 @@ public final class Board implements Application {
    * included, so whoever splices two streams drops a view that it has seen.
    */
   public Service.Watch watch(OptionalLong after, Consumer<Event> events) {
+    recall();
     return watchers.add(after, events);
   }
 
   @Override
   public void onMessage(long position, byte[] bytes, long ticket) {
+    recall();
     Message message = Message.read(bytes);
     if (message instanceof Message.Create create) {
       onCreate(create);
@@ -239,9 +251,11 @@ public final class Board implements Application {
         tickets.onDelivered(ticket, answer);
       }
     } else if (machine != null) {
+      long seqBefore = seq();
       Answer answer = machine.deliver(message, position);
+      shared.counters().applied().add(seq() - seqBefore);
       shared.counters().forgotten().add(machine.outcomes().takeForgotten());
-      countOutcomes();
+      countOutcomes(rememberedEntries());
       if (answer instanceof Answer.Rejected) {
         shared.counters().rejected().increment();
       }
@@ -252,6 +266,76 @@ public final class Board implements Application {
         edits.noteFloor();
         tickets.onDelivered(ticket, answer);
       }
+    }
+  }
+
+  @Override
+  public boolean canWorkAside() {
+    return shared.workers().areWilling() && mayGoOut;
+  }
+
+  @Override
+  public int onMessagesAside(List<Delivered> run, LongConsumer done) {
+    recall();
+    outingHasSteps = false;
+    for (Delivered next : run) {
+      switch (Message.kindOf(next.message())) {
+        case EDIT -> {}
+        case DECIDE, STEP -> outingHasSteps = true;
+        default -> {
+          return 0;
+        }
+      }
+    }
+    // These must see the state as each message leaves it.
+    if (!watchers.areLive() || (outingHasSteps && steps.awaitsTurns())) {
+      return 0;
+    }
+    var begun = new Outing(machine(), run);
+    outing = begun;
+    job =
+        shared
+            .workers()
+            .start(
+                begun,
+                () -> {
+                  if (begun.equals(outing)) {
+                    recall();
+                  }
+                  done.accept(begun.digest());
+                });
+    return run.size();
+  }
+
+  /** Whether another thread has been given messages, and their effects are yet to show. */
+  public boolean isWorkingAside() {
+    return outing != null;
+  }
+
+  /**
+   * Ends any outing. It comes before every use of the machine, so nobody can tell that there was
+   * one.
+   */
+  private void recall() {
+    Outing ending = outing;
+    if (ending != null) {
+      Objects.requireNonNull(job).finish();
+      job = null;
+      outing = null;
+      countOutcomes(ending.remembered());
+      ending.comeHome(shared.counters());
+      if (outingHasSteps) {
+        onClaimsChanged();
+      }
+    }
+  }
+
+  /** For the effects of a message that reach beyond the board, whichever thread applies it. */
+  private void atHome(Runnable effect) {
+    if (outing == null) {
+      effect.run();
+    } else {
+      outing.putOff(effect);
     }
   }
 
@@ -270,6 +354,7 @@ public final class Board implements Application {
       var content =
           new Content(create.name(), app, app.create(create.initJson()), 0, new Recorder());
       machine = new Machine(content, new Outcomes(), steps::onTurn);
+      mayGoOut = app.isThreadSafe();
 
     } catch (RuntimeException e) {
       shared.counters().appFailures().increment();
@@ -294,8 +379,9 @@ public final class Board implements Application {
           Answer.Invalid.Reason.MALFORMED,
           "board " + step.board() + " was not loaded whole; restore it again");
     }
+    mayGoOut = machine.content().app().isThreadSafe();
     history.startAt(seq());
-    countOutcomes();
+    countOutcomes(rememberedEntries());
     watchers.onStatusChanged();
     listener.accept(this);
     return new Answer.Created(true);
@@ -303,6 +389,7 @@ public final class Board implements Application {
 
   @Override
   public void onView(long position, View installed) {
+    recall();
     view = installed.number();
     if (machine != null) {
       var members = installed.members().stream().map(Member::server).toList();
@@ -313,6 +400,7 @@ public final class Board implements Application {
 
   @Override
   public byte[] snapshot() {
+    recall();
     var out = new Encoder().number(Formats.DISK_WRITTEN).number(view).flag(machine != null);
     if (machine != null) {
       machine.write(out);
@@ -326,6 +414,8 @@ public final class Board implements Application {
 
   @Override
   public void restore(byte[] snapshot) {
+    recall();
+    mayGoOut = false;
     Decoder in = open(snapshot);
     boolean hadPast = machine != null;
     view = in.number();
@@ -350,7 +440,8 @@ public final class Board implements Application {
       tickets.abandon("this replica fell behind its group");
     }
     if (machine != null) {
-      countOutcomes();
+      mayGoOut = machine.content().app().isThreadSafe();
+      countOutcomes(rememberedEntries());
       shared.counters().holdsRestored().add(machine.claims().pending().count());
       onClaimsChanged();
     }
@@ -365,7 +456,7 @@ public final class Board implements Application {
 
   @Override
   public long digest() {
-    return digest(seq(), hash());
+    return Content.digest(seq(), hash());
   }
 
   @Override
@@ -373,15 +464,9 @@ public final class Board implements Application {
     Decoder in = open(snapshot);
     in.number(); // The view.
     if (!in.flag()) {
-      return digest(0, StateHash.ZERO);
+      return Content.digest(0, StateHash.ZERO);
     }
-    Content content = Content.read(in, shared.apps(), new Recorder());
-    return digest(content.seq(), content.state().hash());
-  }
-
-  private static long digest(long seq, StateHash hash) {
-    // Odd multipliers, so that a difference in any one of the three always shows.
-    return seq * 0x9e3779b97f4a7c15L + hash.high() * 0xc2b2ae3d27d4eb4fL + hash.low();
+    return Content.read(in, shared.apps(), new Recorder()).digest();
   }
 
   private static Decoder open(byte[] snapshot) {
@@ -400,6 +485,7 @@ public final class Board implements Application {
   }
 
   void close() {
+    recall();
     closed = true;
     shared.counters().remembered().add(-countedOutcomes);
     shared.counters().multiBoardOpen().add(-countedOpen);
@@ -412,6 +498,7 @@ public final class Board implements Application {
 
   /** Whether what this replica has applied may be shown, though it may be old. */
   boolean canAnswer() {
+    recall();
     if (closed || machine == null) {
       return false;
     }
@@ -429,7 +516,7 @@ public final class Board implements Application {
 
   /** A sealed board serves no reads: its deletion may have been reported by now. */
   public boolean isSealed() {
-    return machine != null && machine.claims().isSealed();
+    return machine != null && machine().claims().isSealed();
   }
 
   Answer refusal() {
@@ -450,11 +537,11 @@ public final class Board implements Application {
   }
 
   int rememberedEntries() {
-    return machine == null ? 0 : machine.outcomes().entries();
+    return machine == null ? 0 : machine().outcomes().entries();
   }
 
   int openMultiBoardEntries() {
-    return machine == null ? 0 : machine.claims().size() + machine.decisions().size();
+    return machine == null ? 0 : machine().claims().size() + machine.decisions().size();
   }
 
   boolean canTakeEdits() {
@@ -462,6 +549,7 @@ public final class Board implements Application {
   }
 
   Machine machine() {
+    recall();
     return Objects.requireNonNull(machine, "the board is not created yet");
   }
 
@@ -471,9 +559,9 @@ public final class Board implements Application {
     watchers.onVigil(isLingering);
   }
 
-  private void countOutcomes() {
-    shared.counters().remembered().add(rememberedEntries() - countedOutcomes);
-    countedOutcomes = rememberedEntries();
+  private void countOutcomes(int remembered) {
+    shared.counters().remembered().add(remembered - countedOutcomes);
+    countedOutcomes = remembered;
   }
 
   private void onClaimsChanged() {
@@ -484,6 +572,7 @@ public final class Board implements Application {
   }
 
   private void abandon(String why) {
+    recall();
     tickets.abandon(why);
     steps.abandon(why);
     reads.reconsider();
@@ -495,33 +584,39 @@ public final class Board implements Application {
     private static final int ENVELOPE_BYTES = 64;
 
     @Override
-    public void onApplied(Part part) {
-      shared.counters().applied().increment();
-      var note = new Note(part.position(), ENVELOPE_BYTES + part.opsJson().length, view, hash());
-      history.onApplied(seq(), note);
+    public void onApplied(Content content, Part part) {
+      var note =
+          new Note(
+              part.position(),
+              ENVELOPE_BYTES + part.opsJson().length,
+              view,
+              content.state().hash());
+      history.onApplied(content.seq(), note);
       if (watchers.size() > 0) {
-        watchers.onEdit(note.toEvent(name(), seq(), part));
+        Event.Edit event = note.toEvent(content.name(), content.seq(), part);
+        atHome(() -> watchers.onEdit(event));
       }
     }
 
     /** An application that threw half way has left its mark on every replica alike. */
     @Override
     public void onAppFailed(boolean stateChanged) {
-      shared.counters().appFailures().increment();
+      atHome(shared.counters().appFailures()::increment); atHome(() -> mayGoOut = false); // If it is stuck, any edit may give a claim its turn.
+
       if (stateChanged) {
-        watchers.onStateReplaced();
+        atHome(watchers::onStateReplaced);
       }
     }
 
     /** A watcher that has applied the edit's operations to its own copy is wrong now. */
     @Override
     public void onPartLost() {
-      watchers.onStateReplaced();
+      atHome(watchers::onStateReplaced);
     }
 
     @Override
     public void onPartStuck() {
-      shared.counters().partsStuck().increment();
+      atHome(shared.counters().partsStuck()::increment);
     }
   }
 }

@@ -17,6 +17,7 @@ import tessera.group.GroupId;
 import tessera.liveness.Liveness;
 import tessera.log.Log;
 import tessera.runtime.Clock;
+import tessera.runtime.Workers;
 
 /** The table of this server's replicas, and what they share. */
 public final class Boards {
@@ -26,7 +27,13 @@ public final class Boards {
   private final List<Consumer<Board>> listeners = new ArrayList<>();
 
   public Boards(
-      List<App> apps, Log log, Liveness liveness, Courier courier, Clock clock, Metrics metrics) {
+      List<App> apps,
+      Log log,
+      Liveness liveness,
+      Courier courier,
+      Workers workers,
+      Clock clock,
+      Metrics metrics) {
     this.census = new Census(metrics);
     this.shared =
         new Shared(
@@ -35,8 +42,7 @@ public final class Boards {
             clock,
             new FloorClock(liveness, clock),
             courier,
-            Counters.in(metrics),
-            new LastShown());
+workers, Counters.in(metrics), new LastShown());
   }
 
   /** Makes the application of a replica that has just come to be. */

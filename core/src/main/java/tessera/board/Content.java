@@ -32,7 +32,7 @@ final class Content {
 
   /** Hears of each change as it is made. */
   interface Observer {
-    void onApplied(Part part);
+    void onApplied(Content content, Part part);
 
     /** The application threw, and may have left a mark that no edit describes. */
     void onAppFailed(boolean stateChanged);
@@ -74,6 +74,15 @@ final class Content {
 
   long seq() {
     return seq;
+  }
+
+  long digest() {
+    return digest(seq, state.hash());
+  }
+
+  static long digest(long seq, StateHash hash) {
+    // Odd multipliers, so that a difference in any one of the three always shows.
+    return seq * 0x9e3779b97f4a7c15L + hash.high() * 0xc2b2ae3d27d4eb4fL + hash.low();
   }
 
   Optional<Rejection> apply(Part part) {
@@ -164,7 +173,7 @@ final class Content {
 
   private void advance(Part part) {
     seq++;
-    observer.onApplied(part);
+    observer.onApplied(this, part);
   }
 
   private void guarded(Runnable call) {

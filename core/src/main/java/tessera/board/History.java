@@ -1,6 +1,7 @@
 package tessera.board;
 
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import tessera.api.Event;
@@ -26,6 +27,7 @@ final class History {
   private final Group group;
   private final Log log;
   private final Counters counters;
+  private final Executor home;
   private Ledger sheets;
 
   // Replicated.
@@ -36,7 +38,9 @@ final class History {
   /** Counts erasures, so that a read that straddles one can be discarded. */
   private int generation;
 
-  History(Group group, Log log, Counters counters) {
+  /** The executor runs what must be done on the server's own thread. */
+  History(Group group, Log log, Counters counters, Executor home) {
+    this.home = home;
     this.group = group;
     this.log = log;
     this.counters = counters;
@@ -46,20 +50,23 @@ final class History {
   void onApplied(long seq, Note note) {
     note.write(openSheet);
     if (seq % NOTES_PER_SHEET == 0) {
-      fullSheets = seq / NOTES_PER_SHEET;
-      shelve(openSheet.toBytes());
+      long index = seq / NOTES_PER_SHEET;
+      byte[] sheet = openSheet.toBytes();
+      long checksum = checksumOf(sheet);
+      fullSheets = index;
+      lastSheetChecksum = checksum;
+      home.execute(() -> shelve(index, sheet, checksum));
       openSheet.clear();
     }
   }
 
   /** Recovery delivers edits again, whose sheets are mostly there. */
-  private void shelve(byte[] sheet) {
-    lastSheetChecksum = checksumOf(sheet);
+  private void shelve(long index, byte[] sheet, long checksum) {
     long last = sheets.lastIndex();
-    if (fullSheets > last) {
-      sheets.append(fullSheets, sheet);
-    } else if (fullSheets == last) {
-      verifyLast();
+    if (index > last) {
+      sheets.append(index, sheet);
+    } else if (index == last) {
+      verifyLast(checksum);
     }
   }
 
@@ -87,7 +94,7 @@ final class History {
     if (sheets.lastIndex() < fullSheets) {
       erase();
     } else if (sheets.lastIndex() == fullSheets) {
-      verifyLast();
+      verifyLast(lastSheetChecksum);
     }
   }
 
@@ -95,12 +102,12 @@ final class History {
    * The life that wrote the sheets may have diverged, and ended before it could erase them. Its
    * last sheet then differs from this life's.
    */
-  private void verifyLast() {
+  private void verifyLast(long expected) {
     if (isEmpty()) {
       return;
     }
     int asked = generation;
-    long expected = lastSheetChecksum;
+
     sheets.read(
         sheets.lastIndex(),
         1,

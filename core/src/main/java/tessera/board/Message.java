@@ -27,6 +27,10 @@ sealed interface Message {
 
   byte[] toBytes();
 
+  static Kind kindOf(byte[] bytes) {
+    return new Decoder(bytes).choice(Kind.ALL);
+  }
+
   static Message read(byte[] bytes) {
     var in = new Decoder(bytes);
     return switch (in.choice(Kind.ALL)) {

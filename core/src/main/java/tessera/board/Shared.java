@@ -2,6 +2,7 @@ package tessera.board;
 
 import tessera.log.Log;
 import tessera.runtime.Clock;
+import tessera.runtime.Workers;
 
 /** What all the boards on one server share. */
 record Shared(
@@ -10,5 +11,4 @@ record Shared(
     Clock clock,
     FloorClock floorClock,
     Courier courier,
-    Counters counters,
-    LastShown lastShown) {}
+Workers workers, Counters counters, LastShown lastShown) {}

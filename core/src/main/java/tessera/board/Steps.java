@@ -60,6 +60,10 @@ final class Steps {
     }
   }
 
+  boolean awaitsTurns() {
+    return !awaitingTurn.isEmpty();
+  }
+
   void onTurn(Claim claim) {
     if (awaitingTurn.containsKey(claim.vote())) {
       answer(claim.vote(), claim.isFence() ? board.show() : new Answer.Reached(claim.seq()));

@@ -85,6 +85,10 @@ final class Watcher {
     }
   }
 
+  boolean isLive() {
+    return phase == Simple.LIVE;
+  }
+
   void end() {
     phase = Simple.ENDED;
   }
@@ -231,6 +235,9 @@ final class Watcher {
 
   private void send(Event event) {
     if (event instanceof Event.Edit edit) {
+      if (edit.seq() <= seq) {
+        return; // Its news was put off, and a snapshot has overtaken it.
+      }
       seq = edit.seq();
     } else if (event instanceof Event.View installed) {
       if (installed.seq() < seq || installed.view() <= view) {

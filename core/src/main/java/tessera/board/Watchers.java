@@ -44,6 +44,15 @@ final class Watchers {
     return all.size();
   }
 
+  boolean areLive() {
+    for (Watcher watcher : all) {
+      if (!watcher.isLive()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   void onEdit(Event.Edit edit) {
     for (Watcher watcher : all) {
       watcher.onDelivered(edit);

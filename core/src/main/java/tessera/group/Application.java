@@ -1,5 +1,8 @@
 package tessera.group;
 
+import java.util.List;
+import java.util.function.LongConsumer;
+
 /**
  * What a group delivers to. Every member's application is given the same messages and views at the
  * same positions, and only once they are safe. A new one is in the state of position 0.
@@ -17,6 +20,21 @@ public interface Application {
    * @param ticket what {@link Group#multicast} returned for it here, or {@link #NO_TICKET}
    */
   void onMessage(long position, byte[] message, long ticket);
+
+  /** A message in its place. */
+  record Delivered(long position, byte[] message) {}
+
+  /** Whether it would take messages by {@link #onMessagesAside} just now. */
+  boolean canWorkAside();
+
+  /**
+   * Delivers some of a run of messages for which this replica holds no ticket, to be applied on
+   * another thread. The application hides that from whoever asks it anything meanwhile.
+   *
+   * @param done given the {@link #digest} after them, in a later turn
+   * @return how many it has taken, which may be none
+   */
+  int onMessagesAside(List<Delivered> run, LongConsumer done);
 
   void onView(long position, View view);
 

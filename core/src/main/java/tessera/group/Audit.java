@@ -50,6 +50,7 @@ final class Audit {
   private long nextCallNanos;
   private long mismatchPosition;
   private long changedPosition;
+  private long digestPosition;
   private long deliveredDigest;
   private long vouchedPosition = -1;
   private long vouchedDigest;
@@ -105,7 +106,17 @@ final class Audit {
 
   /** Takes the digest while the state is in the cache, for all the acknowledgements to come. */
   void onDelivered() {
-    deliveredDigest = digest();
+    onDelivered(digest());
+  }
+
+  void onDelivered(long digest) {
+    digestPosition = transcript.deliveredPosition();
+    deliveredDigest = digest;
+  }
+
+  /** Whether a peer's digest waits to be compared at the position. */
+  boolean awaits(long position) {
+    return peerPosition == position;
   }
 
   long deliveredDigest() {
@@ -114,7 +125,7 @@ final class Audit {
 
   /** The position that {@link #deliveredDigest} is for, or 0 if it is not worth comparing with. */
   long comparablePosition() {
-    return isInDoubt() ? 0 : transcript.deliveredPosition();
+    return isInDoubt() ? 0 : digestPosition;
   }
 
   private long digest() {
@@ -133,7 +144,7 @@ final class Audit {
   }
 
   void compare() {
-    if (peerPosition != 0 && peerPosition == transcript.deliveredPosition()) {
+    if (peerPosition != 0 && peerPosition == digestPosition) {
       long position = peerPosition;
       peerPosition = 0;
       if (peerDigest == deliveredDigest) {

@@ -1,5 +1,8 @@
 package tessera.group;
 
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.base.Counter;
@@ -8,12 +11,22 @@ import tessera.base.Counter;
 final class Delivery {
   private static final Logger LOG = LoggerFactory.getLogger(Delivery.class);
 
+  /** So that whoever must have the application back does not wait long. */
+  private static final int MAX_RUN = 256;
+
   private final Application application;
   private final Transcript transcript;
   private final Outbox outbox;
   private final Audit audit;
   private final Checkpoints checkpoints;
   private final Site site;
+  private final Waker waker;
+
+  /**
+   * The run that the application is busy with on another thread. Nothing is delivered meanwhile.
+   */
+  private @Nullable List<Application.Delivered> aside;
+
   private long seatView;
   private int ownSeat = -1;
 
@@ -23,7 +36,9 @@ final class Delivery {
       Outbox outbox,
       Audit audit,
       Checkpoints checkpoints,
-      Site site) {
+      Site site,
+      Waker waker) {
+    this.waker = waker;
     this.application = application;
     this.transcript = transcript;
     this.outbox = outbox;
@@ -46,13 +61,66 @@ final class Delivery {
   }
 
   void step() {
+    if (aside != null) {
+      return;
+    }
     review();
     // A diverged replica stands still, so that a peer's snapshot can overtake it.
     while (transcript.hasSafeEntry() && !audit.hasDiverged()) {
+      // With messages of its own under way a member has clients waiting, and does not make them
+      // wait for a thread.
+      if (outbox.isEmpty() && application.canWorkAside() && deliverAside()) {
+        return;
+      }
       deliverNext();
       review();
     }
     checkpoints.step();
+  }
+
+  /**
+   * A run ends where there is a digest to compare, or a busy replica would never be vouched for.
+   */
+  private boolean deliverAside() {
+    var run = new ArrayList<Application.Delivered>(2);
+    for (long position = transcript.deliveredPosition() + 1;
+        run.size() < MAX_RUN
+            && transcript.isDeliverable(position)
+            && transcript.entry(position) instanceof Entry.Message message
+            && message.multicast().audience() == Multicast.Audience.APPLICATION;
+        position++) {
+      run.add(new Application.Delivered(position, message.multicast().payload()));
+      if (audit.awaits(position)) {
+        break;
+      }
+    }
+    int taken =
+        run.isEmpty() ? 0 : application.onMessagesAside(run, digest -> onApplied(run, digest));
+    for (int i = 0; i < taken; i++) {
+      checkpoints.onDelivered(transcript.takeSafeEntry());
+      audit.onChanged(transcript.deliveredPosition());
+      aside = run;
+    }
+    return taken > 0;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void onApplied(List<Application.Delivered> run, long digest) {
+    if (aside != run) {
+      return; // A snapshot has overtaken it, or the replica is gone.
+    }
+    aside = null;
+    audit.onDelivered(digest);
+    if (transcript.hasSafeEntry()) {
+      waker.nudge();
+    } else {
+      step();
+      waker.nudgeUnlessSettled();
+    }
+  }
+
+  void close() {
+    aside = null;
   }
 
   /** Whether this state differs from a peer's, and no majority has yet said which is right. */
@@ -91,6 +159,7 @@ final class Delivery {
   }
 
   private void restore(Snapshot snapshot) {
+    aside = null;
     audit.onRestored(snapshot);
     application.restore(snapshot.state());
     audit.onDelivered();

@@ -76,7 +76,7 @@ final class Replica implements Group, Waker.Sleeper {
     this.application = landlord.open(this);
     this.audit = new Audit(id, peers, application, transcript, outbox, site.counters(), waker);
     var checkpoints = new Checkpoints(application, transcript, audit, site, waker);
-    this.delivery = new Delivery(application, transcript, outbox, audit, checkpoints, site);
+    this.delivery = new Delivery(application, transcript, outbox, audit, checkpoints, site, waker);
     this.donor = new Donor(transcript, checkpoints, site.settings());
     this.fetcher =
         new Fetcher(earlier.lastSerial(), transcript, credentials, delivery, site, waker);
@@ -189,6 +189,7 @@ final class Replica implements Group, Waker.Sleeper {
     routine = null;
     status = Status.STALLED;
     membership.close();
+    delivery.close();
     peers.all().forEach(Peer::close);
     outbox.giveUp();
     transcript.erase();

@@ -137,7 +137,11 @@ final class Transcript {
   }
 
   boolean hasSafeEntry() {
-    return delivered.position() < safePosition && !stowage.has(delivered.position() + 1);
+    return isDeliverable(delivered.position() + 1);
+  }
+
+  boolean isDeliverable(long position) {
+    return position <= safePosition && !stowage.has(position);
   }
 
   void stow() {

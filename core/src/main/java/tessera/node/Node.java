@@ -65,6 +65,7 @@ import tessera.routing.Router;
 import tessera.runtime.Clock;
 import tessera.runtime.Disk;
 import tessera.runtime.Network;
+import tessera.runtime.Workers;
 
 /**
  * One life of one server. The real runtime and the simulator drive it alike, in turns: {@link
@@ -109,10 +110,11 @@ public final class Node {
       NodeConfig config,
       Network network,
       Disk disk,
+      Workers workers,
       RandomGenerator random,
       long wallMillis,
       Consumer<String> fatal) {
-    this(config, network, disk, random, wallMillis, fatal, UnaryOperator.identity());
+    this(config, network, disk, workers, random, wallMillis, fatal, UnaryOperator.identity());
   }
 
   /** As above, with a decorator of the groups' host, through which every delivery can be seen. */
@@ -120,6 +122,7 @@ public final class Node {
       NodeConfig config,
       Network network,
       Disk disk,
+      Workers workers,
       RandomGenerator random,
       long wallMillis,
       Consumer<String> fatal,
@@ -141,7 +144,7 @@ public final class Node {
     var liveness = new FailureDetector(name, links, healthOf(log), clock, random, metrics);
     this.groups = new Groups(self, links, liveness, log, config.groups(), clock, random, metrics);
     List<App> apps = Stream.concat(config.apps().stream(), Stream.of(new DirectoryApp())).toList();
-    var boards = new Boards(apps, log, liveness, this::sendStep, clock, metrics);
+    var boards = new Boards(apps, log, liveness, this::sendStep, workers, clock, metrics);
 
     var deadlines = new Deadlines(clock);
     var neighbours = new Neighbours(liveness, clock);

@@ -26,6 +26,7 @@ import tessera.group.GroupId;
 import tessera.group.Roster;
 import tessera.group.View;
 import tessera.runtime.Clock;
+import tessera.runtime.Workers;
 
 /** A board on a group that a test plays by hand: nothing is delivered or read until it says so. */
 final class ScriptedReplica implements Group {
@@ -77,6 +78,7 @@ final class ScriptedReplica implements Group {
             notes,
             clocks,
             (step, timeoutNanos, answer) -> answer.accept(new Answer.Unknown("no other board")),
+            Workers.NONE,
             clock,
             new Metrics());
     board = boards.open(this);

@@ -23,6 +23,7 @@ import tessera.base.ServerId;
 import tessera.berthplan.BerthPlanApp;
 import tessera.group.GroupSettings;
 import tessera.log.LogSettings;
+import tessera.runtime.Workers;
 import tessera.sim.world.SimulatedDisk;
 import tessera.sim.world.World;
 
@@ -194,7 +195,8 @@ class OperatorMistakesTest {
               List.of(new BerthPlanApp()),
               LogSettings.small(),
               GroupSettings.DEFAULT);
-      this.node = new Node(config, this::send, disk, world.newRandom(), 0, lastWords::add);
+      this.node =
+          new Node(config, this::send, disk, Workers.NONE, world.newRandom(), 0, lastWords::add);
       running.put(address, this);
       world.after(0, this::turn);
     }

@@ -226,6 +226,7 @@ final class ServerCommand implements Runnable {
                 ? protocol.network()
                 : new DevPartition(protocol.network(), devPartition, listen.port()),
             FileDisk.open(data, protocol::execute, ServerCommand::halt),
+            protocol.workers(),
             new SplittableRandom(new SecureRandom().nextLong()),
             System.currentTimeMillis(),
             ServerCommand::halt);

@@ -16,6 +16,7 @@ import tessera.api.Service;
 import tessera.base.Metrics;
 import tessera.node.Node;
 import tessera.runtime.Network;
+import tessera.runtime.Workers;
 
 /**
  * The one thread that owns a {@link Node}. It reads the peers' socket itself, so that an arriving
@@ -44,6 +45,9 @@ public final class ProtocolThread implements ServiceThread {
   private final List<Runnable> afterTurn = new ArrayList<>();
   private final Traffic traffic = new Traffic();
   private final Beat beat = new Beat();
+  private final boolean hasSpareCore =
+      Runtime.getRuntime().availableProcessors() > 2 && !Boolean.getBoolean("tessera.oneThread");
+  private final WorkerThread worker = new WorkerThread(() -> hasSpareCore && traffic.isHeavy());
   private final AtomicBoolean asleep = new AtomicBoolean();
   private final UdpSocket socket;
   private volatile @Nullable Metrics metrics;
@@ -52,6 +56,10 @@ public final class ProtocolThread implements ServiceThread {
   public ProtocolThread(InetSocketAddress address) {
     Thread.currentThread().setName("protocol");
     socket = new UdpSocket(address, this::execute);
+  }
+
+  public Workers workers() {
+    return worker;
   }
 
   public Network network() {
@@ -72,7 +80,7 @@ public final class ProtocolThread implements ServiceThread {
       boolean paused = nanos - lastTurnNanos > PAUSE_NANOS;
       long dueNanos =
           turn(node, nanos, paused ? MAX_DATAGRAMS_AFTER_PAUSE : MAX_DATAGRAMS_PER_TURN);
-      if (traffic.isHeavy()) {
+      if (worker.attend() || traffic.isHeavy()) {
         beat.await();
       } else {
         sleep(dueNanos - (System.nanoTime() - startNanos));
@@ -83,6 +91,7 @@ public final class ProtocolThread implements ServiceThread {
   /** Returns when the next turn is due. */
   private long turn(Node node, long nanos, int maxDatagrams) {
     node.advance(nanos, System.currentTimeMillis());
+    worker.collect();
     int datagrams = socket.receive(maxDatagrams, node::onDatagram);
     runTasks();
     int requests = runCalls(node.service());

@@ -12,6 +12,7 @@ import tessera.base.Address;
 import tessera.base.ServerId;
 import tessera.node.Node;
 import tessera.node.NodeConfig;
+import tessera.runtime.Workers;
 import tessera.sim.check.HonestErrors;
 import tessera.sim.check.Violation;
 import tessera.sim.world.SimulatedDisk;
@@ -48,6 +49,7 @@ final class Machine {
             config,
             (to, bytes) -> emit(() -> peers.apply(to).onDatagram(config.advertised(), bytes)),
             new SimulatedDisk(random.split(), diskWork::after),
+            Workers.NONE,
             random.split(),
             HonestErrors.EPOCH_MILLIS,
             line -> {

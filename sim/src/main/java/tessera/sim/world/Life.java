@@ -71,6 +71,7 @@ final class Life {
             config,
             network,
             disk,
+            new SimulatedWorkers(world, random, this::post),
             world.newRandom(),
             server.wallMillis(),
             this::onFatal,

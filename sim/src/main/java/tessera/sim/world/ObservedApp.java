@@ -50,6 +50,11 @@ public final class ObservedApp implements App {
     app.validate(opsJson);
   }
 
+  @Override
+  public boolean isThreadSafe() {
+    return app.isThreadSafe();
+  }
+
   /** One replica's state. */
   static final class ObservedState implements State {
     private final State state;

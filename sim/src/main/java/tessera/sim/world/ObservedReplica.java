@@ -6,6 +6,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import tessera.app.StateHash;
 import tessera.base.Address;
 import tessera.base.Member;
@@ -38,6 +40,9 @@ public final class ObservedReplica implements Application {
   private boolean serving;
   private boolean wasMember;
   private boolean flushed;
+
+  /** What to tell of the message that another thread was given, once the board shows it. */
+  private @Nullable Runnable untold;
 
   ObservedReplica(World world, Copy copy, Group group, Board board) {
     this.world = world;
@@ -109,6 +114,7 @@ public final class ObservedReplica implements Application {
   }
 
   private void tamper(byte[] opsJson) {
+    tellUntold();
     world.fault("tamper with " + copy);
     board.state().apply(opsJson, board.seq());
     tampered = true;
@@ -118,11 +124,59 @@ public final class ObservedReplica implements Application {
 
   @Override
   public void onMessage(long position, byte[] message, long ticket) {
-    this.position = position;
-    world.tell(observer -> observer.onMessage(copy, position, message));
+    tellUntold();
+    tellMessage(position, message);
     boolean wasCreated = board.isCreated();
     long seqBefore = board.seq();
     board.onMessage(position, message, ticket);
+    after(message, wasCreated, seqBefore);
+  }
+
+  @Override
+  public boolean canWorkAside() {
+    return board.canWorkAside();
+  }
+
+  /** One at a time, so that the state after each can be told. */
+  @Override
+  public int onMessagesAside(List<Delivered> run, LongConsumer done) {
+    tellUntold();
+    Delivered first = run.get(0);
+    long seqBefore = board.seq();
+    int taken =
+        board.onMessagesAside(
+            List.of(first),
+            digest -> {
+              tellUntoldIfBack();
+              done.accept(digest);
+            });
+    if (taken > 0) {
+      tellMessage(first.position(), first.message());
+      untold = () -> after(first.message(), true, seqBefore);
+    }
+    return taken;
+  }
+
+  private void tellUntoldIfBack() {
+    if (!board.isWorkingAside()) {
+      tellUntold();
+    }
+  }
+
+  private void tellUntold() {
+    Runnable telling = untold;
+    untold = null;
+    if (telling != null) {
+      telling.run();
+    }
+  }
+
+  private void tellMessage(long position, byte[] message) {
+    this.position = position;
+    world.tell(observer -> observer.onMessage(copy, position, message));
+  }
+
+  private void after(byte[] message, boolean wasCreated, long seqBefore) {
     if (board.isCreated() && !wasCreated) {
       world.tell(observer -> observer.onCreated(copy, board.name()));
     }
@@ -135,6 +189,7 @@ public final class ObservedReplica implements Application {
 
   @Override
   public void onView(long position, View view) {
+    tellUntold();
     views.add(view);
     world.tell(observer -> observer.onView(copy, position, view));
     board.onView(position, view);
@@ -147,6 +202,7 @@ public final class ObservedReplica implements Application {
 
   @Override
   public void restore(byte[] snapshot) {
+    tellUntold();
     snapshotsRestored++;
     world.tell(observer -> observer.onRestored(copy));
     board.restore(snapshot);
@@ -185,6 +241,7 @@ public final class ObservedReplica implements Application {
 
   /** Clients see nothing before a turn ends, so this is when a replica's status counts. */
   void onTurnEnded(boolean diskIsIdle) {
+    tellUntoldIfBack();
     tellRoster(diskIsIdle);
     if (flushed) {
       return;
@@ -195,6 +252,7 @@ public final class ObservedReplica implements Application {
         && status != Group.Status.CATCHING_UP
         && status != Group.Status.DIVERGED) {
       serving = true;
+      tellUntold();
       world.tell(observer -> observer.onServing(copy, board.seq()));
     }
     wasMember |= status == Group.Status.MEMBER;

@@ -1,0 +1,119 @@
+package tessera.server.runtime;
+
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.jctools.queues.SpscArrayQueue;
+import tessera.runtime.Workers;
+
+/**
+ * One thread that works for the protocol's while the server is busy. Both then poll, so neither
+ * wakes the other. One is enough: what can be handed over is less than what cannot.
+ */
+final class WorkerThread implements Workers {
+  /**
+   * With so many jobs under way it is unwilling, and the protocol's thread does the rest itself.
+   */
+  private static final int MAX_JOBS = 1024;
+
+  private static final long NAP_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
+  private static final int NAPS_BEFORE_SLEEP = 50;
+  private static final int SPINS_BEFORE_YIELD = 1_000;
+
+  private final Queue<Task> waiting = new SpscArrayQueue<>(MAX_JOBS);
+  private final Queue<Task> ended = new SpscArrayQueue<>(MAX_JOBS);
+  private final AtomicBoolean asleep = new AtomicBoolean();
+  private final Thread thread = new Thread(this::work, "worker");
+  private final BooleanSupplier isWanted;
+
+  /** Owned by the protocol's thread. */
+  private int jobs;
+
+  WorkerThread(BooleanSupplier isWanted) {
+    this.isWanted = isWanted;
+    thread.setDaemon(true);
+    thread.start();
+  }
+
+  @Override
+  public boolean areWilling() {
+    return jobs < MAX_JOBS && isWanted.getAsBoolean();
+  }
+
+  @Override
+  public Job start(Runnable work, Runnable done) {
+    var task = new Task(work, done);
+    jobs++;
+    waiting.add(task);
+    return task;
+  }
+
+  /** At the start of a turn: tells of the jobs that have ended. */
+  void collect() {
+    for (int left = ended.size(); left > 0; left--) {
+      jobs--;
+      ended.remove().done.run();
+    }
+  }
+
+  /** At its end. While this is true, another turn must follow soon. */
+  boolean attend() {
+    if (jobs > 0 && asleep.get()) {
+      LockSupport.unpark(thread);
+    }
+    return jobs > 0;
+  }
+
+  private void work() {
+    for (int naps = 0; ; naps++) {
+      for (Task task = waiting.poll(); task != null; task = waiting.poll()) {
+        task.runUnlessTaken();
+        ended.add(task);
+        naps = 0;
+      }
+      if (naps < NAPS_BEFORE_SLEEP) {
+        LockSupport.parkNanos(NAP_NANOS);
+      } else {
+        asleep.set(true);
+        LockSupport.park();
+        asleep.set(false);
+        naps = 0;
+      }
+    }
+  }
+
+  private static final class Task implements Job {
+    private final Runnable work;
+    private final Runnable done;
+    private final AtomicBoolean taken = new AtomicBoolean();
+    private volatile boolean isFinished;
+
+    Task(Runnable work, Runnable done) {
+      this.work = work;
+      this.done = done;
+    }
+
+    void runUnlessTaken() {
+      if (!taken.getAndSet(true)) {
+        work.run();
+        isFinished = true;
+      }
+    }
+
+    @Override
+    public void finish() {
+      if (!isFinished) {
+        runUnlessTaken();
+      }
+      for (int spins = 0; !isFinished; spins++) {
+        if (spins < SPINS_BEFORE_YIELD) {
+          Thread.onSpinWait();
+        } else {
+          LockSupport.parkNanos(1);
+        }
+      }
+    }
+  }
+}
