@@ -1,7 +1,7 @@
 package tessera.board;
 
 import java.util.List;
-import java.util.concurrent.Executor;
+
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import tessera.api.Event;
@@ -27,7 +27,7 @@ final class History {
   private final Group group;
   private final Log log;
   private final Counters counters;
-  private final Executor home;
+  private final Consumer<Runnable> home;
   private Ledger sheets;
 
   // Replicated.
@@ -38,8 +38,8 @@ final class History {
   /** Counts erasures, so that a read that straddles one can be discarded. */
   private int generation;
 
-  /** The executor runs what must be done on the server's own thread. */
-  History(Group group, Log log, Counters counters, Executor home) {
+  /** {@code home} runs what must be done on the server's own thread. */
+  History(Group group, Log log, Counters counters, Consumer<Runnable> home) {
     this.home = home;
     this.group = group;
     this.log = log;
@@ -55,7 +55,7 @@ final class History {
       long checksum = checksumOf(sheet);
       fullSheets = index;
       lastSheetChecksum = checksum;
-      home.execute(() -> shelve(index, sheet, checksum));
+      home.accept(() -> shelve(index, sheet, checksum));
       openSheet.clear();
     }
   }
