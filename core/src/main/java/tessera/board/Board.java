@@ -601,7 +601,8 @@ public final class Board implements Application {
     /** An application that threw half way has left its mark on every replica alike. */
     @Override
     public void onAppFailed(boolean stateChanged) {
-      atHome(shared.counters().appFailures()::increment); atHome(() -> mayGoOut = false); // If it is stuck, any edit may give a claim its turn.
+      atHome(shared.counters().appFailures()::increment);
+      atHome(() -> mayGoOut = false); // If it is stuck, any edit may give a claim its turn.
 
       if (stateChanged) {
         atHome(watchers::onStateReplaced);

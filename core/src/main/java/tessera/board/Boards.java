@@ -42,7 +42,9 @@ public final class Boards {
             clock,
             new FloorClock(liveness, clock),
             courier,
-workers, Counters.in(metrics), new LastShown());
+            workers,
+            Counters.in(metrics),
+            new LastShown());
   }
 
   /** Makes the application of a replica that has just come to be. */

@@ -1,7 +1,6 @@
 package tessera.board;
 
 import java.util.List;
-
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import tessera.api.Event;

@@ -11,4 +11,6 @@ record Shared(
     Clock clock,
     FloorClock floorClock,
     Courier courier,
-Workers workers, Counters counters, LastShown lastShown) {}
+    Workers workers,
+    Counters counters,
+    LastShown lastShown) {}

@@ -29,7 +29,7 @@ final class Driver {
   private static final int MAX_EDITS_PER_TURN = 64;
 
   /** The kernel adds about 50 us. On average a wait gains one whole turn, half at each end. */
-  private static final long TURN_NANOS = 60_000;
+  private static final long TURN_NANOS = 250_000;
 
   /** What a right server may turn a well-formed edit away for. */
   private static final Set<String> EXCUSES =
@@ -115,7 +115,7 @@ final class Driver {
         break;
       }
     }
-    if (offering && dueNanos - nowNanos < 3 * TURN_NANOS) {
+    if (offering && dueNanos - nowNanos < TURN_NANOS) {
       loop.execute(this::nap); // Behind the writes of this turn.
     } else if (offering) {
       loop.schedule(this::offerWhatIsDue, dueNanos - nowNanos, NANOSECONDS);

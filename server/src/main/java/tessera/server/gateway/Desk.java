@@ -32,6 +32,7 @@ final class Desk {
   private final Shared shared;
   private final Timekeeper timekeeper;
   private final Budget.Account inTransit;
+  private final Dispatcher dispatcher;
 
   /** Owned by the service's thread. */
   private List<Runnable> batch = new ArrayList<>();
@@ -56,6 +57,11 @@ final class Desk {
     this.shared = shared;
     this.timekeeper = new Timekeeper(loop);
     this.inTransit = shared.unsent.newAccount();
+    this.dispatcher = new Dispatcher(loop);
+  }
+
+  Dispatcher dispatcher() {
+    return dispatcher;
   }
 
   ServiceThread thread() {

@@ -52,7 +52,7 @@ public final class Gateway implements AutoCloseable {
         new MultiThreadIoEventLoopGroup(
             threads,
             new DefaultThreadFactory("gateway", true),
-            Transport.ioHandlers(thread::isBusy));
+            Transport.ioHandlers(thread::beatNanos));
     ChannelFactory<ServerChannel> listeners = Transport::listener;
     ChannelFuture bind =
         new ServerBootstrap()

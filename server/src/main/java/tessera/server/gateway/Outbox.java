@@ -24,9 +24,6 @@ final class Outbox {
   private static final int FINAL_TEXT_FRAME = 0x81;
   private static final int MAX_HEADER_BYTES = 10;
 
-  /** How long an event may wait for company on a busy server. */
-  private static final int PATIENCE_MILLIS = 4;
-
   /** How long a client has to come back and read why it was closed. */
   private static final int LINGER_SECONDS = 120;
 
@@ -35,6 +32,7 @@ final class Outbox {
   private final Channel channel;
   private final ChannelHandlerContext nearestToSocket;
   private final Budget.Account account;
+  private final Dispatcher dispatcher;
   private final Queue<Letter> letters = new ArrayDeque<>();
 
   /** For what the channel has taken, and may still hold. */
@@ -44,7 +42,8 @@ final class Outbox {
   private boolean flushingLater;
   private boolean closed;
 
-  Outbox(Channel channel, Budget.Account account) {
+  Outbox(Channel channel, Budget.Account account, Dispatcher dispatcher) {
+    this.dispatcher = dispatcher;
     this.channel = channel;
     this.nearestToSocket = Tls.nearestToSocket(channel.pipeline());
     this.account = account;
@@ -67,7 +66,7 @@ final class Outbox {
   void flushSoon() {
     if (!flushingSoon) {
       flushingSoon = true;
-      channel.eventLoop().execute(this::flush);
+      dispatcher.flushSoon(this);
     }
   }
 
@@ -75,16 +74,16 @@ final class Outbox {
   void flushLater() {
     if (!flushingSoon && !flushingLater) {
       flushingLater = true;
-      channel.eventLoop().schedule(this::onPatienceEnded, PATIENCE_MILLIS, TimeUnit.MILLISECONDS);
+      dispatcher.flushLater(this);
     }
   }
 
-  private void onPatienceEnded() {
+  void onPatienceEnded() {
     flushingLater = false;
     flush();
   }
 
-  private void flush() {
+  void flush() {
     flushingSoon = false;
     while (!letters.isEmpty() && channel.isWritable()) {
       nearestToSocket.writeAndFlush(nextFrame(), channel.voidPromise());

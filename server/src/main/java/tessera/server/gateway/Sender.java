@@ -35,7 +35,7 @@ final class Sender {
     this.desk = desk;
     this.shared = shared;
     this.unsent = shared.unsent.newAccount();
-    this.outbox = new Outbox(channel, unsent);
+    this.outbox = new Outbox(channel, unsent, desk.dispatcher());
     this.onTooSlow = onTooSlow;
   }
 
@@ -115,7 +115,7 @@ final class Sender {
       return;
     }
     outbox.add(charge, json.get());
-    if (desk.thread().isBusy()) {
+    if (desk.thread().beatNanos() > 0) {
       outbox.flushLater();
     } else {
       outbox.flushSoon();

@@ -9,18 +9,14 @@ import java.util.concurrent.locks.LockSupport;
  * system calls. A thread that naps between rounds is woken by nobody, and finds more to share them.
  */
 final class Beat {
-  /** An edit waits for about six beats, half a period each on average. */
-  private static final long PERIOD_NANOS =
-      TimeUnit.MICROSECONDS.toNanos(Long.getLong("tessera.beatMicros", 400));
-
   /** Linux adds this much to every nap. */
   private static final long SLACK_NANOS = TimeUnit.MICROSECONDS.toNanos(50);
 
   private long latestNanos = System.nanoTime();
 
   /** Naps for what is left of a period since the last call returned. */
-  void await() {
-    long leftNanos = latestNanos + PERIOD_NANOS - System.nanoTime();
+  void await(long periodNanos) {
+    long leftNanos = latestNanos + periodNanos - System.nanoTime();
     if (leftNanos > SLACK_NANOS) {
       LockSupport.parkNanos(leftNanos - SLACK_NANOS);
     }

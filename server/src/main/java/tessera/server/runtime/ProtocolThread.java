@@ -47,10 +47,12 @@ public final class ProtocolThread implements ServiceThread {
   private final Beat beat = new Beat();
   private final boolean hasSpareCore =
       Runtime.getRuntime().availableProcessors() > 2 && !Boolean.getBoolean("tessera.oneThread");
-  private final WorkerThread worker = new WorkerThread(() -> hasSpareCore && traffic.isHeavy());
+  private final WorkerThread worker =
+      new WorkerThread(() -> hasSpareCore && traffic.isStrained(), this::wake);
   private final AtomicBoolean asleep = new AtomicBoolean();
   private final UdpSocket socket;
   private volatile @Nullable Metrics metrics;
+  private long startNanos;
 
   /** Binds the peers' socket, and makes the calling thread the protocol's. */
   public ProtocolThread(InetSocketAddress address) {
@@ -70,7 +72,7 @@ public final class ProtocolThread implements ServiceThread {
   public void run(Node node) {
     socket.report(node.metrics());
     metrics = node.metrics();
-    long startNanos = System.nanoTime();
+    startNanos = System.nanoTime();
     long nanos = 0;
     while (true) {
       long lastTurnNanos = nanos;
@@ -80,8 +82,8 @@ public final class ProtocolThread implements ServiceThread {
       boolean paused = nanos - lastTurnNanos > PAUSE_NANOS;
       long dueNanos =
           turn(node, nanos, paused ? MAX_DATAGRAMS_AFTER_PAUSE : MAX_DATAGRAMS_PER_TURN);
-      if (worker.attend() || traffic.isHeavy()) {
-        beat.await();
+      if (traffic.beatNanos() > 0) {
+        beat.await(traffic.beatNanos());
       } else {
         sleep(dueNanos - (System.nanoTime() - startNanos));
       }
@@ -96,10 +98,12 @@ public final class ProtocolThread implements ServiceThread {
     runTasks();
     int requests = runCalls(node.service());
     long dueNanos = node.endTurn();
-    traffic.count(datagrams + requests, nanos);
-    socket.flush(traffic.isHeavy());
+    socket.flush();
+    worker.flush();
     afterTurn.forEach(Runnable::run);
     afterTurn.clear();
+    long endNanos = System.nanoTime() - startNanos;
+    traffic.count(datagrams + requests, endNanos - nanos, endNanos);
     return dueNanos;
   }
 
@@ -127,7 +131,7 @@ public final class ProtocolThread implements ServiceThread {
   /** Says so before it looks at the queues, so whoever adds to one after that will wake it. */
   private void sleep(long nanos) {
     asleep.set(true);
-    if (nanos > 0 && calls.isEmpty() && tasks.isEmpty()) {
+    if (nanos > 0 && calls.isEmpty() && tasks.isEmpty() && !worker.hasNews()) {
       socket.await(Math.min(nanos, MAX_SLEEP_NANOS));
     }
     asleep.set(false);
@@ -140,8 +144,8 @@ public final class ProtocolThread implements ServiceThread {
   }
 
   @Override
-  public boolean isBusy() {
-    return traffic.isHeavy();
+  public long beatNanos() {
+    return traffic.beatNanos();
   }
 
   @Override

@@ -9,8 +9,8 @@ public interface ServiceThread {
   /** False while the server is still reading its log. */
   boolean hasStarted();
 
-  /** Whether so much is arriving that it pays to let work gather for a moment. From any thread. */
-  boolean isBusy();
+  /** For how long it pays to let work gather, as so much is arriving; mostly 0. From any thread. */
+  long beatNanos();
 
   /** Runs a client's call in a coming turn, or returns false if too many are waiting. */
   boolean offer(Consumer<Service> call);

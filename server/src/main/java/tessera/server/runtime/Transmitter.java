@@ -28,8 +28,6 @@ final class Transmitter {
 
   private static final long RETRY_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
 
-  private static final long POLL_NANOS = TimeUnit.MICROSECONDS.toNanos(150);
-
   private record Departure(InetSocketAddress to, byte[] datagram) {}
 
   private final DatagramChannel channel;
@@ -41,8 +39,6 @@ final class Transmitter {
 
   /** Held by whichever thread is sending. The protocol's never waits for it. */
   private final Lock sending = new ReentrantLock();
-
-  private volatile boolean isPolling;
 
   Transmitter(DatagramChannel channel) {
     this.channel = channel;
@@ -60,25 +56,16 @@ final class Transmitter {
     }
   }
 
-  /** While the server is busy, the helper keeps to a beat of its own, and nobody need wake it. */
-  void flush(boolean isBusy) {
-    if (hasSpareCore && isBusy != isPolling) {
-      isPolling = isBusy;
-      LockSupport.unpark(helper);
-    }
+  void flush() {
     int count = waiting.size();
-    if (!isPolling && count > 0 && ((hasSpareCore && count >= WORTH_A_WAKE) || !trySendAll())) {
+    if (count > 0 && ((hasSpareCore && count >= WORTH_A_WAKE) || !trySendAll())) {
       LockSupport.unpark(helper);
     }
   }
 
   private void help() {
     while (true) {
-      if (isPolling) {
-        LockSupport.parkNanos(POLL_NANOS);
-      } else {
-        LockSupport.park();
-      }
+      LockSupport.park();
       while (!trySendAll()) {
         LockSupport.parkNanos(RETRY_NANOS);
       }

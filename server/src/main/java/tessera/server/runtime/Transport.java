@@ -11,20 +11,21 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import java.net.InetSocketAddress;
 import java.nio.channels.spi.SelectorProvider;
-import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /** How clients are served: by Linux's epoll, or else by the JDK's NIO. */
 public final class Transport {
   private Transport() {}
 
-  /** Event loops that sleep until woken, but keep to a {@link Beat} while {@code busy}. */
-  public static IoHandlerFactory ioHandlers(BooleanSupplier busy) {
+  /** Event loops that sleep until woken, but keep to a {@link Beat} while there is one. */
+  public static IoHandlerFactory ioHandlers(LongSupplier beatNanos) {
     SelectStrategyFactory strategies =
         () -> {
           var beat = new Beat();
           return (poll, hasTasks) -> {
-            if (busy.getAsBoolean()) {
-              beat.await();
+            long periodNanos = beatNanos.getAsLong();
+            if (periodNanos > 0) {
+              beat.await(periodNanos);
               return poll.get();
             }
             return hasTasks ? poll.get() : SelectStrategy.SELECT;

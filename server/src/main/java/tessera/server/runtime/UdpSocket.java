@@ -59,8 +59,8 @@ final class UdpSocket implements Network {
     transmitter.add(AddressBook.literalOf(stranger), datagram);
   }
 
-  void flush(boolean isBusy) {
-    transmitter.flush(isBusy);
+  void flush() {
+    transmitter.flush();
   }
 
   /** Passes on up to {@code max} datagrams that have arrived, and says how many. */

@@ -1,7 +1,7 @@
 package tessera.server.runtime;
 
+import java.lang.invoke.VarHandle;
 import java.util.Queue;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -9,8 +9,8 @@ import org.jctools.queues.SpscArrayQueue;
 import tessera.runtime.Workers;
 
 /**
- * One thread that works for the protocol's while the server is busy. Both then poll, so neither
- * wakes the other. One is enough: what can be handed over is less than what cannot.
+ * One thread that works for the protocol's while that is strained. It is woken once a turn. One is
+ * enough: what can be handed over is less than what cannot.
  */
 final class WorkerThread implements Workers {
   /**
@@ -18,20 +18,20 @@ final class WorkerThread implements Workers {
    */
   private static final int MAX_JOBS = 1024;
 
-  private static final long NAP_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
-  private static final int NAPS_BEFORE_SLEEP = 50;
   private static final int SPINS_BEFORE_YIELD = 1_000;
 
   private final Queue<Task> waiting = new SpscArrayQueue<>(MAX_JOBS);
   private final Queue<Task> ended = new SpscArrayQueue<>(MAX_JOBS);
-  private final AtomicBoolean asleep = new AtomicBoolean();
+
   private final Thread thread = new Thread(this::work, "worker");
   private final BooleanSupplier isWanted;
+  private final Runnable onNews;
 
   /** Owned by the protocol's thread. */
   private int jobs;
 
-  WorkerThread(BooleanSupplier isWanted) {
+  WorkerThread(BooleanSupplier isWanted, Runnable onNews) {
+    this.onNews = onNews;
     this.isWanted = isWanted;
     thread.setDaemon(true);
     thread.start();
@@ -58,29 +58,26 @@ final class WorkerThread implements Workers {
     }
   }
 
-  /** At its end. While this is true, another turn must follow soon. */
-  boolean attend() {
-    if (jobs > 0 && asleep.get()) {
+  /** At its end. */
+  void flush() {
+    if (!waiting.isEmpty()) {
       LockSupport.unpark(thread);
     }
-    return jobs > 0;
+  }
+
+  boolean hasNews() {
+    return !ended.isEmpty();
   }
 
   private void work() {
-    for (int naps = 0; ; naps++) {
+    while (true) {
+      LockSupport.park();
       for (Task task = waiting.poll(); task != null; task = waiting.poll()) {
         task.runUnlessTaken();
         ended.add(task);
-        naps = 0;
       }
-      if (naps < NAPS_BEFORE_SLEEP) {
-        LockSupport.parkNanos(NAP_NANOS);
-      } else {
-        asleep.set(true);
-        LockSupport.park();
-        asleep.set(false);
-        naps = 0;
-      }
+      VarHandle.fullFence(); // Or the news could pass a thread that is going to sleep.
+      onNews.run();
     }
   }
 

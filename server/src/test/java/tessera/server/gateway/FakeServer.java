@@ -183,8 +183,8 @@ final class FakeServer implements Service, ServiceThread, AutoCloseable {
   }
 
   @Override
-  public boolean isBusy() {
-    return busy;
+  public long beatNanos() {
+    return busy ? 400_000 : 0;
   }
 
   @Override

@@ -31,7 +31,7 @@ class UdpSocketTest {
         for (int i = 0; i < turnSize; i++) {
           socket.send(address, new byte[] {(byte) sent++});
         }
-        socket.flush(false);
+        socket.flush();
       }
 
       assertThat(receive(sent)).isEqualTo(IntStream.range(0, sent).boxed().toList());
@@ -42,7 +42,7 @@ class UdpSocketTest {
   void aDatagramThatCannotBeSentHoldsUpNoOther() {
     socket.send(new Address("255.255.255.255", 9), new byte[] {1});
     socket.send(address, new byte[] {2});
-    socket.flush(false);
+    socket.flush();
 
     assertThat(receive(1)).containsExactly(2);
   }

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Address;
@@ -71,7 +72,10 @@ final class Life {
             config,
             network,
             disk,
-            new SimulatedWorkers(world, random, this::post),
+            new SimulatedWorkers(
+                world,
+                new SplittableRandom(startNanos + server.id().name().hashCode()),
+                this::post),
             world.newRandom(),
             server.wallMillis(),
             this::onFatal,

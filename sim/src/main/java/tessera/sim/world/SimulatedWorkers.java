@@ -28,7 +28,7 @@ final class SimulatedWorkers implements Workers {
 
   @Override
   public boolean areWilling() {
-    return random.nextInt(4) < willingInFour;
+    return world.hasWorkers() && random.nextInt(4) < willingInFour;
   }
 
   @Override

@@ -15,6 +15,7 @@ public final class World {
   private final SplittableRandom random;
   private final Trace trace;
   private int lastId;
+  private boolean hasWorkers;
 
   /** With {@code traceLines}, everything that happens is told to it. */
   public World(long seed, @Nullable Consumer<String> traceLines) {
@@ -42,6 +43,15 @@ public final class World {
   /** A stream of its own for each part, so that one more draw in one leaves the others alone. */
   public RandomGenerator newRandom() {
     return random.split();
+  }
+
+  /** From now on, servers have other threads to hand work to. */
+  public void allowWorkers() {
+    hasWorkers = true;
+  }
+
+  boolean hasWorkers() {
+    return hasWorkers;
   }
 
   public int newId() {
