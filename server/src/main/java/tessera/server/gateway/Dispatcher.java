@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 @SuppressWarnings("FutureReturnValueIgnored") // The timer is never cancelled.
 final class Dispatcher {
   /** On a busy server an event waits for company for one or two of these. */
-  private static final long ROUND_MICROS = Long.getLong("tessera.round", 3_000);
+  private static final long ROUND_MICROS = 3_000;
 
   private final ScheduledExecutorService loop;
 

@@ -12,12 +12,11 @@ import java.util.concurrent.TimeUnit;
  */
 final class Traffic {
   private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-  private static final long HEAVY_PER_SECOND = Long.getLong("tessera.heavy", 20_000);
+  private static final long HEAVY_PER_SECOND = 14_000;
 
   // An edit waits for about six beats, half a period each on average.
   private static final long SHORTEST_BEAT_NANOS = TimeUnit.MICROSECONDS.toNanos(400);
-  private static final long LONGEST_BEAT_NANOS =
-      TimeUnit.MICROSECONDS.toNanos(Long.getLong("tessera.beatMicros", 1000));
+  private static final long LONGEST_BEAT_NANOS = TimeUnit.MICROSECONDS.toNanos(1000);
 
   // Shares of the thread's time.
   private static final double EASY = 0.4;

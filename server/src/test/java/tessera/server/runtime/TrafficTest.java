@@ -20,11 +20,11 @@ class TrafficTest {
 
   @Test
   void itStaysHeavyThroughASmallDipAndEndsWithTheLoad() {
-    arriveEachMillisecond(16);
+    arriveEachMillisecond(10);
     assertThat(traffic.beatNanos()).isZero();
 
     arriveEachMillisecond(30);
-    arriveEachMillisecond(16);
+    arriveEachMillisecond(10);
     assertThat(traffic.beatNanos()).isPositive();
 
     arriveEachMillisecond(0);
