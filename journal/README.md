@@ -50,7 +50,7 @@ Figures are of the code as it was when they were taken.
 - [moving-boards](moving-boards.md): who chooses, who is dead, deleting safely, and a tree of mirrors.
 - [excerpts](excerpts.md): 64 servers keep the whole directory, and the others their own part.
 - [datagram-budget](datagram-budget.md): keeping the busiest board's sequencer within what one core can send.
-- [fleet-at-scale](fleet-at-scale.md): 800 simulated servers and 60 real ones, and what is not flat.
+- [fleet-at-scale](fleet-at-scale.md): 3,200 simulated servers and 60 real ones, and what is not flat.
 - [local-watches](local-watches.md): what a restarted server must know before it takes one.
 - [boards-made-again](boards-made-again.md): why a deleted board's name is never used again.
 - [backup](backup.md): one cut of 20,000 boards, for which no edit waits.

@@ -8,7 +8,7 @@ after every event, on one thread, with a wire for each pair of servers.
 
 `./tessera simulate fleet` runs the production `Node`, encryption and log included, in ticks of 250 µs. A
 datagram arrives in the next tick, so a tick's turns can run in parallel and the threads change no figure.
-Servers join, and boards are made, by ordinary requests; every server keeps its own mirror. Each has its
+Servers join, and boards are made, by ordinary requests; every server keeps its own mirror or excerpt, and has one core's budget of datagrams. Each has its
 share of Harborline's peak: 25 boards, 187.5 edits/s, and their watchers. The Zipf curve is the reference's,
 averaged over runs of ranks, since one drawn anew for 1,250 boards would have another shape.
 
@@ -21,28 +21,34 @@ each, and the 3 s pause) end before a dead server is dropped from views, reporte
 
 ## Results
 
-![Twelve figures against the size of the fleet](fleet-at-scale/fleet.svg)
+![Sixteen figures against the size of the fleet](fleet-at-scale/fleet.svg)
 
-| per server: mean / worst | 50 | 200 | 800 |
-| --- | --- | --- | --- |
-| datagrams a second, calm | 2,582 / 7,345 | 2,783 / 13,174 | 2,821 / 19,205 |
-| syncs a second, calm | 760 / 1,597 | 786 / 1,715 | 789 / 1,742 |
-| neighbours | 24 / 25 | 27 / 29 | 28 / 29 |
-| servers monitored, calm | 28 / 47 | 35 / 86 | 36 / 103 |
-| sessions, at the end | 48 / 49 | 126 / 199 | 185 / 799 |
-| MiB but for the directory | 3.2 / 3.4 | 3.8 / 4.7 | 4.0 / 9.2 |
-| MiB for the directory | 0.8 / 1.6 | 3.3 / 6.5 | 13 / 26 |
-| longest wait, ms: pause, death, zone | 390, 355, 902 | 397, 384, 904 | 373, 401, 904 |
-| requests to the directory, any phase | 0 | 0 | 0 |
-| new views outside the victims' groups | 0 | 0 | 0 |
+| per server: mean / worst | 50 | 200 | 800 | 3,200 |
+| --- | --- | --- | --- | --- |
+| edits a second, in all | 9,375 | 37,500 | 150,000 | 600,000 |
+| datagrams sent a second, calm | 2,409 / 4,363 | 2,553 / 4,652 | 2,558 / 5,576 | 2,573 / 6,871 |
+| received | 2,409 / 3,708 | 2,552 / 3,876 | 2,558 / 4,722 | 2,573 / 5,286 |
+| syncs a second, calm | 722 / 1,402 | 726 / 1,428 | 721 / 1,505 | 722 / 1,536 |
+| neighbours | 24 / 25 | 27 / 29 | 28 / 29 | 28 / 29 |
+| servers monitored, calm | 28 / 47 | 35 / 90 | 35 / 88 | 37 / 158 |
+| sessions in use, at the end | 35 / 47 | 51 / 115 | 51 / 130 | 54 / 181 |
+| sessions dormant, at the end | 13 / 19 | 74 / 148 | 134 / 735 | 149 / 3,097 |
+| handshakes a second, calm | 2 / 6 | 11 / 42 | 15 / 86 | 16 / 116 |
+| lookups at a keeper a second, calm | 0 / 0 | 4 / 30 | 6 / 32 | 6 / 36 |
+| MiB but for the directory | 2.1 / 2.3 | 2.1 / 2.9 | 2.1 / 3.3 | 2.1 / 7.2 |
+| MiB for the directory | 0.8 / 1.6 | 1.2 / 6.5 | 1.2 / 26.2 | 1.2 / 104.9 |
+| MiB of the largest excerpt | none | 0.16 | 0.17 | 0.18 |
+| p99 in the calm, ms: one board, move, far move | 3, 7, 7 | 4, 12, 12 | 4, 12, 14 | 4, 12, 14 |
+| longest wait, ms: pause, death, zone | 376, 394, 901 | 398, 377, 902 | 390, 370, 914 | 388, 357, 907 |
+| requests to the directory, any phase | 0 | 0 | 0 | 0 |
+| new views outside the victims' groups | 0 | 0 | 0 | 0 |
 
 The 900 ms of a zone are the clients': one spends 300 ms on each silent server, and a roster of seven can
 start with three of the lost zone. Each run's figures are in [`fleet-at-scale/`](fleet-at-scale).
 
-**3,200 servers have not carried load.** Their 3,200 mirrors of 80,000 boards would take some 170 GB here, and
-500 million applications of a directory edit. We tried with only the busiest board in 25 (`--boards-each 1`).
-All 3,200 joined, but after eleven minutes on a crowded machine the boards were still being made, and we
-stopped it. So 800 is the largest fleet measured.
+At 3,200 the mean server sends 13.7 datagrams for each edit that it takes, against 13.6 at 200. Before [excerpts](excerpts.md),
+[dormant sessions](link-sessions.md) and [a budget](datagram-budget.md), the worst of 800 sent 19,205 a second and each had 13 MiB of
+directory; and 3,200 could not be run, since their mirrors would have taken some 170 GB.
 
 ## Three things that it found
 
@@ -58,29 +64,27 @@ long decided, and made a hold for each. Their deciders' views had not changed, s
 before they were overdue, and later moves on that busy board queued behind them. A request for a vote that
 is older than the decider's patience is now refused. The longest wait of the pause fell from 1,400 to 390 ms.
 
-The directory's recent edits, of which a server keeps up to 1 MiB for other mirrors, were then counted in the
-first row of MiB. They now count in the second.
-
 **3,200 servers that started together never finished joining.** All watched the directory's replicas until
 they saw their own registration. Their feeds overflowed at about the 325th, and each then read the rest from
 the replica's disk, an edit at a time; after 60 s they still had not all joined. A server with no place in
-the tree now follows a mirror, which serves from memory: first those of the directory's members, and then
-that of a server that registered before it. With that, all joined. No test in the build guards this: it
+the tree now follows a mirror, which serves from memory: first those of the directory's members, and once there are
+enough keepers, one of theirs. With that, all joined. No test in the build guards this: it
 did not show with 800 servers.
 
 ## What is not flat
 
-- **The mirror** takes about 690 bytes a board on every server: 13 MiB at the reference's 20,000 boards, so
-  about 53 MiB at 80,000, and twice that beside a replica of the directory. Each server also applies every
-  change to it. We kept it. A server that held only its own cell's boards would need the directory for its
-  first move to each other port, which puts the directory on the path of edits.
-- **Sessions are never closed.** An idle one sends nothing and takes about 7 KB (judged by a seed's memory
-  against the others'). The seeds have one with everybody, and in time so will any server that makes moves:
-  6 MB at 800 servers, 29 MB at the limit of 4,096. A session's keys depend only on the two incarnations, so
-  beginning it again would reuse nonces; closing needs a new handshake, which we have not designed.
-- **The worst server's datagrams** seem to follow the roster of its busiest board and not the fleet. The
-  largest roster among the boards near 2,000 edits/s has 3, 5 and 7 members at the three sizes, and the figure
-  is close to 3,000 for each follower plus 1,300. Placement counts replicas and does not weigh edits.
+The means of datagrams, syncs, neighbours and memory are level from 200 servers on. Some of the worst are not.
+
+- **The 64 keepers** hold 690 bytes for each board of the fleet, and the directory's members twice that: 105 MiB at 3,200.
+  Their share of the lookups and feeds grows with the fleet too.
+- **The worst server's datagrams** follow the roster of its busiest board. The largest among the boards near 2,000
+  edits/s has 3, 5, 7 and 9 members at the four sizes. Nine is the most there is, and costs 6,306 among 100 servers and
+  6,871 among 3,200. Placement counts replicas and does not weigh edits.
+- **Dormant sessions** grow until a server has met every other, as the seeds have from the start. The worst
+  server's other memory is 7.2 MiB at 3,200; we take that to be a seed, and have not traced it.
+- **First contact** is all that a far move has in a large fleet: a lookup, and a handshake and a heartbeat with each of
+  the roster. That is about three more round trips, and the busiest servers monitor over 100 others at times. The runs are
+  short and start cold, so their handshakes are a fleet's first minutes; later, dormant sessions spare them.
 
 ## Sixty real processes
 
@@ -108,12 +112,13 @@ makes a starved fleet worse. That needs a run on a quiet machine.
 ## To run it again
 
 ```sh
-export TESSERA_JAVA_OPTS="-XX:+UseParallelGC -XX:ObjectAlignmentInBytes=16 -Xmx42g"
-./tessera simulate fleet --servers 50,200,800 --threads 6 --out journal/fleet-at-scale   # 800: 12 minutes
+export TESSERA_JAVA_OPTS="-XX:+UseParallelGC -XX:ObjectAlignmentInBytes=16 -Xmx54g -Xmn12g"
+./tessera simulate fleet --servers 50,200,800,3200 --threads 8 --out journal/fleet-at-scale
 unset TESSERA_JAVA_OPTS
 ./tessera bench --workload sixty --kill 15 --add 25 --drain 55 --fault-for 8 --server-java-opts \
   "-Xmx192m -Xms64m -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=2"
 ```
 
-The figures from before the first two changes are of the commit "Simulate a large fleet at the peak's load
-per server". Those of 50 to 800 servers were taken before the third, which concerns only joining.
+On a crowded machine 800 took 4 minutes with twelve threads, and 3,200 took 41 with eight. All four sizes ran one build, a
+little earlier than the commit "Keep a server's memory and datagrams flat": acknowledgements for many groups did not yet go
+together, links fell dormant 0.1 to 0.2 s later, and the shares of the 64 MiB were the old ones. The sixty processes ran before all this.
