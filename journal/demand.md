@@ -16,6 +16,16 @@ work, often two to five times over, so the trace shows causes, and its waits com
 
 An idle board's view change becomes pressed after 900 ms, since at 1.2 s its members would call themselves stalled.
 
+## Where it stands
+
+One run each, with 20,000 small boards and 600 connections, on 18 cores that other work kept between once and three
+times over. The first row is at 5,000 edits/s and the second at 3,000, so they show little more than that nothing broke.
+
+| longest wait, ms | `pause` | `mute` | `deaf` | `stalled-disk` |
+| --- | --- | --- | --- | --- |
+| before | 1,483 | 1,130 | | 725 |
+| after | 578 | 553 | 696 | 668 |
+
 ## A start
 
 A restart with 10,000 replicas took 5.4 s of its main thread before the first turn. In a profile of part of one, four fifths

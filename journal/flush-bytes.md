@@ -50,6 +50,9 @@ Extra for each board that the paused server sequenced, leaving and returning tog
 a turn, and with 3,000 simulated boards those were most of the cost. Judging it by the agenda's length took leaving from 2,070 datagrams to 620 and returning from 3,090 to 1,690.
 Catch-ups also begin 64 together now, which we did not measure alone.
 
+Our one real run since then tells little: 5.98 datagrams and 0.50 syncs. A busy machine had scattered the tokens, so the
+victim had 720 boards, and others were still going home.
+
 **The target is still missed.** The bytes alone now fill about one datagram a board. The rest is by the peer: some
 twenty steps, on each of 72 links, with their acks. What would meet it is to leave an idle board unflushed until it is
 used. We did not build that: a member that has lost only its own link to the sequencer would show its watchers an old
