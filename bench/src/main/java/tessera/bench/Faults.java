@@ -53,7 +53,7 @@ final class Faults {
       int at = workload.count("faultAt") + i * workload.count("faultEvery");
       String server =
           switch (harm) {
-            case LOSE, ROLL -> "all";
+            case LOSE, ROLL, SURGE -> "all";
             case ADD, DRAIN -> ONE_PER_ZONE;
             default -> victims.get(0);
           };
@@ -126,7 +126,7 @@ final class Faults {
     String name = fault.server();
     double share = workload.number("faultPercent") / 100;
     return switch (fault.harm()) {
-      case NONE, CROWD -> () -> {}; // A crowd is part of the load.
+      case NONE, CROWD, SURGE -> () -> {}; // These are part of the load.
       case KILL, WIPE -> {
         cluster.kill(name);
         if (fault.harm() == Harm.WIPE) {

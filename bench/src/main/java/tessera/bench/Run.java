@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -34,6 +35,7 @@ import tessera.bench.workload.BoardPlan;
 import tessera.bench.workload.Harm;
 import tessera.bench.workload.Layout;
 import tessera.bench.workload.Pace;
+import tessera.bench.workload.Surge;
 import tessera.bench.workload.Workload;
 import tessera.client.TesseraClient;
 
@@ -45,6 +47,7 @@ final class Run {
   /** A ladder ends at a rung that leaves unconfirmed the edits of this many seconds. */
   private static final double HOPELESS_SECONDS = 0.5;
 
+  private static final int MODEST_SUBJECTS = 4;
   private static final long DRAIN_POLL_MILLIS = 100;
 
   private final String name;
@@ -95,10 +98,18 @@ final class Run {
     Pace pace = Pace.of(workload);
     List<Layout> shares = share(layout, pace);
     List<Layout> crowd = workload.harm() == Harm.CROWD ? crowd() : List.of();
-    int threads = shares.size() + crowd.size();
+    List<Layout> greedy = workload.harm() == Harm.SURGE ? greedy() : List.of();
+    var surge = new Surge(workload, layout.rate());
+    int threads = shares.size() + crowd.size() + greedy.size();
     try (var load = new Load(workload, seeds, token, threads)) {
       load.add(shares, pace);
       load.add(crowd, Pace.ofCrowd(workload));
+      if (cluster != null && !greedy.isEmpty()) {
+        load.addGreedy(greedy, surge.pace(), cluster.tokenOf("greedy"));
+        for (int i = 1; i < MODEST_SUBJECTS; i++) {
+          load.addSubject(cluster.tokenOf("modest" + i));
+        }
+      }
       long startNanos = System.nanoTime();
       load.createBoards();
       long createdNanos = System.nanoTime();
@@ -108,7 +119,7 @@ final class Run {
       load.connect();
       List<Fault> faults = planFaults(load, layout);
       Instant started = awaitStart();
-      Observed observed = offer(load, faults);
+      Observed observed = offer(load, faults, surge);
       check(load);
       extras.count(Tally.Count.BOARDS, load.boards());
       extras.count(Tally.Count.CONNECTIONS, load.connections());
@@ -140,6 +151,12 @@ final class Run {
     return crowd.split((int) Math.ceil(crowd.rate() / EDITS_PER_THREAD));
   }
 
+  /** Boards of its own, in the same shape as the others. */
+  private List<Layout> greedy() {
+    return Layout.draw(workload, name + "-greedy", options.size, options.scale, servers.size())
+        .split(workload.count("surgeThreads"));
+  }
+
   private String crowdedServer() {
     return options.victim != null ? options.victim : "s" + servers.size();
   }
@@ -157,6 +174,10 @@ final class Run {
             .map(sequencerOf)
             .distinct()
             .toList();
+    if (workload.harm() == Harm.SURGE) {
+      load.markBystanders(Set.copyOf(layout.boards())::contains);
+      return Faults.plan(options, workload, victims);
+    }
     if (workload.harm() == Harm.CROWD) {
       load.markBystanders(board -> !board.busy());
       return Faults.plan(options, workload, List.of(crowdedServer()));
@@ -196,7 +217,8 @@ final class Run {
   }
 
   /** Offers the load and waits for the last answers. Stops early at a wrong one. */
-  private Observed offer(Load load, List<Fault> faults) throws IOException, InterruptedException {
+  private Observed offer(Load load, List<Fault> faults, Surge surge)
+      throws IOException, InterruptedException {
     int warmup = workload.count("warmup");
     var series = new Series();
     new Gauges(admin, servers, new Series()).finish().join(); // The first scrape loads classes.
@@ -206,6 +228,7 @@ final class Run {
     CompletableFuture<@Nullable Aftermath> harm = inflict(faults, load, series, zeroNanos);
     for (int second = 1 - warmup; second <= 0; second++) {
       awaitSecond(zeroNanos, second, "warm-up", load);
+      surge.onSecond(load.progress().applied());
     }
     var stretch = new Stretch(load, admin, options.part == 1 ? servers : Map.of(), cluster, series);
     for (int second = 1; second <= seconds; second++) {

@@ -18,6 +18,7 @@ import tessera.bench.rig.Admin;
 import tessera.bench.rig.Gauges;
 import tessera.bench.rig.LocalCluster;
 import tessera.bench.rig.ProcessMeter;
+import tessera.client.Counters;
 
 /** What the servers and the generator spend on the measured seconds. */
 final class Stretch {
@@ -88,10 +89,10 @@ final class Stretch {
         Tally.Count.GENERATOR_STARVED_MILLIS,
         ProcessMeter.starvedMillis(Load.THREAD_NAME),
         Tally.Count.EXTRA_CONNECTIONS,
-        load.counters().connections(),
+        load.count(Counters::connections),
         Tally.Count.RESENDS,
-        load.counters().resends(),
+        load.count(Counters::resends),
         Tally.Count.RETRIES,
-        load.counters().retries());
+        load.count(Counters::retries));
   }
 }

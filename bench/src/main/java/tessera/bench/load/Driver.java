@@ -209,6 +209,9 @@ final class Driver {
         meter.onGivenUp("unknown");
       } else if (outcome instanceof Outcome.Failed failed && EXCUSES.contains(failed.reason())) {
         meter.onGivenUp(failed.reason());
+        if (failed.reason().equals("overloaded")) {
+          meter.onOverloaded(due, System.nanoTime());
+        }
         for (Mix.Part part : parts) {
           part.change().onNotApplied().run();
           part.board().unsettled--;

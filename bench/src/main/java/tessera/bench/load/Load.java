@@ -11,8 +11,11 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +24,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tessera.bench.report.Tally;
 import tessera.bench.workload.BoardPlan;
 import tessera.bench.workload.Layout;
@@ -58,9 +63,18 @@ public final class Load implements AutoCloseable {
 
   private final Workload workload;
   private final EventLoopGroup loops;
+  private final List<URI> urls;
   private final TesseraClient client;
   private final TesseraClient onlooker;
-  private final Session surveyor;
+
+  /** One client for each subject, and a session that keeps its routes right. */
+  private final Map<TesseraClient, Session> surveyors = new LinkedHashMap<>();
+
+  private final List<TesseraClient> modest = new ArrayList<>();
+
+  /** The subjects that each driver's planners are dealt out to. */
+  private final Map<Driver, List<TesseraClient>> subjects = new HashMap<>();
+
   private final Progress progress = new Progress();
   private final Map<Driver, Layout> drivers = new LinkedHashMap<>();
   private final List<Site> sites = new ArrayList<>();
@@ -76,17 +90,25 @@ public final class Load implements AutoCloseable {
             threads,
             new DefaultThreadFactory(THREAD_NAME, true),
             epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
-    this.client =
-        TesseraClient.builder(urls, () -> token)
-            .eventLoops(loops, epoll ? EpollSocketChannel.class : NioSocketChannel.class)
-            .build();
+    this.urls = urls;
+    this.client = open(TesseraClient.builder(urls, () -> token));
     this.onlooker = TesseraClient.builder(urls, () -> token).build();
-    this.surveyor = client.openSession();
+    modest.add(client);
+  }
+
+  private TesseraClient open(TesseraClient.Builder settings) {
+    TesseraClient opened =
+        settings
+            .eventLoops(
+                loops, Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+            .build();
+    surveyors.put(opened, opened.openSession());
+    return opened;
   }
 
   /** Asks afresh, and points every route at its board's likely sequencer. */
   public Placement placement() {
-    return surveyor.placement().join();
+    return surveyors.values().stream().map(one -> one.placement().join()).toList().get(0);
   }
 
   /** Asks afresh, and leaves the planners' routes as they are. */
@@ -118,18 +140,34 @@ public final class Load implements AutoCloseable {
     return progress;
   }
 
-  public Counters counters() {
-    return client.counters();
+  public long count(ToLongFunction<Counters> what) {
+    return surveyors.keySet().stream().map(TesseraClient::counters).mapToLong(what).sum();
+  }
+
+  /** One more subject to share the usual planners. */
+  public void addSubject(String token) {
+    modest.add(open(TesseraClient.builder(urls, () -> token)));
+  }
+
+  /** A subject whose planners wait for no answer before they send more, and resend no refusal. */
+  public void addGreedy(List<Layout> shares, Pace pace, String token) {
+    TesseraClient greedy = open(TesseraClient.builder(urls, () -> token).patience(Duration.ZERO));
+    add(shares, pace, List.of(greedy), workload.with("pipelined", "1"));
   }
 
   /** Takes one share for each thread. */
   public void add(List<Layout> shares, Pace pace) {
+    add(shares, pace, modest, workload);
+  }
+
+  private void add(List<Layout> shares, Pace pace, List<TesseraClient> whose, Workload workload) {
     for (Layout share : shares) {
       var driver =
           new Driver(
               loops.next(), share, pace, workload, new Meter(workload, progress.newSource()));
       Session clerk = client.openSession(driver.loop, CLERK_CONNECTIONS);
       drivers.put(driver, share);
+      subjects.put(driver, whose);
       driver.boards.forEach(board -> sites.add(new Site(board, driver, clerk)));
       share.boards().stream().filter(Load::isCrowd).map(BoardPlan::id).forEach(crowd::add);
     }
@@ -181,7 +219,9 @@ public final class Load implements AutoCloseable {
         (driver, share) -> {
           // A crowd's tokens are meant to move, and its planners must be able to follow.
           int most = isCrowd(share.boards().get(0)) ? CLERK_CONNECTIONS : PLANNER_CONNECTIONS;
-          var crews = new Crews(workload, () -> client.openSession(driver.loop, most));
+          Iterator<TesseraClient> inTurn =
+              Stream.generate(() -> subjects.get(driver)).flatMap(List::stream).iterator();
+          var crews = new Crews(workload, () -> inTurn.next().openSession(driver.loop, most));
           on(driver, () -> crews.assign(driver.boards, share.connections(), rosterOf))
               .join()
               .forEach(planner -> seats.add(new Seat(planner, driver)));
@@ -284,7 +324,7 @@ public final class Load implements AutoCloseable {
 
   @Override
   public void close() {
-    client.close();
+    surveyors.keySet().forEach(TesseraClient::close);
     onlooker.close();
     loops.shutdownGracefully(0, 1, SECONDS);
   }

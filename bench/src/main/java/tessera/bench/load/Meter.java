@@ -62,6 +62,11 @@ final class Meter implements Ledger.Judge {
     waits(kind, dueNanos).end(nowNanos - dueNanos);
   }
 
+  void onOverloaded(long dueNanos, long nowNanos) {
+    progress.onOverloaded();
+    tally.second(secondOf(dueNanos)).refusals().add(nowNanos - dueNanos);
+  }
+
   void onGivenUp(String reason) {
     tally.countGivenUp(reason);
   }

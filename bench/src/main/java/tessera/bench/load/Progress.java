@@ -14,6 +14,7 @@ public final class Progress {
   private final List<Source> sources = new ArrayList<>();
   private final LongAdder unconfirmed = new LongAdder();
   private volatile boolean wrong;
+  private long applied;
 
   /** One driver's end of it. */
   final class Source {
@@ -26,6 +27,10 @@ public final class Progress {
     void onConfirmed(long waitNanos) {
       unconfirmed.decrement();
       waitsMicros.recordValue(NANOSECONDS.toMicros(waitNanos));
+    }
+
+    void onOverloaded() {
+      unconfirmed.decrement();
     }
 
     void onWrong() {
@@ -47,14 +52,20 @@ public final class Progress {
     return unconfirmed.sum();
   }
 
+  /** As in the latest {@link #line}. */
+  public long applied() {
+    return applied;
+  }
+
   /** What has happened since the last call. */
   public String line() {
     var waits = new Histogram(2);
     sources.forEach(source -> waits.add(source.waitsMicros.getIntervalHistogram()));
+    applied = waits.getTotalCount();
     return String.format(
         Locale.ROOT,
         "%,9d applied   p50 %7.1f   p99 %7.1f   longest %7.1f ms   %,d waiting",
-        waits.getTotalCount(),
+        applied,
         waits.getValueAtPercentile(50) / 1e3,
         waits.getValueAtPercentile(99) / 1e3,
         waits.getMaxValue() / 1e3,

@@ -5,9 +5,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import tessera.bench.workload.Harm;
 import tessera.bench.workload.Must;
+import tessera.bench.workload.Surge;
 
 /** Measures what a workload says must hold. A figure that could not be measured is a miss. */
 public final class Musts {
@@ -15,6 +17,10 @@ public final class Musts {
   private static final int BACK_TIMES = 2;
 
   private static final int BACK_SECONDS = 3;
+
+  /** A server takes over a second to tell overload from a burst, as it should. */
+  private static final int ONSET_SECONDS = 2;
+
   private static final String VIEWS = "views_installed_total";
 
   /** One limit, and the figure that was measured against it. */
@@ -65,8 +71,42 @@ public final class Musts {
         .map(musts -> "calm p99 " + Text.millis(musts.calm().waits().millisAt(99)) + " ms");
   }
 
+  static Optional<String> surgeLine(Report report) {
+    return Optional.of(new Musts(report))
+        .filter(musts -> musts.first.harm() == Harm.SURGE)
+        .map(
+            musts ->
+                Text.format(
+                    "best rate %,.0f/s; in the surge %,.0f/s due, %,.0f confirmed, %,.0f refused",
+                    musts.bestRate(),
+                    musts.perSecond(second -> second.waits().count()),
+                    musts.perSecond(Second::applied),
+                    musts.perSecond(second -> second.refusals().count())));
+  }
+
+  private double bestRate() {
+    return Surge.bestRate(
+        report.tally().timeline().stream()
+            .limit(report.setup().seconds("warmup"))
+            .mapToLong(Second::applied)
+            .toArray());
+  }
+
+  /** While the first fault lasted. */
+  private double perSecond(ToLongFunction<Second> count) {
+    return count.applyAsLong(report.between(first.atSecond(), first.endSecond()))
+        / (double) first.forSeconds();
+  }
+
+  private Second afterOnset() {
+    return report.between(first.atSecond() + ONSET_SECONDS, first.endSecond());
+  }
+
   private double measure(Must must) {
     return switch (must) {
+      case CONFIRMED_PERCENT -> 100 * perSecond(Second::applied) / bestRate();
+      case REFUSALS_P99_MS -> afterOnset().refusals().millisAt(99);
+      case MODEST_P99_MS -> afterOnset().bystanders().millisAt(99);
       case LONGEST_WAIT_MS -> report.between(0, end).waits().millisAt(100);
       case P99_TIMES -> timesCalm(Second::waits);
       case BYSTANDERS_P99_TIMES -> timesCalm(Second::bystanders);

@@ -7,6 +7,7 @@ public final class Second {
   @JsonProperty private Waits waits = Waits.coarse();
   @JsonProperty private Waits bystanders = Waits.coarse();
   @JsonProperty private Waits lateness = Waits.coarse();
+  @JsonProperty private Waits refusals = Waits.coarse();
   @JsonProperty private long applied;
 
   public Waits waits() {
@@ -22,6 +23,11 @@ public final class Second {
     return lateness;
   }
 
+  /** Until the answer, for those edits that were given up as {@code overloaded}. */
+  public Waits refusals() {
+    return refusals;
+  }
+
   public void onApplied() {
     applied++;
   }
@@ -34,6 +40,7 @@ public final class Second {
     waits.add(other.waits);
     bystanders.add(other.bystanders);
     lateness.add(other.lateness);
+    refusals.add(other.refusals);
     applied += other.applied;
   }
 }

@@ -124,6 +124,7 @@ final class Text {
     return Stream.of(
             Ladder.rungs(report).stream().map(Ladder.Rung::line),
             Musts.calmLine(report).stream(),
+            Musts.surgeLine(report).stream(),
             Musts.of(report).stream().map(Musts.Finding::line))
         .flatMap(lines -> lines)
         .toList();

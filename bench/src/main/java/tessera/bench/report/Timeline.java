@@ -28,6 +28,9 @@ final class Timeline {
     if (report.between(0, seconds).bystanders().count() > 0) {
       waits.add(line("bystanders' p99", second -> second.bystanders().millisAt(99)));
     }
+    if (report.between(0, seconds).refusals().count() > 0) {
+      waits.add(line("refusals' p99", second -> second.refusals().millisAt(99)));
+    }
     waits.add(line("generator's lateness p99", second -> second.lateness().millisAt(99)));
     panels.put("wait", waits);
     panels.put(

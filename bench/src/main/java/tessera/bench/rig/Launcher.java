@@ -13,7 +13,12 @@ public record Launcher(Path script) {
       new Launcher(Path.of(System.getProperty("tessera.launcher", "./tessera")));
 
   public String adminToken(Path secretFile) throws IOException, InterruptedException {
-    return output(command("token", "--secret-file=" + secretFile, "--subject=bench", "--admin"));
+    return adminToken(secretFile, "bench");
+  }
+
+  String adminToken(Path secretFile, String subject) throws IOException, InterruptedException {
+    return output(
+        command("token", "--secret-file=" + secretFile, "--subject=" + subject, "--admin"));
   }
 
   ProcessBuilder command(String... args) {

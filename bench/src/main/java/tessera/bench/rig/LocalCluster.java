@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +53,7 @@ public final class LocalCluster implements AutoCloseable {
   private final Settings settings;
   private final Path home;
   private final Path secretFile;
+  private final List<String> ownCores;
 
   /** By number, which is the order in which they were first started. */
   private final Map<String, String> addresses =
@@ -68,6 +70,7 @@ public final class LocalCluster implements AutoCloseable {
 
   public LocalCluster(Settings settings) throws IOException {
     this.settings = settings;
+    this.ownCores = settings.coresEach > 0 ? allowedCores() : List.of();
     this.home =
         Files.createTempDirectory(Files.createDirectories(settings.data), "tessera-bench-")
             .toAbsolutePath();
@@ -100,11 +103,33 @@ public final class LocalCluster implements AutoCloseable {
     operate("init");
     awaitReady();
     if (settings.coresEach > 0) {
-      String rest = settings.size * settings.coresEach + "-" + (CORES - 1);
+      String rest = cores(settings.size * settings.coresEach, ownCores.size());
       Launcher.output(
           new ProcessBuilder("taskset", "-apc", rest, "" + ProcessHandle.current().pid()));
     }
     return token;
+  }
+
+  private String cores(int from, int to) {
+    return String.join(",", ownCores.subList(from, to));
+  }
+
+  /** Those that this process was given, which need not begin with the machine's first. */
+  private static List<String> allowedCores() throws IOException {
+    String status = Files.readString(Path.of("/proc/self/status"));
+    String ranges = status.replaceAll("(?s).*Cpus_allowed_list:\\s*(\\S+).*", "$1");
+    var cores = new ArrayList<String>();
+    for (String range : ranges.split(",", -1)) {
+      String[] ends = range.split("-", -1);
+      for (int i = Integer.parseInt(ends[0]); i <= Integer.parseInt(ends[ends.length - 1]); i++) {
+        cores.add(Integer.toString(i));
+      }
+    }
+    return cores;
+  }
+
+  public String tokenOf(String subject) throws IOException, InterruptedException {
+    return settings.launcher.adminToken(secretFile, subject);
   }
 
   /** Runs an operator's command, and returns what it printed. */
@@ -209,7 +234,7 @@ public final class LocalCluster implements AutoCloseable {
     }
     if (settings.coresEach > 0) {
       int first = names().indexOf(name) * settings.coresEach;
-      String cores = first + "-" + (first + settings.coresEach - 1);
+      String cores = cores(first, first + settings.coresEach);
       command.command().addAll(0, List.of("taskset", "-c", cores));
     }
     // Written by a thread of its own, or a slow disk would lengthen the pauses that it records.

@@ -15,6 +15,7 @@ public enum Harm {
   NARROW("on a narrow link"),
   LOSE("losing datagrams"),
   CROWD("crowded"),
+  SURGE("overloaded"),
   ADD("added"),
   DRAIN("drained"),
   ROLL("restarted in turn");
@@ -30,6 +31,7 @@ public enum Harm {
     return this != NONE
         && this != LOSE
         && this != CROWD
+        && this != SURGE
         && this != ADD
         && this != DRAIN
         && this != ROLL;

@@ -4,6 +4,9 @@ import java.util.Locale;
 
 /** A figure that a workload may set a limit to, as in {@code must.longest_wait_ms = 1000}. */
 public enum Must {
+  CONFIRMED_PERCENT("edits confirmed in the surge, in percent of the best rate"),
+  REFUSALS_P99_MS("p99 until an edit is refused as overloaded, from the surge's third second, ms"),
+  MODEST_P99_MS("p99 of the subjects who are not greedy, from the surge's third second, ms"),
   SPREAD_SECONDS("seconds until no server has over twice its share of the crowd's tokens"),
   FOLLOWED_BOARDS_IN_NEW_VIEWS("boards that it only followed, and that changed their view"),
   VIEWS_PER_SEQUENCED_BOARD("view changes for each board that it sequenced"),
@@ -40,6 +43,6 @@ public enum Must {
   }
 
   public boolean isLowerBound() {
-    return this == HIGHEST_RATE;
+    return this == HIGHEST_RATE || this == CONFIRMED_PERCENT;
   }
 }

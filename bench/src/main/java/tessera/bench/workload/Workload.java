@@ -54,6 +54,12 @@ public final class Workload {
     return workload;
   }
 
+  public Workload with(String key, String value) {
+    var changed = new TreeMap<>(settings);
+    changed.put(key, value);
+    return new Workload(changed);
+  }
+
   public Map<String, String> settings() {
     return Collections.unmodifiableMap(settings);
   }
@@ -117,6 +123,7 @@ public final class Workload {
             "busyCrew",
             "rungSeconds",
             "faultTimes",
+            "surgeThreads",
             "seconds")) {
       require(count(key) >= 1, key + " must be 1 or more");
     }

@@ -78,6 +78,15 @@ final class Desk {
     }
   }
 
+  /** The same for the call that submits a request. Edits wait apart, and are the first to go. */
+  void call(Request request, Consumer<Service> call, Consumer<Reply> refused) {
+    if (!(request instanceof Request.Edit edit) || !thread.hasStarted()) {
+      call(call, refused);
+    } else if (!thread.offer(edit, call)) {
+      refused.accept(shed());
+    }
+  }
+
   /** For a call that changes nothing, and so may be refused even while the service has it. */
   Ticket ticket(Consumer<Reply> expired) {
     return new Ticket(timekeeper, Admission.USUAL_MILLIS, wasTaken -> expired.accept(behind()));
@@ -105,7 +114,7 @@ final class Desk {
     Ticket ticket = ticket(request, timeoutMillis, reply);
     Consumer<Reply> once = unlessAnswered(ticket, reply);
     Consumer<Reply> answer = given -> postCharged(ifAffordable(given), once);
-    call(service -> submitInTime(service, request, timeoutMillis, ticket, answer), once);
+    call(request, service -> submitInTime(service, request, timeoutMillis, ticket, answer), once);
   }
 
   static <T> Consumer<T> unlessAnswered(Ticket ticket, Consumer<T> answer) {
@@ -211,9 +220,23 @@ final class Desk {
     long waitedMillis = ticket.waitedMillis();
     if (waitedMillis > timeoutMillis / 2 || !ticket.take()) {
       reply.accept(behind());
-    } else {
+    } else if (!(request instanceof Request.Edit edit)) {
       service.submit(request, timeoutMillis - waitedMillis, reply);
+    } else if (thread.intake().isStale(waitedMillis)) {
+      reply.accept(shed());
+    } else {
+      service.submit(edit, timeoutMillis - waitedMillis, thread.intake().admit(edit, reply));
     }
+  }
+
+  private Reply shed() {
+    shared.overloads.increment();
+    return new Reply(
+        new Answer.Refused(
+            Answer.Refused.Reason.OVERLOADED,
+            "this server gets more edits than it can carry; send fewer",
+            thread.intake().retryAfterMillis()),
+        null);
   }
 
   private Reply behind() {

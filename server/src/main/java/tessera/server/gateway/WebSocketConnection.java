@@ -197,6 +197,7 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
           sender.postAnswer(ref, ticket, reply);
         };
     desk.call(
+        request,
         service -> {
           if (!(request instanceof Request.Edit) && !sender.hasRoomForBoard()) {
             postAnswer.accept(sender.backlogged());

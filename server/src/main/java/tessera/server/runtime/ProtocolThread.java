@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jctools.queues.MpscArrayQueue;
 import org.jspecify.annotations.Nullable;
+import tessera.api.Request;
 import tessera.api.Service;
 import tessera.base.Metrics;
 import tessera.node.Node;
@@ -41,6 +42,8 @@ public final class ProtocolThread implements ServiceThread {
   private static final long MAX_SLEEP_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   private final Queue<Consumer<Service>> calls = new MpscArrayQueue<>(MAX_WAITING_CALLS);
+  private final long bornNanos = System.nanoTime();
+  private final Intake intake = new Intake(() -> System.nanoTime() - bornNanos);
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final List<Runnable> afterTurn = new ArrayList<>();
   private final Traffic traffic = new Traffic();
@@ -71,6 +74,7 @@ public final class ProtocolThread implements ServiceThread {
   /** Takes turns for ever. Whatever the node throws comes out of here. */
   public void run(Node node) {
     socket.report(node.metrics());
+    intake.report(node.metrics());
     metrics = node.metrics();
     startNanos = System.nanoTime();
     long nanos = 0;
@@ -96,7 +100,7 @@ public final class ProtocolThread implements ServiceThread {
     worker.collect();
     int datagrams = socket.receive(maxDatagrams, node::onDatagram);
     runTasks();
-    int requests = runCalls(node.service());
+    int requests = runCalls(node.service()) + intake.run(node.service(), datagrams == maxDatagrams);
     long dueNanos = node.endTurn();
     socket.flush();
     worker.flush();
@@ -131,8 +135,9 @@ public final class ProtocolThread implements ServiceThread {
   /** Says so before it looks at the queues, so whoever adds to one after that will wake it. */
   private void sleep(long nanos) {
     asleep.set(true);
-    if (nanos > 0 && calls.isEmpty() && tasks.isEmpty() && !worker.hasNews()) {
-      socket.await(Math.min(nanos, MAX_SLEEP_NANOS));
+    long idleNanos = Math.min(nanos, intake.idleNanos());
+    if (idleNanos > 0 && calls.isEmpty() && tasks.isEmpty() && !worker.hasNews()) {
+      socket.await(Math.min(idleNanos, MAX_SLEEP_NANOS));
     }
     asleep.set(false);
   }
@@ -158,6 +163,20 @@ public final class ProtocolThread implements ServiceThread {
     boolean taken = calls.offer(call);
     wake();
     return taken;
+  }
+
+  @Override
+  public boolean offer(Request.Edit edit, Consumer<Service> call) {
+    boolean taken = intake.offer(edit, call);
+    if (taken) {
+      wake();
+    }
+    return taken;
+  }
+
+  @Override
+  public Intake intake() {
+    return intake;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package tessera.server.runtime;
 
 import java.util.function.Consumer;
+import tessera.api.Request;
 import tessera.api.Service;
 import tessera.base.Metrics;
 
@@ -14,6 +15,11 @@ public interface ServiceThread {
 
   /** Runs a client's call in a coming turn, or returns false if too many are waiting. */
   boolean offer(Consumer<Service> call);
+
+  /** The same for the call that submits an edit, which waits in the {@link #intake}. */
+  boolean offer(Request.Edit edit, Consumer<Service> call);
+
+  Intake intake();
 
   /** Runs a task in a coming turn, ahead of clients' calls. Its callers bound their own number. */
   void execute(Runnable task);

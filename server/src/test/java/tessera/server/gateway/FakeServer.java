@@ -30,6 +30,7 @@ import tessera.base.ServerId;
 import tessera.server.auth.Rights;
 import tessera.server.auth.Secret;
 import tessera.server.auth.Tokens;
+import tessera.server.runtime.Intake;
 import tessera.server.runtime.ServiceThread;
 import tessera.server.testing.Http;
 
@@ -54,6 +55,7 @@ final class FakeServer implements Service, ServiceThread, AutoCloseable {
   private final ExecutorService thread = Executors.newSingleThreadExecutor();
   private final List<Runnable> afterTurn = new ArrayList<>();
   private final Metrics metrics = new Metrics();
+  private final Intake intake = new Intake(() -> 0);
   final Tokens tokens;
   private final Gateway gateway;
 
@@ -198,6 +200,16 @@ final class FakeServer implements Service, ServiceThread, AutoCloseable {
             : CompletableFuture.delayedExecutor(queueMillis, TimeUnit.MILLISECONDS, this::execute);
     queue.execute(() -> call.accept(this));
     return true;
+  }
+
+  @Override
+  public boolean offer(Request.Edit edit, Consumer<Service> call) {
+    return !full && intake.offer(edit, call) && offer(service -> intake.run(service, false));
+  }
+
+  @Override
+  public Intake intake() {
+    return intake;
   }
 
   @Override

@@ -1,0 +1,157 @@
+package tessera.server.runtime;
+
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jctools.queues.MpscArrayQueue;
+import tessera.api.Reply;
+import tessera.api.Request;
+import tessera.api.Service;
+import tessera.base.Metrics;
+
+/**
+ * Where clients' edits wait until the server can take them on. An edit that has been admitted costs
+ * every replica, and can no longer be refused. So it is here that the excess must pile up, and not
+ * in the sockets and groups, where it would delay everything and look like a failure.
+ *
+ * <ul>
+ *   <li>Work that was admitted goes first: a turn that left datagrams unread takes few new edits,
+ *       and none but probes are taken while the followers are behind ({@link Window}).
+ *   <li>A queue that stands is overload ({@link Overload}). It is then kept short, by refusing on
+ *       the gateway's threads, and first those who hold most of it ({@link Shares}).
+ * </ul>
+ *
+ * <p>Other requests do not come this way, and so pass any backlog of edits. Methods are for the
+ * service's thread unless they say otherwise.
+ */
+public final class Intake {
+  static final int MAX_WAITING = 1 << 15;
+  static final int MAX_PER_TURN = 256;
+
+  /** What one turn admits, the next of every follower must do. An edit waits for several. */
+  private static final int MAX_PER_OVERLOADED_TURN = 64;
+
+  /** Not none, or the clients of a server that follows many busy boards would starve. */
+  static final int MAX_PER_CROWDED_TURN = 32;
+
+  private static final long MAX_NANOS_PER_TURN = TimeUnit.MILLISECONDS.toNanos(5);
+
+  /** Sheds what piled up before the overload was recognised. */
+  private static final long MAX_OVERLOADED_WAIT_MILLIS = 250;
+
+  /** An edit weighs one, and one more for so many bytes of operations. */
+  private static final int BYTES_PER_WEIGHT = 1024;
+
+  private final Queue<Consumer<Service>> waiting = new MpscArrayQueue<>(MAX_WAITING);
+  private final Overload overload = new Overload();
+  private final Shares shares = new Shares();
+  private final Window window = new Window();
+  private final LongSupplier nanoTime;
+  private int admittedInTurn;
+
+  /** As of the latest call or turn, which spares each answer a look at the clock. */
+  private long nowNanos;
+
+  /** The clock must not be negative. */
+  public Intake(LongSupplier nanoTime) {
+    this.nanoTime = nanoTime;
+  }
+
+  void report(Metrics metrics) {
+    metrics.gauge("edits_waiting", "Clients' edits that are not yet admitted.", waiting::size);
+    metrics.gauge("edits_admitted", "Clients' edits that await their outcome.", window::size);
+    metrics.gauge(
+        "overloaded", "1 while the excess of edits is refused.", () -> overload.isOn() ? 1 : 0);
+  }
+
+  /** From any thread. Queues the call that will submit the edit, unless the edit is refused. */
+  public boolean offer(Request.Edit edit, Consumer<Service> call) {
+    return overload.isOn() ? offerWithinShare(edit, call) : waiting.offer(call);
+  }
+
+  private boolean offerWithinShare(Request.Edit edit, Consumer<Service> call) {
+    int weight = weigh(edit);
+    if (shares.tryTake(edit.subject(), weight, overload.room())) {
+      Consumer<Service> counted =
+          service -> {
+            shares.release(edit.subject(), weight);
+            call.accept(service);
+          };
+      if (waiting.offer(counted)) {
+        return true;
+      }
+      shares.release(edit.subject(), weight);
+    }
+    overload.onRefused(weight);
+    return false;
+  }
+
+  /** From any thread. */
+  public int retryAfterMillis() {
+    return overload.retryAfterMillis();
+  }
+
+  /** From any thread. */
+  boolean isOverloaded() {
+    return overload.isOn();
+  }
+
+  /** Whether an edit that has waited so long is better refused than admitted. */
+  public boolean isStale(long waitedMillis) {
+    return waitedMillis > MAX_OVERLOADED_WAIT_MILLIS && overload.isOn();
+  }
+
+  /** For a call that is about to submit its edit. The service must answer what this returns. */
+  public Consumer<Reply> admit(Request.Edit edit, Consumer<Reply> reply) {
+    admittedInTurn++;
+    overload.onAdmitted(weigh(edit));
+    long admittedNanos = nowNanos;
+    int place = window.enter(edit.parts().get(0).board(), admittedNanos);
+    return given -> {
+      window.leave(place, given.answer(), admittedNanos, nowNanos);
+      reply.accept(given);
+    };
+  }
+
+  /**
+   * Runs a turn's calls, and says how many.
+   *
+   * @param isCrowded whether the turn left some of the peers' datagrams unread
+   */
+  public int run(Service service, boolean isCrowded) {
+    nowNanos = nanoTime.getAsLong();
+    long endNanos = nowNanos + MAX_NANOS_PER_TURN;
+    int most =
+        isCrowded ? MAX_PER_CROWDED_TURN : overload.isOn() ? MAX_PER_OVERLOADED_TURN : MAX_PER_TURN;
+    int calls = 0;
+    admittedInTurn = 0;
+    Consumer<Service> call;
+    while (admittedInTurn < most
+        && nowNanos < endNanos
+        && window.opensInNanos(nowNanos) == 0
+        && (call = waiting.poll()) != null) {
+      call.accept(service);
+      calls++;
+      nowNanos = nanoTime.getAsLong();
+    }
+    overload.onTurn(waiting.size(), nowNanos);
+    return calls;
+  }
+
+  /** How long the thread may sleep, as far as edits go. */
+  long idleNanos() {
+    if (!waiting.isEmpty()) {
+      return window.opensInNanos(nowNanos);
+    }
+    return overload.isOn() ? Overload.INTERVAL_NANOS : Long.MAX_VALUE;
+  }
+
+  private static int weigh(Request.Edit edit) {
+    int bytes = 0;
+    for (Request.Part part : edit.parts()) {
+      bytes += part.opsJson().length;
+    }
+    return 1 + bytes / BYTES_PER_WEIGHT;
+  }
+}
