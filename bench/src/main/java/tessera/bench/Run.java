@@ -233,6 +233,7 @@ final class Run {
     var stretch = new Stretch(load, admin, options.part == 1 ? servers : Map.of(), cluster, series);
     for (int second = 1; second <= seconds; second++) {
       awaitSecond(zeroNanos, second, "of " + seconds, load);
+      surge.onSecond(load.progress().applied());
       if (harm.isCompletedExceptionally()) {
         harm.join();
       } else if (load.progress().sawWrongAnswer() || isHopeless(second, load)) {

@@ -85,11 +85,7 @@ public final class Musts {
   }
 
   private double bestRate() {
-    return Surge.bestRate(
-        report.tally().timeline().stream()
-            .limit(report.setup().seconds("warmup"))
-            .mapToLong(Second::applied)
-            .toArray());
+    return Surge.bestRate(report.tally().timeline().stream().mapToLong(Second::applied).toArray());
   }
 
   /** While the first fault lasted. */

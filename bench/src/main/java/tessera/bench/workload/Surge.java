@@ -7,7 +7,7 @@ import java.util.stream.IntStream;
  * The pace of a greedy subject, which comes on top of the usual load. What is too much depends on
  * the machine, so it finds out in the warm-up, by offering a little more each second than was
  * confirmed in the one before. It is then silent until the fault, when it brings the whole load to
- * a multiple of the best rate that it saw.
+ * a multiple of the best rate that it has seen.
  */
 public final class Surge {
   private static final double CLIMB_TIMES = 1.2;
@@ -22,6 +22,8 @@ public final class Surge {
   private final double usualRate;
   private final double times;
   private final long[] applied;
+  private final int rampSeconds;
+  private final int settlingSecond;
   private final int fromSecond;
   private final int toSecond;
   private final int endSecond;
@@ -34,10 +36,12 @@ public final class Surge {
     int warmup = workload.count("warmup");
     this.usualRate = usualRate;
     this.times = workload.number("surgeTimes");
-    this.applied = new long[Math.max(0, warmup - SETTLING_SECONDS)];
+    this.rampSeconds = Pace.of(workload).rampSeconds();
+    this.settlingSecond = warmup - SETTLING_SECONDS;
     this.fromSecond = warmup + workload.count("faultAt");
     this.toSecond = fromSecond + workload.count("faultFor");
     this.endSecond = warmup + workload.count("seconds");
+    this.applied = new long[endSecond];
   }
 
   /** The highest mean of a few seconds on end. */
@@ -56,17 +60,15 @@ public final class Surge {
   /** A driver steps over silence until it ends, so it ends with the run. */
   private boolean isSilent(int second) {
     return second < fromSecond
-        ? second >= applied.length
+        ? second >= settlingSecond
         : second >= toSecond && second < endSecond;
   }
 
-  /** Told how many edits were confirmed, after each second of the warm-up. */
+  /** Told after each second how many edits were confirmed in it. The best rate may yet rise. */
   public void onSecond(long confirmed) {
-    if (seconds < applied.length) {
-      applied[seconds++] = confirmed;
-      double climb = CLIMB_TIMES * Math.max(confirmed, usualRate);
-      double total = seconds < applied.length ? climb : times * bestRate(applied);
-      factor = total > (1 + LEAST_FACTOR) * usualRate ? total / usualRate - 1 : LEAST_FACTOR;
-    }
+    applied[seconds++] = confirmed;
+    double total = seconds < settlingSecond ? CLIMB_TIMES * confirmed : times * bestRate(applied);
+    double wanted = total / usualRate - Math.min(1, (double) seconds / Math.max(1, rampSeconds));
+    factor = wanted > LEAST_FACTOR ? wanted : LEAST_FACTOR;
   }
 }
