@@ -49,6 +49,7 @@ public final class Intake {
   private final Window window = new Window();
   private final LongSupplier nanoTime;
   private int admittedInTurn;
+  private boolean wasCutShort;
 
   /** As of the latest call or turn, which spares each answer a look at the clock. */
   private long nowNanos;
@@ -135,8 +136,14 @@ public final class Intake {
       calls++;
       nowNanos = nanoTime.getAsLong();
     }
+    wasCutShort = admittedInTurn == most;
     overload.onTurn(waiting.size(), nowNanos);
     return calls;
+  }
+
+  /** Whether the last turn took all that it may, so that a nap would only limit the rate. */
+  boolean wasCutShort() {
+    return wasCutShort;
   }
 
   /** How long the thread may sleep, as far as edits go. */

@@ -86,7 +86,7 @@ public final class ProtocolThread implements ServiceThread {
       boolean paused = nanos - lastTurnNanos > PAUSE_NANOS;
       long dueNanos =
           turn(node, nanos, paused ? MAX_DATAGRAMS_AFTER_PAUSE : MAX_DATAGRAMS_PER_TURN);
-      if (traffic.beatNanos() > 0) {
+      if (traffic.beatNanos() > 0 && !intake.wasCutShort()) {
         beat.await(traffic.beatNanos());
       } else {
         sleep(dueNanos - (System.nanoTime() - startNanos));

@@ -141,6 +141,7 @@ final class IntakeTest {
 
     assertThat(rush.turn(true)).isEqualTo(Intake.MAX_PER_CROWDED_TURN);
     assertThat(rush.turn(false)).isEqualTo(Intake.MAX_PER_TURN);
+    assertThat(rush.intake.wasCutShort()).isTrue();
   }
 
   @Test
