@@ -87,6 +87,11 @@ final class Desk {
     }
   }
 
+  /** To be asked first: under overload most edits end here, and should cost nothing more. */
+  boolean turnsAway(Request request) {
+    return request instanceof Request.Edit edit && thread.intake().turnsAway(edit);
+  }
+
   /** For a call that changes nothing, and so may be refused even while the service has it. */
   Ticket ticket(Consumer<Reply> expired) {
     return new Ticket(timekeeper, Admission.USUAL_MILLIS, wasTaken -> expired.accept(behind()));
@@ -111,6 +116,10 @@ final class Desk {
 
   /** Tells {@code reply} exactly once, on the loop. For HTTP, which has one answer at a time. */
   void submit(Request request, long timeoutMillis, Consumer<Reply> reply) {
+    if (turnsAway(request)) {
+      reply.accept(shed());
+      return;
+    }
     Ticket ticket = ticket(request, timeoutMillis, reply);
     Consumer<Reply> once = unlessAnswered(ticket, reply);
     Consumer<Reply> answer = given -> postCharged(ifAffordable(given), once);
@@ -229,12 +238,12 @@ final class Desk {
     }
   }
 
-  private Reply shed() {
+  Reply shed() {
     shared.overloads.increment();
     return new Reply(
         new Answer.Refused(
             Answer.Refused.Reason.OVERLOADED,
-            "this server gets more edits than it can carry; send fewer",
+            "too many edits; send fewer",
             thread.intake().retryAfterMillis()),
         null);
   }

@@ -184,6 +184,10 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
       sender.answer(ref, Farewell.REFUSAL);
       return;
     }
+    if (desk.turnsAway(request)) {
+      sender.answer(ref, desk.shed());
+      return;
+    }
     int bytes = message.bytes + REQUEST_OVERHEAD_BYTES;
     if (!inFlight.hasRoomFor(bytes)) {
       sender.answer(ref, desk.overloaded("too many requests are in flight; wait for answers"));

@@ -1,10 +1,8 @@
 package tessera.server.runtime;
 
-import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import org.jctools.queues.MpscArrayQueue;
 import tessera.api.Reply;
 import tessera.api.Request;
 import tessera.api.Service;
@@ -18,6 +16,7 @@ import tessera.base.Metrics;
  * <ul>
  *   <li>Work that was admitted goes first: a turn that left datagrams unread takes few new edits,
  *       and none but probes are taken while the followers are behind ({@link Window}).
+ *   <li>In a long queue, others pass the subject that fills it ({@link Backlog}).
  *   <li>A queue that stands is overload ({@link Overload}). It is then kept short, by refusing on
  *       the gateway's threads, and first those who hold most of it ({@link Shares}).
  * </ul>
@@ -26,7 +25,6 @@ import tessera.base.Metrics;
  * service's thread unless they say otherwise.
  */
 public final class Intake {
-  static final int MAX_WAITING = 1 << 15;
   static final int MAX_PER_TURN = 256;
 
   /** What one turn admits, the next of every follower must do. An edit waits for several. */
@@ -43,7 +41,7 @@ public final class Intake {
   /** An edit weighs one, and one more for so many bytes of operations. */
   private static final int BYTES_PER_WEIGHT = 1024;
 
-  private final Queue<Consumer<Service>> waiting = new MpscArrayQueue<>(MAX_WAITING);
+  private final Backlog waiting = new Backlog();
   private final Overload overload = new Overload();
   private final Shares shares = new Shares();
   private final Window window = new Window();
@@ -66,26 +64,20 @@ public final class Intake {
         "overloaded", "1 while the excess of edits is refused.", () -> overload.isOn() ? 1 : 0);
   }
 
-  /** From any thread. Queues the call that will submit the edit, unless the edit is refused. */
-  public boolean offer(Request.Edit edit, Consumer<Service> call) {
-    return overload.isOn() ? offerWithinShare(edit, call) : waiting.offer(call);
+  /** From any thread. If true, the edit must be refused, and counts as that. */
+  public boolean turnsAway(Request.Edit edit) {
+    if (overload.isOn() && !shares.mayTakeMore(edit.subject(), overload.room())) {
+      overload.onRefused(weigh(edit));
+      return true;
+    }
+    return false;
   }
 
-  private boolean offerWithinShare(Request.Edit edit, Consumer<Service> call) {
-    int weight = weigh(edit);
-    if (shares.tryTake(edit.subject(), weight, overload.room())) {
-      Consumer<Service> counted =
-          service -> {
-            shares.release(edit.subject(), weight);
-            call.accept(service);
-          };
-      if (waiting.offer(counted)) {
-        return true;
-      }
-      shares.release(edit.subject(), weight);
-    }
-    overload.onRefused(weight);
-    return false;
+  /** From any thread. Queues the call of an edit that was not turned away, if there is room. */
+  public boolean offer(Request.Edit edit, Consumer<Service> call) {
+    return overload.isOn()
+        ? waiting.offerAhead(edit.subject(), weigh(edit), call, shares)
+        : waiting.offer(edit.subject(), call);
   }
 
   /** From any thread. */
@@ -131,13 +123,13 @@ public final class Intake {
     while (admittedInTurn < most
         && nowNanos < endNanos
         && window.opensInNanos(nowNanos) == 0
-        && (call = waiting.poll()) != null) {
+        && (call = waiting.poll(overload.isOn())) != null) {
       call.accept(service);
       calls++;
       nowNanos = nanoTime.getAsLong();
     }
     wasCutShort = admittedInTurn == most;
-    overload.onTurn(waiting.size(), nowNanos);
+    overload.onTurn(waiting.onTurn(), nowNanos);
     return calls;
   }
 
@@ -148,7 +140,7 @@ public final class Intake {
 
   /** How long the thread may sleep, as far as edits go. */
   long idleNanos() {
-    if (!waiting.isEmpty()) {
+    if (waiting.size() > 0) {
       return window.opensInNanos(nowNanos);
     }
     return overload.isOn() ? Overload.INTERVAL_NANOS : Long.MAX_VALUE;

@@ -39,6 +39,10 @@ public final class ProtocolThread implements ServiceThread {
   private static final int MAX_DATAGRAMS_PER_TURN = 256;
   private static final int MAX_DATAGRAMS_AFTER_PAUSE = 1 << 14;
   private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** The gateway's. Admitted edits wait far longer anyway, and refusals share system calls. */
+  private static final long OVERLOADED_BEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
   private static final long MAX_SLEEP_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   private final Queue<Consumer<Service>> calls = new MpscArrayQueue<>(MAX_WAITING_CALLS);
@@ -150,7 +154,7 @@ public final class ProtocolThread implements ServiceThread {
 
   @Override
   public long beatNanos() {
-    return traffic.beatNanos();
+    return intake.isOverloaded() ? OVERLOADED_BEAT_NANOS : traffic.beatNanos();
   }
 
   @Override

@@ -58,6 +58,17 @@ final class IntakeTest {
   }
 
   @Test
+  void aModestSubjectDoesNotWaitForOverloadToBeRecognised() {
+    rush.subject("greedy", "south").perMilli = 10 * CAPACITY;
+    ines.perMilli = 3;
+
+    rush.passUntil(rush.intake::isOverloaded);
+
+    assertThat(ines.refused + ines.shed).isZero();
+    assertThat(ines.longestQueuedMillis).isLessThan(100);
+  }
+
+  @Test
   void twoGreedySubjectsGetEqualRatesHoweverMuchEachAsks() {
     Subject greedier = rush.subject("greedier", "south");
     greedier.perMilli = 10 * CAPACITY;

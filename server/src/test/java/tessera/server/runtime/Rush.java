@@ -70,7 +70,9 @@ final class Rush {
       for (int i = 0; i < edits; i++) {
         var part = new Request.Part(boards[sent++ % boards.length], ops);
         var edit = new Request.Edit(name, "c", sent, 0, 0, List.of(part));
-        refused += intake.offer(edit, unused -> submit(edit, sentNanos)) ? 0 : 1;
+        if (intake.turnsAway(edit) || !intake.offer(edit, unused -> submit(edit, sentNanos))) {
+          refused++;
+        }
       }
     }
 
