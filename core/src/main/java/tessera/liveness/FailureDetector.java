@@ -134,6 +134,11 @@ public final class FailureDetector implements Liveness {
     return neighbour != null ? neighbour.isSlow() : server.equals(self) && slowness.isSlow();
   }
 
+  /** Whether a neighbour is falling behind what this server sends it, and may soon be slow. */
+  public boolean isOutrunningANeighbour() {
+    return slowness.isOutrunning();
+  }
+
   @Override
   public boolean isSwamped() {
     return slowness.isSwamped(clock.nanos());

@@ -33,6 +33,7 @@ final class Slowness {
   private boolean isSlow;
   private boolean mayComplain;
   private boolean isLeaving;
+  private boolean isOutrunning;
 
   boolean isSlow() {
     return isSlow;
@@ -54,6 +55,13 @@ final class Slowness {
     return mayComplain;
   }
 
+  /**
+   * Whether a few neighbours are falling behind, and have not yet given up and called that slow.
+   */
+  boolean isOutrunning() {
+    return isOutrunning;
+  }
+
   void onWoken(long nowNanos) {
     awakeNanos = nowNanos + AFTER_PAUSE_NANOS;
   }
@@ -71,11 +79,15 @@ final class Slowness {
   boolean judge(Collection<Neighbour> neighbours, long nowNanos) {
     int lagging = 0;
     int complaints = 0;
+    boolean anyStraggles = false;
     for (Neighbour neighbour : neighbours) {
       lagging += neighbour.lag().isBuilding() ? 1 : 0;
+      anyStraggles |=
+          neighbour.lag().isBuilding() && neighbour.isAlive(nowNanos) && !neighbour.isSlow();
       complaints += neighbour.complains() ? 1 : 0;
     }
     mayComplain = lagging <= neighbours.size() / 2;
+    isOutrunning = anyStraggles && mayComplain;
     // Once its work has gone elsewhere, few may have enough for it to notice.
     int enough = isUnderRelief(nowNanos) ? 1 : Math.max(MIN_COMPLAINTS, neighbours.size() / 4);
     if (complaints >= enough) {

@@ -99,6 +99,7 @@ public final class Node {
   private final Courier courier;
   private final Service service;
   private final Departure departure;
+  private final FailureDetector liveness;
   private boolean stopped;
 
   /**
@@ -141,7 +142,7 @@ public final class Node {
         new DatagramLinks(
             self, config.advertised(), config.secret(), network, clock, random, metrics);
     links.setBudget(config.datagramBudget());
-    var liveness = new FailureDetector(name, links, healthOf(log), clock, random, metrics);
+    this.liveness = new FailureDetector(name, links, healthOf(log), clock, random, metrics);
     this.groups = new Groups(self, links, liveness, log, config.groups(), clock, random, metrics);
     List<App> apps = Stream.concat(config.apps().stream(), Stream.of(new DirectoryApp())).toList();
     var boards = new Boards(apps, log, liveness, this::sendStep, workers, clock, metrics);
@@ -238,6 +239,10 @@ public final class Node {
 
   public Departure departure() {
     return departure;
+  }
+
+  public boolean isOutrunningANeighbour() {
+    return liveness.isOutrunningANeighbour();
   }
 
   public Metrics metrics() {

@@ -15,7 +15,8 @@ import tessera.base.Metrics;
  *
  * <ul>
  *   <li>Work that was admitted goes first: a turn that left datagrams unread takes few new edits,
- *       and none but probes are taken while the followers are behind ({@link Window}).
+ *       and none but probes are taken while the followers are behind ({@link Window}, {@link
+ *       Brake}).
  *   <li>In a long queue, others pass the subject that fills it ({@link Backlog}).
  *   <li>A queue that stands is overload ({@link Overload}). It is then kept short, by refusing on
  *       the gateway's threads, and first those who hold most of it ({@link Shares}).
@@ -45,6 +46,7 @@ public final class Intake {
   private final Overload overload = new Overload();
   private final Shares shares = new Shares();
   private final Window window = new Window();
+  private final Brake brake = new Brake();
   private final LongSupplier nanoTime;
   private int admittedInTurn;
   private boolean wasCutShort;
@@ -98,7 +100,9 @@ public final class Intake {
   /** For a call that is about to submit its edit. The service must answer what this returns. */
   public Consumer<Reply> admit(Request.Edit edit, Consumer<Reply> reply) {
     admittedInTurn++;
-    overload.onAdmitted(weigh(edit));
+    int weight = weigh(edit);
+    overload.onAdmitted(weight);
+    brake.onAdmitted(weight, nowNanos);
     long admittedNanos = nowNanos;
     int place = window.enter(edit.parts().get(0).board(), admittedNanos);
     return given -> {
@@ -111,8 +115,14 @@ public final class Intake {
    * Runs a turn's calls, and says how many.
    *
    * @param isCrowded whether the turn left some of the peers' datagrams unread
+   * @param isOutrunning whether some follower is falling behind, though its groups are not
    */
-  public int run(Service service, boolean isCrowded) {
+  public int run(Service service, boolean isCrowded, boolean isOutrunning) {
+    if (isOutrunning && overload.isOn()) {
+      brake.apply(overload.gapNanos());
+    } else {
+      brake.release();
+    }
     nowNanos = nanoTime.getAsLong();
     long endNanos = nowNanos + MAX_NANOS_PER_TURN;
     int most =
@@ -122,7 +132,7 @@ public final class Intake {
     Consumer<Service> call;
     while (admittedInTurn < most
         && nowNanos < endNanos
-        && window.opensInNanos(nowNanos) == 0
+        && opensInNanos() == 0
         && (call = waiting.poll(overload.isOn())) != null) {
       call.accept(service);
       calls++;
@@ -141,9 +151,13 @@ public final class Intake {
   /** How long the thread may sleep, as far as edits go. */
   long idleNanos() {
     if (waiting.size() > 0) {
-      return window.opensInNanos(nowNanos);
+      return opensInNanos();
     }
     return overload.isOn() ? Overload.INTERVAL_NANOS : Long.MAX_VALUE;
+  }
+
+  private long opensInNanos() {
+    return Math.max(window.opensInNanos(nowNanos), brake.opensInNanos(nowNanos));
   }
 
   private static int weigh(Request.Edit edit) {

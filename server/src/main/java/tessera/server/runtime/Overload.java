@@ -51,6 +51,11 @@ final class Overload {
     return room;
   }
 
+  /** The time for each unit of weight that it has lately admitted, or a little less. */
+  long gapNanos() {
+    return ROOM_NANOS / room;
+  }
+
   /** From any thread. The more are refused, the longer they should stay away. */
   int retryAfterMillis() {
     return retryAfterMillis;

@@ -104,7 +104,9 @@ public final class ProtocolThread implements ServiceThread {
     worker.collect();
     int datagrams = socket.receive(maxDatagrams, node::onDatagram);
     runTasks();
-    int requests = runCalls(node.service()) + intake.run(node.service(), datagrams == maxDatagrams);
+    int requests = runCalls(node.service());
+    requests +=
+        intake.run(node.service(), datagrams == maxDatagrams, node.isOutrunningANeighbour());
     long dueNanos = node.endTurn();
     socket.flush();
     worker.flush();

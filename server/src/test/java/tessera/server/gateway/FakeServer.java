@@ -204,7 +204,7 @@ final class FakeServer implements Service, ServiceThread, AutoCloseable {
 
   @Override
   public boolean offer(Request.Edit edit, Consumer<Service> call) {
-    return !full && intake.offer(edit, call) && offer(service -> intake.run(service, false));
+    return !full && intake.offer(edit, call) && offer(service -> intake.run(service, false, false));
   }
 
   @Override

@@ -171,6 +171,34 @@ final class IntakeTest {
   }
 
   @Test
+  void anOverloadedServerHalvesItsRateForAStragglerAndNoMore() {
+    ines.perMilli = 3 * CAPACITY;
+    rush.pass(3_000);
+    rush.hasStraggler = true;
+    rush.pass(2_000);
+    ines.reset();
+
+    rush.pass(1_000);
+    assertThat(ines.confirmed).isBetween(4_900, 5_100);
+
+    rush.hasStraggler = false;
+    ines.reset();
+    rush.pass(1_000);
+    assertThat(ines.confirmed).isBetween(9_900, 10_100);
+  }
+
+  @Test
+  void aStragglerCostsNothingWithoutOverload() {
+    ines.perMilli = CAPACITY - 1;
+    rush.hasStraggler = true;
+
+    rush.pass(5_000);
+
+    assertThat(ines.longestQueuedMillis).isLessThanOrEqualTo(1);
+    assertThat(ines.refused).isZero();
+  }
+
+  @Test
   void oneSickBoardDoesNotHoldUpEvenARareEditOfAnother() {
     rush.subject("unlucky", "sick").perMilli = 5;
     rush.pass(3_000);

@@ -35,6 +35,7 @@ final class Rush {
   private long nanos;
   final Intake intake = new Intake(() -> nanos);
   int capacity;
+  boolean hasStraggler;
   int followersCapacity = Integer.MAX_VALUE;
 
   private final List<Subject> subjects = new ArrayList<>();
@@ -121,7 +122,7 @@ final class Rush {
   /** One in which admitting takes no time. */
   int turn(boolean isCrowded) {
     costNanos = 0;
-    return intake.run(UNUSED, isCrowded);
+    return intake.run(UNUSED, isCrowded, false);
   }
 
   /** A turn may last several milliseconds, and the next begins when it is over. */
@@ -130,7 +131,7 @@ final class Rush {
       sendWhatIsDue();
       if (nanos <= millis * MILLI) {
         costNanos = MILLI / capacity;
-        intake.run(UNUSED, false);
+        intake.run(UNUSED, false, hasStraggler);
       }
       for (int j = 0; j < followersCapacity && !withFollowers.isEmpty(); j++) {
         withFollowers.remove().accept(CONFIRMED);
