@@ -48,7 +48,7 @@ public final class BoardSnapshotTarget implements Target, Content.Observer {
   }
 
   @Override
-  public void onApplied(Part part) {}
+  public void onApplied(Content content, Part part) {}
 
   @Override
   public void onAppFailed(boolean stateChanged) {}

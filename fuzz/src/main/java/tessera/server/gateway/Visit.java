@@ -18,11 +18,13 @@ import io.netty.util.ReferenceCountUtil;
 import java.util.List;
 import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
+import tessera.api.Request;
 import tessera.api.Service;
 import tessera.base.Metrics;
 import tessera.server.auth.Rights;
 import tessera.server.auth.Secret;
 import tessera.server.auth.Tokens;
+import tessera.server.runtime.Intake;
 import tessera.server.runtime.ServiceThread;
 
 /**
@@ -100,19 +102,31 @@ final class Visit {
   }
 
   private static final class Starting implements ServiceThread {
+    private final Intake intake = new Intake(() -> 0);
+
     @Override
     public boolean hasStarted() {
       return false;
     }
 
     @Override
-    public boolean isBusy() {
-      return false;
+    public long beatNanos() {
+      return 0;
     }
 
     @Override
     public boolean offer(Consumer<Service> call) {
       return false;
+    }
+
+    @Override
+    public boolean offer(Request.Edit edit, Consumer<Service> call) {
+      return false;
+    }
+
+    @Override
+    public Intake intake() {
+      return intake;
     }
 
     @Override
