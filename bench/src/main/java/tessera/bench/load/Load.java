@@ -35,6 +35,7 @@ import tessera.bench.workload.Workload;
 import tessera.client.BoardSpec;
 import tessera.client.Counters;
 import tessera.client.Edit;
+import tessera.client.Event;
 import tessera.client.Outcome;
 import tessera.client.Placement;
 import tessera.client.Session;
@@ -51,6 +52,7 @@ public final class Load implements AutoCloseable {
   private static final int BOARDS_AT_ONCE = 128;
   private static final int FOUNDINGS_AT_ONCE = 512;
   private static final int CONNECTIONS_AT_ONCE = 128;
+  private static final int CONNECT_ATTEMPTS = 3;
   private static final int CLERK_CONNECTIONS = 16;
 
   /** One, and a spare for when its server fails. */
@@ -242,7 +244,17 @@ public final class Load implements AutoCloseable {
           .session()
           .watch(board.id(), Ledger.FIRST_SEQ, board.ledger.newWatcher(System::nanoTime));
     }
-    return planner.session().readAtLeast(planner.home().id(), Ledger.FIRST_SEQ);
+    return tryOut(planner, CONNECT_ATTEMPTS);
+  }
+
+  /** A greedy planner's client does not try again by itself. */
+  private static CompletableFuture<Event.Snapshot> tryOut(Crews.Planner planner, int attempts) {
+    var read = planner.session().readAtLeast(planner.home().id(), Ledger.FIRST_SEQ);
+    return attempts == 1
+        ? read
+        : read.exceptionallyComposeAsync(
+            failure -> tryOut(planner, attempts - 1),
+            CompletableFuture.delayedExecutor(1, SECONDS));
   }
 
   public int boards() {
