@@ -8,7 +8,7 @@ import java.util.concurrent.atomic.LongAdder;
  * Tells overload from a burst, as CoDel does (Nichols and Jacobson, 2012): by the least that the
  * queue held in an interval, and not by the most. It asks for more than CoDel, since a refusal
  * costs more than a lost packet. The queue must stand for over a second, which cold code does not
- * make it do, and must not be shrinking, as the backlog of a pause or a failover is.
+ * make it do, must be long, and must not be shrinking, as the backlog of a pause or a failover is.
  *
  * <p>Intervals are counted and not timed, so a pause of any length is only one.
  */
@@ -19,6 +19,9 @@ final class Overload {
   static final int STANDING_EDITS = 512;
 
   static final int STANDING_INTERVALS = 5;
+
+  /** Less work than this is better waited for: clients' own timeouts are not yet in danger. */
+  private static final long LONG_NANOS = MILLISECONDS.toNanos(750);
 
   /** It is over when nobody has had to be refused for so many. */
   static final int QUIET_INTERVALS = 4;
@@ -92,7 +95,8 @@ final class Overload {
     if (isOn) {
       isOn = quietIntervals < QUIET_INTERVALS;
     } else {
-      isOn = standingIntervals >= STANDING_INTERVALS && least >= leastBefore;
+      long longQueue = Math.min(Backlog.MAX_CALLS_EACH / 2, admitted * LONG_NANOS / elapsedNanos);
+      isOn = standingIntervals >= STANDING_INTERVALS && least >= Math.max(longQueue, leastBefore);
     }
   }
 }

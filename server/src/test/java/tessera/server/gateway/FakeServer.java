@@ -15,6 +15,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import tessera.api.Answer;
@@ -55,7 +56,8 @@ final class FakeServer implements Service, ServiceThread, AutoCloseable {
   private final ExecutorService thread = Executors.newSingleThreadExecutor();
   private final List<Runnable> afterTurn = new ArrayList<>();
   private final Metrics metrics = new Metrics();
-  private final Intake intake = new Intake(() -> 0);
+  final AtomicLong nanos = new AtomicLong();
+  private final Intake intake = new Intake(nanos::get);
   final Tokens tokens;
   private final Gateway gateway;
 

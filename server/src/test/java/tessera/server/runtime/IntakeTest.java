@@ -123,6 +123,16 @@ final class IntakeTest {
   }
 
   @Test
+  void aQueueMayGrowForSecondsWhileItIsStillShort() {
+    ines.perMilli = CAPACITY + 1;
+    rush.pass(5_000);
+    assertThat(ines.refused + ines.shed).isZero();
+
+    rush.pass(4_000);
+    assertThat(ines.refused).isPositive();
+  }
+
+  @Test
   void coldCodeHasASecondToGetWarm() {
     ines.perMilli = CAPACITY / 2;
 
