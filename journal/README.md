@@ -58,6 +58,7 @@ Figures are of the code as it was when they were taken.
 - [wrong-name-wrong-folder](wrong-name-wrong-folder.md): two mistakes of operators that must do no harm.
 - [security](security.md): rotating the secret under live sessions, and what writing the claims down found.
 - [server-threads](server-threads.md): a server's threads, and what a client may cost.
+- [overload](overload.md): where the excess should wait, and when to refuse it.
 - [beat](beat.md): what wake-ups and system calls cost, and how a busy server avoids them.
 - [collector](collector.md): which collector, how large a heap, and the compiler on one core.
 - [resting-log](resting-log.md): the tail came from the disk's interrupts.

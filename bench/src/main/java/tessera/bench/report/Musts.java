@@ -84,8 +84,13 @@ public final class Musts {
                     musts.perSecond(second -> second.refusals().count())));
   }
 
+  /** Not after the surge, when a backlog may drain with nothing else to do. */
   private double bestRate() {
-    return Surge.bestRate(report.tally().timeline().stream().mapToLong(Second::applied).toArray());
+    return Surge.bestRate(
+        report.tally().timeline().stream()
+            .limit((long) report.setup().seconds("warmup") + first.endSecond())
+            .mapToLong(Second::applied)
+            .toArray());
   }
 
   /** While the first fault lasted. */
