@@ -28,10 +28,17 @@ that word. An excerpt is told of each orphan by name, and a server asks about wh
 its excerpt lacks (`Tenants`). A server may also give up the whole while it waits for the directory, so each
 place that concludes something from a missing entry looks again first.
 
+**What we missed.** A new excerpt replaces the old, orphans and all, so a server forgets a deletion whenever it changes keepers,
+and a late peer can then open the group again. Seed 5610 crashed on that. We took it for a mirror going back in time, and only
+kept the new replica from reusing serials. A trace showed the same `seq` before and after. The real harm was that the empty replica
+went back into a view that named its incarnation, and was proven by that: with three such among five, a deleted board ordered new edits
+at positions that were taken. Now a server remembers for its life which groups it dissolved, and such a replica starts with a promise above
+all their views (`Tombstones`). Keeping the orphans would not do, as that table is bounded; refusing the group would turn a wrong mirror's mistake into a lasting one.
+
 **The price.** A server's first request for a board elsewhere takes one more round trip. One that reaches no
 keeper serves its own boards and those that it remembers, and refuses the others, `/v1/placement` and `status`; what it
 remembers does not outlast a restart. Dead keepers are not replaced until they are removed.
 
-**Evidence.** `ExcerptTest` tells seven stories, and in two of five of the swarm's seeds every server that is no seed has
+**Evidence.** `ExcerptTest` tells eight stories, and in two of five of the swarm's seeds every server that is no seed has
 an excerpt. [fleet-at-scale](fleet-at-scale.md) has the figures. No run of real processes has had more than 64
 servers, so excerpts have not yet crossed a real network.

@@ -113,7 +113,7 @@ public final class Groups {
   public void dissolve(GroupId id) {
     Replica replica = replicas.get(id.number());
     if (replica != null) {
-      tombstones.onForgotten(replica.lastSerial());
+      tombstones.onForgotten(id, replica.toTombstone());
       erase(id);
       site.counters().dissolved.increment();
     }

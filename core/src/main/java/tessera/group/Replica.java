@@ -178,9 +178,10 @@ final class Replica implements Group, Waker.Sleeper {
     return Dependence.of(peers);
   }
 
-  /** The highest number that it has given to a message or a fetch. */
-  long lastSerial() {
-    return Math.max(outbox.lastSeq(), fetcher.lastId());
+  /** What a later replica on this server must not go back on. */
+  Tombstone toTombstone() {
+    long lastSerial = Math.max(outbox.lastSeq(), fetcher.lastId());
+    return new Tombstone(roster(), credentials.promise() + 1, lastSerial);
   }
 
   void dissolve() {
@@ -311,7 +312,7 @@ final class Replica implements Group, Waker.Sleeper {
     peers.all().stream()
         .filter(peer -> !peer.equals(peers.self()))
         .forEach(peer -> landlord.sendNotice(peer.server(), id));
-    landlord.onRetired(id, new Tombstone(roster(), credentials.promise() + 1, lastSerial()));
+    landlord.onRetired(id, toTombstone());
   }
 
   private void report(Status assessed) {

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.agrona.collections.IntHashSet;
 import tessera.log.Log;
 
 /**
@@ -15,6 +16,13 @@ final class Tombstones {
   private final Log log;
   private final Map<Integer, Tombstone> byGroup = new TreeMap<>();
 
+  /**
+   * The groups dissolved here in this life; a later life is in none of their views. It is a few
+   * bytes for each, where the directory keeps every deleted board's name.
+   */
+  private final IntHashSet forgotten = new IntHashSet();
+
+  private long forgottenPromise;
   private long forgottenSerial;
 
   Tombstones(Log log) {
@@ -35,7 +43,11 @@ final class Tombstones {
   Tombstone of(GroupId id, Roster installed) {
     return find(id)
         .map(old -> new Tombstone(old.roster().orLater(installed), old.promise(), old.lastSerial()))
-        .orElseGet(() -> new Tombstone(installed, 0, forgottenSerial));
+        .orElseGet(
+            () ->
+                forgotten.contains(id.number())
+                    ? new Tombstone(installed, forgottenPromise, forgottenSerial)
+                    : new Tombstone(installed, 0, 0));
   }
 
   int size() {
@@ -52,17 +64,20 @@ final class Tombstones {
   }
 
   /**
-   * A mirror that goes back in time may let a dissolved group return. Its new replica must not take
-   * the old one's messages for its own, so every new one starts above what was forgotten.
+   * The group is no more, but a late peer may open it here again: a new excerpt of the directory
+   * names no orphans. That replica must not go back into a view that the old one was in. Its word
+   * would count as proven, without the log that it vouched for, and a deleted board would live on.
    */
-  void onForgotten(long serial) {
-    forgottenSerial = Math.max(forgottenSerial, serial);
+  void onForgotten(GroupId id, Tombstone last) {
+    forgotten.add(id.number());
+    forgottenPromise = Math.max(forgottenPromise, last.promise());
+    forgottenSerial = Math.max(forgottenSerial, last.lastSerial());
   }
 
   void remove(GroupId id) {
     Tombstone removed = byGroup.remove(id.number());
     if (removed != null) {
-      onForgotten(removed.lastSerial());
+      onForgotten(id, removed);
       log.ledger(Log.Shelf.TOMBSTONE, id.number()).erase();
     }
   }

@@ -25,6 +25,8 @@ import tessera.api.Event;
 import tessera.api.Request;
 import tessera.api.Service;
 import tessera.base.ServerId;
+import tessera.sim.fleet.Ops;
+import tessera.sim.fleet.Submission;
 
 /** Servers that hold only an excerpt of the directory. G, H and I join last, and so are such. */
 class ExcerptTest extends FleetStory {
@@ -116,6 +118,40 @@ class ExcerptTest extends FleetStory {
     await(() -> fleet.server(G).service().isReady() && replicasOn(G) == 0);
     await(() -> events.contains(new Event.Ended("north")));
     assertThat(ask(READ_NORTH, H)).isInstanceOf(Answer.Invalid.class);
+  }
+
+  @Test
+  void aDeletedBoardStaysDeadThoughANewExcerptSaysNothingOfIt() {
+    beginWithSixKeepers(8);
+    var board = fleet.createBoard("north", G, H, I, D, E);
+    confirm(board, D);
+
+    // D and E miss the deletion, and more edits than the links keep for them. D stays in its view.
+    fleet.network().partition(List.of(D, E));
+    for (int call = 0; call < 150; call++) {
+      String book = Ops.book("c" + call, "B1", call, call + 1);
+      String annotate = Ops.annotate("c" + call, 4_000);
+      fleet.runUntil(fleet.planner("omar").via(G).submit(board, book, annotate)::isConfirmed);
+    }
+    order(new Command.Delete("north"), G);
+    await(() -> replicasOn(G) + replicasOn(H) + replicasOn(I) == 0);
+    fleet.runFor(Duration.ofSeconds(1));
+    fleet.restart(A, B, C, F);
+    fleet.runFor(Duration.ofSeconds(5));
+
+    // E's greeting opens the group again on the three that erased it, and D's view names them.
+    fleet.network().heal();
+    fleet.network().partition(List.of(A, B, C, F));
+    fleet.restart(E);
+    await(() -> replicasOn(G) + replicasOn(H) + replicasOn(I) == 3);
+    keepEditing(board, D);
+    fleet.runFor(Duration.ofSeconds(3));
+
+    stopEditing();
+    assertThat(edits).noneMatch(Submission::isConfirmed);
+    assertThat(ask(READ_NORTH, D)).isInstanceOf(Answer.Refused.class);
+    fleet.network().heal();
+    await(() -> Stream.of(D, E, G, H, I).allMatch(server -> replicasOn(server) == 0));
   }
 
   @Test
