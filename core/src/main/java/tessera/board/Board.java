@@ -440,7 +440,7 @@ public final class Board implements Application {
       tickets.abandon("this replica fell behind its group");
     }
     if (machine != null) {
-      mayGoOut = machine.content().app().isThreadSafe();
+      mayGoOut = machine.content().app().isThreadSafe() && !machine.claims().isStuck();
       countOutcomes(rememberedEntries());
       shared.counters().holdsRestored().add(machine.claims().pending().count());
       onClaimsChanged();

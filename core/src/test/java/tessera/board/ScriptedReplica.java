@@ -26,7 +26,6 @@ import tessera.group.GroupId;
 import tessera.group.Roster;
 import tessera.group.View;
 import tessera.runtime.Clock;
-import tessera.runtime.Workers;
 
 /** A board on a group that a test plays by hand: nothing is delivered or read until it says so. */
 final class ScriptedReplica implements Group {
@@ -41,6 +40,8 @@ final class ScriptedReplica implements Group {
   final Clock clock = new Clock();
   final SkewedClocks clocks = new SkewedClocks(clock);
   final ArrayDeque<Runnable> diskReads = new ArrayDeque<>();
+  final ScriptedWorkers workers = new ScriptedWorkers();
+  final List<Long> digestsReported = new ArrayList<>();
   final MemoryHistory notes = new MemoryHistory(diskReads);
   final ArrayDeque<Sent> undelivered = new ArrayDeque<>();
   final ArrayDeque<Barrier> barriers = new ArrayDeque<>();
@@ -78,7 +79,7 @@ final class ScriptedReplica implements Group {
             notes,
             clocks,
             (step, timeoutNanos, answer) -> answer.accept(new Answer.Unknown("no other board")),
-            Workers.NONE,
+            workers,
             clock,
             new Metrics());
     board = boards.open(this);
@@ -115,6 +116,19 @@ final class ScriptedReplica implements Group {
   void deliver(byte[] message, long ticket) {
     logged.put(++position, message);
     board.onMessage(position, message, ticket);
+  }
+
+  /** Delivers others' messages as a group does: in one run if the board will, else one by one. */
+  void deliverAside(List<byte[]> messages) {
+    var run = new ArrayList<Application.Delivered>();
+    for (byte[] message : messages) {
+      logged.put(++position, message);
+      run.add(new Application.Delivered(position, message));
+    }
+    int taken = board.canWorkAside() ? board.onMessagesAside(run, digestsReported::add) : 0;
+    run.stream()
+        .skip(taken)
+        .forEach(next -> board.onMessage(next.position(), next.message(), Application.NO_TICKET));
   }
 
   void deliverAll() {

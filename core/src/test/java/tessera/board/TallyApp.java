@@ -39,6 +39,11 @@ final class TallyApp implements App {
     }
   }
 
+  @Override
+  public boolean isThreadSafe() {
+    return true;
+  }
+
   private static final class Tally implements State {
     private long total;
 

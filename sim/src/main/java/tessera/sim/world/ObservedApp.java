@@ -24,6 +24,14 @@ public final class ObservedApp implements App {
    */
   record Change(Optional<Tag> applied, long seq, StateHash hash, List<Tag> holds) {}
 
+  /**
+   * A state between two messages.
+   *
+   * @param changes how many were yet to be taken
+   * @param appliedSeq of the last edit that this object applied, or 0
+   */
+  record Moment(int changes, long appliedSeq, StateHash hash, List<Tag> holds) {}
+
   private final App app;
 
   public ObservedApp(App app) {
@@ -61,6 +69,7 @@ public final class ObservedApp implements App {
     private final List<Change> changes = new ArrayList<>();
     private final List<Tag> holds = new ArrayList<>();
     private StateHash hashError = StateHash.ZERO;
+    private long appliedSeq;
 
     private ObservedState(State state) {
       this.state = state;
@@ -76,6 +85,10 @@ public final class ObservedApp implements App {
       hashError = hash.minus(state.hash());
     }
 
+    Moment now() {
+      return new Moment(changes.size(), appliedSeq, hash(), holds());
+    }
+
     List<Change> takeChanges() {
       List<Change> taken = List.copyOf(changes);
       changes.clear();
@@ -84,7 +97,9 @@ public final class ObservedApp implements App {
 
     @Override
     public Optional<Rejection> apply(byte[] opsJson, long seq) {
-      return state.apply(opsJson, seq);
+      Optional<Rejection> rejection = state.apply(opsJson, seq);
+      appliedSeq = rejection.isEmpty() ? seq : appliedSeq;
+      return rejection;
     }
 
     @Override
@@ -105,6 +120,7 @@ public final class ObservedApp implements App {
             // The board would count this and carry on.
             throw new Violation("a held part always applies", edit + " met " + e);
           }
+          appliedSeq = seq;
           holds.remove(edit);
           note(Optional.of(edit), seq);
         }

@@ -41,7 +41,7 @@ public final class ObservedReplica implements Application {
   private boolean wasMember;
   private boolean flushed;
 
-  /** What to tell of the message that another thread was given, once the board shows it. */
+  /** What to tell of the messages that another thread was given, once the board shows them. */
   private @Nullable Runnable untold;
 
   ObservedReplica(World world, Copy copy, Group group, Board board) {
@@ -137,24 +137,41 @@ public final class ObservedReplica implements Application {
     return board.canWorkAside();
   }
 
-  /** One at a time, so that the state after each can be told. */
   @Override
   public int onMessagesAside(List<Delivered> run, LongConsumer done) {
     tellUntold();
-    Delivered first = run.get(0);
     long seqBefore = board.seq();
+    var observed = new ObservedRun(run, observedState().orElseThrow());
     int taken =
         board.onMessagesAside(
-            List.of(first),
+            observed,
             digest -> {
               tellUntoldIfBack();
               done.accept(digest);
             });
     if (taken > 0) {
-      tellMessage(first.position(), first.message());
-      untold = () -> after(first.message(), true, seqBefore);
+      tellMessage(run.get(0).position(), run.get(0).message());
+      untold = () -> afterRun(run.subList(0, taken), observed, seqBefore);
     }
     return taken;
+  }
+
+  private void afterRun(List<Delivered> run, ObservedRun observed, long seqBefore) {
+    long seq = seqBefore;
+    List<ObservedApp.Change> changes = takeHoldChanges();
+    int told = 0;
+    for (int next = 1; next < run.size(); next++) {
+      ObservedApp.Moment between = observed.before(next);
+      long accounted = tellHoldChanges(changes.subList(told, between.changes()), seq);
+      told = between.changes();
+      seq = Math.max(seq, between.appliedSeq());
+      tellApplied(run.get(next - 1).message(), accounted, seq);
+      tellState(seq, between.hash(), between.holds());
+      tellMessage(run.get(next).position(), run.get(next).message());
+    }
+    long accounted = tellHoldChanges(changes.subList(told, changes.size()), seq);
+    tellApplied(run.get(run.size() - 1).message(), accounted, board.seq());
+    tellState();
   }
 
   private void tellUntoldIfBack() {
@@ -180,11 +197,16 @@ public final class ObservedReplica implements Application {
     if (board.isCreated() && !wasCreated) {
       world.tell(observer -> observer.onCreated(copy, board.name()));
     }
-    if (tellHoldChanges(seqBefore) != board.seq()) {
-      Tag edit = Tag.firstIn(message);
-      world.tell(observer -> observer.onApplied(copy, board.name(), board.seq(), edit));
-    }
+    tellApplied(message, tellHoldChanges(takeHoldChanges(), seqBefore), board.seq());
     tellState();
+  }
+
+  /** A {@code seq} that no held part accounts for is the message's own. */
+  private void tellApplied(byte[] message, long accounted, long seq) {
+    if (accounted != seq) {
+      Tag edit = Tag.firstIn(message);
+      world.tell(observer -> observer.onApplied(copy, board.name(), seq, edit));
+    }
   }
 
   @Override
@@ -275,9 +297,9 @@ public final class ObservedReplica implements Application {
   }
 
   /** Returns the {@code seq} that the parts applied account for. */
-  private long tellHoldChanges(long seqBefore) {
+  private long tellHoldChanges(List<ObservedApp.Change> changes, long seqBefore) {
     long seq = seqBefore;
-    for (ObservedApp.Change change : takeHoldChanges()) {
+    for (ObservedApp.Change change : changes) {
       if (change.applied().isPresent()) {
         Tag edit = change.applied().get();
         seq = change.seq();
