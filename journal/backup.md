@@ -23,7 +23,9 @@ ship moved off the board at the last moment would be on no board at all.
 
 **Restoring** goes through each board's own order, in pieces, since a state may be thirty times a message. Writing servers' logs offline would have
 needed a second implementation of placement and founding. Outcomes are left behind; only each client's highest `n` goes along, as settled.
-A `seq` beyond the backup is given again, and no server can tell an old watcher from a new one. So `--skip-seqs` does what etcd's `--bump-revision` does.
+No server can tell an old watcher from a new one, so a `seq` beyond the backup must not be given again. At first `--skip-seqs N` did what etcd's
+`--bump-revision` does, but an operator who left it out gave watchers a wrong copy without a word. No fixed N can be the default: a file that is restored
+twice would give the same numbers twice. So a board now goes on from the time in microseconds. The price is 16 digits in each `seq` and new `version`.
 
 ## Measured
 

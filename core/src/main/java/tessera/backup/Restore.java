@@ -4,6 +4,7 @@ import static tessera.backup.BackupException.expect;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -37,7 +38,7 @@ public final class Restore {
   private final Cluster cluster;
   private final Archive archive;
   private final long origin;
-  private final long skippedSeqs;
+  private final OptionalLong firstSeq;
   private final int width;
   private final Consumer<Summary> done;
   private final Set<String> entered = new TreeSet<>();
@@ -49,22 +50,35 @@ public final class Restore {
    * A failure is thrown from within an answer, as a {@link BackupException}.
    *
    * @param archiveId the same for the same archive, and for no other
-   * @param skippedSeqs added to every board's {@code seq}
+   * @param firstSeq where every board goes on from, as {@link #seqAt} gives it; or empty for its
+   *     own
    * @param width how many boards are asked at a time
    */
   public Restore(
       Cluster cluster,
       Archive archive,
       long archiveId,
-      long skippedSeqs,
+      OptionalLong firstSeq,
       int width,
       Consumer<Summary> done) {
     this.cluster = cluster;
     this.archive = archive;
-    this.origin = archiveId + skippedSeqs;
-    this.skippedSeqs = skippedSeqs;
+    this.origin = archiveId + (firstSeq.isPresent() ? 1 : 0);
+    this.firstSeq = firstSeq;
     this.width = width;
     this.done = done;
+  }
+
+  /**
+   * A {@code seq} beyond all that any earlier cluster can have given, one that was itself restored
+   * from this archive included: the time in microseconds, which no board keeps up with. JavaScript
+   * counts that exactly until 2255.
+   *
+   * <p>A restore that is started again has a later one. A board keeps that of its first piece, and
+   * the others fit it, since all such numbers are equally long.
+   */
+  public static long seqAt(long wallMillis) {
+    return Math.multiplyExact(wallMillis, 1_000);
   }
 
   /** Rebuilds every board once, so that a flaw is found before any cluster is touched. */
@@ -77,6 +91,10 @@ public final class Restore {
   }
 
   public void start() {
+    if (firstSeq.isPresent()
+        && boards().stream().anyMatch(board -> board.seq() >= firstSeq.getAsLong())) {
+      throw new BackupException("the backup comes from the future; is this machine's clock right?");
+    }
     Listings.gather(cluster, this::inspect);
   }
 
@@ -123,7 +141,7 @@ public final class Restore {
 
   private void load(Manifest.Entry board, Runnable next) {
     Image cut = archive.imageOf(board);
-    var image = new Image(cut.seq() + skippedSeqs, cut.hash(), cut.state(), cut.judged());
+    var image = new Image(firstSeq.orElse(cut.seq()), cut.hash(), cut.state(), cut.judged());
     send(board.spec().name(), image.toBytes(), 0, next);
   }
 

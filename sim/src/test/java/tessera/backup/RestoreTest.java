@@ -23,6 +23,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Answer;
 import tessera.api.Archival;
 import tessera.api.Event;
@@ -40,6 +41,7 @@ import tessera.sim.fleet.SimulatedOperator;
 /** A backup of five servers, with one board that takes several pieces, goes onto three. */
 class RestoreTest {
   private static final int LARGE_CALLS = 60;
+  private static final OptionalLong KEEP_SEQS = OptionalLong.empty();
 
   /** The old fleet's requests, and its backup. */
   private record Past(List<Request> requests, Archive archive, Map<String, Image> images) {}
@@ -54,9 +56,9 @@ class RestoreTest {
 
   @Test
   void everyBoardHasItsSeqStateHashAndSettings() {
-    assertThat(restore(0)).isEqualTo(new Restore.Summary(3, 1, 2));
+    assertThat(restore(KEEP_SEQS)).isEqualTo(new Restore.Summary(3, 1, 2));
 
-    assertRestored(0);
+    assertRestored(KEEP_SEQS);
     assertThat(imageOf("large").state()).hasSizeGreaterThan(Restore.PIECE_BYTES);
     Request making =
         PAST.requests().stream()
@@ -68,20 +70,22 @@ class RestoreTest {
 
   @Test
   void noEditInTheBackupIsAppliedAgain() {
-    restore(0);
+    restore(KEEP_SEQS);
 
     for (Request request : PAST.requests()) {
       if (request instanceof Request.Edit) {
         assertThat(ask(request)).isInstanceOf(Answer.Invalid.class);
       }
     }
-    assertRestored(0);
+    assertRestored(KEEP_SEQS);
   }
 
-  @Test
-  void theHistoryBeginsWhereTheBackupEnded() {
-    restore(0);
-    long seq = imageOf("north").seq();
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theHistoryBeginsWhereTheBackupEnded(boolean keepsSeqs) {
+    OptionalLong firstSeq = keepsSeqs ? KEEP_SEQS : seqOfNow();
+    restore(firstSeq);
+    long seq = firstSeq.orElse(imageOf("north").seq());
     for (int n = 1; n <= 40; n++) {
       assertThat(ask(newEdit(n))).isEqualTo(new Answer.Confirmed(Map.of("north", seq + n)));
     }
@@ -96,18 +100,52 @@ class RestoreTest {
   }
 
   @Test
-  void seqsMayBeSkipped() {
-    restore(1_000_003);
+  void aWatcherFromBeyondTheBackupStartsAgainWithASnapshot() {
+    long lostSeq = imageOf("north").seq() + 3;
+    OptionalLong firstSeq = seqOfNow();
+    restore(firstSeq);
+    assertRestored(firstSeq);
+    IntStream.rangeClosed(1, 5).forEach(n -> ask(newEdit(n)));
 
-    assertRestored(1_000_003);
+    var events = new ArrayList<Event>();
+    fleet
+        .server(A)
+        .service()
+        .watch("north", OptionalLong.of(lostSeq), false, unused -> {}, events::add);
+    fleet.runUntil(() -> !events.isEmpty());
+
+    assertThat(events.get(0))
+        .isInstanceOfSatisfying(
+            Event.Snapshot.class,
+            snapshot -> assertThat(snapshot.seq()).isGreaterThanOrEqualTo(firstSeq.getAsLong()));
+  }
+
+  @Test
+  void oneThatIsStartedAgainLaterGoesOnWithTheBoardsThatItBegan() {
+    OptionalLong earlier = seqOfNow();
+    var mortal = new Mortal(new SimulatedOperator(fleet, 1), 3);
+    new Restore(mortal, PAST.archive(), 1, earlier, 1, unused -> {}).start();
+    fleet.runFor(Duration.ofSeconds(2));
+
+    OptionalLong later = seqOfNow();
+    restore(later);
+
+    assertThat(read("large").seq()).isEqualTo(earlier.getAsLong());
+    assertThat(read("large").stateJson()).isEqualTo(imageOf("large").state());
+    assertThat(read("north").seq()).isEqualTo(later.getAsLong());
+  }
+
+  @Test
+  void aClockThatIsBehindTheBackupIsTurnedDown() {
+    assertThatThrownBy(() -> restore(OptionalLong.of(5))).hasMessageContaining("clock");
   }
 
   @Test
   void restoringAgainTakesNoEditBack() {
-    restore(0);
+    restore(KEEP_SEQS);
     ask(newEdit(1));
 
-    restore(0);
+    restore(KEEP_SEQS);
 
     assertThat(read("north").seq()).isEqualTo(imageOf("north").seq() + 1);
   }
@@ -115,11 +153,12 @@ class RestoreTest {
   @Test
   void aClusterInUseIsLeftAlone() {
     fleet.createBoard("other", A, B, C);
-    assertThatThrownBy(() -> restore(0)).hasMessageContaining("has other boards");
+    assertThatThrownBy(() -> restore(KEEP_SEQS)).hasMessageContaining("has other boards");
 
     fleet = found(1);
     fleet.createBoard("south", A, B, C);
-    assertThatThrownBy(() -> restore(0)).hasMessageContaining("does not come from this restore");
+    assertThatThrownBy(() -> restore(KEEP_SEQS))
+        .hasMessageContaining("does not come from this restore");
     assertThat(fleet.server(A).placement().next()).containsOnlyKeys("south");
   }
 
@@ -133,7 +172,7 @@ class RestoreTest {
     boolean hasOpened = false;
     for (int requests = 1; done.isEmpty(); requests += random.nextInt(1, 6)) {
       var mortal = new Mortal(operator, requests);
-      new Restore(mortal, PAST.archive(), 1, 0, 2, done::add).start();
+      new Restore(mortal, PAST.archive(), 1, KEEP_SEQS, 2, done::add).start();
       ServerId victim = fleet.serverIds().get(random.nextInt(3));
       fleet.runFor(Duration.ofNanos(random.nextLong(50 * MILLIS)));
       switch (random.nextInt(3)) {
@@ -155,7 +194,7 @@ class RestoreTest {
       }
     }
 
-    assertRestored(0);
+    assertRestored(KEEP_SEQS);
     fleet.runUntil(() -> fleet.servers().stream().allMatch(it -> it.service().isReady()));
   }
 
@@ -221,20 +260,23 @@ class RestoreTest {
     return fresh;
   }
 
-  private Restore.Summary restore(long skippedSeqs) {
+  private OptionalLong seqOfNow() {
+    return OptionalLong.of(Restore.seqAt(fleet.server(A).wallMillis()));
+  }
+
+  private Restore.Summary restore(OptionalLong firstSeq) {
     var done = new ArrayList<Restore.Summary>();
-    new Restore(new SimulatedOperator(fleet, 1), PAST.archive(), 1, skippedSeqs, 2, done::add)
-        .start();
+    new Restore(new SimulatedOperator(fleet, 1), PAST.archive(), 1, firstSeq, 2, done::add).start();
     fleet.runUntil(() -> !done.isEmpty());
     return done.get(0);
   }
 
-  private void assertRestored(long skippedSeqs) {
+  private void assertRestored(OptionalLong firstSeq) {
     PAST.images()
         .forEach(
             (board, image) -> {
               Event.Snapshot found = read(board);
-              assertThat(found.seq()).isEqualTo(image.seq() + skippedSeqs);
+              assertThat(found.seq()).isEqualTo(firstSeq.orElse(image.seq()));
               assertThat(found.hash()).isEqualTo(image.hash());
               assertThat(found.stateJson()).isEqualTo(image.state());
             });

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -24,9 +25,6 @@ import tessera.server.runtime.StartupException;
     sortOptions = false)
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class RestoreCommand implements Callable<Integer> {
-  /** Keeps a {@code seq} within what JavaScript counts exactly, restore after restore. */
-  private static final long MAX_SKIPPED_SEQS = 1_000_000_000_000L;
-
   private static final int FEWEST_SERVERS = 3;
   private static final long STEADY_MILLIS = 2_000;
 
@@ -43,19 +41,15 @@ final class RestoreCommand implements Callable<Integer> {
   int servers;
 
   @Option(
-      names = "--skip-seqs",
-      paramLabel = "N",
-      description = "Adds N to every seq, so that clients of the old cluster may stay running.")
-  long skippedSeqs;
+      names = "--keep-seqs",
+      description = "Keeps every board's seq. Safe only if no client of the old cluster is left.")
+  boolean keepsSeqs;
 
   @Option(names = "--app", paramLabel = "FILE.jar", description = "Your own app; may be repeated.")
   List<Path> appJars = new ArrayList<>();
 
   @Override
   public Integer call() throws InterruptedException {
-    if (skippedSeqs < 0 || skippedSeqs > MAX_SKIPPED_SEQS) {
-      throw new StartupException("--skip-seqs must be from 0 to " + MAX_SKIPPED_SEQS);
-    }
     var admin = new AdminClient(remote.url(), remote.token(), options.patience(), obstacle -> {});
     try (BackupFile backup = BackupFile.open(file)) {
       Archive archive = backup.archive(Catalogue.with(appJars));
@@ -72,9 +66,13 @@ final class RestoreCommand implements Callable<Integer> {
   }
 
   private Restore.Summary restore(Archive archive, long id) throws InterruptedException {
+    OptionalLong firstSeq =
+        keepsSeqs
+            ? OptionalLong.empty()
+            : OptionalLong.of(Restore.seqAt(System.currentTimeMillis()));
     try (HttpCluster cluster = options.connect(remote)) {
       return cluster.await(
-          done -> new Restore(cluster, archive, id, skippedSeqs, options.width, done).start());
+          done -> new Restore(cluster, archive, id, firstSeq, options.width, done).start());
     } catch (BackupException e) {
       throw new StartupException("the restore has stopped: " + e.getMessage());
     }
@@ -104,7 +102,7 @@ final class RestoreCommand implements Callable<Integer> {
     if (summary.unpinned() > 0) {
       lines.add(summary.unpinned() + " were pinned on other servers, and are not pinned now.");
     }
-    if (skippedSeqs == 0) {
+    if (keepsSeqs) {
       lines.add("Restart the old cluster's clients: the seqs that they know may be given again.");
     }
     remote.say(

@@ -58,8 +58,20 @@ class BackupRestoreTest {
       for (String move : firstMoves.values()) {
         assertThat(http.insist("POST", "/v1/edits", move).field("reason")).isEqualTo("settled");
       }
+      seqsGoOnBeyondAllThatWereGiven(http);
       assertThat(succeed(run(fresh, "verify"))).contains("agree");
     }
+  }
+
+  private static void seqsGoOnBeyondAllThatWereGiven(Http http) throws Exception {
+    String edit = "{'client':'new','n':%d,'boards':{'b0':[%s]}}";
+    long seq = Long.parseLong(http.insist("GET", "/v1/boards/b0", "").field("seq"));
+    String book = "{'op':'book','call':{'id':'new','berth':'B1','start':100,'end':101}}";
+    String cancel = "{'op':'cancel','id':'new','ifVersion':%d}".formatted(seq + 1);
+
+    assertThat(seq).isGreaterThan(Integer.MAX_VALUE);
+    assertThat(http.insist("POST", "/v1/edits", edit.formatted(1, book)).code()).isEqualTo(200);
+    assertThat(http.insist("POST", "/v1/edits", edit.formatted(2, cancel)).code()).isEqualTo(200);
   }
 
   private void backUpUnderLoad(Cluster cluster, Path file) throws Exception {
