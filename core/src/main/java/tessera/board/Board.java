@@ -1,20 +1,15 @@
 package tessera.board;
 
 import java.util.List;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import tessera.api.Answer;
 import tessera.api.Archival;
 import tessera.api.Event;
 import tessera.api.Request;
 import tessera.api.Service;
 import tessera.api.Step;
-import tessera.app.App;
 import tessera.app.State;
 import tessera.app.StateHash;
 import tessera.base.Decoder;
@@ -25,7 +20,6 @@ import tessera.group.Application;
 import tessera.group.Group;
 import tessera.group.View;
 import tessera.guard.AppFailure;
-import tessera.runtime.Workers;
 
 /**
  * This server's replica of one board.
@@ -36,7 +30,6 @@ import tessera.runtime.Workers;
  * watchers, and the outcomes that it remembers.
  */
 public final class Board implements Application {
-  private static final Logger LOG = LoggerFactory.getLogger(Board.class);
 
   private final Group group;
   private final Shared shared;
@@ -50,31 +43,19 @@ public final class Board implements Application {
   private final Vigil vigil;
   private final Watchers watchers;
 
-  // Replicated.
-  private @Nullable Machine machine;
-  private @Nullable Cargo cargo;
-  private long view;
+  private final Custody custody;
+  private final Recorder recorder;
 
-  /** While there is one, the machine and the history are another thread's. See {@link #recall}. */
-  private @Nullable Outing outing;
-
-  private Workers.@Nullable Job job;
-  private boolean outingHasSteps;
-  private boolean mayGoOut;
-
-  private boolean creating;
+  private final Genesis genesis;
   private boolean sealing;
   private boolean closed;
-
-  // This board's shares of two gauges, which would stall the server if they asked every board.
-  private int countedOutcomes;
-  private int countedOpen;
 
   Board(Group group, Shared shared, Consumer<Board> listener) {
     this.group = group;
     this.shared = shared;
     this.listener = listener;
-    this.history = new History(group, shared.log(), shared.counters(), this::atHome);
+    this.custody = new Custody(shared, this::onClaimsChanged);
+    this.history = new History(group, shared.log(), shared.counters(), custody::atHome);
     this.tickets = new Tickets(group);
     this.reads = new Reads(this, history, shared.counters());
     this.steps = new Steps(this, tickets, reads, shared.apps());
@@ -82,6 +63,8 @@ public final class Board implements Application {
     this.edits = new Edits(this, tickets, steps, shared);
     this.vigil = new Vigil(this, steps, shared);
     this.watchers = new Watchers(this, history, shared.clock(), shared.counters());
+    this.recorder = new Recorder(custody, history, watchers, shared.counters());
+    this.genesis = new Genesis(custody, recorder, history, steps, shared, this::onBegun);
   }
 
   public Group group() {
@@ -89,30 +72,30 @@ public final class Board implements Application {
   }
 
   public boolean isCreated() {
-    return machine != null;
+    return !custody.isEmpty();
   }
 
   /** Whether its first message has made it, or has it await a restore. */
   public boolean isBegun() {
-    return machine != null || cargo != null;
+    return genesis.isBegun();
   }
 
   /** Empty until the board is created. */
   public String name() {
-    return machine == null ? "" : machine.content().name();
+    return custody.name();
   }
 
   /** Empty until the board is created. */
   public String app() {
-    return machine == null ? "" : machine.content().app().name();
+    return custody.app();
   }
 
   public long seq() {
-    return machine == null ? 0 : machine().content().seq();
+    return custody.isEmpty() ? 0 : machine().content().seq();
   }
 
   public StateHash hash() {
-    return machine == null ? StateHash.ZERO : machine().content().state().hash();
+    return custody.isEmpty() ? StateHash.ZERO : machine().content().state().hash();
   }
 
   /** The state of a created board, to be looked at only. A restore replaces the object. */
@@ -122,40 +105,26 @@ public final class Board implements Application {
 
   /** The multi-board edits that hold something here, oldest first. */
   public List<Event.Held> pending() {
-    return machine == null || machine().claims().isEmpty()
+    return custody.isEmpty() || machine().claims().isEmpty()
         ? List.of()
         : machine().claims().pending().map(Claim::toHeld).toList();
   }
 
   /** Whether it has voted for a multi-board edit, and has long been waiting for the outcome. */
   public boolean isInDoubt() {
-    recall();
+    custody.recall();
     return vigil.isInDoubt();
   }
 
   /** The boards whose word it is in doubt for want of, or itself if its own app is the cause. */
   public List<String> doubts() {
-    if (isInDoubt() && machine().claims().isStuck()) {
-      return List.of(name());
-    }
-    return isInDoubt()
-        ? machine()
-            .claims()
-            .pending()
-            .filter(claim -> !claim.isCommitted())
-            .map(Claim::decider)
-            .filter(Objects::nonNull)
-            .map(Claim.Decider::board)
-            .distinct()
-            .toList()
-        : List.of();
+    return isInDoubt() ? vigil.doubts() : List.of();
   }
 
   /** Multicasts the board's first message, unless it is created or one is on its way. */
   public void create(String name, String app, byte[] initJson) {
-    if (!isBegun() && !creating && !closed) {
-      creating = true;
-      group.multicast(new Message.Create(name, app, initJson).toBytes());
+    if (!closed) {
+      genesis.create(new Message.Create(name, app, initJson), group);
     }
   }
 
@@ -209,12 +178,7 @@ public final class Board implements Application {
         && isBegun()
         && isWorking()
         && tickets.hasRoom()) {
-      Answer settled = Cargo.settled(cargo, isCreated(), step);
-      if (settled != null) {
-        answer.accept(settled);
-      } else {
-        tickets.multicast(new Message.Imported(step), answer);
-      }
+      genesis.load(step, tickets, answer);
     } else {
       answer.accept(refusal());
     }
@@ -235,30 +199,22 @@ public final class Board implements Application {
    * included, so whoever splices two streams drops a view that it has seen.
    */
   public Service.Watch watch(OptionalLong after, Consumer<Event> events) {
-    recall();
+    custody.recall();
     return watchers.add(after, events);
   }
 
   @Override
   public void onMessage(long position, byte[] bytes, long ticket) {
-    recall();
     Message message = Message.read(bytes);
     if (message instanceof Message.Create create) {
-      onCreate(create);
+      genesis.onCreate(create);
     } else if (message instanceof Message.Imported imported) {
-      Answer answer = onImport(imported.request());
+      Answer answer = genesis.onImport(imported.request());
       if (ticket != NO_TICKET) {
         tickets.onDelivered(ticket, answer);
       }
-    } else if (machine != null) {
-      long seqBefore = seq();
-      Answer answer = machine.deliver(message, position);
-      shared.counters().applied().add(seq() - seqBefore);
-      shared.counters().forgotten().add(machine.outcomes().takeForgotten());
-      countOutcomes(rememberedEntries());
-      if (answer instanceof Answer.Rejected) {
-        shared.counters().rejected().increment();
-      }
+    } else if (isCreated()) {
+      Answer answer = custody.deliver(message, position);
       if (!(message instanceof Message.Edit) || vigil.isInDoubt()) {
         onClaimsChanged();
       }
@@ -271,161 +227,73 @@ public final class Board implements Application {
 
   @Override
   public boolean canWorkAside() {
-    return shared.workers().areWilling() && mayGoOut;
+    return custody.canSendOut();
   }
 
   @Override
   public int onMessagesAside(List<Delivered> run, LongConsumer done) {
-    recall();
-    outingHasSteps = false;
+    custody.recall();
+    boolean hasSteps = false;
     for (Delivered next : run) {
       switch (Message.kindOf(next.message())) {
         case EDIT -> {}
-        case DECIDE, STEP -> outingHasSteps = true;
+        case DECIDE, STEP -> hasSteps = true;
         default -> {
           return 0;
         }
       }
     }
     // These must see the state as each message leaves it.
-    if (!watchers.areLive() || (outingHasSteps && steps.awaitsTurns())) {
+    if (!watchers.areLive() || (hasSteps && steps.awaitsTurns())) {
       return 0;
     }
-    var begun = new Outing(machine(), run);
-    outing = begun;
-    job =
-        shared
-            .workers()
-            .start(
-                begun,
-                () -> {
-                  if (begun.equals(outing)) {
-                    recall();
-                  }
-                  done.accept(begun.digest());
-                });
+    custody.sendOut(run, hasSteps, done);
     return run.size();
   }
 
   /** Whether another thread has been given messages, and their effects are yet to show. */
   public boolean isWorkingAside() {
-    return outing != null;
+    return custody.isOut();
   }
 
-  /**
-   * Ends any outing. It comes before every use of the machine, so nobody can tell that there was
-   * one.
-   */
-  private void recall() {
-    Outing ending = outing;
-    if (ending != null) {
-      Objects.requireNonNull(job).finish();
-      job = null;
-      outing = null;
-      countOutcomes(ending.remembered());
-      ending.comeHome(shared.counters());
-      if (outingHasSteps) {
-        onClaimsChanged();
-      }
-    }
-  }
-
-  /** For the effects of a message that reach beyond the board, whichever thread applies it. */
-  private void atHome(Runnable effect) {
-    if (outing == null) {
-      effect.run();
-    } else {
-      outing.putOff(effect);
-    }
-  }
-
-  private void onCreate(Message.Create create) {
-    creating = false;
-    if (isBegun()) {
-      return;
-    }
-    cargo = Cargo.awaitedBy(create);
-    if (cargo != null) {
-      listener.accept(this);
-      return;
-    }
-    App app = shared.apps().named(create.app());
-    try {
-      var content =
-          new Content(create.name(), app, app.create(create.initJson()), 0, new Recorder());
-      machine = new Machine(content, new Outcomes(), steps::onTurn);
-      mayGoOut = app.isThreadSafe();
-
-    } catch (RuntimeException e) {
-      shared.counters().appFailures().increment();
-      LOG.error("app {} could not make board {}", app.name(), create.name(), e);
-      return;
-    }
+  private void onBegun() {
     watchers.onStatusChanged();
     listener.accept(this);
-  }
-
-  private Answer onImport(Archival.Import step) {
-    Answer settled = Cargo.settled(cargo, isCreated(), step);
-    if (settled != null) {
-      return settled;
-    }
-    if (step instanceof Archival.Load load) {
-      return Objects.requireNonNull(cargo).load(load);
-    }
-    machine = Objects.requireNonNull(cargo).open(shared.apps(), new Recorder(), steps);
-    if (machine == null) {
-      return new Answer.Invalid(
-          Answer.Invalid.Reason.MALFORMED,
-          "board " + step.board() + " was not loaded whole; restore it again");
-    }
-    mayGoOut = machine.content().app().isThreadSafe();
-    history.startAt(seq());
-    countOutcomes(rememberedEntries());
-    watchers.onStatusChanged();
-    listener.accept(this);
-    return new Answer.Created(true);
   }
 
   @Override
   public void onView(long position, View installed) {
-    recall();
-    view = installed.number();
-    if (machine != null) {
+    recorder.onView(installed.number());
+    if (isCreated()) {
       var members = installed.members().stream().map(Member::server).toList();
-      watchers.onView(new Event.View(name(), view, seq(), members));
+      watchers.onView(new Event.View(name(), installed.number(), seq(), members));
     }
     listener.accept(this);
   }
 
   @Override
   public byte[] snapshot() {
-    recall();
-    var out = new Encoder().number(Formats.DISK_WRITTEN).number(view).flag(machine != null);
-    if (machine != null) {
-      machine.write(out);
+    custody.recall();
+    var out = new Encoder().number(Formats.DISK_WRITTEN).number(recorder.view()).flag(isCreated());
+    if (isCreated()) {
+      machine().write(out);
     }
     history.write(out);
-    if (cargo != null) {
-      cargo.write(out);
-    }
+    genesis.write(out);
     return out.toBytes();
   }
 
   @Override
   public void restore(byte[] snapshot) {
-    recall();
-    mayGoOut = false;
     Decoder in = open(snapshot);
-    boolean hadPast = machine != null;
-    view = in.number();
-    machine =
+    boolean hadPast = isCreated();
+    recorder.onView(in.number());
+    custody.keep(
         in.flag()
-            ? Machine.read(Content.read(in, shared.apps(), new Recorder()), in, steps::onTurn)
-            : null;
+            ? Machine.read(Content.read(in, shared.apps(), recorder), in, steps::onTurn)
+            : null);
     history.restore(in);
-    cargo = in.remaining() > 0 ? Cargo.read(in) : null;
-    creating = false;
+    genesis.restore(in);
     if (hadPast) {
       // The notes lead to messages that the group has dropped, and may tell of a diverged past.
       history.erase();
@@ -439,10 +307,9 @@ public final class Board implements Application {
     } else {
       tickets.abandon("this replica fell behind its group");
     }
-    if (machine != null) {
-      mayGoOut = machine.content().app().isThreadSafe() && !machine.claims().isStuck();
-      countOutcomes(rememberedEntries());
-      shared.counters().holdsRestored().add(machine.claims().pending().count());
+    if (isCreated()) {
+
+      shared.counters().holdsRestored().add(machine().claims().pending().count());
       onClaimsChanged();
     }
     listener.accept(this);
@@ -450,7 +317,7 @@ public final class Board implements Application {
 
   @Override
   public void onGivenUp() {
-    creating = false;
+    genesis.onGivenUp();
     abandon("the board stood still while the edit was under way");
   }
 
@@ -466,7 +333,7 @@ public final class Board implements Application {
     if (!in.flag()) {
       return Content.digest(0, StateHash.ZERO);
     }
-    return Content.read(in, shared.apps(), new Recorder()).digest();
+    return Content.read(in, shared.apps(), recorder).digest();
   }
 
   private static Decoder open(byte[] snapshot) {
@@ -485,10 +352,8 @@ public final class Board implements Application {
   }
 
   void close() {
-    recall();
+    custody.close();
     closed = true;
-    shared.counters().remembered().add(-countedOutcomes);
-    shared.counters().multiBoardOpen().add(-countedOpen);
     watchers.close();
     history.erase();
     vigil.close();
@@ -498,8 +363,8 @@ public final class Board implements Application {
 
   /** Whether what this replica has applied may be shown, though it may be old. */
   boolean canAnswer() {
-    recall();
-    if (closed || machine == null) {
+    custody.recall();
+    if (closed || custody.isEmpty()) {
       return false;
     }
     Group.Status status = group.status();
@@ -516,7 +381,7 @@ public final class Board implements Application {
 
   /** A sealed board serves no reads: its deletion may have been reported by now. */
   public boolean isSealed() {
-    return machine != null && machine().claims().isSealed();
+    return isCreated() && machine().claims().isSealed();
   }
 
   Answer refusal() {
@@ -527,7 +392,8 @@ public final class Board implements Application {
   Answer show() {
     try {
       byte[] json = shared.lastShown().jsonOf(machine().content());
-      return new Answer.Found(new Event.Snapshot(name(), seq(), hash(), view, json, pending()));
+      return new Answer.Found(
+          new Event.Snapshot(name(), seq(), hash(), recorder.view(), json, pending()));
     } catch (AppFailure failure) {
       machine().content().onFailure(failure, hash());
       return new Answer.Invalid(
@@ -537,11 +403,11 @@ public final class Board implements Application {
   }
 
   int rememberedEntries() {
-    return machine == null ? 0 : machine().outcomes().entries();
+    return isCreated() ? machine().outcomes().entries() : 0;
   }
 
   int openMultiBoardEntries() {
-    return machine == null ? 0 : machine().claims().size() + machine.decisions().size();
+    return custody.isEmpty() ? 0 : machine().claims().size() + machine().decisions().size();
   }
 
   boolean canTakeEdits() {
@@ -549,8 +415,7 @@ public final class Board implements Application {
   }
 
   Machine machine() {
-    recall();
-    return Objects.requireNonNull(machine, "the board is not created yet");
+    return custody.machine();
   }
 
   /** Time has passed with claims open, or just after the last one ended. */
@@ -559,65 +424,16 @@ public final class Board implements Application {
     watchers.onVigil(isLingering);
   }
 
-  private void countOutcomes(int remembered) {
-    shared.counters().remembered().add(remembered - countedOutcomes);
-    countedOutcomes = remembered;
-  }
-
   private void onClaimsChanged() {
-    shared.counters().multiBoardOpen().add(openMultiBoardEntries() - countedOpen);
-    countedOpen = openMultiBoardEntries();
+    custody.countOpen(openMultiBoardEntries());
     vigil.onClaimsChanged();
     reads.reconsider();
   }
 
   private void abandon(String why) {
-    recall();
+    custody.recall();
     tickets.abandon(why);
     steps.abandon(why);
     reads.reconsider();
-  }
-
-  /** Passes each change of the content on to the history and the watchers. */
-  private final class Recorder implements Content.Observer {
-    /** About what a message takes beside its operations. */
-    private static final int ENVELOPE_BYTES = 64;
-
-    @Override
-    public void onApplied(Content content, Part part) {
-      var note =
-          new Note(
-              part.position(),
-              ENVELOPE_BYTES + part.opsJson().length,
-              view,
-              content.state().hash());
-      history.onApplied(content.seq(), note);
-      if (watchers.size() > 0) {
-        Event.Edit event = note.toEvent(content.name(), content.seq(), part);
-        atHome(() -> watchers.onEdit(event));
-      }
-    }
-
-    /** An application that threw half way has left its mark on every replica alike. */
-    @Override
-    public void onAppFailed(boolean stateChanged) {
-      atHome(shared.counters().appFailures()::increment);
-      atHome(() -> mayGoOut = false); // If it is stuck, any edit may give a claim its turn.
-
-      if (stateChanged) {
-        atHome(watchers::onStateReplaced);
-      }
-    }
-
-    /** A watcher that has applied the edit's operations to its own copy is wrong now. */
-    @Override
-    public void onPartLost() {
-      atHome(watchers::onStateReplaced);
-    }
-
-    @Override
-    public void onPartStuck() {
-      atHome(shared.counters().partsStuck()::increment);
-    }
   }
 }

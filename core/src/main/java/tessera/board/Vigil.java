@@ -3,6 +3,8 @@ package tessera.board;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import tessera.api.Answer;
@@ -50,6 +52,20 @@ final class Vigil {
 
   boolean isInDoubt() {
     return isInDoubt;
+  }
+
+  List<String> doubts() {
+    Claims claims = board.machine().claims();
+    return claims.isStuck()
+        ? List.of(board.name())
+        : claims
+            .pending()
+            .filter(claim -> !claim.isCommitted())
+            .map(Claim::decider)
+            .filter(Objects::nonNull)
+            .map(Claim.Decider::board)
+            .distinct()
+            .toList();
   }
 
   /** A claim may have come or gone. */
