@@ -25,6 +25,7 @@ Figures are of the code as it was when they were taken.
 - [flush-bytes](flush-bytes.md): what a failover sends for each board, and a target that is missed.
 - [stragglers](stragglers.md): a view change waits for a quorum and nobody else.
 - [tokens-and-steps](tokens-and-steps.md): tokens follow load, and most steps skip membership.
+- [progress-feeds](progress-feeds.md): acknowledgements for many groups in one message.
 - [roster-changes](roster-changes.md): one server at a time, and a newcomer that takes no orders.
 - [random-roster-changes](random-roster-changes.md): an operator among the faults, six bugs, and a fix that Spin refuted.
 - [log](log.md): torn tails, damage and reclaiming in one log for all groups.
@@ -60,7 +61,8 @@ Figures are of the code as it was when they were taken.
 - [server-threads](server-threads.md): a server's threads, and what a client may cost.
 - [overload](overload.md): where the excess should wait, and when to refuse it.
 - [beat](beat.md): what wake-ups and system calls cost, and how a busy server avoids them.
-- [collector](collector.md): which collector, how large a heap, and the compiler on one core.
+- [second-thread](second-thread.md): one protocol thread or several, and why reading ahead bought nothing.
+- [collector](collector.md): which collector, how large a heap, and what the compiler does to a failover.
 - [resting-log](resting-log.md): the tail came from the disk's interrupts.
 - [launcher](launcher.md): builds named by their content.
 - [handing-over](handing-over.md): SIGTERM, by calling oneself slow.

@@ -13,7 +13,7 @@ could be measured there.
 protocol's thread and the gateway's loops nap for what is left of 400 µs (`Beat`), and then poll. Nobody
 wakes a napping thread, and each turn shares its datagrams and its sync among more edits. Below that rate
 they sleep until woken, as before. The period is reasoned, not tuned: an edit waits for about six beats.
-`-Dtessera.beatMicros` changes it.
+
 
 We took naps to be nearly free. They are not: with four loops, a period of 300 µs and the beat forced on at
 3,500 edits/s a server, naps were 31% of the gateway's time, and an edit cost it 86 µs against 49 µs with
@@ -53,3 +53,22 @@ file systems without it, and the page cache that serves slow members. What count
 unequal sizes. `io_uring`: we expect it to save the entry to the kernel, and not the work there. The links'
 own bookkeeping was left alone: all of it, with the cipher, was 6 to 10% of the protocol's thread, and no
 part much over 1%.
+
+## A beat that follows the load
+
+On a quiet machine naps proved dearer still, about 15 µs each. We had the sender thread poll every 150 µs, so that the
+protocol's need not wake it. That saved the protocol's thread 3%, and at 75,000 edits/s the sender then cost 22 µs an edit,
+against 12 when woken once a turn. It went out again; commit `23c3a2d` has it.
+
+The period is now 400 µs while the protocol's thread is under 40% busy, and grows to 1 ms at 65%. Waiting events share one timer
+(`Dispatcher`), and the generator's turns are 250 µs. Nine servers, with the [worker](second-thread.md), one run of 15 s each:
+
+| edits/s | | quiet boards' p50, ms | p99 | gateway, µs an edit | all threads | generator's cores |
+| --- | --- | ---: | ---: | ---: | ---: | ---: |
+| 75,000 | before | 7.0 | 41 | 69 | 245 | 5.5 |
+| | after | 8.7 | 36 | 54 | 212 | 5.1 |
+| 100,000 | before | 191 | 6,693 | 54 | 183 | 7.1 |
+| | after | 12.8 | 94 | 46 | 179 | 6.1 |
+
+The two were in different sandboxes, which differ by a fifth. With the beat beginning at 10,000 arrivals a second, 30,000 edits/s
+cost 299 µs each, against about 370 before, at much the same p99 (9.2 ms). It begins at 14,000, to stay clear of one client that waits for each answer.

@@ -57,6 +57,7 @@ It went out again. The difference in CPU was below the noise, and a checkpoint t
 at odd moments, which two fault stories noticed. In one, a replica that had been corrupted *behind* its
 hash checkpointed that state. Any checkpoint would: a peer checks a snapshot against its digest, but the
 replica that logs one does not. If the disk's bandwidth turns out to be the limit, these 8% are to be had.
+A gap of four seconds came back later, once replicas checked their own checkpoints: see [progress-feeds](progress-feeds.md).
 
 ## A restart
 

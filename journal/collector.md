@@ -60,3 +60,25 @@ five seconds apart, and took 15 to 35 ms in place of 7.
 
 Less inlining is now on everywhere: it halved the compiler's work during a failover. Turning off uncommon traps, so
 that a failover throws no code away, showed no gain that we could tell from the noise.
+
+## A failover is mostly the compiler
+
+When a server was paused at 50,000 edits/s, the others' compilers took a core each for two seconds, and their protocol threads got
+*less* processor than before, and ran worse code. Only a fifth of what those did was the failover itself. A hot board's planners each send
+their edits one after another, so its backlog shrinks only once an edit takes under 50 ms again.
+
+Nine servers on a quiet machine, one run each; the options were the generator's too:
+
+| | longest wait, ms | median in the fault's first second | in its second | CPU an edit, µs |
+| --- | ---: | ---: | ---: | ---: |
+| as it was | 2,834 | 198 | 161 | 305 |
+| three compiler threads, at low priority | 1,188 | 76 | 13 | 287 |
+| no uncommon traps (**kept**) | 1,008 | 37 | 8 | 271 |
+| both | 1,090 | 41 | 8 | 278 |
+
+So our earlier finding of no gain was noise. The first row was its sandbox's first run, which is often the worst; but another run as it was gave
+2,212 ms. Low priority needs an option that warns unless the server is root, and would starve the compiler on one core.
+
+**A smaller young generation is a trap.** With 64 MiB and eight threads, pauses fell from 8.8 to 5.5 ms at 50,000 edits/s, and the p99 from
+15.5 to 13.6. But a backlog then outlives a collection: at 100,000/s pauses took 23 ms, five times a second, and the p99 was 14 s, and a paused
+server made edits wait 5.8 s. Both of those also had cards of 128 bytes, and a noisier host. Most of a calm pause is scanning the 16,000 cards that replicas have dirtied.
