@@ -27,7 +27,6 @@ final class FoundedOnce implements Observer {
 
   @Override
   public void onApplied(Copy copy, String board, long seq, Tag edit) {
-
     require(
         copy.group().number() == latestGroup.getOrDefault(board, -1),
         PROMISE,

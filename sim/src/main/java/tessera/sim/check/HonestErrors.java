@@ -68,7 +68,6 @@ public final class HonestErrors implements Observer {
     announcedWhenAsked.put(call.id(), new HashSet<>(announced));
     if (call.request() instanceof Request.Edit edit) {
       settledByClient.merge(edit.client(), edit.settled(), Math::max);
-
     } else if (call.request() instanceof Request.CreateBoard create) {
       settingsAsked
           .computeIfAbsent(create.board(), unused -> new HashSet<>())
@@ -188,7 +187,6 @@ public final class HonestErrors implements Observer {
           || (notFound && !boards.contains(history.board()));
     }
     if (call.request() instanceof Archival.Export export) {
-
       return (reason == Answer.Invalid.Reason.GONE && export instanceof Archival.Tail)
           || (notFound && !boards.contains(export.board()));
     }

@@ -196,7 +196,6 @@ final class InstalledRosters implements Observer {
   }
 
   private Set<ServerId> holdersOf(GroupId group, View view) {
-
     var holders = new TreeSet<ServerId>();
     for (Roster roster : List.of(view.configuration().installed(), view.roster())) {
       for (ServerId server : roster.servers()) {

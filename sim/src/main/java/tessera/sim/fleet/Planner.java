@@ -144,7 +144,6 @@ public final class Planner {
   }
 
   boolean mayResend(Request request, long firstSentNanos) {
-
     return !(unstamped && request instanceof Request.Edit)
         || fleet.stopwatchNanos() - firstSentNanos < RESEND_WINDOW_NANOS;
   }

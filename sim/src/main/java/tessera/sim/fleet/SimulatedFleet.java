@@ -161,7 +161,6 @@ public final class SimulatedFleet {
 
   /** Begins to make a berth plan, pinned on these servers if there are any, until that succeeds. */
   public SimulatedBoard requestBoard(String name, int replicas, List<ServerId> pinned) {
-
     var request =
         new Request.CreateBoard(name, "berth-plan", replicas, "", pinned, Ops.INIT.getBytes(UTF_8));
     var board =

@@ -260,6 +260,7 @@ public final class SimulatedDisk implements Disk {
     wipe();
     image.files.forEach((number, file) -> files.put(number, file.copy()));
     lastWrite = image.lastWrite;
+    damaged.clear();
     damaged.addAll(image.damaged);
   }
 

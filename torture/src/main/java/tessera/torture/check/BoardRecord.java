@@ -178,7 +178,6 @@ final class BoardRecord {
     var report = replica.report();
     boolean member = Json.text(report, "status").equals("member");
     // A replica that is still empty has no state to have a hash of.
-
     if (member || Json.number(report, "seq") > 0) {
       sightings.add(
           Sighting.of(

@@ -77,7 +77,9 @@ final class Founding {
     var first = accepted().orElseThrow().exchange();
     for (var creation : creations) {
       var later = creation.exchange();
-      if (later.undecided() || (later.http() == 409 && board.run.mayBeDeleted(board.id, later))) {
+      boolean withheld =
+          later.reason().equals("not_possible") && board.run.mayBeDeleted(board.id, later);
+      if (later.undecided() || withheld) {
         continue;
       }
       boolean same = creation.settings().equals(settings());

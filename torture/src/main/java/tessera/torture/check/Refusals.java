@@ -20,8 +20,8 @@ final class Refusals {
   /** So few refusals in a row may be chance, however far apart they are. */
   private static final int MIN_REFUSED = 5;
 
-  /** A time in which no fault begins or ends, and these servers are well and with the majority. */
-  private record Stretch(long from, long to, List<String> servers) {}
+  /** A time in which no fault begins or ends, and a server is well and with the majority. */
+  private record Stretch(long from, long to) {}
 
   private final BoardRecord board;
   private final Rosters rosters;
@@ -37,7 +37,6 @@ final class Refusals {
 
   static void check(BoardRecord board, Rosters rosters) {
     var refusals = new Refusals(board, rosters);
-    var stretches = refusals.stretches();
     var attempts =
         board.edits.values().stream()
             .filter(edit -> !edit.isMultiBoard())
@@ -48,7 +47,7 @@ final class Refusals {
     for (String server : board.run.start.servers()) {
       refusals.check(
           attempts.stream().filter(attempt -> attempt.server().equals(server)).toList(),
-          stretches.stream().filter(stretch -> stretch.servers.contains(server)).toList());
+          refusals.stretchesOf(server));
     }
   }
 
@@ -86,27 +85,53 @@ final class Refusals {
     }
   }
 
-  /**
-   * The calms between faults, and the faults that struck alone. A change of roster is no fault, and
-   * a start is not over until the server has had time to catch up.
-   */
-  private List<Stretch> stretches() {
+  /** The calms between faults, and the faults that struck alone. A change of roster is no fault. */
+  private List<Stretch> stretchesOf(String server) {
     var stretches = new ArrayList<Stretch>();
     long calmFrom = 0;
     for (var fault : run.faults) {
       if (!fault.kind().equals(Fault.DRAIN) && !fault.kind().equals(Fault.RESHAPE)) {
         if (calmFrom < fault.from()) {
-          stretches.add(new Stretch(calmFrom, fault.from(), run.start.servers()));
+          stretches.add(new Stretch(calmFrom, fault.from()));
         }
-        if (run.struckAlone(fault) && rosters.wasKnown(fault.from())) {
-          stretches.add(new Stretch(fault.from(), fault.to(), majoritySideOf(fault)));
+        if (run.struckAlone(fault)
+            && rosters.wasKnown(fault.from())
+            && majoritySideOf(fault).contains(server)) {
+          stretches.add(new Stretch(fault.from(), fault.to()));
         }
-        boolean starts = fault.silencesServers() && !fault.kind().equals(Fault.PAUSE);
-        calmFrom = Math.max(calmFrom, fault.to() + (starts ? Outages.RESTART_DELAY : 0));
+        calmFrom = Math.max(calmFrom, waitsForStart(server, fault) ? endOf(fault) : fault.to());
       }
     }
-    stretches.add(new Stretch(calmFrom, Run.NEVER, run.start.servers()));
+    stretches.add(new Stretch(calmFrom, Run.NEVER));
     return stretches;
+  }
+
+  /**
+   * A server listens before it has read its log. That excuses itself, and the others only if the
+   * board has no majority without those that are starting.
+   */
+  private boolean waitsForStart(String server, Fault fault) {
+    if (!endsInAStart(fault)) {
+      return false;
+    }
+    var running = new ArrayList<>(run.start.servers());
+    for (var other : run.faults) {
+      if (endsInAStart(other) && other.from() <= fault.to() && fault.to() <= endOf(other)) {
+        running.removeAll(other.servers());
+      }
+    }
+    return !running.contains(server)
+        || !rosters.wasKnown(fault.from())
+        || !rosters.during(fault.from(), endOf(fault)).hasMajorityAmong(running);
+  }
+
+  private static boolean endsInAStart(Fault fault) {
+    return fault.silencesServers() && !fault.kind().equals(Fault.PAUSE);
+  }
+
+  /** A start is over when the cluster is seen whole, or when it should have been. */
+  private long endOf(Fault start) {
+    return Math.min(run.nextWhole(start.to()), start.to() + Outages.RESTART_DELAY);
   }
 
   /** Empty if there is none, or if the fault has no clean sides. */

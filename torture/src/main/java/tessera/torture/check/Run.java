@@ -17,7 +17,6 @@ final class Run {
   final List<Fault> faults;
   final List<Command> commands;
   final List<Rest> rests;
-
   private final List<Entry> entries;
   private final List<Entry.Late> lates;
   private final List<Entry.Mark> marks;
@@ -44,6 +43,15 @@ final class Run {
         .orElse(NEVER);
   }
 
+  /** When the cluster was first seen whole after that time, or never. */
+  long nextWhole(long time) {
+    return marks.stream()
+        .filter(mark -> mark.stage() == Stage.WHOLE && mark.at() > time)
+        .mapToLong(Entry.Mark::at)
+        .min()
+        .orElse(NEVER);
+  }
+
   /** Whether the server may have been dead or paused at some time in the interval. */
   boolean silenced(String server, long from, long to) {
     return faults.stream()
@@ -52,7 +60,6 @@ final class Run {
 
   /** Whether a request may have found the board deleted. */
   boolean mayBeDeleted(String board, Exchange request) {
-
     return commands.stream()
         .filter(command -> command.is(Command.DELETE, board))
         .anyMatch(c -> c.exchange().sent() < request.got());

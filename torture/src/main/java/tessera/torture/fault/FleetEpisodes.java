@@ -114,7 +114,7 @@ final class FleetEpisodes {
     takeBack(server);
   }
 
-  /** Deletes a board in use , often while one of its replicas is dead. */
+  /** Deletes a board in use, often while one of its replicas is dead. */
   void delete() throws IOException, InterruptedException {
     String board = load.doom();
     health.requireWhole();

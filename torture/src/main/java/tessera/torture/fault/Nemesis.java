@@ -69,7 +69,7 @@ public final class Nemesis {
         new Episode("wipe", false, () -> swapDisk(false, dice.some(1))),
         new Episode("drain", false, fleet::drainCalmly),
         new Episode("resize and kill all", false, () -> fleet.resizeDuring(this::killAll)),
-        new Episode("delete a board ", false, fleet::delete),
+        new Episode("delete a board", false, fleet::delete),
         new Episode("directory down", false, fleet::loseDirectory),
         new Episode("blunder, stall and vouch", false, fleet::vouch),
         new Episode("remove a server", false, fleet::remove),

@@ -28,7 +28,6 @@ final class Board {
 
   Board(String id, JsonNode settings) {
     this.id = id;
-
     this.settings = settings;
     state = Model.of(Json.text(settings, "app"), settings.path("init"));
   }

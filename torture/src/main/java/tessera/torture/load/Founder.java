@@ -98,7 +98,6 @@ final class Founder {
   }
 
   private void put(Board board, JsonNode settings, Consumer<Exchange> reply) {
-
     board.unanswered++;
     clients.request(
         clients.any(clients.servers),

@@ -74,6 +74,23 @@ class DoctoredFaultsTest extends Doctoring {
     caught(Promise.REFUSALS_END, "refused 8 edits in a row");
   }
 
+  @Test
+  void aServerThatRefusesWhileAnotherStarts() {
+    s.rest(Story.ROSTER);
+    s.fault(Fault.KILL, List.of("s3"), () -> s.now += SECOND);
+    refuseForSevenSecondsWhileAnotherConfirms();
+    caught(Promise.REFUSALS_END, "refused 8 edits in a row");
+  }
+
+  @Test
+  void aServerThatRefusesThoughItsStartIsOver() {
+    s.rest(Story.ROSTER);
+    s.fault(Fault.KILL, List.of("s2"), () -> s.now += SECOND);
+    s.run.add(new Entry.Mark(Entry.Stage.WHOLE, ++s.now));
+    refuseForSevenSecondsWhileAnotherConfirms();
+    caught(Promise.REFUSALS_END, "refused 8 edits in a row");
+  }
+
   private void refuseForSevenSecondsWhileAnotherConfirms() {
     for (int i = 0; i < 8; i++) {
       s.now += SECOND;
