@@ -270,6 +270,17 @@ describe("a live copy", () => {
     },
   );
 
+  test("shows no hold that has ended between its snapshot and its watch", async () => {
+    const omar = await world.connect("omar");
+    const pending = [{ client: "other", n: 1, subject: "ben", ops: [book(AURORA)] }];
+    cluster.tamper = (message) => ("state" in message ? { ...message, pending } : message);
+
+    const board = await open(omar);
+    await world.run(100);
+
+    expect(board.current().held).toEqual([]);
+  });
+
   test("says so when its hash is not the server's, and takes a fresh snapshot", async () => {
     const omar = await world.connect("omar");
     cluster.tamper = (message) => {

@@ -107,6 +107,8 @@ export class Feed {
         if (answer.status !== "ok") return end(answer);
         this.link = link;
         onAccepted();
+        // This server tells of holds that linger, but not of the end of one that it never told of.
+        this.#owner.onEvent({ type: "pending", board, pending: [] });
         this.#owner.onChange();
       });
     });

@@ -21,6 +21,7 @@ final class Subscription extends Errand implements Link.Feed {
   private static final int SETBACKS_BEFORE_STALL = 6;
 
   private static final long PROBE_GAP_MILLIS = 1_000;
+  private static final String NO_HOLDS = "[]";
   private static final Logger LOG = LoggerFactory.getLogger(Subscription.class);
 
   private final Queries queries;
@@ -30,6 +31,7 @@ final class Subscription extends Errand implements Link.Feed {
   private @Nullable Link link;
   private long seq;
   private long view;
+  private String toldPending = NO_HOLDS;
   private boolean stalled;
   private boolean probing;
   private boolean ended;
@@ -81,6 +83,10 @@ final class Subscription extends Errand implements Link.Feed {
     } else {
       forgetSetbacks();
       from.attach(board, this);
+      // This server tells of holds that linger, but not of the end of one that it never told of.
+      if (!toldPending.equals(NO_HOLDS)) {
+        tellPending(NO_HOLDS);
+      }
     }
   }
 
@@ -113,7 +119,10 @@ final class Subscription extends Errand implements Link.Feed {
   public void onEvent(Message event) {
     switch (event.type) {
       case "edit" -> advance(event.seq, event.toApplied());
-      case "snapshot" -> advance(event.seq, event.toSnapshot());
+      case "snapshot" -> {
+        toldPending = event.pending;
+        advance(event.seq, event.toSnapshot());
+      }
       case "view" -> {
         // A new server may tell again of views that followed the same edit.
         if (event.view > view) {
@@ -121,7 +130,7 @@ final class Subscription extends Errand implements Link.Feed {
           tell(new Event.View(board, event.view, event.seq, event.members));
         }
       }
-      case "pending" -> tell(new Event.Pending(board, event.pending));
+      case "pending" -> tellPending(event.pending);
       case "stalled" -> stall(event.reason);
       case "live" -> revive();
       case "ended" -> giveUp(NO_SUCH_BOARD, "board " + board + " has been deleted");
@@ -133,6 +142,11 @@ final class Subscription extends Errand implements Link.Feed {
     seq = next;
     seen.raise(board, next);
     tell(event);
+  }
+
+  private void tellPending(String pending) {
+    toldPending = pending;
+    tell(new Event.Pending(board, pending));
   }
 
   private void stall(String reason) {

@@ -32,6 +32,17 @@ final class WatchesTest {
   }
 
   @Test
+  void aHoldThatEndsBetweenTwoServersIsNotShownForEver() {
+    World.Socket old = accept();
+    old.say("'type':'snapshot','board':'east','seq':4,'pending':[{'n':1}]");
+    old.server.paused = true;
+
+    world.next().answer("'status':'ok'");
+
+    assertThat(told).containsExactly("Snapshot", "Pending");
+  }
+
+  @Test
   void aStalledWatchMovesToTheMajoritysSide() {
     accept().say("'type':'stalled','board':'east','reason':'cut off'");
 
