@@ -63,11 +63,16 @@ while over half is lost, shrinks by a twelfth in place of an eighth, and probes 
 
 A 15-minute torture found two servers refusing every edit for 7 s after some partitions had healed, which broke the
 promise that a drain fails no edit. Refusing had lasted as long as being slow does, 10 to 80 s after the last
-complaint. It now ends a second after it, and the server forwards edits for the rest of that time
+complaint. It now ends half a second after it, and the server forwards edits for the rest of that time
 (`SlowServerTest.itTakesItsClientsBackSoonAfterItHasCaughtUpThoughItIsStillSlow`). The torture had seen it only because a
 drain happened to follow; REFUSALS_END now bounds every such spell.
 
-Its first form counted from the moment that a restarted server listens, which is before it has read its log. It now
-allows a restart the 8 s that NO_DIRECTORY does. Even so, two runs of 7 minutes on a machine with a load average of 60 to
+At first that was a whole second. The scenario passed under its own seed, and under others the refusals went on for 2.3 to
+3.3 s after the link was mended, against its limit of 3 s. In the one that we traced the backlog took 1.5 s, and complaints
+outlast a backlog. With half a second, 60 seeds took 1.8 to 2.8 s. The tables above are from before this.
+
+REFUSALS_END's first form counted from the moment that a restarted server listens, which is before it has read its log. Its second
+excused every server for 8 s after any restart, which was too much: now only the server that starts is excused, and a
+board that needs it, and only until the cluster is whole. Even under the second form, two runs of 7 minutes on a machine with a load average of 60 to
 90 broke it, by spells of up to 7 s. In those that we traced, the server had spent 6 to 9 s reading its log. The spells
 after partitions, in the first run, were under 2 s. It has yet to be run on a quiet machine.

@@ -1,5 +1,6 @@
 package tessera.liveness;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.Collection;
@@ -21,7 +22,8 @@ final class Slowness {
   /** It has all its boards to catch up on, and may not know yet which it was dropped from. */
   private static final long AFTER_PAUSE_NANOS = SECONDS.toNanos(3);
 
-  private static final long SWAMPED_NANOS = SECONDS.toNanos(1);
+  /** Short, since the complaints themselves outlast the backlog by about a second. */
+  private static final long SWAMPED_NANOS = MILLISECONDS.toNanos(500);
 
   private static final int MIN_COMPLAINTS = 2;
 

@@ -23,6 +23,7 @@ final class DecreeTest extends Story {
     // Until shortly before the token goes home. After a longer silence the survivor may report D
     // down, and the directory would then not want it back.
     fleet.runFor(ofSeconds(8));
+    assertThat(board.hasSequencer(passer)).isTrue();
     network.cut(D, survivor);
     network.cut(passer, survivor);
     fleet.runUntil(() -> board.hasSequencer(D));

@@ -57,7 +57,9 @@ class StandstillTest {
     fleet.network().heal();
 
     Submission edit = fleet.planner("ines").via(passer).submit(board);
-    fleet.runUntil(edit::isConfirmed);
+    // Half a second on, the rule for a starved sequencer would rescue the board as well.
+    fleet.runFor(Duration.ofMillis(100));
+    assertThat(edit.isConfirmed()).isTrue();
     assertThat(isFull(D)).isTrue();
   }
 
