@@ -108,7 +108,8 @@ final class Refusals {
 
   /**
    * A server listens before it has read its log. That excuses itself, and the others only if the
-   * board has no majority without those that are starting.
+   * board has no majority without those that have started since the cluster was whole, and so may
+   * be unproven.
    */
   private boolean waitsForStart(String server, Fault fault) {
     if (!endsInAStart(fault)) {
@@ -116,11 +117,13 @@ final class Refusals {
     }
     var running = new ArrayList<>(run.start.servers());
     for (var other : run.faults) {
-      if (endsInAStart(other) && other.from() <= fault.to() && fault.to() <= endOf(other)) {
+      if (endsInAStart(other)
+          && other.from() <= fault.to()
+          && fault.to() <= run.nextWhole(other.to())) {
         running.removeAll(other.servers());
       }
     }
-    return !running.contains(server)
+    return fault.servers().contains(server)
         || !rosters.wasKnown(fault.from())
         || !rosters.during(fault.from(), endOf(fault)).hasMajorityAmong(running);
   }
