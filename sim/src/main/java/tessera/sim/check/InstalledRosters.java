@@ -40,6 +40,8 @@ final class InstalledRosters implements Observer {
 
   private record Holder(GroupId group, ServerId server) {}
 
+  private record Erasure(Holder holder, int writesBefore) {}
+
   private record Loss(ServerId server, int writesBefore) {}
 
   /** The view that brought a roster in, and the servers that have not erased it. */
@@ -50,7 +52,10 @@ final class InstalledRosters implements Observer {
   /** How many of a server's writes came before each time that it erased its replica. */
   private final Map<Holder, TreeSet<Integer>> erased = new HashMap<>();
 
-  /** The same for each time that its disk went bad. */
+  /** The epoch of the roster that it went by at each of these times. */
+  private final Map<Erasure, Long> epochsAtErasure = new HashMap<>();
+
+  /** How many of a server's writes came before each time that its disk went bad. */
   private final Map<ServerId, TreeSet<Integer>> spoiled = new HashMap<>();
 
   /** Those of these times when it had flipped bits. */
@@ -173,9 +178,10 @@ final class InstalledRosters implements Observer {
 
   @Override
   public void onRetired(Copy copy, Roster installed) {
-    erased
-        .computeIfAbsent(new Holder(copy.group(), copy.server()), unused -> new TreeSet<>())
-        .add(writesOf(copy.server()).size());
+    var holder = new Holder(copy.group(), copy.server());
+    int writesBefore = writesOf(copy.server()).size();
+    erased.computeIfAbsent(holder, unused -> new TreeSet<>()).add(writesBefore);
+    epochsAtErasure.putIfAbsent(new Erasure(holder, writesBefore), installed.epoch());
     require(
         !installed.contains(copy.server()),
         JOINT,
@@ -184,7 +190,8 @@ final class InstalledRosters implements Observer {
         installed);
     Installation next = installations.get(new Link(copy.group(), installed.epoch() + 1));
     if (next != null
-        && !hasKeptItsWord(new Holder(copy.group(), copy.server()), next.view())
+        && !hasKeptItsWord(holder, next.view())
+        && !wasReleased(holder, next.view())
         && next.holders().remove(copy.server())) {
       require(
           areEnough(next.holders(), next.view()),
@@ -213,9 +220,7 @@ final class InstalledRosters implements Observer {
    * it also reads what it must then drop, for lack of what came before.
    */
   private boolean hasKeptItsWord(Holder holder, View view) {
-    var out = new Encoder();
-    view.write(out);
-    String record = new String(out.toBytes(), ISO_8859_1);
+    String record = recordOf(view);
     ServerId server = holder.server();
     TreeSet<Integer> erasures = erased.getOrDefault(holder, new TreeSet<>());
     int last = lastSync(server, record, writesOf(server).size());
@@ -229,6 +234,24 @@ final class InstalledRosters implements Observer {
     }
     return damage.contains(new Loss(server, loss))
         && lastSync(server, record, loss) >= requireNonNullElse(erasures.lower(erasure), 0);
+  }
+
+  /**
+   * Whether it knew the view to be installed when it erased its last copy of it. An old disk from
+   * before the view may bring it back as a guest, which has nothing of the view left to erase.
+   */
+  private boolean wasReleased(Holder holder, View view) {
+    int last = lastSync(holder.server(), recordOf(view), writesOf(holder.server()).size());
+    Integer erasure = erased.getOrDefault(holder, new TreeSet<>()).higher(last);
+    return last >= 0
+        && erasure != null
+        && epochsAtErasure.getOrDefault(new Erasure(holder, erasure), 0L) >= view.roster().epoch();
+  }
+
+  private static String recordOf(View view) {
+    var out = new Encoder();
+    view.write(out);
+    return new String(out.toBytes(), ISO_8859_1);
   }
 
   /** The last of the server's first so many writes that has the record, or -1. */

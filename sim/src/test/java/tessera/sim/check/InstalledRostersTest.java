@@ -93,6 +93,28 @@ final class InstalledRostersTest {
     caughtBy(InstalledRosters.class, this::retire);
   }
 
+  /** Seed 6216 was blamed for this. */
+  @Test
+  void oneThatHasLeftMayComeBackAsAGuestOnAnOldDiskAndGoAgain() {
+    sync(A, B, C);
+    deliver();
+    leave();
+    spoil();
+
+    retire();
+  }
+
+  @Test
+  void havingLeftDoesNotExcuseErasingWhatAnOldDiskHadKept() {
+    sync(A, B, C);
+    deliver();
+    leave();
+    spoil();
+    sync(C);
+
+    caughtBy(InstalledRosters.class, this::retire);
+  }
+
   @Test
   void anEarlierBadDiskDoesNotExcuseForgettingThatARosterIsOver() {
     checker.onRemembers(copy(C), 1);
@@ -158,6 +180,10 @@ final class InstalledRostersTest {
   private void spoil() {
     checker.onDiskSpoiled(C);
     checker.onSynced(C, new byte[1]); // What recovery reads.
+  }
+
+  private void leave() {
+    checker.onRetired(copy(C), new Roster(2, BEFORE.servers(), false));
   }
 
   private void retire() {
