@@ -2,7 +2,6 @@ package tessera.sim.check;
 
 import static tessera.sim.check.Violation.require;
 
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +19,7 @@ final class ConfirmedEditsAreDurable implements Observer {
   private static final String PROMISE =
       "promise 1, a confirmed edit is on a majority of disks and never lost";
 
-  private final Map<ServerId, BitSet> synced = new HashMap<>();
+  private final Map<ServerId, SyncedTags> synced = new HashMap<>();
   private final Map<GroupId, Roster> rosters = new HashMap<>();
 
   /** Until a view takes a decree up, its survivors may deliver what only they hold. */
@@ -42,7 +41,7 @@ final class ConfirmedEditsAreDurable implements Observer {
 
   @Override
   public void onSynced(ServerId server, byte[] bytes) {
-    Tag.allIn(bytes).forEach(tag -> syncedOn(server).set(tag.number()));
+    syncedOn(server).onSynced(bytes);
   }
 
   @Override
@@ -53,7 +52,7 @@ final class ConfirmedEditsAreDurable implements Observer {
     furthestSeq.put(copy.group(), seq);
     List<ServerId> roster = rosterOf(copy).servers();
     List<ServerId> holders =
-        roster.stream().filter(server -> syncedOn(server).get(edit.number())).toList();
+        roster.stream().filter(server -> syncedOn(server).contains(edit)).toList();
     require(
         edit.equals(Tag.NONE) || 2 * holders.size() > roster.size(),
         PROMISE,
@@ -76,7 +75,7 @@ final class ConfirmedEditsAreDurable implements Observer {
     return decree != null && decree.contains(copy.server()) ? installed.orLater(decree) : installed;
   }
 
-  private BitSet syncedOn(ServerId server) {
-    return synced.computeIfAbsent(server, unused -> new BitSet());
+  private SyncedTags syncedOn(ServerId server) {
+    return synced.computeIfAbsent(server, unused -> new SyncedTags());
   }
 }

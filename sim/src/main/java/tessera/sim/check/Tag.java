@@ -43,6 +43,14 @@ public record Tag(int number) {
     return tags;
   }
 
+  /** The start of a tag with which the bytes end, or else nothing. */
+  static String unfinishedIn(byte[] bytes) {
+    int from = Math.max(0, bytes.length - (PREFIX.length() + DIGITS - 1));
+    String end = new String(bytes, from, bytes.length - from, ISO_8859_1);
+    String start = end.substring(Math.max(0, end.lastIndexOf(PREFIX.charAt(0))));
+    return PREFIX.startsWith(start) || start.startsWith(PREFIX) ? start : "";
+  }
+
   @Override
   public String toString() {
     String digits = Integer.toString(number);
