@@ -70,5 +70,5 @@ The period is now 400 µs while the protocol's thread is under 40% busy, and gro
 | 100,000 | before | 191 | 6,693 | 54 | 183 | 7.1 |
 | | after | 12.8 | 94 | 46 | 179 | 6.1 |
 
-The two were in different sandboxes, which differ by a fifth. With the beat beginning at 10,000 arrivals a second, 30,000 edits/s
+The two were on different hosts, which differ by as much as a fifth. With the beat beginning at 10,000 arrivals a second, 30,000 edits/s
 cost 299 µs each, against about 370 before, at much the same p99 (9.2 ms). It begins at 14,000, to stay clear of one client that waits for each answer.

@@ -76,7 +76,7 @@ Nine servers on a quiet machine, one run each; the options were the generator's 
 | no uncommon traps (**kept**) | 1,008 | 37 | 8 | 271 |
 | both | 1,090 | 41 | 8 | 278 |
 
-So our earlier finding of no gain was noise. The first row was its sandbox's first run, which is often the worst; but another run as it was gave
+So our earlier finding of no gain was noise. The first row was the first run on its machine, which is often the worst; but another run as it was gave
 2,212 ms. Low priority needs an option that warns unless the server is root, and would starve the compiler on one core.
 
 **A smaller young generation is a trap.** With 64 MiB and eight threads, pauses fell from 8.8 to 5.5 ms at 50,000 edits/s, and the p99 from

@@ -114,6 +114,7 @@ Only every third seed changes a roster. These hunts ended at three failures. The
 | `half-made-change-dropped` | 42 | 3 of 48 | promise 5 |
 | `second-change-early` | 45 | 3 of 219 | a roster is taken for installed, and is not |
 | `newcomer-erases-early` | 912 | 3 of 2,281 | a majority of both |
+| `look-while-away` | 6 | 5 of 56 | a server stops |
 
 Four are caught first by `InstalledRosters`, which judges the rule itself. We have not measured whether the
 seeds would also carry them as far as a lost edit.

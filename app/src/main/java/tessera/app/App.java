@@ -24,7 +24,7 @@ public interface App {
 
   /**
    * Whether different states may be used by different threads at once, which a busy server then
-   * does.
+   * does. An app from a jar is kept to one thread whatever it says.
    */
   default boolean isThreadSafe() {
     return false;
