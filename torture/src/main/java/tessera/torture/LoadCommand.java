@@ -56,9 +56,8 @@ final class LoadCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     var workload = options.workload();
     var folder = options.newFolder();
-    var tokens = new Launcher(options.launcher, secretFile).target(Map.of());
-    var target =
-        new Target(namedUrls(tokens.reader()), tokens.admin(), tokens.planners(), tokens.reader());
+    var tokens = new Launcher(options.launcher, secretFile).tokens();
+    var target = new Target(namedUrls(tokens.reader()), tokens);
     try (var recorder = new Recorder(folder, options.seed, List.copyOf(target.urls().keySet()));
         var load = new Load(target, workload, target.urls().size(), recorder)) {
       Torture.closeOnExit(recorder::close);

@@ -37,6 +37,10 @@ final class BoardRecord {
   final List<Cut> cuts = new ArrayList<>();
   final Map<Hold, String> holds = new LinkedHashMap<>();
   final Map<String, Entry.Replica> lastReports = new HashMap<>();
+
+  /** By when its backup began. */
+  final Map<Long, Exchange> restored = new HashMap<>();
+
   private final Answers answers;
 
   BoardRecord(String id, Run run) {
@@ -63,6 +67,8 @@ final class BoardRecord {
       onRead(read.atLeast(), read.exchange());
     } else if (entry instanceof Entry.Cut cut) {
       onCut(cut.boards(), cut.exchange());
+    } else if (entry instanceof Entry.Restored copy) {
+      onRestored(copy.backup(), copy.exchange());
     } else if (entry instanceof Entry.History page) {
       onHistory(page);
     } else if (entry instanceof Entry.Replica replica) {
@@ -128,6 +134,13 @@ final class BoardRecord {
       var seqs = new TreeMap<String, Long>();
       boards.forEach(board -> seqs.put(board, Json.number(parts.path(board), "seq")));
       cuts.add(new Cut(read.server(), read.sent(), seqs));
+    }
+  }
+
+  private void onRestored(long backup, Exchange read) {
+    restored.put(backup, read);
+    if (read.is("ok")) {
+      onShown(Kind.RESTORED, "a backup", backup, read.got(), read.answer());
     }
   }
 

@@ -47,6 +47,7 @@ public final class Checker {
     moves.check(findings);
     run.all(Entry.Probe.class).forEach(new Answers(run, findings)::onProbe);
     Fleet.check(run, findings);
+    Backups.check(run, findings);
     Recovery.check(run, findings);
   }
 
@@ -70,7 +71,7 @@ public final class Checker {
       if (rosters.deletions().isEmpty()) {
         Recovery.check(board);
       }
-      moves.add(board);
+      moves.add(board, Backups.check(board, rosters));
       waits.add(board);
     }
     return board.findings;

@@ -12,6 +12,9 @@ final class Fleet {
   /** The directory starts on the seeds. */
   private static final int SEEDS = 3;
 
+  /** Its notice, its wait for a majority without it, and the last request's 5 s. */
+  private static final long LONGEST_STOP = (1 + 20 + 5) * Time.SECOND;
+
   private Fleet() {}
 
   static void check(Run run, Findings findings) {
@@ -55,6 +58,14 @@ final class Fleet {
           "clients are still told of %s: %s",
           server,
           removed.cluster());
+    }
+    for (var stop : run.all(Entry.Stopped.class)) {
+      findings.require(
+          Promise.HAND_OVER,
+          stop.ended() - stop.told() <= LONGEST_STOP + Answers.ALLOWANCE,
+          "%s was told to stop at %s, and did not in time",
+          stop.server(),
+          Time.show(stop.told()));
     }
     for (var status : run.all(Entry.Status.class)) {
       findings.require(

@@ -44,6 +44,10 @@ final class Founding {
     return accepted().isPresent();
   }
 
+  long madeAt() {
+    return accepted().orElseThrow().exchange().got();
+  }
+
   JsonNode settings() {
     return accepted().orElseThrow().settings();
   }

@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import tessera.torture.record.Entry;
 
 /** The rules that span boards. Each board leaves here the little that they need. */
 final class Moves {
@@ -40,11 +41,14 @@ final class Moves {
   private final Map<Name, Move> moves = new LinkedHashMap<>();
   private final Map<String, List<Sighting>> reads = new TreeMap<>();
   private final List<BoardRecord.Cut> cuts = new ArrayList<>();
+  private final Map<Entry.Backup, Map<String, Long>> backups = new LinkedHashMap<>();
 
   /** For two boards, the moves that they share, by their {@code seq} on the first. */
   private final Map<Pair, TreeMap<Long, Move>> shared = new HashMap<>();
 
-  synchronized void add(BoardRecord board) {
+  synchronized void add(BoardRecord board, Map<Entry.Backup, Long> saved) {
+    saved.forEach(
+        (backup, seq) -> backups.computeIfAbsent(backup, b -> new TreeMap<>()).put(board.id, seq));
     Move previous = null;
     for (var slot : board.order.slots.values()) {
       var edit = board.edits.get(slot.name());
@@ -81,7 +85,8 @@ final class Moves {
           move.boards);
     }
     checkOrder(findings);
-    cuts.forEach(cut -> checkCut(cut, findings));
+    cuts.forEach(cut -> checkCut(WHOLE_MOVES, cut, cut.seqs(), findings));
+    backups.forEach((backup, seqs) -> checkCut(Promise.BACKUP, backup, seqs, findings));
     reads.keySet().forEach(board -> checkLaterReads(board, findings));
   }
 
@@ -116,15 +121,15 @@ final class Moves {
     return walked.subList(walked.indexOf(move), walked.size());
   }
 
-  private void checkCut(BoardRecord.Cut cut, Findings findings) {
-    for (var shown : cut.seqs().entrySet()) {
-      for (var other : cut.seqs().entrySet()) {
+  private void checkCut(Promise promise, Object cut, Map<String, Long> seqs, Findings findings) {
+    for (var shown : seqs.entrySet()) {
+      for (var other : seqs.entrySet()) {
         var moves = shared.get(new Pair(shown.getKey(), other.getKey()));
         var last = moves == null ? null : moves.floorEntry(shown.getValue());
         if (last != null) {
           long needed = last.getValue().seqs.getOrDefault(other.getKey(), 0L);
           findings.require(
-              WHOLE_MOVES, other.getValue() >= needed, "%s splits %s", cut, last.getValue());
+              promise, other.getValue() >= needed, "%s splits %s", cut, last.getValue());
         }
       }
     }

@@ -4,6 +4,7 @@ import static tessera.torture.record.Time.SECOND;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeSet;
 import tessera.torture.check.SentEdit.Try;
 import tessera.torture.record.Entry;
@@ -11,13 +12,23 @@ import tessera.torture.record.Entry.Fault;
 import tessera.torture.record.Json;
 import tessera.torture.record.Time;
 
-/** What a board owes during a drain, without the directory, and while it waits for an operator. */
+/** What a board owes during upkeep, without the directory, and while it waits for an operator. */
 final class Outages {
   /** How long a server that listens again may take to serve. */
   static final long RESTART_DELAY = 8 * SECOND;
 
+  /** For how long a server still serves after SIGTERM. */
+  private static final long NOTICE = SECOND;
+
   /** A board that is offered fewer edits than this is not judged. */
   private static final int MIN_OFFERED = 5;
+
+  /** The operations in which no edit may fail, unless something else is amiss. */
+  private static final Map<String, Promise> CALM =
+      Map.of(
+          Fault.DRAIN, Promise.CALM_DRAIN,
+          Fault.STOP, Promise.HAND_OVER,
+          Fault.ROTATION, Promise.CALM_ROTATION);
 
   private final BoardRecord board;
   private final Rosters rosters;
@@ -34,8 +45,9 @@ final class Outages {
   static void check(BoardRecord board, Rosters rosters) {
     var outages = new Outages(board, rosters);
     for (var fault : board.run.faults) {
-      if (fault.kind().equals(Fault.DRAIN) && board.run.struckAlone(fault)) {
-        outages.checkDrain(fault);
+      var calm = CALM.get(fault.kind());
+      if (calm != null && board.run.struckAlone(fault)) {
+        outages.checkCalm(calm, fault);
       } else if (fault.kind().equals(Fault.NO_DIRECTORY) && rosters.wasKnown(fault.from())) {
         outages.checkWithoutDirectory(fault);
       }
@@ -52,21 +64,37 @@ final class Outages {
     }
   }
 
-  private void checkDrain(Fault drain) {
-    for (var edit : firstSentIn(drain.from(), drain.to())) {
+  private void checkCalm(Promise promise, Fault work) {
+    for (var edit : firstSentIn(work.from(), work.to())) {
       for (var attempt : edit.tries) {
         // A multi-board edit counts in its first board's file.
-        if (attempt.got() < drain.to() && edit.boards.get(0).equals(board.id)) {
+        if (attempt.got() < work.to() && edit.boards.get(0).equals(board.id)) {
           boolean failed =
               attempt.is("refused")
                   || attempt.is("lost")
                   || attempt.reason().equals("aborted")
                   || (attempt.is("unknown") && !edit.impatient);
           findings.require(
-              Promise.CALM_DRAIN, !failed, "%s got %s during the %s", edit.name, attempt, drain);
+              promise,
+              !failed || isSentAway(attempt, work),
+              "%s got %s during the %s",
+              edit.name,
+              attempt,
+              work);
         }
       }
     }
+  }
+
+  /**
+   * These clients ignore {@code leaving}, so a server that stops may in the end turn them away. It
+   * must first serve out its notice, and answer what is under way.
+   */
+  private static boolean isSentAway(Try attempt, Fault work) {
+    return work.kind().equals(Fault.STOP)
+        && work.servers().contains(attempt.server())
+        && (attempt.is("refused") || attempt.is("lost"))
+        && (attempt.is("lost") ? attempt.sent() : attempt.got()) > work.from() + NOTICE;
   }
 
   private void checkWithoutDirectory(Fault down) {

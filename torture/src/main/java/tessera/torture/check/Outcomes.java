@@ -28,6 +28,7 @@ final class Outcomes {
     var outcomes = new Outcomes(board);
     board.order.slots.values().forEach(outcomes::checkApplied);
     board.edits.values().forEach(outcomes::checkAnswers);
+    board.edits.values().forEach(outcomes::checkShed);
     outcomes.checkSurvival();
     outcomes.checkHolds();
   }
@@ -63,6 +64,14 @@ final class Outcomes {
           slot,
           slot.with(),
           others);
+    }
+  }
+
+  /** NO_EFFECT would catch it too, but would not tell whether any server was ever overloaded. */
+  private void checkShed(SentEdit edit) {
+    if (edit.effectiveFrom() == Run.NEVER
+        && edit.tries.stream().anyMatch(attempt -> attempt.reason().equals("overloaded"))) {
+      findings.require(Promise.OVERLOAD, !applied.containsKey(edit.name), "applied %s", edit);
     }
   }
 

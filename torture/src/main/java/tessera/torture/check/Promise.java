@@ -32,6 +32,8 @@ enum Promise {
   UNSAFE("a command that is unsafe, or names nothing, is turned down"),
   STATUS("status names each stalled board, and whom it waits for"),
   VOUCH("a board that waits for the operator does so until a confirmed vouch"),
+  BACKUP("a restored backup has all that was confirmed, and no half of a move"),
+  OVERLOAD("an edit that was only ever refused as overloaded is never applied"),
   RECOVERY("no server dies, and everything works once faults stop"),
   COMPLETE("the record is whole enough to be judged"),
   ANSWER_TIME("every request is answered within 5 s or its timeoutMs"),
@@ -40,6 +42,8 @@ enum Promise {
   MAJORITY_WORKS("a majority takes edits again within 3 s of a fault"),
   REFUSALS_END("no healthy server with a majority refuses a board's edits for over 3 s"),
   CALM_DRAIN("no edit fails while a server is drained"),
+  HAND_OVER("a server that is told to stop does so, and fails no edit"),
+  CALM_ROTATION("no edit fails while the secret is rotated"),
   NO_DIRECTORY("without the directory, known boards work through every server"),
   VOUCH_WORKS("a board goes on once its disk is vouched for");
 

@@ -85,12 +85,12 @@ final class Refusals {
     }
   }
 
-  /** The calms between faults, and the faults that struck alone. A change of roster is no fault. */
+  /** The calms between faults, and the faults that struck alone. A new roster or secret is no fault. */
   private List<Stretch> stretchesOf(String server) {
     var stretches = new ArrayList<Stretch>();
     long calmFrom = 0;
     for (var fault : run.faults) {
-      if (!fault.kind().equals(Fault.DRAIN) && !fault.kind().equals(Fault.RESHAPE)) {
+      if (!List.of(Fault.DRAIN, Fault.RESHAPE, Fault.ROTATION).contains(fault.kind())) {
         if (calmFrom < fault.from()) {
           stretches.add(new Stretch(calmFrom, fault.from()));
         }

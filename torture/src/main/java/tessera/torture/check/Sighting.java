@@ -22,7 +22,9 @@ record Sighting(
     FRESH_READ,
     AT_LEAST_READ,
     SNAPSHOT,
-    REPLICA
+    REPLICA,
+    /** In another cluster, which numbers its views afresh. */
+    RESTORED
   }
 
   static Sighting of(String app, Kind kind, String server, long sent, long got, JsonNode shown) {

@@ -111,7 +111,7 @@ final class Views {
       var last = slots.get(sighting.seq());
       var next = slots.get(sighting.seq() + 1);
       // A replica's report may name a view that it has logged and not yet delivered.
-      if (sighting.kind() != Sighting.Kind.REPLICA) {
+      if (sighting.kind() != Sighting.Kind.REPLICA && sighting.kind() != Sighting.Kind.RESTORED) {
         findings.require(
             VIEWS,
             (last == null || last.view() <= sighting.view())

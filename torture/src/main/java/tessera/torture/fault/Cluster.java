@@ -28,8 +28,9 @@ public final class Cluster implements AutoCloseable {
 
   final List<Server> servers = new ArrayList<>();
   final int port;
-  private final Launcher launcher;
-  private final Path folder;
+  final Launcher launcher;
+  final Path folder;
+  private final String subnet;
 
   /** Lays out servers at {@code subnet}.1 and up, and one more to join later. Port 0 is any. */
   public Cluster(Path script, Path folder, String subnet, int wantedPort, int size)
@@ -38,13 +39,10 @@ public final class Cluster implements AutoCloseable {
       throw new IllegalArgumentException("--servers must be 3 to 253, and --subnet like 127.0.8");
     }
     this.folder = folder;
+    this.subnet = subnet;
     var random = new SecureRandom();
-    byte[] secret = new byte[32];
-    random.nextBytes(secret);
     Files.createDirectories(folder);
-    launcher =
-        new Launcher(
-            script, Files.writeString(folder.resolve("secret"), HexFormat.of().formatHex(secret)));
+    launcher = new Launcher(script, Files.writeString(folder.resolve("secret"), newSecret()));
     var hosts = IntStream.rangeClosed(1, size + 1).mapToObj(i -> subnet + "." + i).toList();
     port =
         (wantedPort > 0
@@ -58,6 +56,17 @@ public final class Cluster implements AutoCloseable {
     for (String host : hosts) {
       servers.add(new Server("s" + (servers.size() + 1), host, port, seeds, launcher, folder));
     }
+  }
+
+  static String newSecret() {
+    byte[] secret = new byte[32];
+    new SecureRandom().nextBytes(secret);
+    return HexFormat.of().formatHex(secret);
+  }
+
+  /** Lays out the smallest cluster there is, at these addresses and another port. */
+  Cluster another(Path elsewhere) throws IOException {
+    return new Cluster(launcher.script(), elsewhere, subnet, 0, SEEDS);
   }
 
   private static boolean isFree(String host, int port) {
@@ -83,12 +92,16 @@ public final class Cluster implements AutoCloseable {
 
   /** Starts the servers, but for the newcomer, and founds the cluster. */
   public Target start() throws IOException, InterruptedException {
+    startFounders();
+    var target = new Target(urls(), launcher.tokens());
+    launcher.run("init", "--url", urls().values().iterator().next().toString());
+    return target;
+  }
+
+  void startFounders() throws IOException {
     for (var server : servers.subList(0, servers.size() - 1)) {
       server.start();
     }
-    var target = launcher.target(urls());
-    launcher.run("init", "--url", urls().values().iterator().next().toString());
-    return target;
   }
 
   /** Frees the space that the servers took, for a run that leaves nothing to look into. */

@@ -3,8 +3,11 @@ package tessera.torture.fault;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tessera.torture.fault.Firewall.Rule;
+import tessera.torture.record.Entry;
 import tessera.torture.record.Entry.Fault;
 import tessera.torture.record.Recorder;
 
@@ -14,6 +17,8 @@ final class Faults {
   interface Ongoing {
     void end() throws IOException, InterruptedException;
   }
+
+  private static final int STOP_PATIENCE_SECONDS = 40;
 
   private final List<Server> all;
   private final @Nullable Firewall firewall;
@@ -38,6 +43,39 @@ final class Faults {
       }
       health.awaitListening(victims);
       record(Fault.KILL, from, victims, List.of());
+    };
+  }
+
+  /** Tells a server to stop, and waits for that while something else happens. */
+  Ongoing stop(Server server, Nemesis.Script meanwhile) throws IOException, InterruptedException {
+    health.revive();
+    long from = recorder.now();
+    var exit =
+        server
+            .terminate()
+            .map(process -> process.onExit().thenApply(ended -> recorder.now()))
+            .orElse(CompletableFuture.completedFuture(from))
+            .completeOnTimeout(Long.MAX_VALUE, STOP_PATIENCE_SECONDS, TimeUnit.SECONDS);
+    meanwhile.play();
+    recorder.write(new Entry.Stopped(server.name, from, exit.join()));
+    server.kill();
+    return () -> {
+      server.start();
+      health.awaitListening(List.of(server));
+      record(Fault.STOP, from, List.of(server), List.of());
+    };
+  }
+
+  /** Makes these servers share one processor. The caller records it. */
+  Ongoing squeeze(List<Server> victims) throws InterruptedException {
+    String ours = Processors.ours();
+    for (var victim : victims) {
+      victim.confine(Processors.firstOf(ours));
+    }
+    return () -> {
+      for (var victim : victims) {
+        victim.confine(ours);
+      }
     };
   }
 

@@ -27,7 +27,7 @@ final class Health {
   private final List<Server> servers;
   private final Recorder recorder;
   private final Http http;
-  private final String token;
+  private final Target target;
   private Census census;
   private boolean moved;
 
@@ -35,8 +35,8 @@ final class Health {
     this.servers = servers;
     this.recorder = recorder;
     http = new Http(target.urls(), recorder::now);
-    token = target.admin();
-    census = new Census(http, token, List.of());
+    this.target = target;
+    census = new Census(http, target.admin(), List.of());
   }
 
   /** Records the servers that ended by themselves, and starts them again. */
@@ -74,6 +74,13 @@ final class Health {
 
   void requireWhole() throws IOException, InterruptedException {
     require(awaitWhole());
+  }
+
+  /** Waits until the fleet is whole, and what earlier faults left in doubt is over. */
+  void requireCalm(Dice dice) throws IOException, InterruptedException {
+    requireWhole();
+    dice.sleep(2_500, 3_000);
+    requireWhole();
   }
 
   static void require(boolean recovered) throws Nemesis.NotRecovered {
@@ -124,7 +131,7 @@ final class Health {
     if (!unready.isEmpty()) {
       return unready;
     }
-    census = new Census(http, token, present);
+    census = new Census(http, target.admin(), present);
     return census.ailments(away, withdrawn, sizes);
   }
 

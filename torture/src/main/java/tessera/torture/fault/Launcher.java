@@ -1,24 +1,21 @@
 package tessera.torture.fault;
 
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
 import tessera.torture.load.Target;
 
 /** The {@code ./tessera} script, through which alone servers are started and tokens made. */
 public record Launcher(Path script, Path secretFile) {
   /** Makes the tokens that the load needs. */
-  public Target target(Map<String, URI> urls) throws IOException, InterruptedException {
+  public Target.Tokens tokens() throws IOException, InterruptedException {
     var planners = new TreeMap<String, String>();
     for (String subject : List.of("ines", "omar")) {
       planners.put(subject, run("token", "--subject", subject, "--write=*"));
     }
-    return new Target(
-        urls,
+    return new Target.Tokens(
         run("token", "--subject", "admin", "--admin"),
         planners,
         run("token", "--subject", "reader", "--read=*"));

@@ -33,6 +33,9 @@ public final class Nemesis {
   private final Dice dice;
   private final Random random;
   private final FleetEpisodes fleet;
+  private final Upkeep upkeep;
+  private final Rotation rotation;
+  private final Archivist archivist;
   private final Load load;
   private final Server newcomer;
   private final boolean hasFirewall;
@@ -55,6 +58,9 @@ public final class Nemesis {
     fleet =
         new FleetEpisodes(
             all, faults, health, new Operator(target, health, dice, recorder), load, dice);
+    upkeep = new Upkeep(faults, health, load, dice);
+    rotation = new Rotation(cluster, target, faults, health, dice, recorder);
+    archivist = new Archivist(cluster, health, dice, recorder);
     hasFirewall = firewall != null;
   }
 
@@ -69,6 +75,14 @@ public final class Nemesis {
         new Episode("wipe", false, () -> swapDisk(false, dice.some(1))),
         new Episode("drain", false, fleet::drainCalmly),
         new Episode("resize and kill all", false, () -> fleet.resizeDuring(this::killAll)),
+        new Episode("surge", false, () -> upkeep.surgeDuring(() -> {})),
+        new Episode("rolling restart", false, upkeep::restartCalmly),
+        new Episode("back up and stutter", false, () -> archivist.backUpDuring(this::stutter)),
+        new Episode("rotate the secret", false, rotation::calmly),
+        new Episode("surge and stutter", false, () -> upkeep.surgeDuring(this::stutter)),
+        new Episode("restart amid trouble", false, upkeep::restartAmidTrouble),
+        new Episode("back up and anything", false, () -> archivist.backUpDuring(this::anything)),
+        new Episode("rotate and anything", false, () -> rotation.during(this::anything)),
         new Episode("delete a board", false, fleet::delete),
         new Episode("directory down", false, fleet::loseDirectory),
         new Episode("blunder, stall and vouch", false, fleet::vouch),

@@ -14,14 +14,14 @@ import tessera.torture.record.Recorder;
 /** Gives the fleet's commands through any server, and records them. */
 final class Operator {
   private final Http http;
-  private final String token;
+  private final Target target;
   private final Health health;
   private final Dice dice;
   private final Recorder recorder;
 
   Operator(Target target, Health health, Dice dice, Recorder recorder) {
     http = new Http(target.urls(), recorder::now);
-    token = target.admin();
+    this.target = target;
     this.health = health;
     this.dice = dice;
     this.recorder = recorder;
@@ -152,6 +152,6 @@ final class Operator {
   }
 
   private Exchange send(Server server, String method, String path, String body) {
-    return http.send(server.name, token, method, path, body).join();
+    return http.send(server.name, target.admin(), method, path, body).join();
   }
 }

@@ -5,6 +5,7 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,7 @@ final class Server {
   private final Path backup;
   private final Path log;
   private @Nullable Process process;
+  private @Nullable Process leaving;
   private boolean retired;
 
   Server(String name, String host, int port, String seeds, Launcher launcher, Path folder) {
@@ -63,6 +65,10 @@ final class Server {
   }
 
   synchronized void kill() {
+    if (leaving != null) {
+      leaving.destroyForcibly().onExit().join();
+      leaving = null;
+    }
     if (process != null) {
       process.destroyForcibly().onExit().join();
       process = null;
@@ -87,6 +93,20 @@ final class Server {
   synchronized void signal(String signal) throws IOException, InterruptedException {
     if (process != null && process.isAlive()) {
       Shell.run("sh", "-c", "kill -" + signal + " " + process.pid());
+    }
+  }
+
+  /** Sends SIGTERM, and gives the process, whose end is then no surprise. */
+  synchronized Optional<Process> terminate() {
+    leaving = process;
+    process = null;
+    return Optional.ofNullable(leaving).filter(p -> p.toHandle().destroy());
+  }
+
+  /** Confines all its threads to these processors, given as {@code taskset} takes them. */
+  synchronized void confine(String processors) throws InterruptedException {
+    if (process != null) {
+      Processors.confine(process.pid(), processors);
     }
   }
 

@@ -2,6 +2,7 @@ package tessera.torture.load;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tessera.torture.record.Entry;
@@ -45,8 +46,12 @@ public final class Load implements AutoCloseable {
   }
 
   private void connect(String prefix) {
-    for (var planner : clients.target.planners().entrySet()) {
-      var user = new User(clients, planner.getKey(), planner.getValue());
+    for (String subject : clients.target.planners().keySet()) {
+      var user =
+          new User(
+              clients,
+              subject,
+              () -> Objects.requireNonNull(clients.target.planners().get(subject)));
       // All subjects use the same client names, which the contract keeps private to each.
       for (int i = 0; i < CLIENTS_PER_SUBJECT; i++) {
         planners.add(new Planner(clients, user, prefix + "." + i, i % 2 == 0));
@@ -109,6 +114,11 @@ public final class Load implements AutoCloseable {
 
   public void welcome(String server) {
     clients.loop.tell(() -> founder.spared.remove(server));
+  }
+
+  /** From now on, offers so many times the workload's edits. */
+  public void multiply(int factor) {
+    clients.loop.tell(() -> traffic.factor = factor);
   }
 
   /** Names a board that may now be deleted. It is edited, read and watched as before. */

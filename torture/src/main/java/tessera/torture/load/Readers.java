@@ -13,7 +13,7 @@ final class Readers {
 
   Readers(Clients clients) {
     this.clients = clients;
-    user = new User(clients, "reader", clients.target.reader());
+    user = new User(clients, "reader", clients.target::reader);
   }
 
   /** One read of any kind that concerns a single board. */
@@ -70,7 +70,7 @@ final class Readers {
     String body = Json.object().set("boards", Json.array(ids)).toString();
     clients.request(
         server,
-        user.token,
+        user.token.get(),
         "POST",
         "/v1/reads",
         body,
@@ -84,7 +84,7 @@ final class Readers {
   void history(String server, Board board, long after, int limit, Consumer<Exchange> reply) {
     clients.request(
         server,
-        user.token,
+        user.token.get(),
         "GET",
         "/v1/boards/%s/history?after=%d&limit=%d".formatted(board.id, after, limit),
         "",

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tessera.torture.record.Exchange;
 import tessera.torture.record.Json;
@@ -32,11 +33,11 @@ final class Socket {
 
   private final Clients clients;
   private final String server;
-  private final String token;
+  private final Supplier<String> token;
   private final Listener listener;
   private @Nullable Connection connection;
 
-  Socket(Clients clients, String server, String token, Listener listener) {
+  Socket(Clients clients, String server, Supplier<String> token, Listener listener) {
     this.clients = clients;
     this.server = server;
     this.token = token;
@@ -81,6 +82,8 @@ final class Socket {
     long limit = clients.recorder.now() - Http.PATIENCE.toMillis() * Time.MILLISECOND;
     if (connection.open.values().stream().limit(1).anyMatch(oldest -> oldest.sent < limit)) {
       connection.close("a request went unanswered");
+    } else if (!connection.shown.equals(token.get())) {
+      connection.sayHello();
     } else {
       connection.send("ping", Json.object(), pong -> {});
     }
@@ -94,6 +97,12 @@ final class Socket {
     private long lastRef;
     private boolean sending;
     private boolean closed;
+    private String shown = "";
+
+    void sayHello() {
+      shown = token.get();
+      send("hello", Json.object().put("token", shown), clients::onHello);
+    }
 
     void send(String type, ObjectNode fields, Consumer<Exchange> reply) {
       open.put(++lastRef, new Request(clients.recorder.now(), reply));
@@ -167,7 +176,7 @@ final class Socket {
             if (!closed) {
               socket = opened;
               connection = this;
-              send("hello", Json.object().put("token", token), clients::onHello);
+              sayHello();
             }
           });
       opened.request(Long.MAX_VALUE);

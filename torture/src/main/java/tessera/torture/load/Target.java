@@ -3,13 +3,44 @@ package tessera.torture.load;
 import java.net.URI;
 import java.util.Map;
 
-/**
- * A cluster as its clients know it.
- *
- * @param urls each server's address, by its name
- * @param admin an admin's token
- * @param planners by subject, tokens that may write every board
- * @param reader a token that may read every board and write none
- */
-public record Target(
-    Map<String, URI> urls, String admin, Map<String, String> planners, String reader) {}
+/** A cluster as its clients know it. Safe for any thread. */
+public final class Target {
+  /**
+   * The tokens that one secret has signed.
+   *
+   * @param admin an admin's token
+   * @param planners by subject, tokens that may write every board
+   * @param reader a token that may read every board and write none
+   */
+  public record Tokens(String admin, Map<String, String> planners, String reader) {}
+
+  private final Map<String, URI> urls;
+  private volatile Tokens tokens;
+
+  public Target(Map<String, URI> urls, Tokens tokens) {
+    this.urls = urls;
+    this.tokens = tokens;
+  }
+
+  /** Each server's address, by its name. */
+  public Map<String, URI> urls() {
+    return urls;
+  }
+
+  /** Hands out new tokens. Requests carry them at once, and open sockets within a second. */
+  public void renew(Tokens fresh) {
+    tokens = fresh;
+  }
+
+  public String admin() {
+    return tokens.admin;
+  }
+
+  Map<String, String> planners() {
+    return tokens.planners;
+  }
+
+  String reader() {
+    return tokens.reader;
+  }
+}

@@ -21,6 +21,7 @@ final class Traffic {
   private long nextDue;
   private boolean stopped;
   long confirmed;
+  int factor = 1;
 
   Traffic(Clients clients, Workload workload, List<Planner> planners, Readers readers) {
     this.clients = clients;
@@ -39,13 +40,16 @@ final class Traffic {
     stopped = true;
   }
 
+  private int editsPerSecond() {
+    return factor * workload.editsPerSecond();
+  }
+
   private void sendWhatIsDue() {
     long now = clients.recorder.now();
     // A recorder that fell far behind would only fall further by catching up.
     nextDue = Math.max(nextDue, now - Time.SECOND / 10);
     while (!stopped && nextDue <= now) {
-      nextDue +=
-          (long) (clients.random.nextExponential() * Time.SECOND / workload.editsPerSecond());
+      nextDue += (long) (clients.random.nextExponential() * Time.SECOND / editsPerSecond());
       if (clients.chance(workload.moves())) {
         operations.onSeveralBoards().forEach(this::move);
       } else {
@@ -73,7 +77,7 @@ final class Traffic {
 
   private void submit(Map<Board, ArrayNode> parts, int retries) {
     // A board that is down gathers a bounded backlog, and takes nothing from the others.
-    int limit = Math.max(MIN_OPEN_EDITS_PER_BOARD, workload.editsPerSecond() / 10);
+    int limit = Math.max(MIN_OPEN_EDITS_PER_BOARD, editsPerSecond() / 10);
     if (!stopped
         && parts.keySet().stream()
             .allMatch(board -> board.openEdits < limit && clients.boards.contains(board))) {

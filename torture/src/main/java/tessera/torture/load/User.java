@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import tessera.torture.record.Exchange;
 import tessera.torture.record.Json;
 import tools.jackson.databind.node.ObjectNode;
@@ -13,11 +14,11 @@ final class User {
   private static final double HTTP_SHARE = 0.1;
 
   final String subject;
-  final String token;
+  final Supplier<String> token;
   private final Clients clients;
   private final Map<String, Socket> sockets = new LinkedHashMap<>();
 
-  User(Clients clients, String subject, String token) {
+  User(Clients clients, String subject, Supplier<String> token) {
     this.clients = clients;
     this.subject = subject;
     this.token = token;
@@ -39,7 +40,8 @@ final class User {
     chooseSocket(server)
         .ifPresentOrElse(
             socket -> socket.send("edit", edit, reply),
-            () -> clients.request(server, token, "POST", "/v1/edits", edit.toString(), reply));
+            () ->
+                clients.request(server, token.get(), "POST", "/v1/edits", edit.toString(), reply));
   }
 
   void read(String server, String board, long atLeast, Consumer<Exchange> reply) {
@@ -51,7 +53,7 @@ final class User {
     chooseSocket(server)
         .ifPresentOrElse(
             socket -> socket.send("read", fields, reply),
-            () -> clients.request(server, token, "GET", path, "", reply));
+            () -> clients.request(server, token.get(), "GET", path, "", reply));
   }
 
   private Optional<Socket> chooseSocket(String server) {

@@ -52,7 +52,7 @@ final class Watcher implements Socket.Listener {
     this.clients = clients;
     this.server = server;
     this.local = local;
-    socket = new Socket(clients, server, clients.target.reader(), this);
+    socket = new Socket(clients, server, clients.target::reader, this);
     socket.start();
     clients.loop.every(RENEW_MS, this::renew);
   }

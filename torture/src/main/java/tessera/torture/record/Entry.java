@@ -52,11 +52,20 @@ public sealed interface Entry {
     /** Any other change of rosters, until it is over. */
     public static final String RESHAPE = "reshape";
 
+    /** From SIGTERM until the server listens again. */
+    public static final String STOP = "stop";
+
+    /** From the first step of rotating the secret until all servers have taken the last. */
+    public static final String ROTATION = "rotation";
+
+    /** More load than the servers can carry. */
+    public static final String SURGE = "surge";
+
     /** Only time when these servers, a majority of the directory, were surely dead. */
     public static final String NO_DIRECTORY = "no-directory";
 
     public boolean silencesServers() {
-      return List.of(KILL, POWER_LOSS, PAUSE, ADD).contains(kind);
+      return List.of(KILL, POWER_LOSS, PAUSE, ADD, STOP).contains(kind);
     }
 
     public boolean swapsDisk() {
@@ -137,6 +146,20 @@ public sealed interface Entry {
    */
   record Vouch(String board, Exchange trial, Exchange confirmed, long until) implements Entry {}
 
+  /** A server was sent SIGTERM, and ended, or never did if {@code ended} is the largest number. */
+  record Stopped(String server, long told, long ended) implements Entry {}
+
+  /** A backup that was taken in this time, and then restored to another cluster. */
+  record Backup(long from, long to) implements Entry {
+    @Override
+    public String toString() {
+      return "the backup from %s to %s".formatted(Time.show(from), Time.show(to));
+    }
+  }
+
+  /** A backup that could not be taken, or not be restored. */
+  record NoBackup(long from, long to, boolean restoring, String why) implements Entry {}
+
   // In a board's file. What names several boards is written to the file of each.
 
   /** {@code PUT /v1/boards/{id}}. */
@@ -161,6 +184,9 @@ public sealed interface Entry {
   record Cut(List<String> boards, Exchange exchange) implements Entry {}
 
   record History(long after, int limit, Exchange exchange) implements Entry {}
+
+  /** A read of the cluster that was restored from the backup begun at that time. */
+  record Restored(long backup, Exchange exchange) implements Entry {}
 
   /** A watch was asked for. The lines of one watch are in the order of their arrival. */
   record Watch(long watch, String server, boolean local, long after, long at) implements Entry {}

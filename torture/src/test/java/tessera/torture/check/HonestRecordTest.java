@@ -81,6 +81,17 @@ class HonestRecordTest {
                 List.of("s2"),
                 () -> s.send("s3", s.booking(s.north), answer("refused", "no_majority"))));
 
+    s.send("s1", s.booking(s.north), answer("refused", "overloaded"));
+    s.backUp(s.north.seq(), s.south.seq()).put("view", 0);
+    s.fault(Fault.ROTATION, List.of(), () -> s.confirm("s1", s.booking(s.north)));
+    s.fault(
+        Fault.STOP,
+        List.of("s4"),
+        () -> {
+          s.now += 2 * SECOND;
+          s.send("s4", s.booking(s.north), answer("refused", "catching_up"));
+        });
+
     runTheFleet();
 
     var checker = new Checker(s.write(folder), true);

@@ -211,6 +211,17 @@ final class Story {
     south.entries.add(cut);
   }
 
+  /** A backup that holds north and south at these {@code seq}s, and east as it is. */
+  ObjectNode backUp(int northSeq, int southSeq) {
+    long from = ++now;
+    run.add(new Entry.Backup(from, ++now));
+    var shown = north.shown(northSeq);
+    north.entries.add(new Entry.Restored(from, exchange("s1", 200, shown)));
+    south.entries.add(new Entry.Restored(from, exchange("s1", 200, south.shown(southSeq))));
+    east.entries.add(new Entry.Restored(from, exchange("s1", 200, east.shown(east.seq()))));
+    return shown;
+  }
+
   void fault(String kind, List<String> struck, Runnable meanwhile) {
     run.add(new Entry.Mark(Stage.WHOLE, ++now));
     long from = ++now;
