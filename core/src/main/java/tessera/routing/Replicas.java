@@ -72,11 +72,15 @@ final class Replicas {
 
   /**
    * False if the local replica knows that the peer is as stalled as itself. Were an edit sent
-   * there, and the peer then fell silent, a sure "refused" would have become an "unknown".
+   * there, and the peer then fell silent, a sure "refused" would have become an "unknown". A leaver
+   * can't know: those who have parted from it no longer tell it how they fare.
    */
   boolean mayTakeEdits(GroupId group, ServerId peer) {
     Board board = boards.get(group);
-    return board == null || !isStalled(board) || board.group().isWorkingAt(peer);
+    return board == null
+        || !isStalled(board)
+        || board.group().isLeaving()
+        || board.group().isWorkingAt(peer);
   }
 
   static boolean isStalled(Board board) {

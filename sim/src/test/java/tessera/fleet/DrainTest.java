@@ -24,6 +24,7 @@ import tessera.api.Event;
 import tessera.api.Report;
 import tessera.api.Request;
 import tessera.base.ServerId;
+import tessera.group.Group;
 import tessera.sim.fleet.Ops;
 import tessera.sim.fleet.SimulatedBoard;
 
@@ -47,6 +48,32 @@ class DrainTest extends FleetStory {
     assertThat(status(A).changes()).isEmpty();
     assertThat(watch.isUpToDate()).isTrue();
     assertThat(local.events()).last().isEqualTo(new Event.Ended("north"));
+  }
+
+  /**
+   * The others part from it with a notice that says nothing of their work. An edit that comes in
+   * the same turn finds a replica that is stalled, and knows of no member that works.
+   */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void aLeaverThatHasJustBeenToldOfItsEndStillForwardsAnEdit(long seed) {
+    begin(seed, 7);
+    var board = fleet.createBoard("north", D, E, F);
+    order(new Command.Drain(D), B);
+    fleet.runUntil(() -> board.hasView(D, E, F, G));
+    // Or the directory would know a new route, and the edit would get a second chance.
+    Stream.of(A, B, C)
+        .forEach(to -> Stream.of(E, F, G).forEach(by -> fleet.network().delay(by, to, 50_000_000)));
+    fleet.runUntil(() -> board.on(D).status() == Group.Status.STALLED);
+
+    fleet.pause(D);
+    fleet.runFor(Duration.ofMillis(20));
+    var edit = fleet.planner("ines").via(D).withAttempts(1).submit(board);
+    fleet.runFor(Duration.ofMillis(5));
+    fleet.resume(D);
+    fleet.runUntil(edit::isAnswered);
+
+    assertThat(edit.lastAnswer()).isInstanceOf(Answer.Confirmed.class);
   }
 
   @Test
