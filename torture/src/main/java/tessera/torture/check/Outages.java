@@ -73,7 +73,7 @@ final class Outages {
               attempt.is("refused")
                   || attempt.is("lost")
                   || attempt.reason().equals("aborted")
-                  || (attempt.is("unknown") && !edit.impatient);
+                  || (attempt.is("unknown") && !edit.impatient && !isOvertaken(edit, attempt));
           findings.require(
               promise,
               !failed || isSentAway(attempt, work),
@@ -84,6 +84,12 @@ final class Outages {
         }
       }
     }
+  }
+
+  /** A second copy that was still under way when its client had the outcome, and settled it. */
+  private static boolean isOvertaken(SentEdit edit, Try copy) {
+    return edit.settledBy <= copy.got()
+        && edit.outcome().filter(outcome -> outcome.got() < copy.got()).isPresent();
   }
 
   /**

@@ -85,7 +85,9 @@ final class Refusals {
     }
   }
 
-  /** The calms between faults, and the faults that struck alone. A new roster or secret is no fault. */
+  /**
+   * The calms between faults, and the faults that struck alone. A new roster or secret is no fault.
+   */
   private List<Stretch> stretchesOf(String server) {
     var stretches = new ArrayList<Stretch>();
     long calmFrom = 0;

@@ -59,6 +59,9 @@ final class SentEdit {
   /** Whether every attempt came too late for any board to remember the edit. */
   boolean stale = true;
 
+  /** When the first answer came by which its client had settled it. */
+  long settledBy = Run.NEVER;
+
   private final String ops;
 
   SentEdit(Name name, String board, JsonNode edit) {
@@ -73,6 +76,9 @@ final class SentEdit {
     var exchange = attempt.exchange();
     var answer = exchange.answer();
     stale &= Answers.isStale(attempt);
+    if (name.n() <= attempt.settled()) {
+      settledBy = Math.min(settledBy, exchange.got());
+    }
     long seq = Json.ABSENT;
     String details = "";
     if (exchange.is("confirmed")) {

@@ -85,7 +85,7 @@ final class Archivist {
       String url = String.valueOf(copy.urls().get(server));
       copy.startFounders();
       try {
-        copy.launcher.run("restore", backup.file.toString(), "--url", url);
+        copy.launcher.run("restore", backup.file.toString(), "--url", url, "--keep-seqs");
       } catch (IOException e) {
         recorder.write(new Entry.NoBackup(backup.from, recorder.now(), true, e.toString()));
         return;

@@ -89,6 +89,23 @@ class DoctoredUpkeepTest extends Doctoring {
     caught(Promise.CALM_ROTATION, "during the rotation");
   }
 
+  @Test
+  void aCopyLeftUnknownThoughItWasNotSettled() {
+    var edit = s.booking(north);
+    s.fault(
+        Fault.DRAIN,
+        List.of("s4"),
+        () -> s.send("s1", edit, () -> s.confirm("s2", edit), answer("unknown", "")));
+    caught(Promise.CALM_DRAIN, "during the drain");
+  }
+
+  @Test
+  void anEditLeftUnknownAndThenGivenUp() {
+    var edit = s.booking(north).put("settled", 1);
+    s.fault(Fault.DRAIN, List.of("s4"), () -> s.send("s1", edit, answer("unknown", "")));
+    caught(Promise.CALM_DRAIN, "during the drain");
+  }
+
   private void stopOf(String leaver, long after, String asked, String status) {
     s.fault(
         Fault.STOP,
