@@ -130,3 +130,10 @@ At `54f9038`, seven seeds failed, for four reasons. None lost an edit or gave a 
 wipes, and a decree excused its survivors for ever. Now a bad disk excuses only what was synced before it, damage ends
 with its segment, an order justifies the decree of its own turn, and a decree excuses a view only if a survivor has
 synced it and the decree's own view has not been delivered (`InstalledRostersTest`).
+
+Two later false alarms were first mended too widely:
+
+- **A leaver on an old disk** (6216) came back as a guest and was blamed for a view that it had lawfully erased before.
+  The excuse held on a sound disk too. Now it needs a bad disk since that erasure (`InstalledRostersTest`).
+- **A tag that the log had split** within a snapshot (7050) was not found. Looking for its rest anywhere in the next write
+  let one stray digit pass ten edits for synced. Now only a frame that continues is joined, to the next (`SyncedTagsTest`).

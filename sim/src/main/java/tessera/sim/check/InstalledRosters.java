@@ -237,14 +237,16 @@ final class InstalledRosters implements Observer {
   }
 
   /**
-   * Whether it knew the view to be installed when it erased its last copy of it. An old disk from
-   * before the view may bring it back as a guest, which has nothing of the view left to erase.
+   * Whether it knew the view to be installed when it erased its last copy of it, and has had a bad
+   * disk since. Only that may bring it back as a guest from before the view, which has nothing of
+   * the view left to erase.
    */
   private boolean wasReleased(Holder holder, View view) {
     int last = lastSync(holder.server(), recordOf(view), writesOf(holder.server()).size());
     Integer erasure = erased.getOrDefault(holder, new TreeSet<>()).higher(last);
     return last >= 0
         && erasure != null
+        && spoiled.getOrDefault(holder.server(), new TreeSet<>()).ceiling(erasure) != null
         && epochsAtErasure.getOrDefault(new Erasure(holder, erasure), 0L) >= view.roster().epoch();
   }
 

@@ -1,36 +1,66 @@
 package tessera.sim.check;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
-import java.util.ArrayList;
+import java.nio.ByteBuffer;
 import java.util.BitSet;
-import java.util.List;
 
 /**
  * The edits whose {@link Tag} one server has synced. A held edit may reach it within a snapshot,
- * which the log splits anywhere. So a tag also counts if one write ends with its start, and the
- * very next has the rest.
+ * which the log splits anywhere. So a frame that says that it continues is joined to the first
+ * frame of the very next write.
+ *
+ * <p>That takes a little of the log's format: the rest of a tag may be one digit, which is found
+ * somewhere in nearly any write. What is not understood as a batch is joined to nothing.
  */
 final class SyncedTags {
-  private record Seam(String start, String nextWrite) {
-    boolean joins(String tag) {
-      return tag.startsWith(start) && nextWrite.contains(tag.substring(start.length()));
-    }
-  }
+  private static final int BATCH_HEADER_BYTES = 64;
+  private static final int MANIFEST_BYTES_AT = 48;
+  private static final int FRAME_HEADER_BYTES = 24;
+  private static final int FRAME_LENGTH_AT = 4;
+  private static final int FRAME_FLAGS_AT = 15;
+  private static final int CONTINUES = 0x40;
 
-  private final BitSet whole = new BitSet();
-  private final List<Seam> seams = new ArrayList<>();
-  private String unfinished = "";
+  private final BitSet numbers = new BitSet();
+  private ByteBuffer unfinished = ByteBuffer.allocate(0);
 
   void onSynced(byte[] bytes) {
-    Tag.allIn(bytes).forEach(tag -> whole.set(tag.number()));
-    if (!unfinished.isEmpty()) {
-      seams.add(new Seam(unfinished, new String(bytes, ISO_8859_1)));
+    addAllIn(bytes);
+    ByteBuffer start = unfinished;
+    unfinished = ByteBuffer.allocate(0);
+    if (bytes.length < BATCH_HEADER_BYTES) {
+      return;
     }
-    unfinished = Tag.unfinishedIn(bytes);
+    var batch = ByteBuffer.wrap(bytes);
+    int at = BATCH_HEADER_BYTES + batch.getInt(MANIFEST_BYTES_AT);
+    while (hasFrameAt(batch, at)) {
+      int length = batch.getInt(at + FRAME_LENGTH_AT);
+      ByteBuffer payload = batch.slice(at + FRAME_HEADER_BYTES, length - FRAME_HEADER_BYTES);
+      if (start.hasRemaining()) {
+        addAllIn(drain(start, payload.duplicate()));
+      }
+      if (at + length == bytes.length && (bytes[at + FRAME_FLAGS_AT] & CONTINUES) != 0) {
+        unfinished = payload;
+      }
+      at += length;
+    }
   }
 
   boolean contains(Tag edit) {
-    return whole.get(edit.number()) || seams.stream().anyMatch(seam -> seam.joins(edit.toString()));
+    return numbers.get(edit.number());
+  }
+
+  private void addAllIn(byte[] bytes) {
+    Tag.allIn(bytes).forEach(tag -> numbers.set(tag.number()));
+  }
+
+  private static boolean hasFrameAt(ByteBuffer batch, int at) {
+    if (at < BATCH_HEADER_BYTES || at > batch.limit() - FRAME_HEADER_BYTES) {
+      return false;
+    }
+    int length = batch.getInt(at + FRAME_LENGTH_AT);
+    return FRAME_HEADER_BYTES <= length && length <= batch.limit() - at;
+  }
+
+  private static byte[] drain(ByteBuffer start, ByteBuffer rest) {
+    return ByteBuffer.allocate(start.remaining() + rest.remaining()).put(start).put(rest).array();
   }
 }

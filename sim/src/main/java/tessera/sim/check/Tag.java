@@ -9,7 +9,7 @@ import tessera.api.Request;
 /**
  * A mark that a simulated edit carries in its operations. By it the edit is recognised in a message
  * or on a disk, without any knowledge of their formats. It comes early in the edit, where the log
- * never splits a record.
+ * never splits a record; for a snapshot, see {@link SyncedTags}.
  */
 public record Tag(int number) {
   /** Stands for an edit that no planner made, such as one of the directory's. */
@@ -41,14 +41,6 @@ public record Tag(int number) {
       }
     }
     return tags;
-  }
-
-  /** The start of a tag with which the bytes end, or else nothing. */
-  static String unfinishedIn(byte[] bytes) {
-    int from = Math.max(0, bytes.length - (PREFIX.length() + DIGITS - 1));
-    String end = new String(bytes, from, bytes.length - from, ISO_8859_1);
-    String start = end.substring(Math.max(0, end.lastIndexOf(PREFIX.charAt(0))));
-    return PREFIX.startsWith(start) || start.startsWith(PREFIX) ? start : "";
   }
 
   @Override

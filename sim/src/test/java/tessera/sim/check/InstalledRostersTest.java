@@ -105,6 +105,16 @@ final class InstalledRostersTest {
   }
 
   @Test
+  void havingLeftExcusesNothingWithoutABadDiskSince() {
+    spoil();
+    sync(A, B, C);
+    deliver();
+    leave();
+
+    caughtBy(InstalledRosters.class, this::retire);
+  }
+
+  @Test
   void havingLeftDoesNotExcuseErasingWhatAnOldDiskHadKept() {
     sync(A, B, C);
     deliver();
