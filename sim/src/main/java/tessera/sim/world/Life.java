@@ -268,6 +268,8 @@ final class Life {
   }
 
   private void onErased(ObservedReplica replica, boolean isDissolved) {
+    replica.tellUntold(); // Its watchers will be shown that, and it sees no other turn's end.
+
     Roster roster = replica.group().roster();
     if (!isDissolved) {
       world.tell(observer -> observer.onRetired(replica.copy(), roster));

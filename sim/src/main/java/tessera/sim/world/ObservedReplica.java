@@ -180,7 +180,7 @@ public final class ObservedReplica implements Application {
     }
   }
 
-  private void tellUntold() {
+  void tellUntold() {
     Runnable telling = untold;
     untold = null;
     if (telling != null) {
