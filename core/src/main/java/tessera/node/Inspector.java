@@ -11,6 +11,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tessera.api.Event;
 import tessera.api.Report;
 import tessera.api.Service;
@@ -209,15 +210,20 @@ final class Inspector implements Mirror.Listener {
                 replica.seq(),
                 replica.hash(),
                 replica.pending().size(),
-                statusOf(replica).name().toLowerCase(Locale.ROOT)));
+                statusOf(replica, board).name().toLowerCase(Locale.ROOT)));
       }
     }
     return replicas;
   }
 
-  /** A replica that has yet to deliver the board's first message has no hash to stand by. */
-  private static Group.Status statusOf(Board replica) {
-    return replica.isCreated() ? replica.group().status() : Group.Status.CATCHING_UP;
+  /**
+   * A replica that has yet to deliver the board's first message has no hash to stand by. And until
+   * its founding is known to be complete, it may be given up, and the name go to another group with
+   * views of its own.
+   */
+  private static Group.Status statusOf(Board replica, @Nullable BoardEntry board) {
+    boolean isFounded = replica.seq() > 0 || (board != null && board.founding() == null);
+    return replica.isCreated() && isFounded ? replica.group().status() : Group.Status.CATCHING_UP;
   }
 
   private static boolean isClients(Board replica) {

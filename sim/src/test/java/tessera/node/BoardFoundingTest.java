@@ -96,6 +96,23 @@ class BoardFoundingTest {
   }
 
   @Test
+  void aFoundingThatMayYetBeGivenUpIsNotListedAsTheBoardsView() {
+    var board = fleet.requestBoard("north", 3, List.of(D, E, F));
+    fleet.runUntil(
+        () -> fleet.server(D).metric("replicas") == 1 && fleet.server(E).metric("replicas") == 1);
+
+    fleet.network().partition(List.of(D, E, F));
+    fleet.runFor(Duration.ofSeconds(1));
+
+    assertThat(fleet.server(D).service().replicas().next())
+        .singleElement()
+        .returns(1L, Service.ReplicaInfo::view)
+        .returns("catching_up", Service.ReplicaInfo::status);
+    fleet.heal();
+    fleet.runUntil(board::isCreated);
+  }
+
+  @Test
   void aServerThatCannotTellRefusesRatherThanSaysThereIsNoSuchBoard() {
     fleet.isolate(F);
     fleet.createBoard("north", A, B, C);
