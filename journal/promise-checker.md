@@ -48,6 +48,13 @@ machine with more runnable threads than cores. No edit was lost, doubled, split 
 **A wrong guess.** At `seq` 0 no edit event gives the hash, so the first sighting served as the truth,
 and once the report blamed three right answers for disagreeing with the wrong one. It now names both.
 
+Two later false alarms were first mended too widely:
+
+- **A copy of a move ended as `unknown`** in a hand-over, 10 ms after its twin was confirmed and then settled.
+  The excuse also fitted a copy that hung until its deadline while a resend got through. Now it ends at 4 s.
+- **A board with a restarted, unproven replica waited** for another to start. The excuse also fitted the start
+  of a server that held none of it. Now the server must hold the board.
+
 ## Half an hour on the finished code
 
 `./tessera torture --seconds 1800 --rate 2000` at `f101b61`, run once, with seed 1799081944499, 15%

@@ -6,7 +6,7 @@ import java.util.BitSet;
 /**
  * The edits whose {@link Tag} one server has synced. A held edit may reach it within a snapshot,
  * which the log splits anywhere. So a frame that says that it continues is joined to the first
- * frame of the very next write.
+ * frame of the very next write, unless that opens a change, as it does after a crash.
  *
  * <p>That takes a little of the log's format: the rest of a tag may be one digit, which is found
  * somewhere in nearly any write. What is not understood as a batch is joined to nothing.
@@ -17,6 +17,7 @@ final class SyncedTags {
   private static final int FRAME_HEADER_BYTES = 24;
   private static final int FRAME_LENGTH_AT = 4;
   private static final int FRAME_FLAGS_AT = 15;
+  private static final int OPENS = 0x10;
   private static final int CONTINUES = 0x40;
 
   private final BitSet numbers = new BitSet();
@@ -31,6 +32,9 @@ final class SyncedTags {
     }
     var batch = ByteBuffer.wrap(bytes);
     int at = BATCH_HEADER_BYTES + batch.getInt(MANIFEST_BYTES_AT);
+    if (hasFrameAt(batch, at) && (bytes[at + FRAME_FLAGS_AT] & OPENS) != 0) {
+      start = ByteBuffer.allocate(0);
+    }
     while (hasFrameAt(batch, at)) {
       int length = batch.getInt(at + FRAME_LENGTH_AT);
       ByteBuffer payload = batch.slice(at + FRAME_HEADER_BYTES, length - FRAME_HEADER_BYTES);

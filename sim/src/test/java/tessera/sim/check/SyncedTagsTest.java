@@ -41,6 +41,14 @@ final class SyncedTagsTest {
     assertThat(finds(batch("edit#000"), batch("523"))).isFalse();
   }
 
+  @Test
+  void aChangeThatACrashCutShortIsNotJoinedToTheNext() {
+    byte[] next = batch("3");
+    next[next.length - 1 - 24 + 15] = 0x10;
+
+    assertThat(finds(split("edit#00052"), next)).isFalse();
+  }
+
   private static boolean finds(byte[]... writes) {
     var synced = new SyncedTags();
     Arrays.stream(writes).forEach(synced::onSynced);

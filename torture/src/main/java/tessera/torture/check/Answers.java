@@ -19,7 +19,7 @@ final class Answers {
   /** Added to every promised time, for the trip through both machines' queues. */
   static final long ALLOWANCE = Time.SECOND;
 
-  private static final long DEFAULT_TIMEOUT_MS = 5_000;
+  static final long DEFAULT_TIMEOUT_MS = 5_000;
   private static final long MEMORY_MS = 5 * 60_000;
   private static final long MAX_AHEAD_MS = 60_000;
 

@@ -20,6 +20,9 @@ final class Outages {
   /** For how long a server still serves after SIGTERM. */
   private static final long NOTICE = SECOND;
 
+  private static final long NEARLY_TIMED_OUT =
+      Answers.DEFAULT_TIMEOUT_MS * Time.MILLISECOND - Answers.ALLOWANCE;
+
   /** A board that is offered fewer edits than this is not judged. */
   private static final int MIN_OFFERED = 5;
 
@@ -86,9 +89,13 @@ final class Outages {
     }
   }
 
-  /** A second copy that was still under way when its client had the outcome, and settled it. */
+  /**
+   * A copy that was still under way when its client had the outcome, and settled it. That ends it
+   * at once. One that ran out of time was stuck, however well its resend fared.
+   */
   private static boolean isOvertaken(SentEdit edit, Try copy) {
     return edit.settledBy <= copy.got()
+        && copy.got() - copy.sent() < NEARLY_TIMED_OUT
         && edit.outcome().filter(outcome -> outcome.got() < copy.got()).isPresent();
   }
 

@@ -109,13 +109,16 @@ final class Refusals {
   }
 
   /**
-   * A server listens before it has read its log. That excuses itself, and the others only if the
-   * board has no majority without those that have started since the cluster was whole, and so may
-   * be unproven.
+   * A server listens before it has read its log. That excuses itself, and the others only if it
+   * holds the board, which has no majority without those that have started since the cluster was
+   * whole, and so may be unproven.
    */
   private boolean waitsForStart(String server, Fault fault) {
     if (!endsInAStart(fault)) {
       return false;
+    }
+    if (fault.servers().contains(server) || !rosters.wasKnown(fault.from())) {
+      return true;
     }
     var running = new ArrayList<>(run.start.servers());
     for (var other : run.faults) {
@@ -125,9 +128,9 @@ final class Refusals {
         running.removeAll(other.servers());
       }
     }
-    return fault.servers().contains(server)
-        || !rosters.wasKnown(fault.from())
-        || !rosters.during(fault.from(), endOf(fault)).hasMajorityAmong(running);
+    var span = rosters.during(fault.from(), endOf(fault));
+    return fault.servers().stream().anyMatch(span.holders()::contains)
+        && !span.hasMajorityAmong(running);
   }
 
   private static boolean endsInAStart(Fault fault) {

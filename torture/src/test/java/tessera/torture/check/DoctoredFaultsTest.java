@@ -91,6 +91,17 @@ class DoctoredFaultsTest extends Doctoring {
     caught(Promise.REFUSALS_END, "refused 8 edits in a row");
   }
 
+  @Test
+  void aBoardThatWaitsForTheStartOfAServerThatDoesNotHoldIt() {
+    s.rest(Story.ROSTER);
+    s.restartUnseen("s1");
+    s.restartUnseen("s3");
+    s.now += 9 * SECOND;
+    s.restartUnseen("s4");
+    refuseForSevenSecondsWhileAnotherConfirms();
+    caught(Promise.REFUSALS_END, "refused 8 edits in a row");
+  }
+
   private void refuseForSevenSecondsWhileAnotherConfirms() {
     for (int i = 0; i < 8; i++) {
       s.now += SECOND;

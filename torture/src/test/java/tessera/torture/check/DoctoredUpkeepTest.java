@@ -106,6 +106,12 @@ class DoctoredUpkeepTest extends Doctoring {
     caught(Promise.CALM_DRAIN, "during the drain");
   }
 
+  @Test
+  void aCopyThatRanOutOfTimeThoughItsResendWasSettled() {
+    s.overtakeDuringADrain(5 * SECOND);
+    caught(Promise.CALM_DRAIN, "during the drain");
+  }
+
   private void stopOf(String leaver, long after, String asked, String status) {
     s.fault(
         Fault.STOP,

@@ -114,6 +114,27 @@ class HonestRecordTest {
   }
 
   @Test
+  void aCopyThatIsSettledUnderWayMayEndAsUnknown() {
+    s.overtakeDuringADrain(SECOND);
+
+    assertThat(new Checker(s.write(folder), true).passed()).isTrue();
+  }
+
+  @Test
+  void aBoardWithAnUnprovenReplicaMayWaitForAnotherToStart() {
+    s.rest(Story.ROSTER);
+    s.restartUnseen("s1");
+    s.now += 9 * SECOND;
+    s.restartUnseen("s3");
+    for (int i = 0; i < 7; i++) {
+      s.now += SECOND;
+      s.send("s2", s.booking(s.north), answer("refused", "no_majority"));
+    }
+
+    assertThat(new Checker(s.write(folder), true).passed()).isTrue();
+  }
+
+  @Test
   void theRecordersOwnLatenessIsNotHeldAgainstAServer() {
     s.run.add(new Entry.Late(s.now + SECOND, s.now + 4 * SECOND));
     answerAfterEightSeconds();

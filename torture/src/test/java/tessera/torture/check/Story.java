@@ -192,6 +192,23 @@ final class Story {
     return send(server, edit, () -> boardsOf(edit).forEach(board -> board.apply(edit)), answer);
   }
 
+  /** A copy ends as unknown so long after its client had the outcome elsewhere, and settled it. */
+  void overtakeDuringADrain(long wait) {
+    var edit = booking(north);
+    Runnable overtake =
+        () -> {
+          confirm("s2", edit);
+          edit.put("settled", lastN);
+          now += wait;
+        };
+    fault(Fault.DRAIN, List.of("s4"), () -> send("s1", edit, overtake, answer("unknown", "")));
+  }
+
+  /** Kills a server and starts it again, before the cluster has been seen whole. */
+  void restartUnseen(String server) {
+    run.add(new Fault(Fault.KILL, ++now, ++now, List.of(server), List.of()));
+  }
+
   static ObjectNode answer(String status, String reason) {
     return json("{'message':'…','retryAfterMs':10}").put("status", status).put("reason", reason);
   }
