@@ -1,12 +1,13 @@
 package tessera.torture.load;
 
 import java.net.http.WebSocket;
-import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -91,11 +92,11 @@ final class Socket {
 
   private final class Connection implements WebSocket.Listener {
     private final Map<Long, Request> open = new LinkedHashMap<>();
-    private final Queue<String> unsent = new ArrayDeque<>();
+    private final Queue<String> unsent = new ConcurrentLinkedQueue<>();
     private final StringBuilder frame = new StringBuilder();
     private @Nullable WebSocket socket;
     private long lastRef;
-    private boolean sending;
+    private final AtomicBoolean sending = new AtomicBoolean();
     private boolean closed;
     private String shown = "";
 
@@ -111,7 +112,22 @@ final class Socket {
     }
 
     private void flush() {
-      if (sending || closed || socket == null || unsent.isEmpty()) {
+      if (!closed && socket != null && !sending.getAndSet(true)) {
+        sendFrame(socket);
+      }
+    }
+
+    /**
+     * One frame follows another without a turn of the clients' thread. Or else, when that is busy,
+     * requests would wait here for seconds, and the server be blamed.
+     */
+    private void sendFrame(WebSocket to) {
+      if (unsent.isEmpty()) {
+        sending.set(false);
+        // A request may have come just before that.
+        if (!unsent.isEmpty() && !sending.getAndSet(true)) {
+          sendFrame(to);
+        }
         return;
       }
       var text = new StringBuilder(unsent.remove());
@@ -121,20 +137,16 @@ final class Socket {
         }
         text.insert(0, '[').append(']');
       }
-      sending = true;
       var unused =
-          socket
-              .sendText(text, true)
-              .whenComplete((same, error) -> clients.loop.execute(() -> onSent(error)));
-    }
-
-    private void onSent(@Nullable Throwable error) {
-      sending = false;
-      if (error == null) {
-        flush();
-      } else {
-        close(error.toString());
-      }
+          to.sendText(text, true)
+              .whenCompleteAsync(
+                  (same, error) -> {
+                    if (error == null) {
+                      sendFrame(to);
+                    } else {
+                      clients.loop.execute(() -> close(error.toString()));
+                    }
+                  });
     }
 
     private void onMessage(JsonNode message, long at) {
