@@ -21,6 +21,20 @@ Real processes, side by side on an overloaded machine as in [ordering](ordering.
 half of them moves. In the mean of three runs Skeen used 15% less CPU than the decider, with 28.3 datagrams an
 edit against 37.5, and 7.0 syncs against 9.5. Pairs was within the noise of the decider.
 
+Later they ran in turn on 16 cores that were half idle, under the peak's mix at 6,000 edits a second, 5% of them moves. The
+command and its caveats are in [ordering](ordering.md); here it had `--server-java-opts '-Dtessera.ordering=size
+-Dtessera.multiBoard=skeen'`, and so on. One run of 12 s each, about 3,600 moves, with no wrong answer:
+
+| | moves: p50 | p99 | p99.9 | other edits on quiet boards: p50 | p99 | µs of CPU an edit |
+| --- | --- | --- | --- | --- | --- | --- |
+| **decider** | 2.96 | 6.85 | 9.81 | 1.10 | 2.87 | 1,212 |
+| skeen | 2.43 | 6.70 | 9.72 | 1.17 | 4.20 | 1,142 |
+| pairs | 3.04 | 8.24 | 11.5 | 1.12 | 3.86 | 1,137 |
+
+Skeen saves half a millisecond at the median: a move takes 2.1 times a plain edit, against 2.7. Giving up one order saves
+nothing that can be seen at this rate. The tails and the CPU differ by no more than the runs do: the plain edits' p99, which
+none of this should touch, went from 2.9 to 4.2 ms. Sparse traffic and partitions were not run on real processes.
+
 **In a partition** (`--compare partition`): three of the nine servers are cut off for 6 s, under 200 moves a
 second between any two boards, ten times over. A move *across* the cut fails under all three. These are the
 shares of the *other* moves, and of default reads, that failed from 2.5 s on. No single-board edit did.

@@ -42,6 +42,28 @@ times for 12 s. These are means per edit. Compare CPU only within a column, and 
 
 They agree with the simulator about datagrams, and show no difference in CPU. Their waits said nothing.
 
+**On real processes again, with cores to spare.** The same commit, in turn, on 16 cores of which the servers used 6 to 7.4;
+the other 16 cores and the disk were shared with other work. One run each, of 12 s after 28, with no wrong answer. The floor
+was 0.3 ms. Waits are p50/p99 in ms. Forwarding is the same as size for small edits; replans were not run again.
+
+```sh
+./tessera bench --size 0.1 --scale 0.04 --set strayPercent=100 --set idle=0 --set warmup=28 --set seconds=12 \
+  --server-java-opts -Dtessera.ordering=ring     # sparse: --workload sparse --servers 12 --size 0.34 --scale 0.34
+```
+
+| | peak's mix, 6,000/s: quiet boards | busy boards | moves | µs | datagrams | sparse, 12 servers, 2,300/s: edits | moves | µs | datagrams |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| multicast | 1.19/3.04 | 1.16/3.20 | 3.25/6.90 | 1,202 | 15.9 | 1.22/5.22 | 3.68/10.5 | 3,001 | 19.9 |
+| **size** | 1.10/2.87 | 1.09/2.52 | 2.96/6.85 | 1,212 | 16.1 | 1.07/4.06 | 3.21/8.45 | 2,658 | 20.2 |
+| ring | 1.29/3.90 | 1.34/4.24 | 3.57/8.14 | 1,228 | 17.4 | 1.48/7.52 | 4.54/19.7 | 3,160 | 21.9 |
+| demand | 1.27/4.52 | 1.30/4.83 | 3.49/8.23 | 1,219 | 15.8 | | | | |
+
+The medians rank as in the simulator: size first, and the tokens 0.2 to 0.4 ms behind, on a loopback whose round trip is a tenth
+of the simulated one. The rest is noise. Two more runs by size, which differed only in how moves are decided, had medians of 1.12
+and 1.17 ms, a p99 of 3.9 and 4.2, and 14.2 and 15.1 datagrams. So multicast's median is barely outside that spread, and
+**these runs do not show the saving in datagrams**. Each drew its own boards, which was a mistake: one `--run` for all would have
+seeded them alike. Over a quarter of the sparse runs' CPU was still the compiler's.
+
 **Chosen: by size.** The wrong guess was that multicasting saves a hop. A member cannot log a message
 before its position has come from the sequencer, so the direct copy only waits, and has cost a datagram.
 What it does save is the sequencer's link, and that matters only for large messages: forwarding a replan

@@ -3,8 +3,6 @@ package tessera.peers;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.UUID;
@@ -26,7 +24,7 @@ final class TesseraLink implements Peer {
   private long settled;
 
   TesseraLink(int server, String token) throws IOException {
-    wire = new Wire(new Socket(InetAddress.getLoopbackAddress(), Peer.clientPort(server)));
+    wire = Wire.to(server);
     wire.send(
         ("GET /v1/ws HTTP/1.1\r\nHost: localhost\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
                 + "Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\n\r\n")

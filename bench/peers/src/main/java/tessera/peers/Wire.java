@@ -15,14 +15,26 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /** The thin pipelined TCP front end shared by the embedded Java peers, and their server's main. */
 public final class Wire {
+  /**
+   * A client's writer rests so long after each batch. Or else the one thread that offers the load
+   * would wake a writer for nearly every write, and could offer only about 120,000 a second.
+   */
+  private static final long CLIENT_REST_NANOS = 200_000;
+
   final DataInputStream in;
   private final LinkedBlockingQueue<byte[]> outbox = new LinkedBlockingQueue<>();
 
-  Wire(Socket socket) throws IOException {
+  static Wire to(int server) throws IOException {
+    return new Wire(
+        new Socket(InetAddress.getLoopbackAddress(), Peer.clientPort(server)), CLIENT_REST_NANOS);
+  }
+
+  private Wire(Socket socket, long restNanos) throws IOException {
     socket.setTcpNoDelay(true);
     in = new DataInputStream(new BufferedInputStream(socket.getInputStream(), 1 << 16));
     var out = new BufferedOutputStream(socket.getOutputStream(), 1 << 16);
@@ -33,6 +45,7 @@ public final class Wire {
             outbox.drainTo(batch);
             for (byte[] frame : batch) out.write(frame);
             out.flush();
+            LockSupport.parkNanos(restNanos);
           }
         });
   }
@@ -60,7 +73,7 @@ public final class Wire {
         };
     var listener = new ServerSocket(Peer.clientPort(self), 64, InetAddress.getLoopbackAddress());
     while (true) {
-      Wire wire = new Wire(listener.accept());
+      Wire wire = new Wire(listener.accept(), 0);
       daemon(
           () -> {
             while (true) {
@@ -84,7 +97,7 @@ public final class Wire {
   }
 
   static Peer connect(int server) throws IOException {
-    Wire wire = new Wire(new Socket(InetAddress.getLoopbackAddress(), Peer.clientPort(server)));
+    Wire wire = to(server);
     Map<Long, Consumer<Peer.Result>> pending = new ConcurrentHashMap<>();
     AtomicLong ids = new AtomicLong();
     Peer.Result[] results = Peer.Result.values();
