@@ -96,3 +96,30 @@ On `./tessera dev`, at the same commit.
 | The Java client, four sessions queueing ten edits at a time, through 6 pauses and 6 kills | 21,870 confirmed, once each and in order; watches had no gap. |
 | The same, with four of five servers down for over 9 minutes | All 6,250 were confirmed, once each and in order. |
 | Limits, rights, start-up errors and the README's example | As documented. |
+
+## Upkeep: SIGTERM, backups, rotation and overload
+
+These four had tests of their own, but had met neither each other's load nor the checker. A backup is judged by restoring it and
+reading the new cluster, so the checker needs no second reader of the file's format. Every run of that round, in order, on ten cores:
+
+| run | result |
+| --- | --- |
+| 720 s at `e871dad`, without the new episodes | CALM_DRAIN broken, once in 6,453 attempts. |
+| 240 s, the new episodes' first | HAND_OVER broken once. BACKUP, COMPLETE and RECOVERY too, because the episode restored without `--keep-seqs`. |
+| 600 s at `573e9d9`, `--rate 2000` | ANSWER_TIME broken 9,501 times. |
+| 480 s at `0b88140`, `--rate 2000`, with the recorder mended and the worker thread always willing | All 44 kept. |
+
+**CALM_DRAIN was the system's.** A stalled replica forwards no edit to a peer that it believes to be stalled too. Members part from a leaver
+with a notice that says nothing of their work, so between those notices and its own erasure it vetoed them all, and refused. Thousands of edits
+swept across that moment in the simulator never met it, since there the replica's step follows the notice at once. Pausing the leaver, so that
+notices and edit come in one turn, failed two seeds of six (`DrainTest`). A leaver now vetoes nobody.
+
+**HAND_OVER was the rule's.** Two copies of a move were sent at once. The first was confirmed and settled, and 10 ms later the second was
+`unknown`, as the contract allows. The stopping server held neither board. Only such a copy is now excused.
+
+**ANSWER_TIME was the recorder's.** In the four boards that we sampled, only WebSocket edits were late, on all six servers alike. Answers that quote the
+server's clock put the whole delay, up to 4.9 s, before the server had parsed them, while HTTP took milliseconds. The recorder sent one frame for each turn
+of its thread, which a surge makes long. With frames sent from another thread none was late; the rule is unchanged.
+
+**A surge is a thin test of the worker thread.** With three servers on one processor it ran for 3.3 s in all, in 600 s. So for the last run we took
+`traffic.isStrained()` out of `ProtocolThread`, and it ran for 67 s, through every kind of fault.
