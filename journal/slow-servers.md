@@ -76,3 +76,34 @@ excused every server for 8 s after any restart, which was too much: now only the
 board that needs it, and only until the cluster is whole. Even under the second form, two runs of 7 minutes on a machine with a load average of 60 to
 90 broke it, by spells of up to 7 s. In those that we traced, the server had spent 6 to 9 s reading its log. The spells
 after partitions, in the first run, were under 2 s. It has yet to be run on a quiet machine.
+
+## Each defence, on and off
+
+Commit `b38d203`, on real processes: five servers and the generator on four cores, 2,000 boards, 2,000 edits/s, C1 only. Four
+such clusters ran at once, and other work had the machine's other 16 cores. The generator was starved a fifth of the time or more, and
+the calm p99 was 13 to 34 ms. One run each, with no wrong answer. These are small, shortened runs, and not the workloads' verdicts.
+
+```sh
+small='--servers 5 --size 0.1 --scale 0.04 --set warmup=10 --server-java-opts=-XX:TieredStopAtLevel=1'
+./tessera bench --workload deaf $small --set seconds=45     # also stalled-disk; wiped and loss-5 at their full length
+bench/undefended/run no-echo $small --set seconds=45        # narrow-link: --set faultFor=40 --set seconds=80
+```
+
+| patch | workload | figure | limit | defended | undefended |
+| --- | --- | --- | --- | --- | --- |
+| `no-echo` | `deaf` | longest wait | 2 s | 664 ms | **10,093 ms**, the whole fault |
+| `no-slowness` | `narrow-link` | bystanders' p99 over its calm value | 2 | 0.87 | **902** |
+| | | longest wait | | 1,982 ms | 389 edits never answered |
+| | | held for resending | 64 MiB | 1.1 MiB | 12.5 MiB |
+| `no-disk-check` | `stalled-disk` | longest wait | 2 s | 412 ms | 49 ms |
+| | | views installed | | 5,112 | 0 |
+| `no-catch-up-pacing` | `wiped` | bystanders' p99 over its calm value | 2 | **3.9** | **4.7** |
+| | | caught up after | 60 s | 11.2 s | 11.8 s |
+
+- **The echo and slowness earn their place.** The narrow link is also the rerun at 2,000 edits/s that was missing above, though on five servers.
+- **The disk check only cost time here.** The other members make a majority without the stalled one, as in the simulation, while suspecting
+  it changes views. A longer stall, or one in a board that has already lost a member, might need it. Neither was run.
+- **Pacing made no difference that one pair can show, and `wiped` missed its limit with it too.** The returning server shared
+  four cores with those that it fetched from, and we did not find out whether that explains the miss.
+- **No figures** for `no-probing` or `no-memory-budget`. Other work took these cores during their runs. In `loss-5` the calm p99 was then
+  87 ms with probing and 67 without, so both count as misses, and neither changed a view. The other run was stopped before it ended.
