@@ -20,6 +20,7 @@ Figures are of the code as it was when they were taken.
 - [standstills](standstills.md): ways to stop for good without breaking a promise, and those that are left.
 - [witnesses](witnesses.md): keeping a wrong state from getting a second vote.
 - [flush-storms](flush-storms.md): view changes that fed on themselves when processors were short.
+- [failures-of-scale](failures-of-scale.md): each fault on real processes at a third of the peak, in plots.
 - [slow-servers](slow-servers.md): a server that answers its heartbeats and nothing else in time.
 - [demand](demand.md): which boards go first after a failure, and where the long waits went.
 - [flush-bytes](flush-bytes.md): what a failover sends for each board, and a target that is missed.
