@@ -72,3 +72,6 @@ The period is now 400 µs while the protocol's thread is under 40% busy, and gro
 
 The two were on different hosts, which differ by as much as a fifth. With the beat beginning at 10,000 arrivals a second, 30,000 edits/s
 cost 299 µs each, against about 370 before, at much the same p99 (9.2 ms). It begins at 14,000, to stay clear of one client that waits for each answer.
+
+**That costs a millisecond at 30,000 edits/s.** On one host the median was 4.6 and 5.0 ms as it stands, and 3.8 with the beat beginning at 26,000. The p99 was 11.1 and 16.9 against 11.3,
+and the CPU 315 and 332 µs an edit against 445.

@@ -82,3 +82,6 @@ So our earlier finding of no gain was noise. The first row was the first run on 
 **A smaller young generation is a trap.** With 64 MiB and eight threads, pauses fell from 8.8 to 5.5 ms at 50,000 edits/s, and the p99 from
 15.5 to 13.6. But a backlog then outlives a collection: at 100,000/s pauses took 23 ms, five times a second, and the p99 was 14 s, and a paused
 server made edits wait 5.8 s. Both of those also had cards of 128 bytes, and a noisier host. Most of a calm pause is scanning the 16,000 cards that replicas have dirtied.
+
+**A larger one may be better**, since pauses that take under 1% of the time do not show in a p99. With 512 MiB and eight threads, one run of 14 s each,
+the p99 was 9.5 ms against 11.1 and 16.9 at 30,000 edits/s, and 13.7 against 15.8 at 50,000. It is not the default yet: memory over five minutes was not measured.

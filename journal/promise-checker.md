@@ -123,3 +123,6 @@ of its thread, which a surge makes long. With frames sent from another thread no
 
 **A surge is a thin test of the worker thread.** With three servers on one processor it ran for 3.3 s in all, in 600 s. So for the last run we took
 `traffic.isStrained()` out of `ProtocolThread`, and it ran for 67 s, through every kind of fault.
+
+The run that passed after the recorder's fix had another seed and length than the one that failed. So that one was repeated as it had been (seed 1799103681180,
+600 s, `--rate 2000`), at `4d034b0`, and passed.

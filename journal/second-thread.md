@@ -54,3 +54,5 @@ and two for clients, and the first still sets the limit. Nor would the first opt
 100,000/s servers and generator already keep 24 of its 32 cores busy.
 
 **Testing.** A third of the simulator's random runs have workers, which do a job at once, or as late as they may.
+
+**Its worth is not settled.** On [three servers with four cores each](../docs/peers.md) it bought no rate, and cost a fifth more CPU.
