@@ -57,8 +57,4 @@ public record NodeConfig(
     return new NodeConfig(
         name, advertised, zone, seeds, secret, apps, log, groups, other, datagramBudget);
   }
-
-  public NodeConfig withDatagramBudget(int budget) {
-    return new NodeConfig(name, advertised, zone, seeds, secret, apps, log, groups, fleet, budget);
-  }
 }
