@@ -38,7 +38,7 @@ final class PaperFleet {
   private int boards;
 
   PaperFleet(long seed) {
-    random = new SplittableRandom(seed);
+    random = new SplittableRandom(seed + (Long.getLong("tessera.seed", 0) << Integer.SIZE));
     var seeds = new Roster(List.of(name(0), name(1), name(2)));
     directory.setObserver(
         new Directory.Observer() {

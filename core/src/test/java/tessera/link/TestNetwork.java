@@ -49,8 +49,9 @@ public final class TestNetwork {
   private long nanos;
   private long scheduled;
 
+  /** The property {@code tessera.seed} varies the seed; see {@code sim/scenarios}. */
   public TestNetwork(long seed) {
-    random = new Random(seed);
+    random = new Random(seed + (Long.getLong("tessera.seed", 0) << Integer.SIZE));
   }
 
   public long nanos() {

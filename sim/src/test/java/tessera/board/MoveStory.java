@@ -33,7 +33,7 @@ import tessera.sim.world.SimulatedNetwork;
 @SuppressWarnings("NullAway.Init") // Every story calls begin first.
 abstract class MoveStory {
   /** A story forces its own turns of events, so it must hold under any seed. */
-  private static final long SEED = Long.getLong("tessera.seed", 7);
+  private static final long SEED = 7;
 
   static final String SHIP = "aurora";
 

@@ -22,8 +22,7 @@ import tessera.sim.fleet.Submission;
 
 /** An edit without {@code at} is stamped anew at each attempt, by whatever clock it meets. */
 class WrongClockTest {
-  private final SimulatedFleet fleet =
-      SimulatedFleet.withSeed(Long.getLong("tessera.seed", 7), Layout.of(4));
+  private final SimulatedFleet fleet = SimulatedFleet.withSeed(7, Layout.of(4));
   private final SimulatedBoard board = fleet.createBoard("north-quay", A, B, C);
 
   @Test

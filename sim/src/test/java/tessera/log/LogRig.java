@@ -13,6 +13,7 @@ import java.util.function.BooleanSupplier;
 import tessera.base.Metrics;
 import tessera.log.Log.Shelf;
 import tessera.runtime.Clock;
+import tessera.sim.world.ScenarioSeed;
 import tessera.sim.world.SimulatedDisk;
 
 /** One log on a simulated disk, and the turns of the server that would own it. */
@@ -33,7 +34,7 @@ final class LogRig {
   SegmentedLog log;
 
   LogRig(long seed, LogSettings settings) {
-    this.random = new SplittableRandom(seed);
+    this.random = new SplittableRandom(ScenarioSeed.replacing(seed));
     this.settings = settings;
     this.disk =
         new SimulatedDisk(

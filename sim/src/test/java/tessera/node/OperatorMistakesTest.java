@@ -24,6 +24,7 @@ import tessera.berthplan.BerthPlanApp;
 import tessera.group.GroupSettings;
 import tessera.log.LogSettings;
 import tessera.runtime.Workers;
+import tessera.sim.world.ScenarioSeed;
 import tessera.sim.world.SimulatedDisk;
 import tessera.sim.world.World;
 
@@ -35,7 +36,7 @@ class OperatorMistakesTest {
   private static final long TURN_NANOS = MILLISECONDS.toNanos(1);
   private static final List<Address> SEEDS = List.of(address(1), address(2), address(3));
 
-  private final World world = new World(1, null);
+  private final World world = new World(ScenarioSeed.replacing(1), null);
   private final Map<Address, Server> running = new LinkedHashMap<>();
 
   @Test

@@ -25,6 +25,7 @@ import tessera.base.ServerId;
 import tessera.sim.check.Promises;
 import tessera.sim.check.Witness;
 import tessera.sim.world.RarePath;
+import tessera.sim.world.ScenarioSeed;
 import tessera.sim.world.SimulatedNetwork;
 import tessera.sim.world.SimulatedServer;
 import tessera.sim.world.Weather;
@@ -61,14 +62,20 @@ public final class SimulatedFleet {
   private int boardsRequested;
   private long lapsedNanos;
 
-  /** Three servers, started. With the property {@code tessera.trace}, all is printed. */
+  /**
+   * Three servers, started. With the property {@code tessera.trace}, all is printed, and {@code
+   * tessera.seed} replaces the seed.
+   */
   public static SimulatedFleet withSeed(long seed) {
     return withSeed(seed, Layout.of(3));
   }
 
   public static SimulatedFleet withSeed(long seed, Layout layout) {
     return new SimulatedFleet(
-        new World(seed, Boolean.getBoolean("tessera.trace") ? System.out::println : null), layout);
+        new World(
+            ScenarioSeed.replacing(seed),
+            Boolean.getBoolean("tessera.trace") ? System.out::println : null),
+        layout);
   }
 
   public SimulatedFleet(World world, Layout layout) {
