@@ -81,6 +81,7 @@ Figures are of the code as it was when they were taken.
 - [simulator](simulator.md): whole servers, a witness, and faults that aim.
 - [simulating-moves](simulating-moves.md): judging edits on several boards, and what that found.
 - [planted-bugs](planted-bugs.md): the bugs that the simulator must catch, and how soon it does.
+- [former-rosters-in-a-minority](former-rosters-in-a-minority.md): seed 97365, where the checker was wrong.
 - [bad-input](bad-input.md): what fuzzing found, and what a client can make a server hold.
 - [promise-checker](promise-checker.md): judging real processes by what their clients saw.
 - [torturing-rosters](torturing-rosters.md): judging from outside a roster that moves.

@@ -106,12 +106,18 @@ final class MinorityRefuses implements Observer {
     return ranOutWithin(NOTICED_WITHIN_NANOS, call) || mayBeStale.test(edit);
   }
 
-  /** Only an edit that was passed to another server, and then ran out of time, is excused. */
+  /**
+   * Only an edit that was passed to another server, and then ran out of time, is excused. A server
+   * may pass an edit on unchecked only if it reaches a majority of the roster that it goes by. On
+   * this side that can only be a former roster, which the directory may still list.
+   */
   private boolean ranOutOnItsWay(Call call, Request.Edit edit) {
     return ranOutWithin(ASKED_WITHIN_NANOS, call)
-        && edit.parts().stream()
-            .flatMap(part -> rosterOf(part.board()).stream())
-            .anyMatch(other -> !other.equals(call.server()) && areOnOneSide(other, call.server()));
+        && Witness.boardsOf(edit).stream()
+            .flatMap(board -> witness.rostersOf(board).stream())
+            .map(Roster::servers)
+            .filter(roster -> !roster.equals(List.of(call.server())))
+            .anyMatch(roster -> reachesMajority(call.server(), roster));
   }
 
   private boolean ranOutWithin(long limitNanos, Call call) {
@@ -121,8 +127,11 @@ final class MinorityRefuses implements Observer {
 
   private boolean lacksMajority(ServerId server, String board) {
     List<ServerId> roster = rosterOf(board);
-    long withIt = roster.stream().filter(other -> areOnOneSide(other, server)).count();
-    return !roster.isEmpty() && 2 * withIt <= roster.size();
+    return !roster.isEmpty() && !reachesMajority(server, roster);
+  }
+
+  private boolean reachesMajority(ServerId server, List<ServerId> roster) {
+    return 2 * roster.stream().filter(other -> areOnOneSide(other, server)).count() > roster.size();
   }
 
   private List<ServerId> rosterOf(String board) {
