@@ -18,6 +18,7 @@ Figures are of the code as it was when they were taken.
 - [roster-model](roster-model.md): a minority of which roster, and other answers from Spin.
 - [sick-groups](sick-groups.md): taking memory back from groups that deliver nothing.
 - [standstills](standstills.md): ways to stop for good without breaking a promise, and those that are left.
+- [views-that-never-install](views-that-never-install.md): a deadlock with all replicas up, and two suspected ones.
 - [witnesses](witnesses.md): keeping a wrong state from getting a second vote.
 - [flush-storms](flush-storms.md): view changes that fed on themselves when processors were short.
 - [failures-of-scale](failures-of-scale.md): each fault on real processes at a third of the peak, in plots.

@@ -29,7 +29,7 @@ final class Fetcher {
   private long lastId;
   private int failures;
   private long restUntilNanos;
-  private boolean isLevel;
+  private long levelView;
 
   Fetcher(
       long lastId,
@@ -55,9 +55,12 @@ final class Fetcher {
     return lastId;
   }
 
-  /** Whether a transfer has reached its donor's end since the last {@link #reset}. */
-  boolean isLevel() {
-    return isLevel;
+  /**
+   * The view that the donor of the last complete transfer was known to work in when it was asked,
+   * or 0 if no transfer has been completed since the last {@link #reset}.
+   */
+  long levelView() {
+    return levelView;
   }
 
   /** Fetches a view's order, safe or not, from one of the donors. */
@@ -95,7 +98,7 @@ final class Fetcher {
   /** What was asked in one phase may contradict the next, so answers still to come are dropped. */
   void reset() {
     end();
-    isLevel = false;
+    levelView = 0;
     restUntilNanos = 0;
   }
 
@@ -184,7 +187,7 @@ final class Fetcher {
       requestAfterSync(current, position);
     } else {
       end();
-      isLevel = true;
+      levelView = current.donorView;
     }
   }
 
@@ -242,6 +245,7 @@ final class Fetcher {
   private static final class Transfer {
     final Peer donor;
     final long view;
+    final long donorView;
     final @Nullable Member incarnation;
     final List<byte[]> chunks = new ArrayList<>();
     long askedNanos;
@@ -254,6 +258,7 @@ final class Fetcher {
     Transfer(Peer donor, long view) {
       this.donor = donor;
       this.view = view;
+      this.donorView = donor.standing().workingView();
       this.incarnation = donor.incarnation();
     }
 

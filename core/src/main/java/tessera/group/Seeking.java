@@ -27,7 +27,7 @@ final class Seeking implements Phase {
     if (invitation.isPresent()) {
       return next.flush(invitation.get());
     }
-    if (!fetcher.isLevel() && peers.self().hasRoom() && fetcher.isIdle()) {
+    if (!isLevel() && peers.self().hasRoom() && fetcher.isIdle()) {
       fetcher.catchUp(donors());
     }
     return candidacy.due().map(next::coordinate).orElse(this);
@@ -35,12 +35,25 @@ final class Seeking implements Phase {
 
   @Override
   public Standing.Mood mood() {
-    return fetcher.isLevel() ? Standing.Mood.READY_TO_JOIN : Standing.Mood.SEEKING;
+    return isLevel() ? Standing.Mood.READY_TO_JOIN : Standing.Mood.SEEKING;
+  }
+
+  /**
+   * Having caught up with one view says nothing of a later one. That view may even depend on this
+   * replica to hand on an entry, which it can do only once it has learned that the entry is safe.
+   */
+  private boolean isLevel() {
+    return fetcher.levelView() > 0 && peers.othersAlive(this::isDonor).isEmpty();
+  }
+
+  private boolean isDonor(Peer peer) {
+    return peer.standing().mood().isSatisfied()
+        && peer.standing().workingView() > fetcher.levelView();
   }
 
   /** The sequencer comes last: it has the most to do. */
   private List<Peer> donors() {
-    return peers.othersAlive(peer -> peer.standing().mood().isSatisfied()).stream()
+    return peers.othersAlive(this::isDonor).stream()
         .sorted(Comparator.comparing(peer -> peer.standing().mood() == Standing.Mood.SEQUENCING))
         .toList();
   }

@@ -148,7 +148,7 @@ final class Working implements Phase {
     }
     candidacy.withdraw();
     if (!holdings.transcript().isSafe(start.position())) {
-      return this;
+      return mood == Standing.Mood.SEQUENCING ? admitBeforeInstalled(next) : this;
     }
     candidacy.onInstalled();
     if (mood != Standing.Mood.SEQUENCING) {
@@ -157,14 +157,30 @@ final class Working implements Phase {
     }
     if (start.view().roster().epoch() == peers.roster().epoch() && isChangeDue()) {
       Roster successor = dueRoster();
-      List<Peer> invited =
-          peers.alive(peer -> isWelcome(peer, successor) && (isPresent(peer) || isJoiner(peer)));
+      List<Peer> invited = invitees(successor);
       if (peers.couldFormQuorum(invited, false)) {
         return successor == null ? next.coordinate(invited) : next.reconfigure(invited, successor);
       }
     }
     isRoutine = token.step() && peers.self().hasRoom();
     return this;
+  }
+
+  /**
+   * A member that the view needs may flush slowly, or be unable to. A joiner has caught up already
+   * and can take that member's place in the majority, so it does not wait for the view.
+   */
+  private Phase admitBeforeInstalled(Next next) {
+    if (peers.all().stream().noneMatch(peer -> peer.isOnRoster() && isJoiner(peer))
+        || !isChangeDue()) {
+      return this;
+    }
+    List<Peer> invited = invitees(start.view().roster());
+    return peers.couldFormQuorum(invited, false) ? next.coordinate(invited) : this;
+  }
+
+  private List<Peer> invitees(@Nullable Roster successor) {
+    return peers.alive(peer -> isWelcome(peer, successor) && (isPresent(peer) || isJoiner(peer)));
   }
 
   @Override

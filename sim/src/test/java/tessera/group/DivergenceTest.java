@@ -50,6 +50,41 @@ class DivergenceTest extends Story {
   }
 
   @Test
+  void twoMembersInDisputeCanFillAThirdWithAnEmptyDiskThoughTheSequencerIsTheWrongOne() {
+    leaveFFarBehind();
+    fleet.wipe(F);
+    board.on(D).replica().tamper();
+    attemptVia(E);
+    fleet.runFor(AGES.multipliedBy(4)); // By now the view has dropped F.
+    assertThat(board.on(D).status()).isEqualTo(Group.Status.DIVERGED);
+    assertThat(board.on(E).status()).isEqualTo(Group.Status.DIVERGED);
+
+    recover();
+
+    assertThat(count(F, SNAPSHOTS_INSTALLED)).isPositive();
+    assertOnlyOutvoted(D);
+  }
+
+  @Test
+  void twoMembersInDisputeCanFillAThirdAfterAnotherBoardHasLappedTheirLogs() {
+    leaveFFarBehind();
+    SimulatedBoard filler = fleet.createBoard("filler", A, D, E);
+    board.on(E).replica().tamper();
+    attemptVia(D);
+    fleet.runFor(AGES);
+    for (int i = 0; i < 2 * EDITS_THAT_LAP_THE_LOG; i++) {
+      fleet.runUntil(fleet.planner("bulk").via(A).submit(filler)::isConfirmed);
+    }
+    assertThat(board.on(D).status()).isEqualTo(Group.Status.DIVERGED);
+    assertThat(board.on(E).status()).isEqualTo(Group.Status.DIVERGED);
+
+    recover();
+
+    assertThat(count(F, SNAPSHOTS_INSTALLED)).isPositive();
+    assertOnlyOutvoted(E);
+  }
+
+  @Test
   void twoOfThreeRecoverAloneThoughNobodyCanVouchForTheDonor() {
     begin(THREE.withSmallSettings());
     fleet.pause(F);

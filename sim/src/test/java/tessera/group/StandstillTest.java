@@ -132,6 +132,40 @@ class StandstillTest {
   }
 
   @Test
+  void aViewWhoseBareMajorityHasAFullDiskGoesOnWhenTheMembersThatItDroppedReturn() {
+    SimulatedBoard board = fleet.createBoard("north", D, E, F, B, C);
+    fill(fleet.createBoard("filler", A, B, F), F);
+    fleet.runUntil(fleet.planner("ines").via(D).submit(board)::isConfirmed);
+    fleet.crash(B, C);
+    fleet.runFor(Duration.ofSeconds(20));
+    assertThat(confirmsWithin(Duration.ofSeconds(1), board, E)).isFalse();
+
+    fleet.restart(B, C);
+    fleet.runFor(Duration.ofSeconds(3));
+
+    assertThat(isFull(F)).isTrue();
+    assertThat(confirmsWithin(Duration.ofSeconds(1), board, E)).isTrue();
+  }
+
+  @Test
+  void aNewViewThatNeedsAFullDiskToFlushGoesOnWhenAnotherMemberReturns() {
+    SimulatedBoard board = fleet.createBoard("north", D, E, F, B, C);
+    fill(fleet.createBoard("filler", A, B, F), F);
+    for (int i = 0; i < 100; i++) {
+      fleet.runUntil(fleet.planner("ines").via(D).submit(board)::isConfirmed);
+    }
+    fleet.crash(D, C);
+    fleet.runFor(Duration.ofSeconds(20));
+    assertThat(confirmsWithin(Duration.ofSeconds(1), board, E)).isFalse();
+
+    fleet.restart(D, C);
+    fleet.runFor(Duration.ofSeconds(3));
+
+    assertThat(isFull(F)).isTrue();
+    assertThat(confirmsWithin(Duration.ofSeconds(1), board, E)).isTrue();
+  }
+
+  @Test
   void aSequencerThatLacksRoomIsLeftAloneIfNobodyCouldDoBetter() {
     SimulatedBoard board = beginWithDReachingOnlyEAndAFullF();
     fleet.crash(B, C);

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tessera.base.ServerId;
+import tessera.sim.fleet.Submission;
 
 /** Members that are slow or empty, and what it costs the others to bring them level. */
 final class StateTransferTest extends Story {
@@ -40,17 +41,7 @@ final class StateTransferTest extends Story {
 
   @Test
   void aFlushGoesOnThoughItsCoordinatorCannotReadWhatItDelivered() {
-    begin(THREE);
-    network.partition(List.of(F));
-
-    // E delivers an edit that D holds, but never learns to be safe.
-    fleet.server(E).stallDisk(true);
-    var edit = attemptVia(E);
-    fleet.runFor(MOMENT);
-    network.hold(E, D);
-    fleet.server(E).stallDisk(false);
-    fleet.runUntil(edit::isConfirmed);
-    assertThat(fleet.server(E).disk().flipBitInLastWrite()).isTrue();
+    Submission edit = deliverOnlyAtEAndDamageItsRecord();
 
     // E and F begin a view, for which F needs that edit.
     network.cut(D, E);
@@ -61,6 +52,65 @@ final class StateTransferTest extends Story {
     network.heal();
     fleet.runUntil(() -> board.hasView(D, E, F));
     assertThat(board.on(F).appliedEdits()).containsExactly(edit.id());
+  }
+
+  @Test
+  void aReplicaThatCaughtUpWithAMemberOfAnEarlierViewCatchesUpAgain() {
+    Submission edit = deliverOnlyAtEAndDamageItsRecord();
+    fleet.pause(D);
+    network.cut(D, E);
+    network.mend(E, F);
+    fleet.runFor(AGES);
+    assertThat(board.on(F).appliedEdits()).isEmpty();
+
+    // D wakes and hears of the new view from E. It still takes F for a content member of the old
+    // one, so it asks F for what it has missed, and F has nothing to give.
+    network.heal();
+    network.hold(F, D);
+    fleet.resume(D);
+    fleet.runFor(ofMillis(200));
+    assertThat(board.on(D).appliedEdits()).isEmpty();
+    network.heal();
+
+    // Only by asking E can D learn that the edit is safe. It must do so before it asks to join.
+    fleet.runUntil(() -> board.on(D).seq() == 1);
+    assertThat(count(VIEWS_PROPOSED)).isOne();
+    fleet.runUntil(() -> board.hasView(D, E, F));
+    assertThat(board.on(F).appliedEdits()).containsExactly(edit.id());
+  }
+
+  @Test
+  void aViewThatWaitsForASlowFlushAdmitsAReplicaThatCanInstallItSooner() {
+    begin(THREE);
+    fallBehind(F);
+    fleet.runFor(MOMENT);
+    network.partition(List.of(D));
+    network.narrow(F, 20_000);
+    fleet.resume(F);
+    fleet.runUntil(() -> hasLoggedAsSequencer(E, E));
+
+    // F needs many seconds to fetch up to the cut, while D has it all.
+    network.mend(D, E);
+    Submission edit = submitVia(E);
+    fleet.runFor(ofSeconds(2));
+
+    assertThat(board.on(F).seq()).isLessThan(board.seq() - 1);
+    assertThat(edit.isConfirmed()).isTrue();
+    recover();
+  }
+
+  /** F is cut off and lacks the edit. D holds it, but never learns that it is safe. */
+  private Submission deliverOnlyAtEAndDamageItsRecord() {
+    begin(THREE);
+    network.partition(List.of(F));
+    fleet.server(E).stallDisk(true);
+    Submission edit = attemptVia(E);
+    fleet.runFor(MOMENT);
+    network.hold(E, D);
+    fleet.server(E).stallDisk(false);
+    fleet.runUntil(edit::isConfirmed);
+    assertThat(fleet.server(E).disk().flipBitInLastWrite(edit.id().toString())).isTrue();
+    return edit;
   }
 
   @Test

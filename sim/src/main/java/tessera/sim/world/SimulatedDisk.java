@@ -1,5 +1,6 @@
 package tessera.sim.world;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static tessera.base.Invariants.invariant;
 
 import java.util.ArrayDeque;
@@ -221,6 +222,16 @@ public final class SimulatedDisk implements Disk {
     }
     flipBit(lastWrite.segment, lastWrite.offset + random.nextInt(lastWrite.length));
     return true;
+  }
+
+  /** As {@link #flipBitInLastWrite()}, but within that text. False if the write lacks it. */
+  public boolean flipBitInLastWrite(String text) {
+    byte[] written = readNow(lastWrite.segment, lastWrite.offset, lastWrite.length);
+    int at = new String(written, ISO_8859_1).indexOf(text);
+    if (at >= 0) {
+      flipBit(lastWrite.segment, lastWrite.offset + at + random.nextInt(text.length()));
+    }
+    return at >= 0;
   }
 
   /** Flips a bit of one chosen byte. */
