@@ -17,7 +17,7 @@ final class Segments {
   private final Disk disk;
   private final int segmentBytes;
   private final LogSettings settings;
-  private final Runnable onRefused;
+  private final Runnable onCreationEnded;
   private final Clock.Timer retry;
   private long oldest;
   private long reached;
@@ -27,11 +27,12 @@ final class Segments {
   private boolean starved;
   private boolean deletingHelps = true;
 
-  Segments(Disk disk, Tail tail, LogSettings settings, Runnable onRefused, Clock clock) {
+  /** The listener is told of a new spare as of a refused one: either may call for reclaiming. */
+  Segments(Disk disk, Tail tail, LogSettings settings, Runnable onCreationEnded, Clock clock) {
     this.disk = disk;
     this.segmentBytes = tail.segmentBytes();
     this.settings = settings;
-    this.onRefused = onRefused;
+    this.onCreationEnded = onCreationEnded;
     this.retry = clock.timer(this::createSpare);
     this.oldest = tail.oldestSegment();
     this.end = tail.endSegment();
@@ -74,8 +75,8 @@ final class Segments {
         LOG.warn("The disk is full: refusing edits, and giving up history to make room");
       }
       retry.setAfter(settings.retryNanos());
-      onRefused.run();
     }
+    onCreationEnded.run();
   }
 
   void deleteOldest() {

@@ -62,6 +62,27 @@ final class ReclaimingTest {
   }
 
   @Test
+  void aSpareThatIsCreatedAfterTheLastSyncStillMakesTheLogKeepItsBudget() {
+    // With no lingering, the log often falls idle before the disk has created the spare.
+    rig.restartWith(
+        new LogSettings(
+            SETTINGS.segmentBytes(),
+            SETTINGS.batchBytes(),
+            SETTINGS.spareSegments(),
+            BUDGET,
+            SETTINGS.backlogBytes(),
+            0,
+            SETTINGS.reclaimPauseNanos(),
+            SETTINGS.retryNanos()));
+
+    for (int index = 1; index <= 3_000; index++) {
+      rig.history(0).append(index, new byte[1_000]);
+      rig.settle();
+      assertThat(rig.disk.usedBytes()).isLessThanOrEqualTo(BUDGET);
+    }
+  }
+
+  @Test
   void anOwnerThatDeclinesLosesNothingAndIsAskedAgain() {
     int[] asked = {0};
     rig.group(1).append(1, bytes("needed"));
