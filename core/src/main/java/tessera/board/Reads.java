@@ -67,15 +67,11 @@ final class Reads {
   /** Lets through the reads whose holds have ended, or refuses all if the board cannot tell. */
   void reconsider() {
     while (!behindHolds.isEmpty()) {
+      // Looking at the board may end a run on another thread, which calls this method again. So
+      // the queue is read only afterwards, and may be empty by then.
       Answer refusal = whyNotCurrent();
-      BehindHolds read = behindHolds.getFirst();
-      if (refusal == null
-          && board
-              .machine()
-              .claims()
-              .pending()
-              .limit(1)
-              .anyMatch(claim -> claim.vote() <= read.clock())) {
+      BehindHolds read = behindHolds.peekFirst();
+      if (read == null || (refusal == null && isHeldUp(read))) {
         return;
       }
       behindHolds.removeFirst();
@@ -85,6 +81,11 @@ final class Reads {
         read.then().accept(result -> finish(read.id(), result));
       }
     }
+  }
+
+  private boolean isHeldUp(BehindHolds read) {
+    Claims claims = board.machine().claims();
+    return claims.pending().limit(1).anyMatch(claim -> claim.vote() <= read.clock());
   }
 
   private @Nullable Answer whyNotCurrent() {

@@ -126,6 +126,19 @@ class OutingTest {
   }
 
   @Test
+  void aReadBehindAHoldIsAnsweredOnceThoughLookingAtTheHoldEndsTheRunThatReleasesIt() {
+    replica.deliver(ask("7"), Application.NO_TICKET);
+    List<Answer> read = replica.submit(new Request.Read("north", OptionalLong.empty()));
+    replica.settle();
+    replica.deliverAside(List.of(edit("1"), commit(1)));
+    assertThat(replica.board.isWorkingAside()).isTrue();
+
+    replica.board.onVigil(false);
+
+    assertThat(Answers.brief(read)).containsExactly("found 2");
+  }
+
+  @Test
   void whoeverAwaitsAStuckPartIsAnsweredOnTheServersThreadAlsoAfterARestart() {
     replica.deliverAside(List.of(edit("5"), ask("divide"), edit("-5"), commit(1)));
     byte[] stuck = replica.board.snapshot();
