@@ -5,6 +5,8 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.Ops.annotate;
 import static tessera.sim.fleet.Ops.book;
+import static tessera.sim.fleet.SimulatedFleet.A;
+import static tessera.sim.fleet.SimulatedFleet.B;
 import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
@@ -57,6 +59,25 @@ final class SlowServerTest extends Story {
     keepBusy(ofSeconds(4));
 
     assertThat(board.hasSequencer(D)).isFalse();
+  }
+
+  @Test
+  void editsAreForwardedPastIt() {
+    beginWithNarrow(D);
+
+    assertThat(timeOf(() -> confirmVia(A))).isLessThan(MOMENT);
+  }
+
+  @Test
+  void editsAreForwardedPastItByAServerThatKnowsItToBeAlive() {
+    begin(THREE);
+    fleet.createBoard("shared", A, B, D);
+    confirmVia(D, book("aurora", "B1", 0, 10));
+    network.narrow(D, NARROW_BYTES);
+    keepBusy(ofSeconds(4));
+
+    // A has never forwarded to this board, so it would begin with D, the token's home.
+    assertThat(timeOf(() -> confirmVia(A))).isLessThan(MOMENT);
   }
 
   @Test
