@@ -48,12 +48,23 @@ public sealed interface Command extends Request {
   /**
    * Between servers: gather {@link Report.Findings} from these, passing shares of the list on.
    *
-   * @param group the one group to look at, or {@link #TROUBLED} for all that are in trouble
+   * @param subjects the groups to report on, whatever their state. If there are none, each server
+   *     reports only its replicas that are in trouble
    * @param sites where the servers are, for one that knows only its neighbours
    */
-  record Survey(List<ServerId> servers, int group, long timeoutMillis, List<Report.Site> sites)
+  record Survey(
+      List<ServerId> servers,
+      List<Survey.Subject> subjects,
+      long timeoutMillis,
+      List<Report.Site> sites)
       implements Command {
-    public static final int TROUBLED = -1;
+    /**
+     * A group to report on.
+     *
+     * @param epoch of the latest roster that the asker knows. A server that has no replica reports
+     *     too, if it knows a later one
+     */
+    public record Subject(int group, long epoch) {}
   }
 
   /** Between servers: a question to one that keeps the whole directory. It changes nothing. */

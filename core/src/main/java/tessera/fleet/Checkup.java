@@ -1,12 +1,15 @@
 package tessera.fleet;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.api.Answer;
 import tessera.api.Command;
+import tessera.api.Command.Survey.Subject;
 import tessera.api.Report;
 import tessera.app.StateHash;
 import tessera.base.Counter;
@@ -16,15 +19,22 @@ import tessera.base.ServerId;
 import tessera.board.Board;
 import tessera.board.Boards;
 import tessera.directory.Assignments;
+import tessera.directory.BoardEntry;
+import tessera.directory.Mirror;
 import tessera.group.Group;
 import tessera.group.GroupId;
+import tessera.group.Groups;
+import tessera.group.Roster;
 
 /** What this server says of itself in a survey, and does to itself in a rescue. It asks nobody. */
 public final class Checkup {
   private static final Logger LOG = LoggerFactory.getLogger(Checkup.class);
+  private static final Roster NO_ROSTER = new Roster(List.of());
 
   private final ServerId self;
   private final Assignments assignments;
+  private final Mirror mirror;
+  private final Groups groups;
   private final Boards boards;
   private final Consumer<Runnable> afterSync;
   private final Pulse pulse;
@@ -33,12 +43,16 @@ public final class Checkup {
   public Checkup(
       ServerId self,
       Assignments assignments,
+      Mirror mirror,
+      Groups groups,
       Boards boards,
       Consumer<Runnable> afterSync,
       Pulse pulse,
       Metrics metrics) {
     this.self = self;
     this.assignments = assignments;
+    this.mirror = mirror;
+    this.groups = groups;
     this.boards = boards;
     this.afterSync = afterSync;
     this.pulse = pulse;
@@ -49,36 +63,53 @@ public final class Checkup {
     this.viewsInstalled = metrics.counter("views_installed_total", "");
   }
 
-  Report.Findings examine(int group) {
-    var replicas = new ArrayList<Report.Replica>();
-    int tokens = 0;
-    for (Board board : boards.all()) {
-      tokens += board.group().isSequencer() ? 1 : 0;
-      boolean isWanted =
-          group == Command.Survey.TROUBLED
-              ? !isWorking(board) || board.isInDoubt()
-              : board.group().id().number() == group;
-      if (isWanted) {
-        replicas.add(describe(board));
-      }
-    }
-    for (GroupId id : assignments.groups()) {
-      if ((group == Command.Survey.TROUBLED || group == id.number()) && boards.get(id) == null) {
-        replicas.add(missing(id));
-      }
-    }
+  Report.Findings examine(List<Subject> subjects) {
+    List<Report.Replica> replicas =
+        subjects.isEmpty()
+            ? troubled()
+            : subjects.stream().map(this::examine).flatMap(Optional::stream).toList();
+    int tokens = (int) boards.all().stream().filter(board -> board.group().isSequencer()).count();
     var vitals =
         new Report.Vitals(
             self, tokens, pulse.editsPerSecond(), pulse.p99Micros(), viewsInstalled.value());
     return new Report.Findings(List.of(vitals), replicas);
   }
 
+  private List<Report.Replica> troubled() {
+    return Stream.concat(
+            boards.all().stream()
+                .filter(board -> !isWorking(board) || board.isInDoubt())
+                .map(this::describe),
+            assignments.groups().stream()
+                .filter(id -> boards.get(id) == null)
+                .map(id -> missing(id, NO_ROSTER)))
+        .toList();
+  }
+
+  private Optional<Report.Replica> examine(Subject subject) {
+    var id = new GroupId(subject.group());
+    Board board = boards.get(id);
+    if (board != null) {
+      return Optional.of(describe(board));
+    }
+    BoardEntry entry = mirror.directory().boardOf(id);
+    Roster known =
+        (entry == null ? NO_ROSTER : entry.roster())
+            .orLater(groups.rosterInTombstone(id).orElse(NO_ROSTER));
+    if (known.epoch() > subject.epoch()) {
+      return Optional.of(missing(id, known));
+    }
+    return assignments.groups().contains(id)
+        ? Optional.of(missing(id, NO_ROSTER))
+        : Optional.empty();
+  }
+
   /**
-   * A replica that has gone back to work since the survey, or on to another roster, is left alone.
-   * The answer waits for the disk, so that a crash cannot take back a decree that was reported
-   * done.
+   * A replica that has gone back to work since the survey, or on to another roster, is left alone,
+   * and the answer says so. The answer waits for the disk, so that a crash cannot take back a
+   * decree that was reported done.
    */
-  void rescue(Command.Rescue rescue, Consumer<Report> done) {
+  void rescue(Command.Rescue rescue, Consumer<Answer> done) {
     int rescued = 0;
     for (Command.Rescue.Order order : rescue.orders()) {
       Board board = boards.get(new GroupId(order.group()));
@@ -86,13 +117,17 @@ public final class Checkup {
         rescued++;
         if (order.survivors().isEmpty()) {
           board.group().vouch();
-        } else if (board.group().roster().servers().containsAll(order.survivors())) {
+        } else {
           board.group().acceptLoss(order.survivors());
         }
       }
     }
     LOG.info("{} takes an operator's word for {} stalled boards", self, rescued);
-    afterSync.accept(() -> done.accept(new Report.Accepted("done")));
+    Answer answer =
+        rescued == rescue.orders().size()
+            ? new Report.Accepted("done")
+            : new Answer.Unknown("a board has changed since the survey");
+    afterSync.accept(() -> done.accept(answer));
   }
 
   private static boolean isWorking(Board board) {
@@ -101,7 +136,7 @@ public final class Checkup {
   }
 
   /** A wiped server hears of a group from its other members, unless they are gone too. */
-  private Report.Replica missing(GroupId id) {
+  private Report.Replica missing(GroupId id, Roster known) {
     return new Report.Replica(
         self,
         "",
@@ -112,8 +147,8 @@ public final class Checkup {
         null,
         0,
         StateHash.ZERO.toString(),
-        0,
-        List.of(),
+        known.epoch(),
+        known.servers(),
         List.of(self),
         List.of());
   }

@@ -7,16 +7,19 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Command;
+import tessera.api.Command.Survey.Subject;
 import tessera.api.Report;
 import tessera.base.ServerId;
 import tessera.cluster.DirectoryClient;
 import tessera.directory.BoardEntry;
 import tessera.directory.Change;
 import tessera.directory.Directory;
+import tessera.directory.DirectoryApp;
 import tessera.directory.Mirror;
 import tessera.directory.Objection;
 import tessera.directory.Seat;
@@ -30,6 +33,12 @@ public final class Commands {
 
   /** Long enough to find out that a server is down, and short enough to wait for. */
   private static final long MAX_SURVEY_MILLIS = 3_000;
+
+  /** The most boards that one command has every server report on, so that its request is small. */
+  private static final int MAX_EXAMINED = 4_096;
+
+  /** So many other servers try to reach those that do not answer this one. */
+  private static final int RELAYS = 3;
 
   private static final long POLL_NANOS = MILLISECONDS.toNanos(50);
 
@@ -76,7 +85,7 @@ public final class Commands {
     if (command instanceof Command.Survey survey) {
       surveys.gather(survey, answer::accept);
     } else if (command instanceof Command.Rescue rescue) {
-      checkup.rescue(rescue, answer::accept);
+      checkup.rescue(rescue, answer);
     }
   }
 
@@ -99,7 +108,10 @@ public final class Commands {
 
     void begin(Command command) {
       if (command instanceof Command.Status) {
-        diagnose(found -> finish(Summaries.fleet(self, mirror.directory(), found)));
+        diagnose(
+            List.of(),
+            Diagnosis::suspects,
+            found -> finish(Summaries.fleet(self, mirror.directory(), found)));
       } else if (command instanceof Command.ListBoards) {
         finish(Summaries.boards(mirror.directory()));
       } else if (command instanceof Command.Describe describe) {
@@ -213,8 +225,8 @@ public final class Commands {
     private void describe(BoardEntry board) {
       surveys.gather(
           board.involved(),
-          board.group().number(),
-          surveyMillis(),
+          List.of(new Subject(board.group().number(), Long.MAX_VALUE)),
+          surveyMillis(2, 3),
           findings -> finish(Summaries.board(board, findings)));
     }
 
@@ -225,43 +237,83 @@ public final class Commands {
           servers.stream()
               .filter(server -> copy.seat(server) == null && !copy.roster().contains(server))
               .findFirst();
-      Runnable survey =
-          () ->
-              diagnose(
-                  found ->
-                      then.accept(
-                          new Rescues(surveys, found, deadlineNanos, this::change, this::finish)));
+      Consumer<Diagnosis> decide =
+          found ->
+              then.accept(new Rescues(surveys, found, deadlineNanos, this::change, this::finish));
       if (unknown.isPresent()) {
         finish(
             invalid(Answer.Invalid.Reason.NO_SUCH_SERVER, "there is no server " + unknown.get()));
       } else if (board.equals(Command.ALL_BOARDS)) {
-        survey.run();
+        diagnose(servers, first -> first.suspectsOn(servers), decide);
       } else {
-        withBoard(board, unused -> survey.run());
+        withBoard(board, entry -> diagnose(servers, unused -> List.of(entry), decide));
       }
     }
 
-    /** In the order of joining, which keeps the shares, and so the links, much the same. */
-    private void diagnose(Consumer<Diagnosis> then) {
-      Directory copy = mirror.directory();
-      List<ServerId> servers =
-          Stream.concat(
-                  copy.seats().stream()
-                      .filter(seat -> Summaries.isListed(seat, copy))
-                      .sorted(Comparator.comparingInt(Seat::number))
-                      .map(Seat::id),
-                  Summaries.unregisteredSeeds(copy))
-              .toList();
+    /**
+     * Surveys the fleet twice. The first survey is cheap, as a working replica reports nothing, and
+     * so it only yields suspects. The second has every server report on those.
+     *
+     * @param named servers to ask even if they have been removed
+     */
+    private void diagnose(
+        List<ServerId> named,
+        Function<Diagnosis, List<BoardEntry>> suspectsIn,
+        Consumer<Diagnosis> then) {
+      List<ServerId> servers = Stream.concat(listedServers(), named.stream()).distinct().toList();
       surveys.gather(
           servers,
-          Command.Survey.TROUBLED,
-          surveyMillis(),
-          findings -> then.accept(new Diagnosis(mirror.directory(), findings)));
+          List.of(),
+          surveyMillis(1, 2),
+          findings -> {
+            var first = new Diagnosis(mirror.directory(), servers, findings);
+            List<BoardEntry> suspects = suspectsIn.apply(first);
+            if (suspects.isEmpty()) {
+              then.accept(first);
+            } else {
+              examine(first, suspects.stream().limit(MAX_EXAMINED).toList(), then);
+            }
+          });
     }
 
-    private long surveyMillis() {
-      return Math.min(
-          MAX_SURVEY_MILLIS, NANOSECONDS.toMillis(deadlineNanos - deadlines.nanos()) * 2 / 3);
+    private void examine(Diagnosis first, List<BoardEntry> suspects, Consumer<Diagnosis> then) {
+      Directory copy = mirror.directory();
+      // The directory's replicas tell whether this mirror is up to date.
+      List<Subject> subjects =
+          Stream.concat(suspects.stream(), Stream.ofNullable(copy.board(DirectoryApp.NAME)))
+              .map(board -> new Subject(board.group().number(), board.roster().epoch()))
+              .distinct()
+              .toList();
+      List<ServerId> relays =
+          Stream.concat(copy.roster().servers().stream(), first.servers().stream())
+              .distinct()
+              .filter(server -> first.hasAnswered(server) && !server.equals(self))
+              .limit(RELAYS)
+              .toList();
+      surveys.gatherWithRelays(
+          first.servers(),
+          subjects,
+          relays,
+          first.servers().stream().filter(server -> !first.hasAnswered(server)).toList(),
+          surveyMillis(2, 3),
+          findings -> then.accept(first.examined(suspects, findings, mirror)));
+    }
+
+    /** In the order of joining, which keeps the shares, and so the links, much the same. */
+    private Stream<ServerId> listedServers() {
+      Directory copy = mirror.directory();
+      return Stream.concat(
+          copy.seats().stream()
+              .filter(seat -> Summaries.isListed(seat, copy))
+              .sorted(Comparator.comparingInt(Seat::number))
+              .map(Seat::id),
+          Summaries.unregisteredSeeds(copy));
+    }
+
+    /** That fraction of the time that is left. */
+    private long surveyMillis(int numerator, int denominator) {
+      long leftMillis = NANOSECONDS.toMillis(deadlineNanos - deadlines.nanos());
+      return Math.min(MAX_SURVEY_MILLIS, leftMillis * numerator / denominator);
     }
 
     private void finish(Answer last) {

@@ -1,129 +1,196 @@
 package tessera.fleet;
 
-import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeSet;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Report;
 import tessera.base.ServerId;
 import tessera.directory.BoardEntry;
 import tessera.directory.Directory;
+import tessera.directory.DirectoryApp;
+import tessera.directory.Mirror;
 import tessera.group.GroupId;
 
-/** What a survey's findings mean for the boards that the mirror knows. */
+/**
+ * What the surveys' findings mean for the boards that the mirror knows.
+ *
+ * <p>The first survey lists only troubled replicas. It cannot tell a working replica from none, so
+ * it yields only <em>suspects</em>. A suspect is a {@link Stall} once it has been <em>examined</em>
+ * by a second survey, which lists all its replicas, and none of those works.
+ */
 final class Diagnosis {
-  /**
-   * A board with fewer than a majority of its roster at work.
-   *
-   * @param roster the latest that anyone knows of
-   * @param replicas those that answered, and are not at work
-   */
-  record Stall(BoardEntry board, List<ServerId> roster, List<Report.Replica> replicas) {
-    long epoch() {
-      return replicas.stream()
-          .mapToLong(Report.Replica::epoch)
-          .reduce(board.roster().epoch(), Math::max);
+  /** One survey's findings, by server and by group. */
+  private record Index(
+      Map<ServerId, Report.Vitals> vitals, Map<Integer, List<Report.Replica>> byGroup) {
+    static Index of(Report.Findings findings) {
+      var vitals = new HashMap<ServerId, Report.Vitals>();
+      findings.vitals().forEach(each -> vitals.put(each.server(), each));
+      return new Index(
+          vitals,
+          new TreeMap<>(findings.replicas().stream().collect(groupingBy(Report.Replica::group))));
     }
 
-    /** The roster, and any newcomer without whom a change of roster cannot be finished. */
-    List<ServerId> needed() {
-      return Stream.concat(
-              roster.stream(), replicas.stream().flatMap(replica -> replica.waitingFor().stream()))
-          .distinct()
-          .toList();
+    boolean hasAnswered(ServerId server) {
+      return vitals.containsKey(server);
+    }
+
+    List<Report.Replica> replicasOf(BoardEntry board) {
+      return byGroup.getOrDefault(board.group().number(), List.of());
     }
   }
 
   private final Directory directory;
-  private final Map<ServerId, Report.Vitals> vitals = new HashMap<>();
-  private final Map<Integer, List<Report.Replica>> byGroup = new HashMap<>();
+  private final List<ServerId> servers;
+  private final Index first;
+  private Index second = new Index(Map.of(), Map.of());
+  private List<GroupId> examined = List.of();
+  private boolean isTruncated;
+  private boolean isMirrorCurrent;
 
-  Diagnosis(Directory directory, Report.Findings findings) {
+  /** From the first survey, of these servers. */
+  Diagnosis(Directory directory, List<ServerId> servers, Report.Findings findings) {
+    this(directory, servers, Index.of(findings));
+  }
+
+  private Diagnosis(Directory directory, List<ServerId> servers, Index first) {
     this.directory = directory;
-    findings.vitals().forEach(each -> vitals.put(each.server(), each));
-    for (Report.Replica replica : findings.replicas()) {
-      byGroup.computeIfAbsent(replica.group(), unused -> new ArrayList<>()).add(replica);
-    }
+    this.servers = servers;
+    this.first = first;
+  }
+
+  /** With a second survey, of these boards and the directory, and the mirror as it is by now. */
+  Diagnosis examined(List<BoardEntry> boards, Report.Findings findings, Mirror mirror) {
+    var next = new Diagnosis(mirror.directory(), servers, first);
+    next.second = Index.of(findings);
+    next.examined = boards.stream().map(BoardEntry::group).toList();
+    next.isTruncated = Surveys.isTruncated(findings);
+    List<Report.Replica> ofDirectory =
+        findings.replicas().stream()
+            .filter(replica -> replica.board().equals(DirectoryApp.NAME))
+            .toList();
+    next.isMirrorCurrent =
+        ofDirectory.stream().anyMatch(Report.Replica::isWorking)
+            && ofDirectory.stream().allMatch(replica -> replica.seq() <= mirror.seq());
+    return next;
+  }
+
+  /** The servers that were asked. */
+  List<ServerId> servers() {
+    return servers;
   }
 
   Report.@Nullable Vitals vitalsOf(ServerId server) {
-    return vitals.get(server);
+    return first.vitals().get(server);
   }
 
   boolean hasAnswered(ServerId server) {
-    return vitals.containsKey(server);
+    return first.hasAnswered(server);
   }
 
+  boolean isTruncated() {
+    return isTruncated;
+  }
+
+  List<BoardEntry> suspects() {
+    return suspected().map(Stall::board).toList();
+  }
+
+  List<BoardEntry> suspectsOn(List<ServerId> some) {
+    return suspected()
+        .filter(suspect -> !Collections.disjoint(suspect.needed(), some))
+        .map(Stall::board)
+        .toList();
+  }
+
+  boolean hasUnexaminedOn(List<ServerId> some) {
+    Set<GroupId> done = Set.copyOf(examined);
+    return suspectsOn(some).stream().anyMatch(board -> !done.contains(board.group()));
+  }
+
+  /** The examined boards of which no replica works. One that works has a majority behind it. */
   List<Stall> stalls() {
     var stalls = new ArrayList<Stall>();
-    for (BoardEntry board : directory.boards()) {
-      List<Report.Replica> found = replicasOf(board);
-      List<ServerId> roster = latestRoster(board, found);
-      int working = 0;
-      for (ServerId server : roster) {
-        working += hasAnswered(server) ? 1 : 0;
-      }
-      List<Report.Replica> idle =
-          found.isEmpty()
-              ? found
-              : found.stream()
-                  .filter(replica -> !replica.isWorking() && roster.contains(replica.server()))
-                  .toList();
-      if (board.founding() == null && working - idle.size() <= roster.size() / 2) {
-        stalls.add(new Stall(board, roster, idle));
+    for (GroupId group : examined) {
+      BoardEntry board = directory.boardOf(group);
+      if (board != null
+          && board.founding() == null
+          && second.replicasOf(board).stream().noneMatch(Report.Replica::isWorking)) {
+        stalls.add(Stall.of(board, second.replicasOf(board)));
       }
     }
     return stalls;
   }
 
+  /**
+   * The servers that have not answered, and may hold a copy. A roster changes by a majority, so the
+   * lost servers may have brought in any server without the survivors' knowledge. Only a directory
+   * that is known to be up to date rules that out, as it has ordered every change.
+   */
+  List<ServerId> silentPossibleHolders(Stall stall) {
+    List<ServerId> possible = isMirrorCurrent ? stall.board().involved() : servers;
+    return Stream.concat(stall.roster().stream(), possible.stream())
+        .distinct()
+        .filter(server -> !second.hasAnswered(server))
+        .sorted()
+        .toList();
+  }
+
   List<Report.Trouble> troubles() {
     var troubles = new ArrayList<Report.Trouble>();
-    for (Stall stall : stalls()) {
-      List<String> awaited =
-          stall.needed().stream().filter(id -> isAwaited(id, stall)).map(ServerId::name).toList();
-      troubles.add(
-          new Report.Trouble(stall.board().name(), "no_majority", stall.roster(), awaited));
-    }
-    for (int group : new TreeSet<>(byGroup.keySet())) {
-      BoardEntry board = directory.boardOf(new GroupId(group));
-      List<String> deciders =
-          requireNonNull(byGroup.get(group)).stream()
-              .flatMap(replica -> replica.doubts().stream())
-              .distinct()
-              .sorted()
-              .toList();
-      if (board != null && !deciders.isEmpty()) {
-        troubles.add(
-            new Report.Trouble(board.name(), "in_doubt", board.roster().servers(), deciders));
-      }
-    }
+    stalls().forEach(stall -> troubles.add(troubleOf(stall, second)));
+    Set<GroupId> done = Set.copyOf(examined);
+    suspected()
+        .filter(suspect -> !done.contains(suspect.board().group()))
+        .forEach(suspect -> troubles.add(troubleOf(suspect, first)));
+    first
+        .byGroup()
+        .forEach(
+            (group, replicas) -> {
+              BoardEntry board = directory.boardOf(new GroupId(group));
+              List<String> deciders =
+                  replicas.stream()
+                      .flatMap(replica -> replica.doubts().stream())
+                      .distinct()
+                      .sorted()
+                      .toList();
+              if (board != null && !deciders.isEmpty()) {
+                troubles.add(
+                    new Report.Trouble(
+                        board.name(), "in_doubt", board.roster().servers(), deciders));
+              }
+            });
     return troubles;
   }
 
-  private boolean isAwaited(ServerId server, Stall stall) {
-    return !hasAnswered(server)
-        || stall.replicas().stream().anyMatch(replica -> replica.waitingFor().contains(server));
+  /** The boards of which half the roster or more is silent, or has reported trouble. */
+  private Stream<Stall> suspected() {
+    return directory.boards().stream()
+        .filter(board -> board.founding() == null)
+        .map(board -> Stall.of(board, first.replicasOf(board)))
+        .filter(
+            suspect ->
+                suspect.roster().stream().filter(first::hasAnswered).count() - suspect.idle().size()
+                    <= suspect.roster().size() / 2);
   }
 
-  private List<Report.Replica> replicasOf(BoardEntry board) {
-    return byGroup.getOrDefault(board.group().number(), List.of());
-  }
-
-  /** With the directory down, a group may be ahead of it. */
-  private static List<ServerId> latestRoster(BoardEntry board, List<Report.Replica> found) {
-    List<ServerId> roster = board.roster().servers();
-    long epoch = board.roster().epoch();
-    for (Report.Replica replica : found) {
-      if (replica.epoch() > epoch) {
-        roster = replica.roster();
-        epoch = replica.epoch();
-      }
-    }
-    return roster;
+  private static Report.Trouble troubleOf(Stall stall, Index survey) {
+    List<Report.Replica> idle = stall.idle();
+    List<String> awaited =
+        stall.needed().stream()
+            .filter(
+                server ->
+                    !survey.hasAnswered(server)
+                        || idle.stream().anyMatch(each -> each.waitingFor().contains(server)))
+            .map(ServerId::name)
+            .toList();
+    return new Report.Trouble(stall.board().name(), "no_majority", stall.roster(), awaited);
   }
 }

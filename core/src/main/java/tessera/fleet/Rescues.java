@@ -8,17 +8,18 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Command.Rescue.Order;
 import tessera.api.Report;
 import tessera.base.ServerId;
 import tessera.directory.Change;
-import tessera.fleet.Diagnosis.Stall;
 
 /**
  * The two ways out for a board that waits on a lost disk. Both put an operator's word in the place
- * of a proof, so they are offered only for a board that a survey has just found without a majority.
+ * of a proof, so they are offered only for a board of which a survey of every server has just found
+ * no working replica.
  */
 final class Rescues {
   private static final String VOUCH_WARNING =
@@ -27,6 +28,9 @@ final class Rescues {
   private static final String LOSS_WARNING =
       "Confirmed edits that only %s held are lost for good, and a multi-board edit among them may"
           + " be left half applied. Make sure that they cannot come back with their disks.";
+
+  private static final String SURVIVORS = " It goes on with %s, from seq %d or later.";
+  private static final String MORE = " More boards wait than one command takes: run it again.";
 
   private static final String LAST_COPY_WARNING =
       "No copy is left but on %s, so the board is deleted, and its name is never used again. A"
@@ -66,7 +70,7 @@ final class Rescues {
       refuse(server + " does not answer: start it, with the disk that you vouch for");
       return;
     }
-    for (Stall stall : stalls(vouch.board(), List.of(server))) {
+    for (Stall stall : stalls(List.of(server))) {
       order(server, stall, List.of());
     }
     conclude(vouch.board(), List.of(server), vouch.isConfirmed(), VOUCH_WARNING.formatted(server));
@@ -74,25 +78,26 @@ final class Rescues {
 
   void acceptLoss(Command.AcceptLoss loss) {
     var obstacles = new ArrayList<String>();
-    for (Stall stall : stalls(loss.board(), loss.lost())) {
-      List<ServerId> survivors =
-          stall.roster().stream().filter(server -> !loss.lost().contains(server)).toList();
-      List<ServerId> silent = survivors.stream().filter(id -> !diagnosis.hasAnswered(id)).toList();
+    var warning = new StringBuilder(LOSS_WARNING.formatted(loss.lost()));
+    for (Stall stall : stalls(loss.lost())) {
+      String name = stall.board().name();
+      Optional<String> obstacle = obstacleTo(stall, loss.lost());
       Optional<Report.Replica> furthest =
-          stall.replicas().stream()
-              .filter(
-                  replica -> survivors.contains(replica.server()) && !replica.roster().isEmpty())
+          stall.copies().stream()
               .max(
                   Comparator.comparingLong(Report.Replica::epoch)
                       .thenComparingLong(Report.Replica::seq));
-      String name = stall.board().name();
-      if (!silent.isEmpty()) {
-        obstacles.add(name + " also waits for " + silent + ": start them, or name them as lost");
+      if (obstacle.isPresent()) {
+        obstacles.add(name + obstacle.get());
       } else if (furthest.isPresent()) {
+        List<ServerId> survivors = survivors(stall, loss.lost(), furthest.get().server());
         order(furthest.get().server(), stall, survivors);
+        if (name.equals(loss.board())) {
+          warning.append(SURVIVORS.formatted(survivors, furthest.get().seq()));
+        }
       } else if (stall.board().isDirectory()) {
         obstacles.add(name + " has no copy left to go on from");
-      } else if (name.equals(loss.board()) && survivors.isEmpty()) {
+      } else if (name.equals(loss.board()) && loss.lost().containsAll(stall.roster())) {
         abandon(stall, loss);
         return;
       } else {
@@ -103,15 +108,50 @@ final class Rescues {
                 + " as lost");
       }
     }
-    String warning = LOSS_WARNING.formatted(loss.lost());
-    if (obstacles.isEmpty()) {
-      conclude(loss.board(), loss.lost(), loss.isConfirmed(), warning);
-    } else if (boards.isEmpty()) {
+    if (!obstacles.isEmpty() && boards.isEmpty()) {
       refuse("board " + obstacles.get(0));
-    } else {
-      String rest = " Left out are " + obstacles.size() + " boards; " + obstacles.get(0) + ".";
-      conclude(loss.board(), loss.lost(), loss.isConfirmed(), warning + rest);
+      return;
     }
+    if (!obstacles.isEmpty()) {
+      warning.append(" Left out are " + obstacles.size() + " boards; " + obstacles.get(0) + ".");
+    }
+    conclude(loss.board(), loss.lost(), loss.isConfirmed(), warning.toString());
+  }
+
+  /** Why the board may have a copy that the operator has not taken into account. */
+  private Optional<String> obstacleTo(Stall stall, List<ServerId> lost) {
+    for (Report.Replica copy : stall.copies()) {
+      if (lost.contains(copy.server()) && Stall.isIntact(copy)) {
+        return Optional.of(
+            " has a copy on %s, at seq %d: do not name that server as lost"
+                .formatted(copy.server(), copy.seq()));
+      }
+    }
+    List<ServerId> silent =
+        diagnosis.silentPossibleHolders(stall).stream().filter(id -> !lost.contains(id)).toList();
+    if (!silent.isEmpty()) {
+      return Optional.of(
+          " also waits for "
+              + silent
+              + ", which may have a copy: start them, or name them as lost");
+    }
+    return diagnosis.isTruncated()
+        ? Optional.of(" is one of too many to survey at once: name it")
+        : Optional.empty();
+  }
+
+  /**
+   * A server that is named as lost stays if it answers with a damaged or partial copy, since that
+   * may hold entries that the others lack. So does the server with the furthest copy, even if it is
+   * a former member or a newcomer.
+   */
+  private static List<ServerId> survivors(Stall stall, List<ServerId> lost, ServerId furthest) {
+    List<ServerId> holders = stall.copies().stream().map(Report.Replica::server).toList();
+    return Stream.concat(
+            stall.roster().stream().filter(id -> !lost.contains(id) || holders.contains(id)),
+            Stream.of(furthest))
+        .distinct()
+        .toList();
   }
 
   private void abandon(Stall stall, Command.AcceptLoss loss) {
@@ -126,9 +166,8 @@ final class Rescues {
     }
   }
 
-  private List<Stall> stalls(String board, List<ServerId> servers) {
+  private List<Stall> stalls(List<ServerId> servers) {
     return diagnosis.stalls().stream()
-        .filter(stall -> board.equals(Command.ALL_BOARDS) || stall.board().name().equals(board))
         .filter(stall -> !Collections.disjoint(stall.needed(), servers))
         .toList();
   }
@@ -140,7 +179,9 @@ final class Rescues {
         .add(new Order(stall.board().group().number(), stall.epoch(), survivors));
   }
 
-  private void conclude(String board, List<ServerId> servers, boolean isConfirmed, String warning) {
+  private void conclude(String board, List<ServerId> servers, boolean isConfirmed, String caution) {
+    boolean hasMore = board.equals(Command.ALL_BOARDS) && diagnosis.hasUnexaminedOn(servers);
+    String warning = hasMore ? caution + MORE : caution;
     if (boards.isEmpty()) {
       refuse(
           board.equals(Command.ALL_BOARDS)

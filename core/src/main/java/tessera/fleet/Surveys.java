@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import tessera.api.Answer;
 import tessera.api.Command;
+import tessera.api.Command.Survey.Subject;
 import tessera.api.Report;
 import tessera.base.ServerId;
 import tessera.cluster.AddressBook;
@@ -30,7 +31,7 @@ public final class Surveys {
   /** So many of a share are tried as its delegate at a time, in case the first is down. */
   private static final int DELEGATES = 3;
 
-  /** Beyond this many in one answer, troubled replicas are left out. */
+  /** Beyond this many in one answer, replicas are left out. */
   private static final int MAX_REPLICAS = 50_000;
 
   private final ServerId self;
@@ -49,8 +50,35 @@ public final class Surveys {
   }
 
   void gather(
-      List<ServerId> servers, int group, long timeoutMillis, Consumer<Report.Findings> done) {
-    gather(new Command.Survey(servers, group, timeoutMillis, addresses.sitesOf(servers)), done);
+      List<ServerId> servers,
+      List<Subject> subjects,
+      long timeoutMillis,
+      Consumer<Report.Findings> done) {
+    gather(new Command.Survey(servers, subjects, timeoutMillis, addresses.sitesOf(servers)), done);
+  }
+
+  /**
+   * Surveys the servers, and at the same time has each relay survey the silent ones among them,
+   * which may be cut off from this server only. A server may thus be reported more than once.
+   */
+  void gatherWithRelays(
+      List<ServerId> servers,
+      List<Subject> subjects,
+      List<ServerId> relays,
+      List<ServerId> silent,
+      long timeoutMillis,
+      Consumer<Report.Findings> done) {
+    var survey = new Command.Survey(servers, subjects, timeoutMillis, addresses.sitesOf(servers));
+    var gathering = new Gathering(survey, done);
+    if (!silent.isEmpty()) {
+      relays.forEach(relay -> gathering.relay(relay, silent));
+    }
+    gathering.begin();
+  }
+
+  /** Whether replicas may have been left out, so that a missing one proves nothing. */
+  static boolean isTruncated(Report.Findings findings) {
+    return findings.replicas().size() >= MAX_REPLICAS;
   }
 
   /** Answers once, within the survey's timeout, with what it has by then. */
@@ -88,30 +116,55 @@ public final class Surveys {
         delegate(others.subList(from, Math.min(others.size(), from + share)));
       }
       if (others.size() < survey.servers().size()) {
-        add(checkup.examine(survey.group()));
+        add(checkup.examine(survey.subjects()));
       }
       endShare();
     }
 
-    private void delegate(List<ServerId> share) {
-      // The delegate must give up on the silent, and answer, before this server gives up on it.
-      long timeoutMillis = NANOSECONDS.toMillis(deadlineNanos - deadlines.nanos()) * 3 / 4;
-      List<ServerId> delegates = share.subList(0, Math.min(DELEGATES, share.size()));
-      List<Report.Site> theirs = share.stream().map(sites::get).filter(Objects::nonNull).toList();
-      theirs.stream().limit(DELEGATES).forEach(addresses::learn);
+    void relay(ServerId relay, List<ServerId> share) {
+      open++;
+      sitesOf(List.of(relay)).forEach(addresses::learn);
       call(
-          delegates,
-          new Command.Survey(share, survey.group(), timeoutMillis, theirs),
+          List.of(relay),
+          surveyOf(share),
           deadlineNanos,
           answer -> {
             if (answer instanceof Report.Findings findings) {
               add(findings);
-            } else if (share.size() > DELEGATES && timeoutMillis > 0) {
+            }
+            endShare();
+          });
+    }
+
+    private void delegate(List<ServerId> share) {
+      List<ServerId> delegates = share.subList(0, Math.min(DELEGATES, share.size()));
+      Command.Survey theirs = surveyOf(share);
+      sitesOf(delegates).forEach(addresses::learn);
+      call(
+          delegates,
+          theirs,
+          deadlineNanos,
+          answer -> {
+            if (answer instanceof Report.Findings findings) {
+              add(findings);
+            } else if (share.size() > DELEGATES && theirs.timeoutMillis() > 0) {
               delegate(share.subList(DELEGATES, share.size()));
               return;
             }
             endShare();
           });
+    }
+
+    /**
+     * The server that is asked must give up on the silent, and answer, before this one gives up.
+     */
+    private Command.Survey surveyOf(List<ServerId> share) {
+      long timeoutMillis = NANOSECONDS.toMillis(deadlineNanos - deadlines.nanos()) * 3 / 4;
+      return new Command.Survey(share, survey.subjects(), timeoutMillis, sitesOf(share));
+    }
+
+    private List<Report.Site> sitesOf(List<ServerId> servers) {
+      return servers.stream().map(sites::get).filter(Objects::nonNull).toList();
     }
 
     private void add(Report.Findings findings) {

@@ -125,6 +125,11 @@ public final class Groups {
     return tombstones.groups();
   }
 
+  /** The roster that left this server out of the group, if it was once removed from it. */
+  public Optional<Roster> rosterInTombstone(GroupId id) {
+    return tombstones.find(id).map(Tombstone::roster);
+  }
+
   /** How many groups depend on this server in that way. It looks at them all. */
   public long count(Dependence dependence) {
     return replicas.values().stream().filter(replica -> replica.dependence() == dependence).count();

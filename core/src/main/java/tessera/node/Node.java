@@ -175,7 +175,8 @@ public final class Node {
     var tenants = new Tenants(name, mirror, referrals, groups, boards, steward, clock);
     var pulse = new Pulse(clock);
     var assignments = new Assignments(name, mirror);
-    var checkup = new Checkup(name, assignments, boards, log::afterSync, pulse, metrics);
+    var checkup =
+        new Checkup(name, assignments, mirror, groups, boards, log::afterSync, pulse, metrics);
     var surveys = new Surveys(name, checkup, router, addresses, deadlines);
     this.commands = new Commands(name, mirror, directory, sentry, surveys, checkup, deadlines);
     mirror.addListener(new Reviewer(config.fleet(), mirror, directory, boards, clock));

@@ -79,7 +79,7 @@ class CodecsTest {
             new Command.Delete("north"),
             new Command.Vouch(S1, "north", true),
             new Command.AcceptLoss(SOME, Command.ALL_BOARDS, true),
-            new Command.Survey(SOME, Command.Survey.TROUBLED, 750, SITES),
+            new Command.Survey(SOME, List.of(new Command.Survey.Subject(7, 2)), 750, SITES),
             new Request.Referral(new Command.Locate("north", true), 750),
             new Command.Locate("north", false),
             new Command.Follow(S1, List.of(7)),

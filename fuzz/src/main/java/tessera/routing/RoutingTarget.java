@@ -49,7 +49,10 @@ public final class RoutingTarget implements Target {
             new Step.Ask("b", id, 1, List.of("a", "b"), 2, json),
             new Command.Vouch(PEER, "b", true),
             new Command.Survey(
-                List.of(PEER), 1, 100, List.of(new Report.Site(PEER, new Address("h", 1), "z"))),
+                List.of(PEER),
+                List.of(new Command.Survey.Subject(1, 2)),
+                100,
+                List.of(new Report.Site(PEER, new Address("h", 1), "z"))),
             new Command.Rescue(List.of(new Command.Rescue.Order(1, 2, List.of(PEER)))));
     Stream<Answer> answers =
         Stream.of(
