@@ -32,6 +32,7 @@ Figures are of the code as it was when they were taken.
 - [random-roster-changes](random-roster-changes.md): an operator among the faults, six bugs, and a fix that Spin refuted.
 - [log](log.md): torn tails, damage and reclaiming in one log for all groups.
 - [late-spare-segment](late-spare-segment.md): why an idle log stayed one segment over its budget.
+- [torn-sectors](torn-sectors.md): no write touches a sector that holds synced data, and what that costs.
 
 **Boards**
 

@@ -86,5 +86,5 @@ all history to index it, so its time grows with the budget.
 - Rot in a last batch that was never sealed is lost silently. That disk counts as an old one.
 - If all of a ledger's frames and the manifests that name them are lost, it looks new. The group
   layer treats an empty replica as it does a damaged one.
-- Batches are not padded to sectors. We assume that a torn write does not alter bytes that it
-  rewrites with the same value. If it does, recovery may take the batch before it for a torn one.
+- Batches were at first not aligned to sectors, so a torn write could destroy the batch before it.
+  [They are now](torn-sectors.md).

@@ -8,6 +8,9 @@ import tessera.log.Part.Kind;
 /**
  * Lays changes out as frames, in batches, in segments. A frame gets its final position at once,
  * even if its segment has yet to be created, so nothing is patched when the batch is written.
+ *
+ * <p>Each batch begins in a sector of its own. A power loss may destroy every sector that is being
+ * written, and would otherwise take with it the end of the batch before, which was acknowledged.
  */
 final class BatchBuilder {
   /** The bytes of one write. */
@@ -20,6 +23,7 @@ final class BatchBuilder {
   private final long salt;
   private final Checksum checksum;
   private final int segmentBytes;
+  private final int sectorBytes;
   private final int maxFramesBytes;
   private final LongSupplier oldestPinned;
   private final Consumer<Batch> onClosed;
@@ -35,17 +39,23 @@ final class BatchBuilder {
   private long changeStart = Position.NONE;
   private boolean inChange;
 
-  BatchBuilder(Tail tail, int batchBytes, LongSupplier oldestPinned, Consumer<Batch> onClosed) {
+  BatchBuilder(
+      Tail tail,
+      int sectorBytes,
+      int batchBytes,
+      LongSupplier oldestPinned,
+      Consumer<Batch> onClosed) {
     this.salt = tail.salt();
     this.checksum = new Checksum(salt);
     this.segmentBytes = tail.segmentBytes();
+    this.sectorBytes = sectorBytes;
     this.maxFramesBytes = Math.min(batchBytes, segmentBytes / 4);
     this.oldestPinned = oldestPinned;
     this.onClosed = onClosed;
     this.previousManifest = tail.manifest();
     this.previousEnd = tail.syncedThrough();
     this.serial = tail.serial();
-    this.position = tail.position();
+    this.position = nextSector(tail.position());
   }
 
   /**
@@ -133,13 +143,19 @@ final class BatchBuilder {
             framesDigest);
     header.write(buffer, position);
     var batch = new Batch(position, Arrays.copyOf(buffer, size), header);
-    position = batch.end();
+    position = nextSector(batch.end());
     previousEnd = batch.end();
     previousManifest = manifest.toBytes();
     size = 0;
     limit = 0;
     framesDigest = 0;
     onClosed.accept(batch);
+  }
+
+  /** The padding is never written, and recovery skips whatever it finds between two batches. */
+  private long nextSector(long end) {
+    int padding = Math.floorMod(-Position.offset(end), sectorBytes);
+    return end + Math.min(padding, segmentBytes - Position.offset(end));
   }
 
   private void reserve(int bytes) {

@@ -7,8 +7,11 @@ import org.jspecify.annotations.Nullable;
  * build it with {@link #apply}, so they cannot disagree about what a change means.
  */
 final class Contents {
-  /** What a base may cost beyond its frames, if it is alone in a batch that is then sealed. */
-  private static final int BASE_OVERHEAD_BYTES = 2 * BatchHeader.BYTES;
+  /**
+   * What a base may cost beyond its frames, if it is alone in a batch that is then sealed. Padding
+   * is left out, since the {@link Reclaimer} moves small bases a sector's worth at a time.
+   */
+  static final int BASE_OVERHEAD_BYTES = 2 * BatchHeader.BYTES;
 
   private final RecordIndex records = new RecordIndex();
   private byte @Nullable [] state;

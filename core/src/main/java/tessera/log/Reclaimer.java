@@ -16,7 +16,7 @@ final class Reclaimer {
   /** Every ledger's index forgets a freed segment by the time that so many more are freed. */
   static final int SWEEP_SEGMENTS = 64;
 
-  private static final int MAX_MOVES_PER_STEP = 2;
+  private static final int MOVES_PER_STEP = 2;
 
   private final Segments segments;
   private final Writer writer;
@@ -107,8 +107,11 @@ final class Reclaimer {
       return; // The next sync wakes us.
     }
     long enough = writer.backlogBytes() + settings.batchBytes() / 8;
-    for (int i = 0; i < MAX_MOVES_PER_STEP && !round.isEmpty(); i++) {
+    // A step's batch takes a whole sector, so small ledgers move together until they fill one.
+    long sectorLeft = writer.sectorBytes();
+    for (int i = 0; (i < MOVES_PER_STEP || sectorLeft > 0) && !round.isEmpty(); i++) {
       StoredLedger ledger = round.remove();
+      sectorLeft -= ledger.baseBytes() - Contents.BASE_OVERHEAD_BYTES;
       if (pins.isPinning(ledger, oldest) && writer.canAfford(ledger.baseBytes())) {
         moves.increment();
         ledger.moveForward();

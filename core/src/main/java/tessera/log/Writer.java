@@ -44,6 +44,7 @@ final class Writer {
   private final Counter heldBack;
   private final Counter syncs;
   private final Counter writtenBytes;
+  private final Counter paddingBytes;
 
   /** Closed and not yet synced. {@link Log#hasRoom} bounds them, and the waiters with them. */
   private final ArrayDeque<Batch> closed = new ArrayDeque<>();
@@ -73,7 +74,9 @@ final class Writer {
     this.clock = clock;
     this.lingerNanos = settings.lingerNanos();
     this.onSynced = onSynced;
-    this.builder = new BatchBuilder(tail, settings.batchBytes(), oldestPinned, this::onClosed);
+    this.builder =
+        new BatchBuilder(
+            tail, disk.sectorBytes(), settings.batchBytes(), oldestPinned, this::onClosed);
     this.linger = clock.timer(() -> urgentSerial = builder.serial());
     this.rest = clock.timer(() -> {});
     this.heldBack =
@@ -81,6 +84,9 @@ final class Writer {
             "log_changes_held_back", "Changes that wait for the rest between two syncs to end.");
     this.syncs = metrics.counter("log_syncs_total", "Batches written and synced.");
     this.writtenBytes = metrics.counter("log_written_bytes_total", "Bytes written in batches.");
+    this.paddingBytes =
+        metrics.counter(
+            "log_padding_bytes_total", "Bytes left unused in the last sectors of batches.");
     this.syncedSerial = tail.serial() - 1;
     this.changedSerial = syncedSerial;
     this.urgentSerial = syncedSerial;
@@ -176,6 +182,7 @@ final class Writer {
     syncedFloor = batch.header().floor();
     syncs.increment();
     writtenBytes.add(batch.bytes().length);
+    paddingBytes.add(Math.floorMod(-batch.bytes().length, sectorBytes()));
     if (batch.header().framesBytes() > 0 && closed.isEmpty()) {
       linger.setWithin(lingerNanos);
     }
@@ -206,6 +213,10 @@ final class Writer {
   /** Whether reclaiming may write so much. A full disk leaves half a segment to view changes. */
   boolean canAfford(long bytes) {
     return !segments.isFull() || bytes + segments.segmentBytes() / 2 <= segments.roomAfter(end());
+  }
+
+  int sectorBytes() {
+    return disk.sectorBytes();
   }
 
   long end() {

@@ -2,7 +2,7 @@
  * One segmented, checksummed log for all of a server's groups, with one sync for all that is
  * pending.
  *
- * <p>A segment is a run of batches, each of them one write:
+ * <p>A segment is a run of batches, each of them one write that begins in a sector of its own:
  *
  * <pre>
  * | header | manifest of the batch before | frame | frame | ... | header | manifest | frame | ...

@@ -15,6 +15,14 @@ import java.util.function.Supplier;
  * again proves nothing (Rebello et al., ATC 2020).
  */
 public interface Disk {
+  /** The sector of current devices, and the page and block of the usual kernel and file systems. */
+  int SECTOR_BYTES = 4 << 10;
+
+  /** The unit in which the device writes. Every segment begins at the start of a sector. */
+  default int sectorBytes() {
+    return SECTOR_BYTES;
+  }
+
   /** The segments that exist, ascending, with all that they hold synced. Only for recovery. */
   List<Long> segments();
 
@@ -35,7 +43,10 @@ public interface Disk {
    */
   void create(long segment, int bytes, Consumer<Boolean> done);
 
-  /** Writes and syncs. A crash before {@code synced} runs may keep any part of the bytes. */
+  /**
+   * Writes and syncs. A power loss before {@code synced} runs may leave anything in every sector
+   * that the write touches, also in place of bytes that were synced earlier.
+   */
   void write(long segment, int offset, byte[] bytes, Runnable synced);
 
   /** Reads bytes that were synced earlier; what cannot be read is given as zeros. */

@@ -53,6 +53,11 @@ final class MemoryDisk implements Disk {
   }
 
   @Override
+  public int sectorBytes() {
+    return SEGMENT_BYTES / 32;
+  }
+
+  @Override
   public List<Long> segments() {
     return List.copyOf(files.keySet());
   }

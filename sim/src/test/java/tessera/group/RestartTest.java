@@ -173,6 +173,22 @@ final class RestartTest extends Story {
   }
 
   @Test
+  void anEditOutlivesAPowerLossThatTearsTheNextWriteOfEveryReplica() {
+    begin(THREE);
+    var edit = confirmVia(E);
+    fleet.runFor(MOMENT);
+    board.roster().forEach(member -> fleet.server(member).disk().garbleEveryTornWrite());
+    board.roster().forEach(member -> fleet.server(member).stallDisk(true));
+    attemptVia(D);
+    fleet.runFor(MOMENT);
+
+    board.roster().forEach(fleet::crash);
+    recover();
+
+    assertThat(board.on(E).appliedEdits()).startsWith(edit.id());
+  }
+
+  @Test
   void nothingIsConfirmedWhileOnlyAMinorityHasSynced() {
     begin(THREE);
     Stream.of(E, F).forEach(member -> fleet.server(member).stallDisk(true));

@@ -38,7 +38,9 @@ final class LogRig {
     this.settings = settings;
     this.disk =
         new SimulatedDisk(
-            random, (delay, action) -> events.add(new Event(now + delay, scheduled++, action)));
+            random,
+            (delay, action) -> events.add(new Event(now + delay, scheduled++, action)),
+            settings);
     this.log = SegmentedLog.recover(disk, settings, clock, random, metrics);
   }
 

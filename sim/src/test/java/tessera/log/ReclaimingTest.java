@@ -251,6 +251,22 @@ final class ReclaimingTest {
   }
 
   @Test
+  void smallLedgersShareSectorsAsTheyMoveSoThatAFullDiskCanStillFreeTheirSegment() {
+    rig.restartWith(SETTINGS.withBudgetBytes(1L << 30));
+    rig.disk.setCapacity(2 * BUDGET);
+    for (int group = 1; group <= 250; group++) {
+      rig.group(group).putState(bytes("promise"));
+    }
+
+    for (int round = 0; round < 30; round++) {
+      writeHistoryWhileThereIsRoom();
+      rig.runUntil(rig.log::hasRoom);
+    }
+
+    assertThat(rig.disk.segments()).doesNotContain(0L);
+  }
+
+  @Test
   void aLogThatUsedUpItsReserveCanStillFreeSegments() {
     rig.restartWith(SETTINGS.withBudgetBytes(1L << 30));
     rig.disk.setCapacity(BUDGET);

@@ -33,6 +33,46 @@ final class RecoveryTest {
   }
 
   @Test
+  void aTornWriteHarmsNothingThatWasSyncedBeforeIt() {
+    rig.disk.garbleEveryTornWrite();
+    for (int group = 1; group <= 50; group++) {
+      appendAndSync(group, "kept");
+      rig.group(0).putState(bytes("under way"));
+      rig.log.flush();
+
+      rig.restart();
+
+      assertThat(replay(rig.group(group))).containsExactly("kept");
+      assertThat(rig.metric("log_flaws_total")).isZero();
+    }
+  }
+
+  @Test
+  void aLogWhoseBatchesShareSectorsIsReadAndGoesOnInAFreshSector() {
+    // A rig that begins with the tiniest segments has sectors of only a few bytes.
+    var packed = new LogRig(2, new LogSettings(512, 128, 1, 1 << 20, 1 << 20, 1, 1, 1));
+    packed.disk.wipe();
+    packed.restartWith(LogSettings.small());
+    for (int index = 1; index <= 2; index++) {
+      packed.group(1).append(index, bytes("old " + index));
+      packed.sync();
+    }
+    assertThat(packed.find("old 2")).isLessThan(rig.disk.sectorBytes());
+    rig.disk.restore(packed.disk.image());
+    rig.disk.garbleEveryTornWrite();
+
+    rig.restart();
+    rig.group(1).append(3, bytes("torn"));
+    rig.log.flush();
+    rig.restart();
+    appendAndSync(1, "new");
+    rig.restart();
+
+    assertThat(replay(rig.group(1))).containsExactly("old 1", "old 2", "new");
+    assertThat(damaged()).isEmpty();
+  }
+
+  @Test
   void aCutTailStaysCutEvenIfItsMissingBytesTurnUp() {
     appendAndSync(1, "kept");
     appendAndSync(1, "torn");

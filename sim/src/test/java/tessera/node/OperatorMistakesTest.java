@@ -168,7 +168,7 @@ class OperatorMistakesTest {
   }
 
   private SimulatedDisk newDisk() {
-    return new SimulatedDisk(world.newRandom(), world::after);
+    return new SimulatedDisk(world.newRandom(), world::after, LogSettings.small());
   }
 
   private static Address address(int host) {

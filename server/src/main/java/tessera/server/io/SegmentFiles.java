@@ -44,7 +44,7 @@ final class SegmentFiles implements Closeable {
     try {
       files.takeLock();
       files.openSegments();
-      files.rewriteNewest();
+      files.repairNewest();
       return files;
     } catch (IOException e) {
       files.close();
@@ -86,26 +86,25 @@ final class SegmentFiles implements Closeable {
     sync(directory);
   }
 
-  /**
-   * If the last server stopped on a failed sync, the page cache may show its last write as clean
-   * although the disk never got it. Only writing those pages again makes a sync mean anything.
-   */
-  private void rewriteNewest() throws IOException {
+  /** Only the last write can have failed, and it is in the newest segment that holds anything. */
+  private void repairNewest() throws IOException {
     for (long segment : channels.descendingKeySet()) {
-      boolean written = false;
-      int size = sizeOf(segment);
-      for (int offset = 0; offset < size; offset += CHUNK_BYTES) {
-        var chunk = ByteBuffer.wrap(read(segment, offset, Math.min(CHUNK_BYTES, size - offset)));
-        if (!chunk.equals(zeros.slice(0, chunk.remaining()))) {
-          writeFully(channel(segment), chunk, offset);
-          written = true;
-        }
-      }
-      if (written) {
-        channel(segment).force(false);
+      byte[] cached = read(segment, 0, sizeOf(segment));
+      if (!isZeros(cached)) {
+        PageCacheRepair.repair(pathOf(segment), cached, channel(segment));
         return;
       }
     }
+  }
+
+  private boolean isZeros(byte[] bytes) {
+    for (int offset = 0; offset < bytes.length; offset += CHUNK_BYTES) {
+      int length = Math.min(CHUNK_BYTES, bytes.length - offset);
+      if (!ByteBuffer.wrap(bytes, offset, length).equals(zeros.slice(0, length))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   List<Long> segments() {

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -48,6 +49,23 @@ final class FileDiskTest {
       assertThat(disk.sizeOf(7)).isEqualTo(SEGMENT_BYTES);
       assertThat(disk.readNow(7, 289_999, 5)).containsExactly(0, 1, 2, 3, 0);
     }
+  }
+
+  /** A power loss while synced sectors are being written again could destroy them. */
+  @Test
+  void reopeningWritesNoSectorThatTheDeviceHoldsAlready() throws Exception {
+    try (FileDisk disk = open()) {
+      create(disk, 7);
+      disk.write(7, 290_000, new byte[] {1, 2, 3}, () -> results.add("synced"));
+      runUntil(() -> results.contains("synced"));
+    }
+    Path segment = directory.resolve("000000000007.log");
+    assumeTrue(!Files.getFileStore(segment).type().equals("tmpfs"), "needs direct reads");
+    Files.setLastModifiedTime(segment, FileTime.fromMillis(0));
+
+    open().close();
+
+    assertThat(Files.getLastModifiedTime(segment).toMillis()).isZero();
   }
 
   @Test

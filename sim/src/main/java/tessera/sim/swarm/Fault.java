@@ -18,6 +18,7 @@ enum Fault {
   CRASH(ServerFaults::crash),
   QUICK_RESTART(ServerFaults::restartQuickly),
   CRASH_EVERYTHING(ServerFaults::crashEverything),
+  TORN_SECTORS(ServerFaults::tearEveryWrite),
   PAUSE(ServerFaults::pause),
   CLOCK_JUMP(ServerFaults::jumpClock),
   STALLED_DISK(ServerFaults::stallDisk),

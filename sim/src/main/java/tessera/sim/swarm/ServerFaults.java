@@ -35,6 +35,21 @@ final class ServerFaults {
     }
   }
 
+  /** All lose power in the middle of a write, and from now on their disks tear as badly as any. */
+  static void tearEveryWrite(Stage stage, SimulatedServer victim) {
+    for (SimulatedServer server : stage.fleet.servers()) {
+      server.disk().garbleEveryTornWrite();
+      server.stallDisk(true);
+    }
+    stage.workload.burst();
+    stage.later(
+        stage.dice.scaled(1 * MILLIS, 50 * MILLIS),
+        () -> {
+          crashEverything(stage, victim);
+          stage.fleet.servers().forEach(server -> server.stallDisk(false));
+        });
+  }
+
   static void pause(Stage stage, SimulatedServer victim) {
     victim.pause();
     stage.later(

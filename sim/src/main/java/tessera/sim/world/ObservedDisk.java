@@ -25,6 +25,11 @@ final class ObservedDisk implements Disk {
   }
 
   @Override
+  public int sectorBytes() {
+    return disk.sectorBytes();
+  }
+
+  @Override
   public List<Long> segments() {
     return disk.segments();
   }

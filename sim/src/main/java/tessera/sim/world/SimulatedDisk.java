@@ -6,6 +6,7 @@ import static tessera.base.Invariants.invariant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -14,6 +15,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import tessera.log.LogSettings;
 import tessera.runtime.Disk;
 
 /**
@@ -50,8 +52,12 @@ public final class SimulatedDisk implements Disk {
   private static final int ONE_SLOW_IN = 50;
   private static final int SLOW_FACTOR = 20;
 
+  /** A log with tiny segments gets smaller sectors, so that a segment still holds many batches. */
+  private static final int FEWEST_SECTORS = 32;
+
   private final RandomGenerator random;
   private final Scheduler scheduler;
+  private final int sectorBytes;
   private final TreeMap<Long, File> files = new TreeMap<>();
   private final Lane writes = new Lane();
   private final Lane directory = new Lane();
@@ -61,14 +67,21 @@ public final class SimulatedDisk implements Disk {
   private long crashes;
   private boolean stalled;
   private boolean full;
+  private boolean alwaysGarbles;
   private long capacityBytes = Long.MAX_VALUE;
 
   /** The segments that were changed behind the log's back, and that it has not deleted since. */
   private final Set<Long> damaged = new TreeSet<>();
 
-  public SimulatedDisk(RandomGenerator random, Scheduler scheduler) {
+  public SimulatedDisk(RandomGenerator random, Scheduler scheduler, LogSettings log) {
     this.random = random;
     this.scheduler = scheduler;
+    this.sectorBytes = Math.min(SECTOR_BYTES, log.segmentBytes() / FEWEST_SECTORS);
+  }
+
+  @Override
+  public int sectorBytes() {
+    return sectorBytes;
   }
 
   @Override
@@ -105,6 +118,7 @@ public final class SimulatedDisk implements Disk {
   public void write(long segment, int offset, byte[] bytes, Runnable synced) {
     File file = file(segment);
     invariant(offset + bytes.length <= file.size, "a write stays inside its segment");
+    file.written.set(offset, offset + bytes.length);
     writes.add(
         () -> {
           file.put(offset, bytes, 0, bytes.length);
@@ -115,12 +129,23 @@ public final class SimulatedDisk implements Disk {
         () -> tear(file, offset, bytes));
   }
 
-  /** Keeps nothing, everything, or pieces: a device writes its sectors in any order. */
+  /**
+   * Keeps nothing, everything, or pieces, since a device writes its sectors in any order. It may
+   * also destroy the sectors that it was writing.
+   */
   private void tear(File file, int offset, byte[] bytes) {
-    switch (random.nextInt(4)) {
+    if (alwaysGarbles) {
+      garbleSectors(file, offset, offset + bytes.length);
+      return;
+    }
+    switch (random.nextInt(6)) {
       case 0 -> {}
       case 1 -> file.put(offset, bytes, 0, bytes.length);
       case 2 -> file.put(offset, bytes, 0, random.nextInt(bytes.length + 1));
+      case 3, 4 -> {
+        file.put(offset, bytes, 0, bytes.length);
+        garbleSectors(file, offset, offset + bytes.length);
+      }
       default -> {
         int piece = 1 + random.nextInt(1 + bytes.length / 2);
         for (int from = 0; from < bytes.length; from += piece) {
@@ -128,6 +153,19 @@ public final class SimulatedDisk implements Disk {
             file.put(offset + from, bytes, from, Math.min(piece, bytes.length - from));
           }
         }
+      }
+    }
+  }
+
+  /** Fills most of the sectors that overlap the range with noise or zeros, from end to end. */
+  private void garbleSectors(File file, int from, int to) {
+    for (int start = from - from % sectorBytes; start < to; start += sectorBytes) {
+      if (alwaysGarbles || random.nextInt(4) > 0) {
+        byte[] garbage = new byte[Math.min(sectorBytes, file.size - start)];
+        if (random.nextBoolean()) {
+          random.nextBytes(garbage);
+        }
+        file.put(start, garbage, 0, garbage.length);
       }
     }
   }
@@ -159,6 +197,11 @@ public final class SimulatedDisk implements Disk {
     lanes.forEach(Lane::interrupt);
   }
 
+  /** From now on, a power loss destroys every sector that the write under way touches. */
+  public void garbleEveryTornWrite() {
+    alwaysGarbles = true;
+  }
+
   /** While stalled the disk takes work and finishes none. A crash does not end the stall. */
   public void stall(boolean stalled) {
     this.stalled = stalled;
@@ -185,31 +228,34 @@ public final class SimulatedDisk implements Disk {
 
   /**
    * Flips a bit of synced data that a later synced write vouches for, so recovery can tell that the
-   * disk is damaged. Returns false if there is no such data.
+   * disk is damaged. The padding between writes is never chosen. Returns false if there is no such
+   * data.
    *
    * @see #flipBitInLastWrite
    */
   public boolean flipBit() {
     long candidates = 0;
     for (long segment : files.keySet()) {
-      candidates += vouchedBytes(segment);
+      candidates += vouchedBytes(segment).cardinality();
     }
     if (candidates == 0) {
       return false;
     }
     long chosen = random.nextLong(candidates);
     for (long segment : files.keySet()) {
-      if (chosen < vouchedBytes(segment)) {
-        flipBit(segment, (int) chosen);
+      BitSet vouched = vouchedBytes(segment);
+      if (chosen < vouched.cardinality()) {
+        flipBit(segment, vouched.stream().skip(chosen).findFirst().orElseThrow());
         break;
       }
-      chosen -= vouchedBytes(segment);
+      chosen -= vouched.cardinality();
     }
     return true;
   }
 
-  private int vouchedBytes(long segment) {
-    return segment == lastWrite.segment ? lastWrite.offset : file(segment).syncedEnd;
+  private BitSet vouchedBytes(long segment) {
+    File file = file(segment);
+    return file.written.get(0, segment == lastWrite.segment ? lastWrite.offset : file.syncedEnd);
   }
 
   /**
@@ -342,6 +388,7 @@ public final class SimulatedDisk implements Disk {
   private static final class File {
     int size;
     int syncedEnd;
+    final BitSet written = new BitSet();
     byte[] bytes = new byte[0];
 
     File(int size) {
@@ -364,6 +411,7 @@ public final class SimulatedDisk implements Disk {
     File copy() {
       var copy = new File(size);
       copy.syncedEnd = syncedEnd;
+      copy.written.or(written);
       copy.bytes = bytes.clone();
       return copy;
     }

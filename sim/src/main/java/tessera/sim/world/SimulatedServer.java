@@ -40,7 +40,7 @@ public final class SimulatedServer {
   public SimulatedServer(World world, NodeConfig config, SimulatedNetwork network) {
     this.world = world;
     this.config = config;
-    this.disk = new SimulatedDisk(world.newRandom(), world::after);
+    this.disk = new SimulatedDisk(world.newRandom(), world::after, config.log());
     this.network = network.connect(this);
   }
 
