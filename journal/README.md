@@ -70,6 +70,7 @@ Figures are of the code as it was when they were taken.
 - [resting-log](resting-log.md): the tail came from the disk's interrupts.
 - [launcher](launcher.md): builds named by their content.
 - [handing-over](handing-over.md): SIGTERM, by calling oneself slow.
+- [sigterm-in-random-runs](sigterm-in-random-runs.md): orderly stops among the other faults.
 - [format-versions](format-versions.md): noticing that a format has changed.
 - [client-and-bench](client-and-bench.md): one user's edits in order, and offering the peak load.
 - [generator-speed](generator-speed.md): what an edit costs the load generator, and why it was late.

@@ -19,6 +19,8 @@ enum Fault {
   QUICK_RESTART(ServerFaults::restartQuickly),
   CRASH_EVERYTHING(ServerFaults::crashEverything),
   TORN_SECTORS(ServerFaults::tearEveryWrite),
+  SIGTERM(Terminations::terminate),
+  ROLLING_RESTART(Terminations::restartInTurn),
   PAUSE(ServerFaults::pause),
   CLOCK_JUMP(ServerFaults::jumpClock),
   STALLED_DISK(ServerFaults::stallDisk),

@@ -101,6 +101,8 @@ final class Stage {
   void truce(long durationNanos) {
     era++;
     truceEndNanos = fleet.world().nanos() + durationNanos;
+    // A process that is still handing over would exit in the middle of the truce.
+    fleet.servers().stream().filter(SimulatedServer::isTerminating).forEach(SimulatedServer::crash);
     fleet.heal();
   }
 

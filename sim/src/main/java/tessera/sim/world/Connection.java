@@ -25,6 +25,7 @@ public final class Connection {
   private final Set<Connection> open;
   private final Runnable onLost;
   private Runnable unwatch = () -> {};
+  private boolean isWatch;
 
   Connection(World world, ServerId server, Life life, Set<Connection> open, Runnable onLost) {
     this.world = world;
@@ -76,6 +77,7 @@ public final class Connection {
       boolean local,
       Consumer<Answer> onAnswer,
       Consumer<Event> onEvent) {
+    isWatch = true;
     var watcher = new Watcher(world.newId(), server, board, after, local);
     world.tell(observer -> observer.onWatch(watcher));
     Consumer<Reply> replies =
@@ -111,6 +113,10 @@ public final class Connection {
   public void close() {
     open.remove(this);
     send(() -> unwatch.run());
+  }
+
+  boolean isWatch() {
+    return isWatch;
   }
 
   void onServerCrashed() {

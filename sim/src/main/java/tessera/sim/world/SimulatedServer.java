@@ -17,7 +17,6 @@ import tessera.base.Address;
 import tessera.base.Metrics;
 import tessera.base.ServerId;
 import tessera.group.GroupId;
-import tessera.node.Departure;
 import tessera.node.Node;
 import tessera.node.NodeConfig;
 import tessera.runtime.Network;
@@ -32,6 +31,7 @@ public final class SimulatedServer {
   private final Set<Connection> connections = new LinkedHashSet<>();
   private final Map<String, Long> countsOfPastLives = new TreeMap<>();
   private @Nullable Life life;
+  private @Nullable OrderlyStop stop;
   private int lives;
   private long clockOffsetMillis;
   private boolean diskStalled;
@@ -90,6 +90,7 @@ public final class SimulatedServer {
     addCounts(life, countsOfPastLives);
     life.end();
     life = null;
+    stop = null;
     disk.crash();
     world.tell(observer -> observer.onCrashed(id()));
     List.copyOf(connections).forEach(Connection::onServerCrashed);
@@ -98,15 +99,14 @@ public final class SimulatedServer {
   /**
    * SIGTERM. The process ends by itself when it has handed over, unless it crashes first.
    *
-   * @param noticeNanos how long its gateway takes to see the clients off
+   * @param noticeNanos how long it goes on taking connections
    */
   public void terminate(long noticeNanos, Runnable onExit) {
     Life leaving = life;
-    if (leaving == null) {
+    if (leaving == null || isTerminating()) {
       return;
     }
     world.fault("terminate " + id());
-    Departure departure = leaving.node().departure();
     Runnable exit =
         () -> {
           if (leaving.equals(life)) {
@@ -114,9 +114,13 @@ public final class SimulatedServer {
             onExit.run();
           }
         };
-    leaving.post(departure::begin);
-    world.after(
-        noticeNanos, () -> leaving.post(() -> departure.finish(() -> world.after(0, exit))));
+    stop = new OrderlyStop(world, leaving, connections, exit);
+    stop.begin(noticeNanos);
+  }
+
+  /** Whether its process has had SIGTERM, and has yet to end. */
+  public boolean isTerminating() {
+    return stop != null;
   }
 
   public void pause() {
@@ -184,9 +188,12 @@ public final class SimulatedServer {
     }
   }
 
-  /** A client's connection, unless the server is down. {@code onLost} runs if it crashes. */
+  /**
+   * A client's connection, unless the server is down or closing. {@code onLost} runs if it crashes.
+   */
   public Optional<Connection> connect(Runnable onLost) {
     return Optional.ofNullable(life)
+        .filter(unused -> stop == null || stop.isListening())
         .map(current -> new Connection(world, id(), current, connections, onLost));
   }
 
