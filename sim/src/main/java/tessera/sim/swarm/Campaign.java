@@ -27,6 +27,9 @@ public final class Campaign {
   private long seeds;
   private long simulatedNanos;
 
+  /** The sum of the seeds' digests. A change that alters no behaviour leaves it as it was. */
+  private long digest;
+
   /** It starts no more seeds once that many have failed. */
   public Campaign(int maxFailures, Consumer<Run> onFailure) {
     this.maxFailures = maxFailures;
@@ -59,6 +62,7 @@ public final class Campaign {
   public synchronized boolean add(Run run) {
     seeds++;
     simulatedNanos += run.simulatedNanos();
+    digest += run.digest();
     run.counts()
         .forEach(
             (counter, count) -> {
@@ -100,9 +104,10 @@ public final class Campaign {
     return table
         + String.format(
             Locale.ROOT,
-            "%,d seeds, %,d failed, %,d s simulated",
+            "%,d seeds, %,d failed, digest %016x, %,d s simulated",
             seeds,
             failures.size(),
+            digest,
             simulatedNanos / SECONDS);
   }
 }
