@@ -1,9 +1,14 @@
-# Users' apps: exceptions and versions
+# User applications that throw exceptions, and application versions
 
-An edit is in every replica's log before the app sees it. An exception that escaped would stop all of
-them, with their other boards, and again at each restart. Until now `Content` caught `RuntimeException`
-and kept whatever the app had half done. That is alike on all replicas for an ordinary exception, but
-not for a `StackOverflowError`, which strikes at a different depth in each JVM.
+**Decision:** When a user's application throws in the middle of an edit, the server rebuilds its state from an earlier
+JSON copy and the edits since. An application's version is a digest of its jar, and every server must have every version
+in use. **Commit:** `54572f3`, then `97bf9db`. **Status:** still holds.
+
+**The problem.** An edit is in every replica's log before the application sees it. An exception that escaped would
+therefore stop every one of those servers, with their other boards, and would stop them again at each restart. Before
+this change `Content` caught `RuntimeException` and kept whatever the application had half done. An ordinary exception
+leaves the same state on all replicas, but a `StackOverflowError` does not, because it strikes at a different depth in
+each JVM.
 
 ## Putting the state back
 

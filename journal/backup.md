@@ -1,7 +1,12 @@
-# Backup and restore
+# Taking a consistent backup without pausing edits
 
-**The problem.** There is no fleet-wide log whose position would name a cut. Copying 20,000 boards takes tens of
-seconds, one edit in twenty is a move, and a move between two copies puts a ship on both boards or on neither.
+**Decision:** A backup copies the boards one by one as an ordinary client, and then rolls each copy forward along its
+history until no multi-board edit is only partly included. A restored board continues from a sequence number that no old
+client can know. **Commit:** `81ba07e`, then `b38d203`. **Status:** still holds.
+
+**The problem.** A backup must be a consistent cut of all boards, but there is no fleet-wide log whose position could
+define one. Copying 20,000 boards takes tens of seconds, and one edit in twenty is a move, which takes a ship from one
+board to another. A move that happens between the copies of its two boards leaves the ship on both boards or on neither.
 
 | option | |
 | --- | --- |

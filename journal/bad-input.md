@@ -1,11 +1,15 @@
-# Bad input: what fuzzing found, and what a client can make a server hold
+# Fuzzing the decoders, and bounding the memory that clients can use
+
+**Decision:** Every decoder has a fuzz target that gets past its checksum or signature. All connections share memory
+budgets, and the server closes the slowest senders and readers when those run out. **Commit:** `fce7070`, then
+`32c680a`. **Status:** still holds.
 
 ## Fuzzing
 
-**The problem.** A byte flipped by a fuzzer dies at the first checksum or MAC, and the decoders behind
-it see nothing. So each target opens the outer door itself: it signs the hello, seals the payload,
-mends the log's checksums, signs the token's claims. `taken` counts the inputs that got through, and
-`FindingsTest` fails if a target's seeds no longer do.
+**The problem.** An input that a fuzzer has changed is rejected at the first checksum or MAC, so the decoders behind
+that check are never exercised. Each fuzz target therefore makes its input pass the check: it signs the handshake
+message, encrypts the payload, recomputes the log's checksums, or signs the token's claims. `taken` counts the inputs
+that got through, and `FindingsTest` fails if a target's seed inputs no longer do.
 
 **Speed.** Jazzer's tracing of comparisons finds magic values, but is slow. A tenth of the inputs
 run with it, and the rest on coverage alone. With up to five changes to an input, 167 of 100,000 berth

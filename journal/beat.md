@@ -1,15 +1,19 @@
-# Wake-ups, system calls, and the beat
+# Pacing a busy server's threads to save wake-ups and system calls
 
-**The problem.** At 22,500 edits/s on three servers, an edit cost 69 µs in the gateway and 115 µs on the
-protocol's thread. Nearly half of the gateway's share was system calls: 30% TCP writes, 12% `epoll_wait`,
-6% reads. Encoding took 16% and parsing 15%. The protocol's thread spent 5.4% waking other threads, and
-5% on its socket. Each edit has 2.2 watchers.
+**Decision:** A busy server's threads poll at a fixed interval of 0.4 to 1 ms (called the *beat* here) instead of waking
+each other for every message. A quiet server still reacts at once. **Commit:** `75e952b`, then `01e04f3`. **Status:**
+still holds, with the thresholds of the last section.
+
+**The problem.** At 22,500 edits/s on three servers, an edit cost 69 µs of CPU in the gateway (the threads that serve
+clients) and 115 µs on the protocol thread. Nearly half of the gateway's share was system calls: 30% TCP writes, 12%
+`epoll_wait` and 6% reads. Encoding took 16% and parsing 15%. The protocol thread spent 5.4% of its time waking other
+threads, and 5% on its socket. In this workload each edit is sent to 2.2 watchers.
 
 Every figure here is CPU time from a virtual machine that was overloaded with other work (load average
 25 to 150 on 32 cores). Runs that are compared ran at the same time, unless it says otherwise. No wait
 could be measured there.
 
-**A busy server keeps to a beat.** Above 20,000 requests and datagrams a second (`Traffic`), the
+**A busy server keeps to a beat.** Above a threshold (`Traffic`), at first 20,000 requests and datagrams a second and now 14,000, the
 protocol's thread and the gateway's loops nap for what is left of 400 µs (`Beat`), and then poll. Nobody
 wakes a napping thread, and each turn shares its datagrams and its sync among more edits. Below that rate
 they sleep until woken, as before. The period is reasoned, not tuned: an edit waits for about six beats.

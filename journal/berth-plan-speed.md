@@ -1,9 +1,13 @@
-# The berth plan in flat arrays
+# Storing the berth plan in flat arrays
 
-**The problem.** At the peak a server applies 80,000 edits a second over 10,000 boards, so nearly
-every edit finds its plan out of the cache, and the app may take 1.5 µs of it. The
-[first plan](berth-plan.md) was a graph of small objects. Every edit left new ones behind in old
-ones, which young collections then had to find and copy.
+**Decision:** The berth plan (the built-in application that schedules ships) keeps its state in a few arrays that change
+in place, instead of a graph of small objects. An edit became about four times cheaper, but missed its target of 1.5 µs.
+**Commit:** `2c66d98`, then `fe9850a`. **Status:** still holds.
+
+**The problem.** At the peak load a server applies 80,000 edits a second over 10,000 boards, so nearly every edit finds
+its plan outside the CPU cache. The application's budget is 1.5 µs an edit. The [first version](berth-plan.md) was a
+graph of small objects. Every edit attached new objects to old ones, and the garbage collector's young collections then
+had to find and copy them.
 
 **How we measured.** `BerthPlanBenchmark` (JMH, in `bench`'s tests) plays the load generator's own
 operations on 10,000 boards of 50 to 200 calls, chosen by Zipf's law. Java 25, G1 with 1 GiB for the

@@ -1,10 +1,13 @@
-# The berth plan: a draft over compact indexes
+# The berth plan: validating an edit on a draft before applying it
 
-The storage and the costs here are of the first version; [berth-plan-speed](berth-plan-speed.md) has
-what replaced them. The rules and the hash stand.
+**Decision:** An edit is validated on a draft that overlays the plan, so a rejected edit has nothing to undo. The state
+hash is a sum over the plan's parts, so an edit updates it incrementally. **Commit:** `018eba7`. **Status:** partly
+superseded by [berth-plan-speed](berth-plan-speed.md): flat arrays replaced the storage described here, and an edit of
+one call skips the draft. The validation rules and the hash are unchanged.
 
-**The problem.** An edit is judged only after its last operation, must change nothing if rejected,
-and must not cost a scan. A server holds 10,000 plans of up to 200 calls within 1 GiB.
+**The problem.** The berth plan is the built-in application. It schedules *calls* (visits of ships) on berths and
+cranes. An edit may have several operations and is validated only after the last one. It must change nothing if it is
+rejected, and it must not scan the whole plan. A server must hold 10,000 plans of up to 200 calls within 1 GiB.
 
 **A draft, not an undo log.** The first plan was to change the state and roll back. But half way
 through a swap of berths the calls overlap, and an index that tolerates overlaps is an interval
@@ -14,8 +17,7 @@ undo. A hold for a multi-board edit needs the same thing: to check a part, and l
 equipment and windows it touches, without applying it.
 
 **Memory.** Counting object headers on paper, strings with a hash map and three tree-map entries
-come to about 340 bytes a call, or 650 MiB; we did not build that. A call is instead one object, one
-array of text, and one array that points to its berth and cranes, and the indexes are two-level
+come to about 340 bytes a call, or 650 MiB; we did not build that. In this version a call was instead one object, one array of text, and one array that pointed to its berth and cranes, and the indexes were two-level
 B-trees of plain references. Measured with 10 berths, 20 cranes and two cranes a call: **342 MiB**
 for 10,000 plans of 200 calls, or 180 bytes a call.
 

@@ -1,7 +1,14 @@
-# A board that is deleted and made again
+# Why a deleted board's name is never reused
 
-Clients and other boards know a board by name alone. The first `Legacy` gave a successor the old clock, and a floor
-above the `at` of the last multi-board edit decided. A review found that too little (`SuccessorTest`):
+**Decision:** The name of a deleted board can never be used again. Three schemes that allowed reuse each left a way to
+apply an edit twice or to give a client a wrong copy. **Commit:** `4407a4a`. **Status:** still holds. The sections
+before the last describe mechanisms that were removed.
+
+**The problem.** Clients and other boards identify a board only by its name. If a board is deleted and a new one is
+created under that name, a late message or a resent edit for the old board can reach the new one. The first design
+(`Legacy`) gave the new board the old one's logical clock, and a *floor*: a minimum for an edit's timestamp `at`, set
+above that of the last multi-board edit that the old board had decided. A review found that this was not enough
+(`SuccessorTest`):
 
 - An edit without `at` is stamped anew, passes the floor, and is applied twice on its other boards. An edit of one
   board was not covered at all.
@@ -16,19 +23,19 @@ above the `at` of the last multi-board edit decided. A review found that too lit
 trying things out. Having voters remember outcomes costs every move, and leaves single boards out. The whole table
 of outcomes can be millions of entries, and its `seq`s would mislead.
 
-**Chosen.** The legacy has each client's highest `n`, which the successor takes as settled. That needs no clock. It
-must fit a message, so beyond about 600 clients the floor takes its place, which stops only multi-board edits with `at`. A
-sealed board gives no new outcome. Asks and reminders name the decider's group.
+**Chosen at first.** The legacy had each client's highest `n`, which the successor took as settled. That needed no clock. It
+had to fit a message, so beyond about 600 clients the floor took its place, which stopped only multi-board edits with `at`. A
+sealed board gave no new outcome. Asks and reminders named the decider's group.
 
 **Then closed further.** Two ways to a wrong answer remained, which the swarm avoids.
 
-- Beyond 600 clients a resend could apply again. Such a name now rests for ten minutes, twice the resend window
-  (`RestingNames`), and its floor stops edits of one board too. The directory has no clock, so the server that asks
-  counts on its monotonic one, and names the group that it has outwaited. The price: after a fast clock, such a
-  successor expires every edit until that time comes.
+- Beyond 600 clients a resend could apply again. Such a name then rested for ten minutes, twice the resend window
+  (`RestingNames`), and its floor stopped edits of one board too. The directory has no clock, so the server that asked
+  counted on its monotonic one, and named the group that it had outwaited. The price: after a fast clock, such a
+  successor expired every edit until that time came.
 - A `seq` does not say which board of a name it counts. A generation would, in every snapshot, read, watch and history
-  request and in both libraries, but would protect no client that ignores it. So a deleted name is retired, and
-  reuse needs a flag. That protects every client, and a late `PUT` no longer brings a deleted board back.
+  request and in both libraries, but would protect no client that ignores it. So a deleted name was retired, and
+  reuse needed a flag. That protected every client, and a late `PUT` no longer brought a deleted board back.
 
 ## In the end, never
 

@@ -1,8 +1,13 @@
-# Drawing 2,000 calls while 2,000 edits a second arrive
+# Drawing 2,000 ship visits in the browser while 2,000 edits a second arrive
 
-**The problem.** A frame has 16.7 ms, and about 33 edits arrive in each. The client already tells React
-once a frame, and keeps an untouched call the same object. The question was whether React and SVG could
-do the rest, or whether the chart needed a canvas, and with it its own text, focus and accessibility.
+**Decision:** The berth chart is drawn with React and SVG, not on a canvas. It renders only what is visible, merges
+crowded ships into a few paths, and scrolls with a single transform. **Commit:** `808b4cc`, then `ac0a2fb`. **Status:**
+still holds.
+
+**The problem.** The planners' page must draw a board of 2,000 calls (visits of ships) at 60 frames a second. A frame
+lasts 16.7 ms, and about 33 edits arrive in each. The client library already notifies React only once a frame, and keeps
+the same object for a call that has not changed. The question was whether React and SVG could do the rest, or whether
+the chart needed a canvas, and with it its own text, focus handling and accessibility.
 
 **How we measured.** `npm run frames` in `web/board`: five real servers, a board with 20 berths, 40 cranes
 and 2,000 calls, and an open-loop stream of amendments to random calls. The history is open, and the

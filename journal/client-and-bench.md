@@ -1,4 +1,9 @@
-# The client and the load generator
+# The Java client and the load generator
+
+**Decision:** A client session sends one edit at a time on each board, which keeps one user's edits in order through
+failovers. The load generator uses this real client, so its figures include retries and failover. **Commit:** `d26457c`.
+**Status:** partly superseded by [generator-speed](generator-speed.md): the client no longer creates a Jackson parser
+for each message, and an edit costs the generator less.
 
 **One user's edits in order.** The contract lets edits in flight together be ordered either way.
 Sending them in order down one connection is not enough: the first may be refused or `held` while
@@ -35,6 +40,6 @@ collector spread over fresh memory. With the heap touched beforehand that thread
 
 **Not shown.** The whole peak with little lateness. With the touched heap it held 149,400/s on 8.3
 cores, but its p99 lateness was 60 ms, with 16% of the machine idle. That needs a quiet machine to
-settle. At about 55 µs an edit the generator is also dearer than we wanted. In the profile the
-largest parts of its own code are parsing messages and checking outgoing JSON, both through a new
+settle. At about 55 µs an edit the generator was also dearer than we wanted. In the profile the
+largest parts of its own code were parsing messages and checking outgoing JSON, both through a new
 Jackson parser each time.

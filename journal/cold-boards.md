@@ -1,8 +1,14 @@
-# An edit on a cold board
+# The cost of an edit on a board that is not in the CPU cache
 
-**The problem.** At the peak a server delivers about 90,000 edits a second to 10,000 boards, so nearly
-every object that a delivery touches has left the cache, and whatever it leaves behind is copied by the
-collector. A profile gave the board and the log 18% of the protocol thread, with no single hot spot.
+**Decision:** Delivering an edit touches and allocates as few objects as possible: a client's outcomes live in one
+reused array, and 16 history notes share one log record. **Commit:** `9e1d6ba`. **Status:** partly superseded by
+[progress-feeds](progress-feeds.md): a minimum gap between a busy board's checkpoints, which was rejected here, was
+added later.
+
+**The problem.** At the peak load a server delivers about 90,000 edits a second to 10,000 boards. Nearly every object
+that a delivery touches has therefore left the CPU cache, and the garbage collector copies every object that the
+delivery creates and keeps. A profile attributed 18% of the protocol thread's time to the board and the log, with no
+single hot spot.
 
 All figures here are from a machine that was busy with other work, mostly beyond its cores. Only ratios
 and counts mean much.

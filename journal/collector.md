@@ -1,7 +1,11 @@
-# The collector, the heap and the compiler
+# Choosing the garbage collector, the heap size and the JIT options
 
-**The problem.** An edit passes through at least two servers and should take under 10 ms at p99. With G1's
-defaults a loaded server stopped for 42 ms (the median) nearly four times a second.
+**Decision:** Servers run G1 with a young generation of at most 160 MiB. The JIT compiler inlines less than usual and
+compiles rare branches in advance, so that a failover does not discard compiled code. **Commit:** `c131c81`, then
+`e871dad`. **Status:** still holds. The first section describes the choice of Shenandoah, which the second reverses.
+
+**The problem.** An edit passes through at least two servers and should take under 10 ms at p99. With G1's default
+settings, garbage collection paused a loaded server for 42 ms (the median) nearly four times a second.
 
 The figures are from three servers on a virtual machine that was overloaded with other work, which makes
 every pause longer. These three ran at the same time: 5,000 boards, 12,000 edits/s, Java 25.
@@ -17,15 +21,15 @@ took 6 to 20 ms, and in another run Parallel once stopped for 856 ms. ZGC's paus
 Shenandoah's, but in its one run the protocol's thread cost 194 µs against 111. The runs were minutes apart, so that is weak
 evidence; it also has no compressed pointers, and got no huge pages here, as its heap is shared memory.
 
-**We chose Shenandoah**, and pay about a quarter more on the protocol's thread for it. Where throughput
-matters more than the slowest edits, `TESSERA_JAVA_OPTS="-XX:+UseG1GC -Xmn64m -XX:MaxTenuringThreshold=1"`
-is cheaper. Older JDKs, Oracle's (which lacks Shenandoah) and one-core machines keep the JVM's own choice.
+**We first chose Shenandoah**, and paid about a quarter more on the protocol's thread for it. Where throughput
+mattered more than the slowest edits, `TESSERA_JAVA_OPTS="-XX:+UseG1GC -Xmn64m -XX:MaxTenuringThreshold=1"`
+was cheaper. Older JDKs, Oracle's (which lacks Shenandoah) and one-core machines kept the JVM's own choice.
 
 **The heap** may grow to 4 GiB, and Shenandoah filled it all before collecting: 4,351 MiB resident for 354
 live. `ShenandoahMaxYoungPercentage` changed nothing. `SoftMaxHeapSize` worked, but the JVM will not start
-if someone's `-Xmx` is below it. So a collection starts when 40% of the heap is in use, or after 20 s:
-2,185 MiB resident for 357 live. A server whose live data nears 40% of the heap will collect all the time,
-and needs a larger `-Xmx`.
+if someone's `-Xmx` is below it. So a collection started when 40% of the heap was in use, or after 20 s:
+2,185 MiB resident for 357 live. A server whose live data neared 40% of the heap would have collected all the time,
+and needed a larger `-Xmx`.
 
 Huge pages and compact headers are on where they exist. We did not measure them apart.
 
@@ -38,7 +42,7 @@ Huge pages and compact headers are on where they exist. We did not measure them 
 | less inlining | 123 | 265 | 9 | 101 |
 | first tier only | 5 | 478 | | |
 
-So machines of one or two cores inline less. An ahead-of-time cache and a warm-up at start were not tried.
+So machines of one or two cores were set to inline less. An ahead-of-time cache and a warm-up at start were not tried.
 
 ## And back to G1
 
@@ -53,7 +57,7 @@ disk hid nothing, one run each:
 The barriers take the slack that the one protocol thread needs, and that costs as much as the pauses did. ZGC was
 worse still (p99 1,008 ms in its one run, on disk). G1 with a 100 MiB young generation cost the same as Parallel,
 and has no full collections, so it is the default, with at most 160 MiB young. Shenandoah was the default from
-`d0e9de5` until the commit "Let a busy log rest".
+`d0e9de5` until `c131c81`.
 
 We then guessed that a large young generation would make pauses rare without making them longer. They became rare,
 five seconds apart, and took 15 to 35 ms in place of 7.

@@ -1,8 +1,12 @@
-# A budget of datagrams for one core
+# Limiting the datagram rate of a server with one core
 
-**Problem.** One core moves about 10,000 datagrams a second each way. Among 800 simulated servers the mean one
-sent 2,800 and the worst 19,000. A sequencer sends each follower an edit's order and then that it is safe, and at 2,000 edits
-a second most edits still have a turn, and so a datagram, to themselves.
+**Decision:** A server that exceeds its budget of datagrams (5,000 a second on one core) leaves up to 3 ms between the
+datagrams of each link, so that more messages share each one. **Commit:** `4a9766b`. **Status:** still holds.
+
+**Problem.** One core can send and receive about 10,000 datagrams a second. Among 800 simulated servers the average
+server sent 2,800 a second, and the busiest sent 19,000. A board's sequencer sends each follower two messages for an
+edit: its position in the order, and then the news that a majority has logged it. At 2,000 edits a second most edits are
+still handled alone in an event-loop iteration, so they do not share datagrams.
 
 **Weighed.** Placing by load would not help: one board is enough. Relaying through followers would add a hop, and a
 failure mode, to every edit. Waiting on every link would cost a large machine milliseconds for nothing. And batches

@@ -1,9 +1,14 @@
-# Who goes first after a failure
+# After a failure, boards with waiting clients change views first
 
-**The problem.** With 20,000 boards, edits waited 1.3 s for a paused server and 3 to 4 s for a sick one, though in
-the simulator, where work takes no time, they did not. We traced each slow edit's attempts in the client, and each
-long turn of the protocol's thread, on nine processes at 3,000 to 5,000 edits/s. The machine was busy with other
-work, often two to five times over, so the trace shows causes, and its waits compare with nothing.
+**Decision:** When one failure starts thousands of view changes, the boards that a client is waiting for get high
+priority (called *pressed* here). The others get a small share of each event-loop iteration. **Commit:** `be9f2b5`, then
+`a283326`. **Status:** still holds.
+
+**The problem.** With 20,000 boards on real processes, edits waited 1.3 s when a server was paused, and 3 to 4 s when
+one was unhealthy. They did not in the simulator, where computation takes no time. We traced the attempts of each slow
+edit in the client, and each long event-loop iteration (*turn*) of the protocol thread, on nine processes at 3,000 to
+5,000 edits/s. The machine was busy with other work, often two to five times its capacity, so the trace shows causes,
+but its latencies cannot be compared with any others.
 
 | found | change |
 | --- | --- |

@@ -1,13 +1,20 @@
-# The directory, and founding a board exactly once
+# The directory of boards, and creating a board exactly once
 
-**The problem.** Any server must find any board, say "no such board" only when that is true, and
-make 20,000 boards within a minute. No wiped disk or old copy may found a board a second time.
+**Decision:** The directory, which says where each board is, is itself a replicated board, and its state machine chooses
+the servers for a new board. Servers look boards up in a local copy (a *mirror*). **Commit:** `ef1570f`, then `0b6e4d4`.
+**Status:** partly superseded by [excerpts](excerpts.md), [moving-boards](moving-boards.md) and
+[placement](placement.md): only some servers mirror the whole directory, mirrors are stored on disk and fed along a
+tree, and placement looks at a few cells instead of every server.
 
-**A board like any other.** The directory is an application in group 0, and every server mirrors it
+**The problem.** Any server must be able to find any board, and may answer "no such board" only when that is true. The
+cluster must create 20,000 boards within a minute. A server with a wiped disk or an old copy of its data must never
+*found* (bootstrap) a board a second time.
+
+**A board like any other.** The directory is an application in group 0, and at first every server mirrored it
 with an ordinary watch. It got replication, resends and failover without code of its own. The mirror
-is not kept on disk: it starts empty and only moves forward, so within one incarnation nothing old
-can reappear. The price is that after a total restart with the seeds down, a server can find only
-its own replicas, and only those that have applied an edit.
+was not kept on disk then: it started empty and only moved forward, so within one incarnation nothing old
+could reappear. The price was that after a total restart with the seeds down, a server could find only
+its own replicas, and only those that had applied an edit.
 
 **"No such board" needs a barrier, not a read.** A linearizable read of the directory would return
 all of it. `Request.Barrier` returns only the `seq`; the server waits for its mirror to reach that,
@@ -15,8 +22,8 @@ and one barrier serves all who asked before it left.
 
 **Placement runs in the state machine.** If each server chose from its mirror, a burst of requests
 would all see the same least loaded server. The asker contributes only whom it believes down. The
-cost: placement is replicated behaviour, so changing it needs a new kind of edit. It also scans the
-servers for each replica, on every mirror, which suits dozens of servers and not 800.
+cost: placement is replicated behaviour, so changing it needs a new kind of edit. It also scanned the
+servers for each replica, on every mirror, which suited dozens of servers and not 800.
 
 **Giving up a founding takes evidence.** A short timeout would place boards afresh just when
 servers are slow from making boards. A founding is given up once fewer than a majority of its

@@ -1,9 +1,13 @@
-# Who keeps the whole directory
+# Only 64 servers keep the whole directory
 
-**Problem.** Every server mirrored every board, at 690 bytes each: 0.8, 3.3 and 13 MiB among 50, 200 and 800
-servers. Each also applied every edit of the directory, so 3,200 servers with 80,000 boards could not even be
-simulated. We had kept that because a server with less would need the directory for its first move to each
-other port.
+**Decision:** Up to 64 servers (*keepers*), with the directory's own members and the seeds, hold the whole directory of
+boards. Every other server holds only the entries for its own boards (an *excerpt*), and asks a keeper about the rest.
+**Commit:** `4a9766b`, then `57661d5`. **Status:** still holds.
+
+**Problem.** Every server kept a full copy (a *mirror*) of the directory, at 690 bytes a board: 0.8, 3.3 and 13 MiB in
+fleets of 50, 200 and 800 servers. Each server also applied every change to the directory, so a fleet of 3,200 servers
+with 80,000 boards could not even be simulated. We had kept full copies because a server with less would have to ask the
+directory the first time that it moved a ship to each other port's board.
 
 **Weighed.** Only the last was built.
 

@@ -1,8 +1,13 @@
-# The failures of scale, on real processes
+# Measuring each kind of fault on real processes under load
 
-The simulator shows that the defences are right, but its work takes no time. So we ran each fault on nine
-servers with 20,000 boards at 50,000 edits/s, once, and cut short. [performance.md](../docs/performance.md) has the
-commands, the commits, and each limit held or missed. Here is what the runs look like.
+**Decision:** We measured each fault once on nine real servers at a third of the peak load, and report the missed limits
+without repeating runs. Seven of twelve workloads held all their limits. **Commit:** `c3b954d`. **Status:** still holds,
+as a record of the commits that were measured.
+
+**The problem.** The simulator shows that the defences against faults are correct, but computation takes no time in it,
+so it cannot show their latency. We therefore ran each fault once, in a shortened run, on nine servers with 20,000
+boards at 50,000 edits/s. [performance.md](../docs/performance.md) has the commands, the commits, and each limit that
+was held or missed. This entry shows what the runs look like.
 
 ![The p99 of each second, through each fault](failures-of-scale.svg)
 

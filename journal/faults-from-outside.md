@@ -1,4 +1,11 @@
-# Showing the failures of scale
+# How the benchmark injects faults and judges the results
+
+**Decision:** The benchmark injects faults through the kernel (firewall rules, frozen file systems and CPU quotas), so
+the server needs no test switches. Each workload states its limits as data, and a figure that could not be measured
+counts as a miss. **Commit:** `ed3c6ee`. **Status:** still holds.
+
+**The problem.** We wanted to measure real servers under stalled disks, packet loss and slow receivers, at any commit,
+with a verdict that does not depend on someone reading a plot.
 
 **Limits are data, and figures are code.** A named workload is a few lines: a fault, and its
 `must.…` limits. `Musts` computes every figure from the saved report alone, so it is tested on made-up

@@ -1,8 +1,12 @@
-# What grows with the fleet
+# How a server's costs grow with the fleet, up to 3,200 servers
 
-**Problem.** The design says that a server's cost depends on its own boards and not on the size of the
-fleet. Nothing larger than a few dozen servers had run, and the swarm's simulator checks every promise
-after every event, on one thread, with a wire for each pair of servers.
+**Decision:** A second, parallel simulator runs the production code on up to 3,200 servers, to test that a server's cost
+does not depend on the fleet's size. The average cost is flat from 200 servers on, but some worst cases still grow.
+**Commit:** `4d1482d`, then `4a9766b`. **Status:** still holds.
+
+**Problem.** The design says that a server's cost depends on its own boards and not on the size of the fleet, but
+nothing larger than a few dozen servers had ever run. The [fault simulator](simulator.md) cannot run a large fleet: it
+checks every promise after every event, on one thread, and models a connection for each pair of servers.
 
 ## A second, blunter simulator
 
@@ -120,5 +124,5 @@ unset TESSERA_JAVA_OPTS
 ```
 
 On a crowded machine 800 took 4 minutes with twelve threads, and 3,200 took 41 with eight. All four sizes ran one build, a
-little earlier than the commit "Keep a server's memory and datagrams flat": acknowledgements for many groups did not yet go
+little earlier than commit `4a9766b`: acknowledgements for many groups did not yet go
 together, links fell dormant 0.1 to 0.2 s later, and the shares of the 64 MiB were the old ones. The sixty processes ran before all this.

@@ -1,9 +1,14 @@
-# What a failover sends for each board
+# Reducing the network traffic of a failover
 
-**The problem.** The `flush` workload asks for under one extra datagram for each board that a paused server
-sequenced. It measured 12.
+**Decision:** Members send changes to their status instead of the whole status, and a server batches the membership
+messages of all its boards into one stream for each peer (called *bulletins* here). The target of under one datagram a
+board is still missed. **Commit:** `6696327`, then `be9f2b5`. **Status:** still holds.
 
-Most of the bytes were standings. Every member tells every other about five in the two view changes, and each
+**The problem.** When a server is paused, every board whose sequencer it was must change views. The `flush` workload
+allows less than one extra datagram for each such board, and we measured 12.
+
+Most of the bytes were *standings*, the status that each member publishes to its group.
+Every member tells every other about five in the two view changes, and each
 spelled out the roster and, mostly, the view with its incarnations. Now a standing is an `Update` of a few
 bytes, unless its recipient may lack the rest. A coordinator spells out its view once to each member, and any
 member does so to one that turns out to have lost its coordinator.

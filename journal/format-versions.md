@@ -1,7 +1,12 @@
-# Noticing that a format has changed
+# Detecting changes to the wire and disk formats
 
-**The problem.** There were four version numbers in four classes. The link's and the log's were still 1 after their contents had changed many times, since
-nothing failed when they did. All now come from `Formats`, and start above any number that was used before.
+**Decision:** All format versions are declared in `Formats`. A test encodes a sample of every record, found by
+reflection, and fails if the bytes differ from the latest release's while the version does not. **Commit:** `036bf32`.
+**Status:** still holds.
+
+**The problem.** There were four format version numbers, in four classes. Those of the network protocol and the log were
+still 1 after their formats had changed many times, because no test failed when a format changed. All versions now come
+from `Formats`, and start above any number that was used before.
 
 **Options for the test.**
 

@@ -1,7 +1,11 @@
-# Making the generator cheaper
+# Making the load generator cheaper
 
-**The problem.** Against real servers the generator took about 100 µs of CPU an edit, on up to 16 threads,
-and was itself late by seconds. Its lateness is part of every wait that it reports.
+**Decision:** The Java client parses JSON and frames WebSockets itself, and a busy generator thread polls at a fixed
+interval instead of being woken for each edit. In the quietest run an edit cost the generator 32 µs. **Commit:**
+`ed3c6ee`, then `8b9aa30`. **Status:** partly superseded by [beat](beat.md): the polling interval is now 250 µs.
+
+**The problem.** Against real servers the load generator took about 100 µs of CPU an edit, on up to 16 threads, and sent
+edits seconds later than they were scheduled. That lateness is part of every latency that it reports.
 
 All figures below are from one thread with its share of the peak's boards and connections, against
 `./tessera bench sink`, on a 32-core machine that other work kept between half and wholly busy. Equal runs
@@ -17,7 +21,7 @@ differed by a third in CPU, so later comparisons ran their sides at the same tim
   second (70 ms at p99 in one run, and 0.3 ms two seconds later). We think that the first use of the branch
   "this edit counts" made the JIT recompile the hot path; we did not confirm that from its log, and some
   later runs on the full machine still began badly.
-- A busy thread sleeps out a turn of 60 µs instead of being woken for each edit and each answer.
+- A busy thread sleeps out a turn (60 µs then, 250 µs now) instead of being woken for each edit and each answer.
 - One thread takes 18,750 edits/s, and not 5,000.
 
 | at 15,000 edits/s, two runs | cores | lateness p99, ms | median wait, ms |

@@ -1,7 +1,12 @@
-# Stopping a server without anyone waiting
+# Graceful shutdown on SIGTERM
 
-**The problem.** A killed sequencer costs its boards the 375 ms that it takes to miss it, and then a view change. A rolling restart pays that
-once for each server, and the goal is that no edit waits over 250 ms.
+**Decision:** On SIGTERM a server declares itself [slow](slow-servers.md), which already makes it pass on its ordering
+tokens and its work. It tells its clients to reconnect elsewhere, and exits once no group needs it. **Commit:**
+`fd1b847`. **Status:** still holds. The goal of 250 ms is met in the simulator, and has not been shown on real
+processes.
+
+**The problem.** When a sequencer is killed, its boards wait 375 ms for the failure to be detected, and then for a view
+change. A rolling restart pays that once for each server, and the goal is that no edit waits over 250 ms.
 
 **Options.** None but the last was built.
 

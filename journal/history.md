@@ -1,8 +1,12 @@
-# History and watches
+# Storing edit history as an index into the log
 
-**The problem.** Watchers resume from a `seq`, and clients look up expired edits, so applied edits
-must be readable later. The group has logged each message already, but by position, among rejected
-edits, duplicates and views, and without the hash that followed it.
+**Decision:** A board's history is a small note for each applied edit, which points to the message that the group has
+already logged. No edit is stored twice. **Commit:** `c009dea`, then `9e1d6ba`. **Status:** still holds.
+
+**The problem.** Applied edits must be readable later, because watchers resume from a sequence number (`seq`) and
+clients look up edits whose outcome has expired. The group has already logged each message. But that log is indexed by
+position and not by `seq`, it also holds rejected edits, duplicates and views, and it lacks the state hash after each
+edit.
 
 **Chosen: a note per applied edit**, on the log's history shelf: position, size, view
 and hash. A typical note is 22 bytes before the log's framing, where a second copy of the edit

@@ -1,11 +1,16 @@
-# The json app's hash and holds
+# The JSON application: an incremental hash, and locks on paths
+
+**Decision:** A JSON document has a Merkle hash that an edit updates incrementally and that a browser can recompute. A
+pending multi-board edit locks only the paths that its patch reads and writes. **Commit:** `e9d8d30`. **Status:** still
+holds.
 
 ## A hash that an edit can afford and a browser can repeat
 
-The hash is asked for after every edit, and a client has only what `JSON.parse` gave it: no order of
-members, and doubles. So numbers are doubles here too, and members are sorted. The text of a number
-comes from Jackson's writer and not from `Double.toString`, whose digits changed in Java 19. A
-document's size decides whether it is `full`, so that would have let two servers disagree.
+**The problem.** The state hash is needed after every edit, so it must be cheap to update. A browser must compute the
+same hash from what `JSON.parse` gave it, in which members have no reliable order and numbers are doubles. So the server
+also treats numbers as doubles, and sorts members. The text of a number comes from Jackson's writer and not from
+`Double.toString`, whose digits changed in Java 19. A document's size decides whether an edit is rejected as `full`, so
+different digits would have let two servers disagree.
 
 | option | why not |
 | --- | --- |

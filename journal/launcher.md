@@ -1,8 +1,11 @@
-# The launcher: builds named by their content
+# The launcher: builds named by a hash of their sources
 
-**The problem.** `./tessera` must build what is stale and then become the JVM. Many are started at
-once, some while other servers run from an earlier build, some from inside `mvn verify`, and some in
-a copy of the tree that has new modification times and no git, Maven or network.
+**Decision:** `./tessera` builds into an immutable folder that is named by a hash of the sources, so concurrent starts
+and rebuilds never change the classes under a running server. **Commit:** `f9321c9`. **Status:** still holds.
+
+**The problem.** The script `./tessera` must rebuild the project if its sources have changed, and then start the JVM.
+Many copies of the script are started at once: some while other servers run from an earlier build, some from inside
+`mvn verify`, and some in a copy of the tree that has new modification times and no git, Maven or network.
 
 **What we chose.** A build is a folder of jars, `target/launcher/MODULE-HASH`, where the hash covers
 every `pom.xml` and everything under `src/main`. It is compiled from a private copy of the sources,

@@ -1,7 +1,11 @@
-# A congestion window that tells light loss from heavy
+# Congestion control that tolerates light packet loss
 
-**The problem.** Repairs must not flood a narrow path or a slow receiver, yet steady random loss of
-1 to 5% must not starve a link. The starting point was QUIC's loss detection and NewReno (RFC 9002).
+**Decision:** Links use QUIC's loss detection and NewReno, but the window stays at 32 datagrams or more while loss is
+under 15%. The first four probes do not back off. **Commit:** `ef28af0`, then `4cf397e`. **Status:** still holds.
+[slow-servers](slow-servers.md) added pacing for paths that lose over half of their datagrams.
+
+**The problem.** Retransmissions must not flood a narrow path or a slow receiver, yet steady random loss of 1 to 5% must
+not starve a link. The starting point was QUIC's loss detection and NewReno (RFC 9002).
 
 All figures are from the tests' network in memory, with a 1 ms round trip and 1,000-byte messages.
 The narrow path passes one datagram a millisecond and queues ten.

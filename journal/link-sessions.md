@@ -1,8 +1,14 @@
-# Sessions: telling the later incarnation from the earlier
+# Link sessions: telling a restarted server from its earlier process
 
-**The problem.** The group layer relies on one sentence of `Links`: once a session with a new
-incarnation has begun, the earlier one is never heard again. Incarnations are random, because a
-counter would repeat after a wipe, so no datagram shows which of two is the later. Clocks may jump.
+**Decision:** A session begins only with a handshake message that echoes a fresh challenge, so a delayed message from a
+dead process cannot displace its successor. Idle sessions are never closed; they shrink to a few counters. **Commit:**
+`ef28af0`, then `4a9766b`. **Status:** still holds. [security](security.md) added the rotation of the secret from which
+session keys are derived.
+
+**The problem.** Each start of a server is a new *incarnation*. The group layer relies on one guarantee of `Links`: once
+a session with a new incarnation has begun, no message from the earlier one is ever delivered. Incarnation numbers are
+random, because a counter would repeat after a disk is wiped. So no datagram shows which of two incarnations is the
+later, and clocks cannot decide it because they may jump.
 
 **The choice.** A server keeps one challenge for each peer, begins a session only on a hello that
 echoes it, and draws a new one whenever a session begins. The earlier incarnation was dead by then,

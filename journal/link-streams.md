@@ -1,9 +1,14 @@
-# Ten thousand ordered streams with no table of streams
+# Ten thousand ordered streams on one link, with no state for idle ones
 
-**The problem.** A link carries a stream for each group that two servers share. Nearly all are idle,
-an idle board must cost nothing, and a lost datagram must delay only the groups that were in it.
-One byte stream per link fails the last; a sequence number per stream fails the second, or needs a
-protocol for closing streams.
+**Decision:** Frames are numbered across the whole session, and each points to the previous frame of its own stream.
+Both ends therefore keep state only for frames in flight, and a lost datagram delays only the streams that were in it.
+**Commit:** `ef28af0`. **Status:** still holds. [sick-groups](sick-groups.md) added a memory limit for all of a server's
+links together.
+
+**The problem.** The link between two servers carries an ordered stream for each group that they share. Nearly all of
+these streams are idle. An idle board must cost nothing, and a lost datagram must delay only the groups whose messages
+were in it. One byte stream per link, as in TCP, would delay every group. A sequence number per stream would cost memory
+for idle boards, or need a protocol for closing streams.
 
 **The choice.** Frames are numbered across the whole session, and each points back to the previous
 frame of its stream, if that is still in the sender's window. The receiver delivers a frame once the

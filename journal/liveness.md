@@ -1,4 +1,9 @@
-# Suspecting within 400 ms, and not because of loss
+# A failure detector that reacts within 400 ms and tolerates packet loss
+
+**Decision:** A peer counts as alive only when it echoes a recent heartbeat of ours. The detector probes every 25 ms
+once an echo is overdue, and suspects the peer after 375 ms. **Commit:** `ef28af0`. **Status:** partly superseded by
+[flush-storms](flush-storms.md) and [demand](demand.md): the timeout now ranges from 200 ms to 1.5 s.
+[tokens-and-steps](tokens-and-steps.md) lengthened the penalty for flapping.
 
 **The problem.** A dead sequencer must be replaced within a few hundred milliseconds, 5% loss must
 change no view, and an idle server with dozens of neighbours must cost next to nothing.
@@ -27,7 +32,7 @@ and one that is busy and punctual only 200 ms ([demand.md](demand.md)).
 shows that this server was paused, and it then listens for 250 ms before it blames anyone. The price
 is that a server which stutters all the time suspects nobody.
 
-**Flaps.** A server is steady after 1 s of life, and each flap or restart doubles that, up to 64 s.
-Each unbroken minute forgives one flap. A server that pauses for 3 s in every 10 is therefore steady
-again after its first two pauses (2 s, 4 s), and not after the third (8 s). If those early returns
-prove too costly, the first penalty is the number to raise.
+**Flaps.** A server is steady after 1 s of life. At first each flap or restart doubled that, up to 64 s.
+Each unbroken minute forgives one flap. A server that pauses for 3 s in every 10 was therefore steady
+again after its first two pauses (2 s, 4 s), and not after the third (8 s). Those early returns
+[proved too costly](tokens-and-steps.md), so the first penalty is now 10 s, and it doubles up to 80 s.

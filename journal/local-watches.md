@@ -1,8 +1,12 @@
-# A local watch on a server that may have been replaced
+# When a restarted server may accept a local watch
 
-A 15-minute torture saw a server accept a `local` watch just after its restart, and end it without an event. It had
-been replaced while it was down, but its disk, replica and mirror alike, still had it on the roster. The contract
-wants `invalid`.
+**Decision:** A restarted server accepts a `local` watch only after its replica or its copy of the directory has caught
+up, because it may have been replaced while it was down. **Commit:** `4a601e8`. **Status:** still holds.
+
+**The problem.** A `local` watch streams a board's edits from the replica on the server that is asked. In a 15-minute
+fault test (`torture`), a server accepted one just after its restart, and then ended it without any event. The server
+had been replaced while it was down, but both its replica and its copy of the directory (its *mirror*) still listed it
+on the board's roster. The API requires the answer `invalid`.
 
 **Tried first: wait 500 ms.** That is right only if the news comes in time, and it broke two scenarios that need a
 replica which is still catching up to take the watch, so that the watcher hears `stalled` or `ended`.

@@ -1,11 +1,16 @@
-# The log: torn tails, damage and reclaiming
+# One log for all groups: torn writes, corruption and reclaiming space
+
+**Decision:** All of a server's groups share one log, with one write in flight at a time. Each batch lists the owners of
+the previous batch's records, so recovery can tell a torn write from corruption and knows which groups were damaged.
+**Commit:** `ce07896`. **Status:** partly superseded by [torn-sectors](torn-sectors.md): batches now begin on sector
+boundaries. [resting-log](resting-log.md) added a short pause between a busy log's syncs.
 
 ## The problem
 
-Up to 10,000 groups share one log so that they can share one sync. Sharing has a price. A bad bit
-must not cost a server all of its replicas, yet the bytes that say whose a record is are among
-those that can go bad. And damage must never look like absence, because a replica that has silently
-forgotten an acknowledged edit can vote it away.
+Up to 10,000 groups share one log so that they can share one sync. A group's records in that log are called a *ledger*.
+Sharing has a price. One corrupted bit must not cost a server all of its replicas, yet the bytes that say which ledger a
+record belongs to can be corrupted too. And a damaged record must never look like one that was never written, because a
+replica that has silently forgotten an acknowledged edit could help a view change to drop it.
 
 ## What we chose
 
@@ -45,7 +50,7 @@ free anything.
 beyond the budget would be rewritten for ever.
 
 **Segments are filled with zeros**, so that `fdatasync` changes no metadata. That doubles the bytes
-written. We have not yet measured it against sparse or reused files.
+written. [One noisy run](resting-log.md) has since tried segments that are not filled; reused files have not been measured.
 
 ## What the tests found
 

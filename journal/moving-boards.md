@@ -1,7 +1,13 @@
-# Moving, deleting and finding boards
+# Moving and deleting boards, and distributing the directory
 
-These choices were made by reasoning, and checked by the stories in `sim/src/test/java/tessera/fleet`. No rival
-was built.
+**Decision:** The directory's state machine chooses and paces the moves of boards between servers, and records only each
+board's target roster. A board is sealed in its own order before it is deleted, and copies of the directory are fed
+along a tree. **Commit:** `726f5ec`. **Status:** partly superseded by [boards-made-again](boards-made-again.md): a
+deleted name is never reused. Since [excerpts](excerpts.md), most servers no longer hold the whole directory.
+
+**The problem.** Boards must move when a server dies, is drained or is added. They must also be deleted safely, and
+every server must learn where they are. The choices below were made by reasoning, and checked by the scenario tests in
+`sim/src/test/java/tessera/fleet`. No alternative was built.
 
 **The reviewer names boards, and the directory chooses.** A planner that picked servers from its mirror would send
 every board of a dead server to the same idle one, and two planners would double the pace. So the choice and the
@@ -22,19 +28,21 @@ finishes what it committed, so a voter that later finds no decider may release i
 
 Reusing the name hid two traps, both found on paper. Steps name a hold by board and vote, so a late commit for the
 old board could hit the new one's hold of the same number. And a resent multi-board edit would find a decider that
-remembers nothing, and be applied on its other boards again. The new board therefore inherits the old one's logical
-clock, and a floor above every `at` that it decided. That does not stop a resend without `at`.
+remembers nothing, and be applied on its other boards again. The new board therefore inherited the old one's logical
+clock, and a floor above every `at` that it decided. That did not stop a resend without `at`, and
+[names are no longer reused](boards-made-again.md).
 
 **Mirrors form a tree** by order of joining: twelve watch the directory, and each server feeds four more. Feeding
 from neighbours would save up to five links, but neighbours change, and two mirrors that feed each other stay old
 for ever without knowing. For the same reason a feed says whether it wants a replica or a mirror.
 
-**What still grows with the fleet:** every mirror holds every board and applies every change, and a server that
-starts greets its seeds and registers with the directory's members, whose idle sessions are never closed. A mirror of
+**What still grew with the fleet,** until [excerpts](excerpts.md) and [dormant sessions](link-sessions.md):
+every mirror held every board and applied every change, and a server that
+started greeted its seeds and registered with the directory's members, whose idle sessions were never closed. A mirror of
 one's own cell with a cache would be flat, but `/v1/placement`, `status` and forwarding with the directory down all
-lean on the whole.
+leaned on the whole.
 
 **Found on the way.** Once the fleet could spread boards, simulator seed 1960 stalled: the faults had spoiled two disks
-of a roster that had moved, while they kept the disk assumption for the first one. Simulated fleets now move only
-where a story asks. And a change in timing showed that nine servers that restart together made two views, because the
+of a roster that had moved, while they kept the disk assumption for the first one. Simulated fleets then moved only
+where a scenario asked, until [random runs got an operator](random-roster-changes.md). And a change in timing showed that nine servers that restart together made two views, because the
 coordinator proposed as soon as six had shaken hands. It now waits 10 ms for those that it has no verdict on.

@@ -1,8 +1,13 @@
-# A model of edits on several boards
+# Model checking multi-board edits with Spin
 
-**Problem.** Holds, votes, timestamps and forgetting interact, and a late duplicate can arrive after
-everyone has forgotten its edit. `spec/multi-board.pml` searches every order of these events for three
-moves over three boards. It found no flaw in the design, and three things that the code must get right.
+**Decision:** A Spin model checks the protocol for multi-board edits exhaustively, and deliberately broken variants
+check the model. It found no flaw in the design, and three rules that the code must follow. **Commit:** `d0dba92`.
+**Status:** still holds.
+
+**Problem.** In a multi-board edit each board reserves what it needs (a *hold*) and votes, and one board (the *decider*)
+commits or aborts. Boards later forget the outcome, once a *floor* on edits' timestamps has passed it, and a late
+duplicate can arrive after all of them have forgotten. `spec/multi-board.pml` searches every order of these events for
+three moves over three boards. It found no flaw in the design, and three things that the code must get right.
 
 **The floor is checked before the table of outcomes.** After a commit is forgotten, a late ask makes a
 hold, its vote reaches a decider that knows nothing of it, and the decider aborts an edit that was

@@ -1,7 +1,12 @@
-# Reading the multi-board code for ways to break it
+# Five bugs in multi-board edits that a code review found
 
-The model held and random seeds passed. Reading the code against the design then found five faults.
-Each was first shown by a scenario that failed.
+**Decision:** We reviewed the multi-board code against its design after the model and the random tests had passed, and
+fixed the five bugs that the review found. **Commit:** `be7a80a`. **Status:** still holds.
+[apps-that-throw](apps-that-throw.md) later changed what happens to a part that an application cannot apply, and
+[sick-groups](sick-groups.md) moved the copies for a multi-board read outside routing's memory budget.
+
+The [Spin model](multi-board-model.md) of multi-board edits found no error, and the simulator's random runs passed.
+Reading the code against the design then found five bugs. Each was first reproduced by a scenario test that failed.
 
 **Half a move, from a fast clock** (`MachineTest`). "A release pins the outcome" was true of finished
 outcomes only. A resend without `at`, stamped an hour ahead, could have its vote released while the first
@@ -13,8 +18,8 @@ instead would have spread one board's doubt to another.
 **A cut of large boards was refused** (`LargeCutTest`). Both copies leave one server at one moment. The
 first, at over 4 MiB, filled the lane; the second was dropped as overload; and a fence gives its copy only
 once, so no other member could step in. A retry meets the same. These copies now have a bound of their own,
-128 MiB a server, which is one cut of the largest boards. While they are queued, that server's feeds and
-forwarded reads may find no room.
+128 MiB a server, which is one cut of the largest boards. At the time, while they were queued, that server's feeds and
+forwarded reads could find no room.
 
 **A hold lasted as long as one server was cut off** (`DoubtTest`). Only the voter's sequencer reminded the
 decider. If it alone could not reach the decider's servers it kept its token, and the board stayed in doubt

@@ -1,8 +1,13 @@
-# One decider, against plain Skeen and against ordering by pairs
+# Multi-board edits: one decider compared with Skeen's algorithm and pairwise ordering
 
-**The problem.** A decider makes a move three group rounds in a row: hold, decide, apply. And one order over
-all boards lets one move in doubt stop others that have nothing to do with it. Commit `f542009` has two
-rivals, chosen by `-Dtessera.multiBoard`:
+**Decision:** One board decides each multi-board edit, although plain Skeen's algorithm is up to 2 ms faster. In a
+simulated partition 1.4% of unrelated moves failed with a decider, and 88% without one. **Commit:** `72e360e`.
+**Status:** still holds.
+
+**The problem.** In our design one board, the *decider*, commits or aborts a multi-board edit such as a move. That takes
+three rounds of group messages in a row: hold, decide and apply. And because all multi-board edits fit one order, a move
+whose outcome is unknown (*in doubt*) can block others that have nothing to do with it. Commit `f542009` implements two
+alternatives, chosen by `-Dtessera.multiBoard`:
 
 - **skeen**: the edit goes to all its boards at once. Each votes, tells every other, and counts for itself.
 - **pairs**: the decider stays, but an edit waits only for those that share two boards with it, and a board

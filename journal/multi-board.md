@@ -1,11 +1,18 @@
-# Edits on several boards: who remembers what
+# Multi-board edits: who drives the protocol, and who recovers it
+
+**Decision:** One replica drives a multi-board edit and logs nothing of its own. Each voting board repeats its vote
+until the deciding board (the first by name) answers, and that one retry recovers from every lost message or crash.
+**Commit:** `5080d84`. **Status:** still holds. [multi-board-rivals](multi-board-rivals.md) later measured it against
+two alternatives.
 
 ## The problem
 
-The starting design fixes the steps: hold and vote, decide, apply in Skeen's order. It leaves open who
-drives them, who repeats what after a crash, and when each table may forget. Those decide how many
-rounds a move waits for, and whether it can be applied twice. The choices were made on paper. Other
-orderings, and what one order over all boards costs, have not been built or measured yet.
+An edit of several boards must be applied on all of them or on none. The starting design fixes the steps: each board
+reserves what it needs (a *hold*) and votes, one board decides, and all apply the edit in the timestamp order of Skeen's
+algorithm. The design leaves open who drives these steps, who repeats what after a crash, and when each table may forget
+an edit. Those choices decide how many rounds an edit waits for, and whether it can be applied twice. We made them on
+paper. Other orderings, and the cost of one order over all boards, were
+[built and measured later](multi-board-rivals.md).
 
 ## What we chose
 

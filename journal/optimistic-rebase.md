@@ -1,7 +1,12 @@
-# Optimistic edits on top of the agreed order
+# Optimistic edits in the browser client
 
-**The problem.** A planner's drag must show at once, while up to 2,000 edits a second of other people's are
-ordered before it, on a board of 2,000 calls. And the browser must know that its copy is the servers'.
+**Decision:** The TypeScript client keeps a confirmed copy that takes only the edits that the servers have ordered, and
+whose hash it checks. What the user sees is a fork of that copy with the pending edits on top, computed only when it is
+read. **Commit:** `bbc273a`. **Status:** still holds.
+
+**The problem.** When a user drags a ship, the change must show at once. Meanwhile up to 2,000 edits a second from other
+users are ordered before it, on a board of 2,000 calls (visits of ships). The browser must also be able to verify that
+its copy is identical to the servers'.
 
 ## Rebase when somebody looks
 

@@ -1,9 +1,13 @@
-# Where the excess should wait, and when to refuse it
+# Admission control under overload
 
-**The problem.** A turn admitted up to 512 requests but read only 256 datagrams, so new edits crowded out the
-followers' work on those already admitted. The excess piled up inside the cluster, where it can't be refused
-and looks like failure: with `bench/undefended/no-admission.patch`, each server had about 20,000 edits in flight
-two seconds into a surge, and then views began to change.
+**Decision:** Excess edits wait in a queue at the server that received them, where they can still be refused. If that
+queue stays long for over a second, the server refuses edits, first those of the users who fill it. **Commit:**
+`5d57b2a`, then `a704b52`. **Status:** still holds. The target of 80% of the best rate is missed on one core.
+
+**The problem.** One event-loop iteration (*turn*) admitted up to 512 client requests but read only 256 datagrams, so
+new edits crowded out the replication of edits that were already admitted. The excess piled up inside the cluster, where
+it can no longer be refused and looks like a server failure. With `bench/undefended/no-admission.patch`, each server had
+about 20,000 edits in flight two seconds into a surge, and then views began to change.
 
 ## Options
 

@@ -1,9 +1,15 @@
-# Placement: cells that split
+# Placing boards in cells of up to 30 servers
 
-A server must have at most 48 neighbours, since each costs heartbeats and a share of every failure. That has to
-hold at any size, and also while the fleet grows, which is where the simple answers fail.
+**Decision:** Servers are divided into cells of up to 30, which split as the fleet grows, and all replicas of a board
+lie in one cell. That bounds the number of peers of a server at any fleet size. **Commit:** `726f5ec`. **Status:** still
+holds.
 
-The most neighbours of any server, with 25 boards a server in Harborline's sizes and three zones. The first four
+**The problem.** Two servers are *neighbours* if they hold replicas of the same board. A server must have at most 48
+neighbours, since each one costs heartbeats, and work whenever it fails. That bound has to hold at any fleet size, and
+also while the fleet grows, which is where the simple schemes fail.
+
+The table shows the most neighbours of any server, with three zones and 25 boards a server, in the sizes of the
+reference workload (Harborline). The first four
 rows are throwaway models in Python, one run each; the last is the real code.
 
 | servers | 9 | 50 | 200 | 800 | 3,200 |

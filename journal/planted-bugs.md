@@ -1,15 +1,19 @@
-# Planted bugs
+# Testing the simulator with planted bugs
+
+**Decision:** Deliberate bugs are kept as patches in `sim/bugs`, and the random simulator must catch each one. When it
+misses one, we add a fault or a checker that is aimed at it. **Commit:** `ebf725c`. **Status:** still holds.
 
 ## The problem
 
-A simulator that passes says little until it is known to fail. So `sim/bugs` holds bugs as patches,
-sixteen in the group layer, ten in multi-board edits and six in roster changes, and `sim/bugs/run` plants each in a copy of
-the tree and runs random seeds from 1 on, until five have failed. Patches, and not flags, keep them
-out of production code; a test sees that they still apply.
+A simulator that passes proves little until it is known to fail on broken code. So `sim/bugs` holds deliberate bugs as
+patches. When these results were taken there were sixteen in the group layer, ten in multi-board edits and six in roster
+changes; more have been added since. `sim/bugs/run` applies each patch to a copy of the tree and runs random seeds from
+1 on, until five have failed. Using patches instead of flags keeps the bugs out of production code, and a test checks
+that the patches still apply.
 
 ## Results
 
-The random simulator catches all thirty-two; the group layer's come first. Any change to the core or
+The random simulator caught all thirty-two; the group layer's come first. Any change to the core or
 the faults moves the seeds, and five failures give only a rough share. The last column is from an earlier
 run, and counts how many of the 72 named scenarios that the group layer had then failed too.
 
@@ -63,7 +67,7 @@ none planted too. The script therefore replays the first failing seed on the cle
 **A patch can apply and be wrong.** Two no longer compiled, since a bare insertion goes by its line
 number alone. Every hunk must now replace a line.
 
-**No step was ever late.** A turn steps 256 disturbed replicas, and a run has at most nine groups. So
+**No step was ever late.** A turn stepped 256 disturbed replicas, and a run had at most nine groups. So
 the simulator could not see a message overtake a step, which stopped a server (`BacklogTest`). Small
 settings now allow one such step a turn.
 

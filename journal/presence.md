@@ -1,7 +1,11 @@
-# Presence: relayed, and kept by nobody
+# Presence: relaying cursors without ordering or storing them
 
-**The problem.** Cursors must reach a board's watchers on any of 800 servers, without costing edits anything.
-These options were weighed by reasoning, not measured.
+**Decision:** Cursor positions are relayed through a board's servers, and are never ordered, logged or stored. A server
+subscribes at every member of the board and publishes through any one of them. **Commit:** `4661e2d`. **Status:** still
+holds.
+
+**The problem.** Users' cursor positions must reach a board's watchers on any of 800 servers, without slowing edits
+down. We weighed these options by reasoning, and did not measure them.
 
 - **As a message in the board's group.** Each twitch of a mouse would be ordered and synced to disk.
 - **Along the watches' feeds.** Those must never drop anything, and lead to whichever member a server happens to

@@ -1,8 +1,13 @@
-# Acknowledgements for many groups in one message
+# Batching the acknowledgements of many groups in one message
 
-**The problem.** An edit is three messages between a sequencer and each follower: its order, the acknowledgement, and the word
-that it is safe. The last two are 17 bytes, and each had a frame on its group's stream, a turn in the link's scheduler, and a
-step of the replica at both ends. Links and their polling were 18% of the protocol's thread.
+**Decision:** Acknowledgements, and notices that a majority has logged an edit, travel in one shared message for many
+groups instead of on each group's stream. It saved less CPU than we had hoped. **Commit:** `23c3a2d`. **Status:** still
+holds.
+
+**The problem.** An edit takes three messages between the sequencer and each follower: its position in the order, the
+acknowledgement, and the notice that it is *safe* (logged by a majority). The last two are only 17 bytes. Yet each
+needed a frame on its group's stream, a pass through the link's scheduler, and a step of the replica at both ends. Links
+and their polling took 18% of the protocol thread's time.
 
 **Options.**
 

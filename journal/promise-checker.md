@@ -1,8 +1,13 @@
-# Checking the promises from outside
+# Checking real servers from their clients' records
 
-**Problem.** The simulator judges the protocol, and was written by people who know it. We also wanted
-a judge of real processes that knows only what we tell users. So `torture` was written from the
-promises and the public contract, without reading the implementation, and depends on no other module.
+**Decision:** The `torture` tool runs real servers under load and faults, records every request and answer, and checks
+the record against each documented promise. It was written from the public contract alone, and verifies the order that
+the servers claim instead of searching for one. **Commit:** `e70f16b`. **Status:** still holds.
+[torturing-rosters](torturing-rosters.md) extended it to roster changes.
+
+**Problem.** The simulator checks the protocol, and was written with knowledge of its internals. We also wanted a
+checker of real processes that knows only what we tell users. So `torture` was written from the promises and the public
+contract, without reading the implementation, and it depends on no other module.
 
 **No search.** A general linearizability checker looks for an order that explains a history, at a
 cost that explodes with concurrency and unknown outcomes. Here every answer names a `seq`, so the

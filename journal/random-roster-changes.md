@@ -1,8 +1,13 @@
-# An operator among the faults
+# Random roster changes in the simulator
 
-**Problem.** Roster changes had a model and scenarios, but no random seed ever changed a roster. And
-[the model](roster-model.md) said that chance alone would do badly: its broken variants lose an edit only
-with a bad disk, an edit and three view changes together.
+**Decision:** In every third random run a simulated operator changes rosters during the faults, and a checker tests the
+rules of a roster change directly instead of waiting for a lost edit. This found six bugs, and Spin refuted one tempting
+fix. **Commit:** `d3bdd9e`, then `06bec8f`. **Status:** partly superseded by [boards-made-again](boards-made-again.md):
+names of deleted boards are no longer reused, so the parts about reuse are history.
+
+**Problem.** Changes to a board's *roster* (the servers that hold it) had a Spin model and scenario tests, but no random
+simulation ever changed one. And [the model](roster-model.md) suggested that random faults alone would rarely find a
+bug: its broken variants lose an edit only when a bad disk, an edit and three view changes come together.
 
 ## Choices
 
@@ -16,10 +21,10 @@ takes a second or two. A build still runs 3,000 seeds: with fewer, it would miss
 **A loss that loses nothing.** Checkers that forgave a lost edit after `accept-loss` would forgive bugs too.
 `Catastrophe` waits until a survivor of every group has delivered all that anyone has, and then wipes a majority.
 
-**A name was reused ([no longer](boards-made-again.md)) only when no call or watch of the old board is open**, since the checkers know boards by
-name. Dated multi-board edits are still resent across that moment. The new board gets no `atLeast` reads,
-history or watches: a replica that slept through the deletion would answer them with the old board, and
-nothing in the API tells the two apart.
+**A name was reused ([no longer](boards-made-again.md)) only when no call or watch of the old board was open**, since the checkers know boards by
+name. Dated multi-board edits were still resent across that moment. The new board got no `atLeast` reads,
+history or watches: a replica that slept through the deletion would have answered them with the old board, and
+nothing in the API told the two apart.
 
 ## What was found
 
@@ -32,7 +37,7 @@ Each fix has a scenario that was seen to fail without it.
 | A local watch of a replica that was erased while still empty ended with a nameless `ended`. | seeds |
 | The directory had left the seeds, and an old disk's mirror showed it on them. The fallback to the seeds' mirrors left out those on that roster, which was all of them. So the mirror never moved again, and nor did the boards whose sequencer was there. | seed 12,189 of the first 15,000 |
 | An `accept-loss` that stuck on a wire arrived after the board had grown whole again. It found that server cut off, and decreed it the board a second time: two orders. A rescue now names its roster. | reading, while writing the plot |
-| A board that took over a name inherited its forebear's floor for all edits, so one move dated by a fast clock made it expire them. It now binds only the moves that it decides. | a wrong guess at the first bug's cause |
+| A board that took over a name inherited its forebear's floor for all edits, so one move dated by a fast clock made it expire them. It then bound only the moves that the board decided. | a wrong guess at the first bug's cause |
 
 Four more of the first 15,000 seeds failed by the simulator's own fault: it tampered with a sole survivor, wiped
 one, read a board twice in one cut, and did not know that a decree takes a server off the roster at once.

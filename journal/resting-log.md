@@ -1,7 +1,11 @@
-# A busy log rests between syncs
+# Pausing between the syncs of a busy log
 
-**Problem.** At 50,000 edits/s on nine servers the median wait was 4 ms and the p99 was 130 to 250 ms, on a
-machine that was half idle. The load generator, which touches no disk, was itself 50 to 90 ms late at p99.
+**Decision:** After a batch that many changes shared, the log waits up to 2 ms before its next sync. Back-to-back syncs
+caused so many disk interrupts that the p99 latency was several times higher. **Commit:** `c131c81`. **Status:** still
+holds.
+
+**Problem.** At 50,000 edits/s on nine servers the median latency was 4 ms but the p99 was 130 to 250 ms, on a machine
+that was half idle. Even the load generator, which touches no disk, sent its edits 50 to 90 ms late at p99.
 
 **Wrong guesses.** The collector: Shenandoah, which stops for 0.3 ms, had the same tail. Full socket buffers:
 the kernel counted no drop. Slow syncs: sampling the log's thread found none over 60 ms.

@@ -1,7 +1,12 @@
-# Changing a roster
+# Changing which servers hold a board
 
-**Problem.** Rosters were fixed: a server could not be drained, replaced or joined by others. The group
-layer assumed it everywhere, from an array of peers by rank to dropping any standing with another roster.
+**Decision:** A board's roster (the servers that hold it) changes by one server at a time, as part of a view change. The
+quorum of reports is counted in the old roster, and a majority of both rosters must log the new view. **Commit:**
+`a771271`. **Status:** still holds.
+
+**Problem.** A board's roster was fixed when the board was created, so a server could not be drained or replaced, and a
+new server could not take over existing boards. The group layer assumed this everywhere: for example, it kept peers in
+an array by rank, and dropped any member's status message (*standing*) that named a different roster.
 
 ## Options
 

@@ -1,9 +1,13 @@
-# A model of roster changes
+# Model checking roster changes with Spin
 
-**Problem.** Changing a roster by one server looks safe because any two majorities meet. But our
-quorums also allow for old and lost disks, a coordinator may be several rosters out of date, and a
-leaver erases its log. `spec/roster-change.pml` searches those together. It found no flaw in the
-protocol, but showed that the assumption about disks had to be stated more strictly.
+**Decision:** A Spin model checks roster changes together with restarts and bad disks. It showed that old and lost disks
+must also be a minority of each former roster, until all of that roster's servers know that it has been replaced.
+**Commit:** `611abca`. **Status:** still holds.
+
+**Problem.** Changing a roster (the servers that hold a board) by one server looks safe, because any majority of the old
+roster overlaps any majority of the new. But our quorums also allow for old and lost disks, a coordinator may be several
+rosters out of date, and a server that leaves erases its log. `spec/roster-change.pml` searches those cases together. It
+found no flaw in the protocol, but showed that the assumption about disks had to be stated more strictly.
 
 ## A minority of which roster?
 

@@ -1,8 +1,13 @@
-# Routing: when may a forwarded edit be called refused?
+# Forwarding requests: when an edit is refused, and when its outcome is unknown
 
-**The problem.** "Refused" promises that the attempt has no effect, and the contract wants every new
-edit refused within 2 s of a cut, also on a server with no replica. An edit that has left this server
-can only be "unknown".
+**Decision:** A server forwards an edit only to a member that it knows to be alive, and tries each member once. A server
+that is cut off can thus answer `refused` (no effect) instead of `unknown`. **Commit:** `ef1570f`, then `9f6fed6`.
+**Status:** still holds. The load on the seeds that the last paragraph describes was removed by
+[moving-boards](moving-boards.md).
+
+**The problem.** The answer "refused" promises that the attempt had no effect. The API requires a server on the minority
+side of a partition to refuse every new edit within 2 s, even if it has no replica of the board. But once a server has
+forwarded an edit and hears nothing back, it can only answer "unknown".
 
 **Forward only to a server known to be alive.** Servers monitor only those that they have dealt with
 lately. Had they sent to anyone not suspected, a server cut off an hour ago would send its first edit
@@ -39,5 +44,6 @@ gateway. Instead each starts with its own, and joins the foremost when both have
 and view. A slow peer's feed is closed behind what is queued, and it subscribes again from where it
 is, so the board's history is the only buffer.
 
-**Not solved.** A subscription monitors its source, and every server subscribes to the directory. At
-800 servers each of three seeds would exchange heartbeats with about 270.
+**Not solved at the time.** A subscription monitors its source, and every server subscribed to the directory. At
+800 servers each of three seeds would have exchanged heartbeats with about 270. Copies of the directory are now
+[fed along a tree](moving-boards.md).

@@ -1,7 +1,12 @@
-# One protocol thread, or several
+# One protocol thread, plus a worker that applies edits
 
-**The problem.** At 100,000 edits/s on nine servers the protocol's thread took 85 µs an edit and was saturated; the peak
-allows it 60. Its profile was flat: the group layer 27%, the berth plan 23%, the board 15%, the links 13%.
+**Decision:** The protocol stays on one thread. When that thread is over 65% busy, a worker thread applies the edits
+that no client of this server is waiting for, which takes 15% of the work off it. **Commit:** `87cc51e`, then `01e04f3`.
+**Status:** still holds, but its benefit is not settled (see the last paragraph).
+
+**The problem.** One thread on each server runs the whole protocol. At 100,000 edits/s on nine servers it took 85 µs an
+edit and was saturated; to carry the peak load it may take only 60 µs. Its profile had no hot spot: the group layer took
+27%, the berth plan 23%, the board 15% and the links 13%.
 
 ## First, less work on one thread
 

@@ -1,8 +1,12 @@
-# Rotating a secret under sessions that never reset
+# Rotating the cluster secret without restarts, and other security findings
 
-**The problem.** A session's keys came from the secret and two incarnations, and the group layer relies
-on a session never being reset. So a new secret meant a restart, and a session that outlived the old secret
-would have stayed open to whoever held it.
+**Decision:** A session between two servers has one cipher for each secret that a server holds, and each datagram
+identifies its cipher. The secret can therefore be rotated without a restart or a negotiation. **Commit:** `f3a97af`.
+**Status:** still holds.
+
+**The problem.** The keys of a session between two servers were derived from the cluster's secret and the two servers'
+incarnation numbers, and the group layer relies on a session never being reset. So changing the secret required a
+restart, and a session that outlived the old secret would have stayed open to anyone who knew that secret.
 
 Weighed and not built:
 

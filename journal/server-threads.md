@@ -1,29 +1,35 @@
-# A server's threads, and what a client may cost
+# A server's threads, and limits on what a client may cost
 
-**The problem.** The core is a state machine for one thread, and the failure detector suspects a
-server that is silent for 375 ms. Whatever clients send, or fail to read, that thread must keep
-turning, and memory must stay bounded.
+**Decision:** One thread runs the protocol. Other threads serve clients and reach it only through a bounded queue, and a
+client that reads too slowly is disconnected. **Commit:** `f9321c9`. **Status:** partly superseded by [beat](beat.md)
+(the UDP socket, pacing and JSON parsing), [overload](overload.md) (admission), [bad-input](bad-input.md) (memory
+limits) and [second-thread](second-thread.md) (a worker thread).
 
-This is the first version. [beat.md](beat.md) tells how the socket, the pace and the JSON changed later.
+**The problem.** The core is a single-threaded state machine, and the failure detector suspects a server that is silent
+for 375 ms. Whatever clients send, or fail to read, that thread's event loop must keep running, and memory must stay
+bounded.
 
-**The protocol's thread is the UDP socket's event loop.** It drives Netty's `ManualIoEventLoop`
-itself, so a datagram is never handed over, and a turn has an exact beginning and end: tell the time,
-feed in what arrived, `endTurn`, flush the socket once. Handlers only gather datagrams, because Netty
+The rest of this entry describes the first version.
+
+**The protocol's thread is the UDP socket's event loop.** It drove Netty's `ManualIoEventLoop`
+itself, so a datagram was never handed over, and a turn had an exact beginning and end: tell the time,
+feed in what arrived, `endTurn`, flush the socket once. Handlers only gathered datagrams, because Netty
 would catch and log a broken invariant thrown from inside one. If more than 20 ms have passed since the
 last turn, the socket is emptied after the clock is read and before timers run. Otherwise a
 server stopped between its last read and its clock would find all its peers silent.
 
 **Clients have their own threads.** These parse, check tokens and encode. Requests cross through one
-bounded queue, at most 512 or 5 ms of them a turn; one that has spent half its time there is
+bounded queue, at most 512 (now 256) or 5 ms of them a turn; one that has spent half its time there is
 refused. Answers and events come back as one task per loop per turn, and leave as one frame per
 connection.
 
 **Slow readers are closed, not sent a snapshot.** The contract allows either. Closing needs no second
 path through the watch logic, and a client must be able to resume with `after` anyway. Output is
 charged to its connection where it is made: 64 MiB each, and a quarter of the heap in all. Reads and new
-watches are refused at half of that. The check is on what is already held, so one 16 MiB board always fits.
+watches are refused at half of that. The check was on what was already held, so one 16 MiB board always fitted;
+[that let many slow readers exhaust the heap](bad-input.md).
 
-**JSON.** Operations are cut out of the request as text and never become a tree. Jackson reads
+**JSON.** Operations are cut out of the request as text and never become a tree. Jackson read
 characters that were decoded strictly first: operations go on to every watcher in text frames, where
 one byte of bad UTF-8 would make a browser hang up. Output is written by hand, since Jackson's
 generator takes raw values only as characters. The Prometheus text is too: it is three lines a metric.

@@ -1,6 +1,12 @@
-# A page that outlives the server it came from, and faults without root
+# Serving the web page through server failures, and demo faults without root
 
-None of this was measured; these are the options as we weighed them.
+**Decision:** The page may connect only to its own server and the seeds, and a service worker lets it reload when its
+server is dead. `./tessera dev` simulates partitions inside the server process, so it needs no root. **Commit:**
+`6d37425`. **Status:** still holds.
+
+**The problem.** The planners' web page is served by one server, but must keep working when that server dies. The local
+demo must also be able to cut a server off without root. None of this was measured; these are the options as we weighed
+them.
 
 **Where may the page connect?** It holds a token, so we want a policy that names its hosts. It must also
 fail over. Naming all 800 servers would take a header of some 35 KB, out of date as soon as one joins, and

@@ -1,9 +1,13 @@
-# A group that delivers nothing must not keep the server's memory
+# Reclaiming memory from stalled groups
 
-**The problem.** A replica kept its own messages, and its logged entries, in memory until they were
-delivered. Groups that lose their majority take edits for the few hundred milliseconds until they notice,
-and then kept them for as long as the fault lasted. At 48 MiB the budget is overdrawn and every board on
-the server refuses. `SickGroupTest` does that with eight boards and edits of 200 KB.
+**Decision:** When memory is short, a group that delivers nothing gives up its own undelivered messages and keeps its
+logged entries only on disk (*stows* them). Stalled boards therefore cannot make healthy boards refuse edits.
+**Commit:** `a68a952`, then `4a9766b`. **Status:** still holds.
+
+**The problem.** A replica kept its own messages, and its logged entries, in memory until they were delivered. A group
+that loses its majority accepts edits for the few hundred milliseconds until it notices, and it then kept them for as
+long as the fault lasted. Once they reached 48 MiB, the server's shared memory budget was exhausted and every board on
+the server refused edits. `SickGroupTest` reproduces that with eight boards and edits of 200 KB.
 
 **Options.** We built only the last.
 

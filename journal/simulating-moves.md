@@ -1,9 +1,14 @@
-# Simulating edits on several boards
+# Simulating multi-board edits
+
+**Decision:** The simulator checks multi-board edits by observing the application's holds, applications and releases,
+not by parsing the protocol's messages. Half of the random runs include such edits. **Commit:** `a10c3a9`. **Status:**
+partly superseded by [witnesses](witnesses.md): it replaced the two fixes here for replicas whose states differ.
 
 ## The problem
 
-The simulator knew an edit by a tag in the message that applied it. A held part is applied by a
-commit, which carries no tag, and one commit may let several parts through.
+The simulator recognised an edit by a tag in the message that applied it. That does not work for a multi-board edit.
+Each board first holds its part, and applies it when a commit message arrives. The commit carries no tag, and one commit
+may release the parts of several edits.
 
 ## Choices
 
@@ -43,8 +48,8 @@ And in the audit of replicas' states, each in 1 of 30,000 seeds:
   has seen no mismatch could still copy a wrong state; [witnesses.md](witnesses.md) tells how that
   was closed, and what has replaced the next remedy.
 - **A dispute outlasted the log.** The member that could settle it was paused for minutes, the
-  others let their old entries go, and none may give a snapshot while in doubt. They now decline
-  to checkpoint while the disk has room, at the price of pinning the server's segments.
+  others let their old entries go, and none could give a snapshot while in doubt. They then declined
+  to checkpoint while the disk had room, at the price of pinning the server's segments.
 
 Seeds 1 to 20,000 then passed, in 203 s on 9 threads of a busy machine, and reached:
 

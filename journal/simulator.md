@@ -1,7 +1,12 @@
-# The simulator: whole servers, a witness, and faults that aim
+# The deterministic simulator
 
-**The problem.** The promises must hold through failures that last microseconds and combine in ways
-that no list of scenarios covers. A failure must replay, and 100,000 runs must be affordable.
+**Decision:** The simulator runs whole production servers on a simulated network, disk and clock, so that any failure
+replays from its seed. It checks every promise after every event, and aims faults at the protocol's vulnerable moments.
+**Commit:** `7f39d11`. **Status:** still holds. [witnesses](witnesses.md) replaced the fixes here for replicas whose
+states differ.
+
+**The problem.** The promises must hold through failures that last microseconds and that combine in ways which no list
+of hand-written scenarios covers. A failing run must be reproducible, and 100,000 runs must be affordable.
 
 **Whole servers.** Simulating the group layer alone, on perfect links, would be faster. But the first
 bugs were expected where layers meet, so a simulated server is the production `Node`, encryption and
@@ -40,8 +45,8 @@ None was a wrong answer. Of the first 1,000 seeds 30 failed, and after the first
 - Members kept copies of messages that their sender had given up when *it* took a snapshot. We first
   blamed a former sequencer that never released its entries, and that fix changed nothing.
 - One replica of three diverges while another lags. The two that disagree are both in doubt, so
-  neither gives a snapshot, so the third never catches up to testify. A member in doubt now gives its
-  log's tail however long that is. If the tail is no longer kept, the board still waits.
+  neither gives a snapshot, so the third never catches up to testify. A member in doubt then gave its
+  log's tail however long that was. If the tail was no longer kept, the board still waited, until [witnesses](witnesses.md).
 
 Three were the simulator's own mistakes. A client with a 1 ms timeout retried a read from disk for
 ever. A minority was blamed for `unknown` when that timeout ended first. And divergence was expected
@@ -96,8 +101,8 @@ need scenarios, but plots aimed at them catch the last three too
 
 A later seed tampered with one replica of three. A second saw the mismatch and stopped giving snapshots,
 so the third, which lagged, got one from the first, a millisecond before the audit's call reached it. The
-two then outvoted the only right copy. A replica's standing now says that it awaits an audit, and until
-that is settled its peers give the log's tail instead of a snapshot
+two then outvoted the only right copy. A replica's standing then said that it awaited an audit, and until
+that was settled its peers gave the log's tail instead of a snapshot
 (`OrderingTest.aStateThatAnotherMemberDoubtsIsNotCopiedToTheMemberThatMustJudgeIt`).
 
 That narrowed the hole and did not close it: a wrong state that had not yet been compared with any other

@@ -1,10 +1,14 @@
-# A server that answers its heartbeats, and nothing else in time
+# Handling a server that is alive but slow
 
-**The problem.** Heartbeats pass every queue, so a server with a tenth of the bandwidth or CPU that it
-needs can stay alive, keep its tokens, and be sent every step of a move. We gave one of nine simulated
-servers (1,000 boards, 5,500 edits/s, 5% moves) a tenth of its incoming bytes. Within six seconds edits
-had waited 5.8 s, forwarded requests had gone from 500 a second to 50,000, and the fleet sent five times
-its calm bytes.
+**Decision:** Peers tell a server when it falls behind, and the server then declares itself slow. It still counts
+towards majorities, but passes on its ordering tokens, sends its clients elsewhere, and is the last choice for any work.
+**Commit:** `e383c46`, then `c635711`. **Status:** still holds.
+
+**The problem.** Heartbeats bypass every queue. So a server with a tenth of the bandwidth or CPU that it needs still
+looks alive, remains the sequencer of its boards, and is sent every step of their multi-board edits. We limited one of
+nine simulated servers (1,000 boards, 5,500 edits/s, 5% moves) to a tenth of its incoming bytes. Within six seconds
+edits had waited 5.8 s, forwarded requests had gone from 500 a second to 50,000, and the fleet sent five times its usual
+bytes.
 
 ## Options
 

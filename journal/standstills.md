@@ -1,20 +1,26 @@
-# Ways to stand still without breaking a promise
+# Liveness bugs: boards that stalled under lasting faults
+
+**Decision:** We fixed each known way in which a lasting fault, such as a full disk or a distant member, stopped a board
+that had a working majority. The simulator now also demands progress while such faults persist. **Commit:** `220d46d`,
+then `a68a952`. **Status:** partly superseded by [stragglers](stragglers.md): a view change no longer waits for slow
+members, so the first fix below is gone. Since [slow-servers](slow-servers.md), a slow sequencer passes its token on.
 
 ## The problem
 
-A reading of the group layer, made in order to break it, found no way to lose or double an edit. It
-found ways to stop for good. Each needs a fault that *stays*, and the simulator's campaign asks for
-progress only after it has ended every fault, so it could not see most of them. Each is now a story
-in `StandstillTest` or `DivergedDirectoryTest` that failed before its fix.
+An adversarial review of the group layer found no way to lose an edit or to apply one twice, but it found ways for a
+board to stall for ever. Each needs a fault that *persists*. The simulator's random runs demanded progress only after
+they had ended every fault, so they could not see most of these bugs. Each became a scenario in `StandstillTest` or
+`DivergedDirectoryTest` that failed before its fix.
 
 ## What was wrong, and what we chose
 
 **A distant joiner never got in.** A quorum waited 150 ms for stragglers. A server 200 ms away is
 alive by the failure detector's standards, and missed every view: it asked again, and the group was
 wedged again, for the whole simulated minute. A longer fixed wait would lengthen failovers. So only
-changes that can wait have their grace doubled after each miss, up to 1.2 s, and the pause before
-the next attempt grows fourfold. The price: admitting a slow server holds edits up for its round
-trips and its sync, and for the attempts that it missed.
+changes that could wait had their grace doubled after each miss, up to 1.2 s, and the pause before
+the next attempt grew fourfold. The price: admitting a slow server held edits up for its round
+trips and its sync, and for the attempts that it missed. That price proved too high, and
+[the wait was removed](stragglers.md): a view now names a slow joiner without waiting for its report.
 
 **The token could be lost to a full disk.** The taker's disk filled while the pass was on its way.
 It would not log the pass, so it took the passer for the sequencer, everyone else took *it* for
@@ -64,6 +70,6 @@ After these, 5,000 sieges passed.
 
 - A transfer must end before the donor's log has gone round its whole disk budget, and moves at most
   480 KiB a round trip.
-- A sequencer that is slow, but not slow enough to be suspected, keeps the token.
+- A sequencer that was slow, but not slow enough to be suspected, kept the token. [That has since been fixed](slow-servers.md).
 - Candidates are ranked by trust and view, not by position. A distant one that lags fetches up to
   the cut while everyone is wedged.

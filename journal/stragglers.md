@@ -1,8 +1,12 @@
-# A view change waits for a quorum and nobody else
+# A view change waits only for a quorum
 
-**Problem.** While a server came back, edits on its boards were held for up to 1.8 s. A view held only members
-that had reported, so the coordinator, with the group already wedged, gave a straggler 150 ms, doubling to
-1.2 s if it kept missing. A server that has just started and is fetching thousands of boards is always one.
+**Decision:** The coordinator of a view change goes ahead as soon as a quorum has reported. The new view also names the
+slow members that it invited, and they catch up afterwards. **Commit:** `b086d3b`. **Status:** still holds.
+
+**Problem.** While a restarted server rejoined its groups, edits on its boards were delayed for up to 1.8 s. A view
+could contain only members that had reported to the coordinator. So the coordinator, with the group already wedged
+(accepting no edits), waited 150 ms for a slow member, and doubled that up to 1.2 s if the member kept missing it. A
+server that has just started and is fetching thousands of boards is always such a straggler.
 
 ## Options
 

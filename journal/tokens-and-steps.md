@@ -1,9 +1,14 @@
-# Tokens follow load, and most steps skip membership
+# Balancing sequencers by load, and skipping membership work for routine messages
+
+**Decision:** A server passes a busy board's ordering token to a member that is clearly less loaded, without involving
+the directory. Routine messages in a stable view skip all membership logic. **Commit:** `bb1d3ee`. **Status:** still
+holds.
 
 ## Tokens
 
-**Problem.** Every token went home to its roster's first server, however busy. The design wants busy boards on
-different sequencers within seconds, with the directory on no such path.
+**Problem.** A board's ordering token, which makes its holder the sequencer, always returned to the first server of the
+board's roster, however busy that server was. The design requires busy boards to spread over different sequencers within
+seconds, without depending on the directory.
 
 So each server announces in its heartbeats how many entries it orders a second, and twice a second gives a busy
 token to the least loaded member, if that one would still be a fifth lighter than itself. Each move lowers the
@@ -16,9 +21,9 @@ pause cost as many view changes as the first. It now begins at 10 s.
 
 ## Steps
 
-**Problem.** The baseline's profile showed membership among the costs of each edit. Every message made a replica
-work out its standing three times, compare it with the last, and look over its peers, though the traffic of a settled view
-can change none of that.
+**Problem.** A profile of the first complete version (commit `f101b6194521`) showed membership logic among the costs of
+each edit. Every message made a replica compute its member status (*standing*) three times, compare it with the last
+one, and examine its peers, although the traffic of a stable view can change none of that.
 
 Such traffic now only *nudges* a replica, which then orders, logs and delivers, and no more. What it needs to know
 of its peers is kept as sets of bits from the last full step. This was not timed apart from the other changes.

@@ -1,8 +1,14 @@
-# Judging a roster that moves
+# Checking real servers while rosters change
 
-**Problem.** "A minority accepts nothing" and "a view holds a majority" were judged against one roster:
-everyone who had ever held the board. Once drains take a board over every server, that excuses everything.
-And no client sees a roster change happen: `/v1/placement` is one server's copy of an intention, of any age.
+**Decision:** The `torture` tool records every roster whenever the cluster is at rest between faults. It judges
+majorities against the rosters and views that were possible between two such moments. **Commit:** `33118fb`. **Status:**
+partly superseded by [boards-made-again](boards-made-again.md): names of deleted boards are no longer reused, so the
+parts about reuse are history.
+
+**Problem.** The [promise checker](promise-checker.md) judged "a minority accepts nothing" and "a view holds a majority"
+against one roster: every server that had ever held the board. Once drains have moved a board across all servers, that
+rule can no longer catch anything. And no client sees the moment at which a roster changes: `/v1/placement` shows one
+server's copy of the intended placement, which may be arbitrarily old.
 
 **Moments of rest.** Between faults the run already waited for the cluster to be whole. Now it also waits
 until no board moves and the replicas agree with the directory, and records each roster and view number.
@@ -13,8 +19,8 @@ placed by number and not by when they were seen, since a resumed watch shows old
 **Keeping within the assumptions.** A wiped tombstone is a lost disk of a former roster, so after a swap
 the run throws away the backups that may predate a roster's end.
 
-**A name used twice** gets a second record. The rules across boards know boards by name, so only the first
-of a name takes part in multi-board edits. That is a gap.
+**A name used twice** got a second record. The rules across boards know boards by name, so only the first
+of a name took part in multi-board edits. That was a gap, until [names could no longer be reused](boards-made-again.md).
 
 ## What the runs found
 
@@ -33,8 +39,8 @@ lost twice.
 Three alarms were the checker's own, and changed it:
 
 - Boards pinned to a drained server moved again when its stand-in died. The pin holds the servers named.
-- A board that reuses a name called backdated edits `expired`. They were dated before it was made, and so
-  looked like the former board's. The rule allowed those for a while. Since a board inherits marks instead of
-  a floor for single-board edits, it is as strict as it was.
+- A board that reused a name called backdated edits `expired`. They were dated before it was made, and so
+  looked like the former board's. The rule allowed those for a while. Once a board inherited marks instead of
+  a floor for single-board edits, the rule was as strict as before.
 - A vouch was turned down since the server did not answer. That was true: it had listened for 5 s before
   it finished starting. The run now waits for it.

@@ -1,8 +1,12 @@
-# A model of the view change
+# Model checking the view change with Spin
 
-**Problem.** The rules for restarts and bad disks came from random exploration. The runs that break
-such rules need a dozen steps in one order, which sampling can miss. `spec/view-change.pml` searches
-all of them for three members. It found no flaw in the design.
+**Decision:** A Spin model checks the view change exhaustively for three members, with restarts and a bad disk. It found
+no flaw, and showed why the coordinator must recheck every report before it ends the old view. **Commit:** `84a083e`.
+**Status:** still holds.
+
+**Problem.** The view change's rules for restarts and bad disks had been tested only by random exploration. A run that
+breaks such a rule needs a dozen steps in one exact order, which random sampling can miss. `spec/view-change.pml`
+searches all orders for three members. It found no flaw in the design.
 
 ## Making it fit
 

@@ -1,12 +1,17 @@
-# Views are entries in the order, and one message drives membership
+# The group layer's design: views are log entries, and one status message drives membership
+
+**Decision:** View changes and passes of the ordering token are entries in the same log as messages. Each replica
+publishes one status (called its *standing* here), which replaces most membership messages and their retry timers.
+**Commit:** `a06d0fb`. **Status:** still holds. [flush-bytes](flush-bytes.md) and [progress-feeds](progress-feeds.md)
+later moved membership messages and acknowledgements from each group's stream into shared batches.
 
 ## The problem
 
-The design's view change has six steps, and its text names half a dozen further exchanges: telling a
-new incarnation its groups, asking a majority whether it misses the sequencer, asking to join,
-turning down a stale proposal, announcing the cut, founding. Written naively each is a message with
-its own retry timer, in each of 10,000 groups on a server. The choices here were made on paper,
-before there was anything to measure; the simulator and the Spin model then judged them.
+The design's view change has six steps, and it needs half a dozen further exchanges: telling a restarted server which
+groups it belongs to, asking a majority whether it has lost the sequencer, asking to join, rejecting a stale proposal,
+announcing where the old view ends (the *cut*), and bootstrapping a group (*founding*). Written naively, each is a
+message with its own retry timer, in each of 10,000 groups on a server. We made the choices here on paper, before there
+was anything to measure. The simulator and the Spin model then tested them.
 
 ## What we chose
 

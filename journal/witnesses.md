@@ -1,12 +1,17 @@
-# Independent witnesses
+# Keeping a corrupted state from spreading to other replicas
+
+**Decision:** A replica writes its state to disk or gives it to a peer only after a second member has confirmed
+(*vouched for*) the same hash. A corrupted copy therefore can never get a second vote. **Commit:** `c67d1e1`.
+**Status:** still holds.
 
 ## The problem
 
-An audit is a vote, and a copy of a witness is no second witness. A replica whose state had gone wrong
-could give a lagging member its snapshot before anyone had compared with it. The two then outvoted the
-right copy, which was rebuilt from the wrong one. Withholding snapshots during a dispute
-([simulator.md](simulator.md)) left that window open, and had a price: two members in dispute stood
-still for good if the third needed a snapshot. Both are stories in `DivergenceTest` that failed first.
+When replicas' state hashes differ, they vote (an *audit*), and the minority is rebuilt from the majority. That works
+only if the voters (*witnesses*) computed their states independently. But a replica whose state had gone wrong could
+give a lagging member its snapshot before anyone had compared hashes with it. The two then outvoted the correct copy,
+which was rebuilt from the wrong one. Withholding snapshots during a dispute ([simulator.md](simulator.md)) left that
+window open, and had a price: two members in dispute stalled for ever if the third needed a snapshot. Both cases are
+scenarios in `DivergenceTest` that failed before the fix.
 
 ## Options
 

@@ -1,8 +1,13 @@
-# A wrong name or a wrong folder must not harm the cluster
+# Surviving a duplicate server name, or a data folder from another cluster
 
-**The problem.** The plan was to catch both mistakes in the directory: a server would look up its
-name before it registered, and would stop once the seeds proved to be of another cluster. Both checks
-come too late, because the harm is done by the handshake.
+**Decision:** The link handshake catches both mistakes. It turns away a second server with the name of one that is
+running, and a server with an empty disk joins only the cluster that its seeds name. **Commit:** `7325f4a`, then
+`ce69e9a`. **Status:** still holds.
+
+**The problem.** An operator may start a server under the name of one that is already running, or on another cluster's
+data folder. The plan was to catch both mistakes in the directory: a server would look up its name before it registered,
+and would stop once the seeds proved to belong to another cluster. Both checks come too late, because the handshake has
+already done the harm.
 
 **A second server of one name.** Reading the handshake showed that its first greeting would begin a
 session at each seed and retire the running server there for good, before it could see any directory.
