@@ -23,8 +23,8 @@ We took naps to be nearly free. They are not: with four loops, a period of 300 �
 3,500 edits/s a server, naps were 31% of the gateway's time, and an edit cost it 86 µs against 49 µs with
 no beat. With one loop it cost 39 µs. So there are now two loops, not four, and the beat begins late.
 
-**Events wait for company.** On a busy server an event waits up to 4 ms for the next answer or event on its
-connection. Answers wait for nothing but the beat. An event is encoded once per loop, and a frame is
+**Events wait for company.** On a busy server an event waits (up to 4 ms then, 3 to 6 ms now) for the next
+answer or event on its connection. Answers wait for nothing but the beat. An event is encoded once per loop, and a frame is
 built in one buffer.
 
 **JSON is scanned in place** (`JsonScanner`). Operations need only be checked and copied, and Jackson had

@@ -1,6 +1,6 @@
 # Storing the berth plan in flat arrays
 
-**Decision:** The berth plan (the built-in application that schedules ships) keeps its state in a few arrays that change
+**Decision:** The berth plan (a built-in application that schedules ships) keeps its state in a few arrays that change
 in place, instead of a graph of small objects. An edit became about four times cheaper, but missed its target of 1.5 µs.
 **Commit:** `2c66d98`, then `fe9850a`. **Status:** still holds.
 

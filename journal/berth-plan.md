@@ -5,7 +5,7 @@ hash is a sum over the plan's parts, so an edit updates it incrementally. **Comm
 superseded by [berth-plan-speed](berth-plan-speed.md): flat arrays replaced the storage described here, and an edit of
 one call skips the draft. The validation rules and the hash are unchanged.
 
-**The problem.** The berth plan is the built-in application. It schedules *calls* (visits of ships) on berths and
+**The problem.** The berth plan is a built-in application. It schedules *calls* (visits of ships) on berths and
 cranes. An edit may have several operations and is validated only after the last one. It must change nothing if it is
 rejected, and it must not scan the whole plan. A server must hold 10,000 plans of up to 200 calls within 1 GiB.
 
@@ -17,7 +17,8 @@ undo. A hold for a multi-board edit needs the same thing: to check a part, and l
 equipment and windows it touches, without applying it.
 
 **Memory.** Counting object headers on paper, strings with a hash map and three tree-map entries
-come to about 340 bytes a call, or 650 MiB; we did not build that. In this version a call was instead one object, one array of text, and one array that pointed to its berth and cranes, and the indexes were two-level
+come to about 340 bytes a call, or 650 MiB; we did not build that. In this version a call was instead one object,
+one array of text, and one array that pointed to its berth and cranes, and the indexes were two-level
 B-trees of plain references. Measured with 10 berths, 20 cranes and two cranes a call: **342 MiB**
 for 10,000 plans of 200 calls, or 180 bytes a call.
 

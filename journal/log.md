@@ -50,7 +50,8 @@ free anything.
 beyond the budget would be rewritten for ever.
 
 **Segments are filled with zeros**, so that `fdatasync` changes no metadata. That doubles the bytes
-written. [One noisy run](resting-log.md) has since tried segments that are not filled; reused files have not been measured.
+written.
+[One noisy run](resting-log.md) has since tried segments that are not filled; reused files have not been measured.
 
 ## What the tests found
 

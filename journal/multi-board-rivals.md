@@ -1,6 +1,6 @@
 # Multi-board edits: one decider compared with Skeen's algorithm and pairwise ordering
 
-**Decision:** One board decides each multi-board edit, although plain Skeen's algorithm is up to 2 ms faster. In a
+**Decision:** One board decides each multi-board edit, although plain Skeen's algorithm is about 2 ms faster. In a
 simulated partition 1.4% of unrelated moves failed with a decider, and 88% without one. **Commit:** `72e360e`.
 **Status:** still holds.
 

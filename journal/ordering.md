@@ -1,8 +1,8 @@
 # Ordering messages: multicast, forwarding to the sequencer, or a rotating token
 
 **Decision:** A message of up to 1 KiB goes only to the sequencer, which sends it on with its position; the sender
-multicasts a larger one. This had the lowest latency of the five schemes that we built, which included Isis's and
-Totem's. **Commit:** `72e360e`. **Status:** still holds.
+multicasts a larger one. None of the four other schemes that we built, which included Isis's and Totem's, had a
+lower median latency. **Commit:** `72e360e`. **Status:** still holds.
 
 **The problem.** The first design had every sender multicast and the sequencer announce only the order,
 as in Isis. That was a guess. Commit `f542009` has it beside four rivals, chosen by `-Dtessera.ordering`:

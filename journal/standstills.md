@@ -70,6 +70,7 @@ After these, 5,000 sieges passed.
 
 - A transfer must end before the donor's log has gone round its whole disk budget, and moves at most
   480 KiB a round trip.
-- A sequencer that was slow, but not slow enough to be suspected, kept the token. [That has since been fixed](slow-servers.md).
+- A sequencer that was slow, but not slow enough to be suspected, kept the token.
+  [That has since been fixed](slow-servers.md).
 - Candidates are ranked by trust and view, not by position. A distant one that lags fetches up to
   the cut while everyone is wedged.
