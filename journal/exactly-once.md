@@ -49,7 +49,8 @@ It also blinded the simulator, whose leaps of the wall clocks no longer made a b
 (`SimulatedFleet.lapse`), and 46 of those seeds forget.
 
 **What is inherent.** A copy without `at` that is held up *before* a server sends it on (in a proxy,
-a socket, or a paused or cut-off server that it was given to) cannot be told from a later resend. So the
+for example) cannot be told from a later resend. We once counted a paused server among these delays, and
+[that was wrong](long-pauses.md). So the
 promise is about arrival: a copy is recognised if a server passes it on within eight minutes of the first
 outcome, which leaves a lawful resend three to spare. Monotonic clocks must not run much too fast. An edit
 with `at` depends on neither.

@@ -23,11 +23,25 @@ public sealed interface Request
   /**
    * An edit, named by {@code subject}, {@code client} and {@code n}.
    *
-   * @param atMillis when it was first sent; the gateway stamps an edit that does not say
+   * @param atMillis when it was first sent; a {@link StallDetector} stamps an edit that does not
+   *     say
    * @param settled the client will never resend an {@code n} up to this one; 0 if it does not say
+   * @param isStampedHere whether this very server chose {@code atMillis}; it is not sent to peers
    */
-  record Edit(String subject, String client, long n, long atMillis, long settled, List<Part> parts)
-      implements Request {}
+  record Edit(
+      String subject,
+      String client,
+      long n,
+      long atMillis,
+      long settled,
+      List<Part> parts,
+      boolean isStampedHere)
+      implements Request {
+    public Edit(
+        String subject, String client, long n, long atMillis, long settled, List<Part> parts) {
+      this(subject, client, n, atMillis, settled, parts, false);
+    }
+  }
 
   /** A read: linearizable, or with {@code atLeast} from any replica that has come so far. */
   record Read(String board, OptionalLong atLeast) implements Request {}

@@ -42,7 +42,13 @@ final class MultiBoardRequests {
         edit.parts().stream().sorted(Comparator.comparing(Request.Part::board)).toList();
     var sorted =
         new Request.Edit(
-            edit.subject(), edit.client(), edit.n(), edit.atMillis(), edit.settled(), parts);
+            edit.subject(),
+            edit.client(),
+            edit.n(),
+            edit.atMillis(),
+            edit.settled(),
+            parts,
+            edit.isStampedHere());
     vet(sorted, parts.size() - 1, deadlineNanos, reply);
   }
 

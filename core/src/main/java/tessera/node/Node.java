@@ -154,7 +154,8 @@ public final class Node {
     var entry = new ServerEntry(self, config.advertised(), config.zone(), versions.loaded());
     var seeds = new Seeds(entry, config.seeds(), links);
     var router =
-        new Router(name, links, liveness, neighbours, boards, new FrontDesk(), deadlines, metrics);
+        new Router(
+            name, links, liveness, neighbours, boards, new FrontDesk(), clock, deadlines, metrics);
 
     var upstream = new Upstream(name, seeds, router, mirror, clock, metrics);
     var directory =

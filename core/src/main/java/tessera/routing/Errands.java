@@ -7,11 +7,13 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Reply;
 import tessera.api.Request;
+import tessera.api.StallDetector;
 import tessera.api.Step;
 import tessera.base.Counter;
 import tessera.base.Metrics;
 import tessera.base.ServerId;
 import tessera.group.GroupId;
+import tessera.runtime.Clock;
 
 /** Sees requests through: to the local replica first, then round the roster. */
 final class Errands {
@@ -22,6 +24,7 @@ final class Errands {
   private final Replicas replicas;
   private final Calls calls;
   private final Neighbours neighbours;
+  private final Clock clock;
   private final Deadlines deadlines;
   private final Counter open;
   private final Counter timedOut;
@@ -34,12 +37,14 @@ final class Errands {
       Replicas replicas,
       Calls calls,
       Neighbours neighbours,
+      Clock clock,
       Deadlines deadlines,
       Metrics metrics) {
     this.self = self;
     this.replicas = replicas;
     this.calls = calls;
     this.neighbours = neighbours;
+    this.clock = clock;
     this.deadlines = deadlines;
     this.open = metrics.counter("requests_open", "Requests that await their answer");
     this.timedOut = metrics.counter("requests_timed_out_total", "Requests that met their deadline");
@@ -105,7 +110,16 @@ final class Errands {
       return request instanceof Request.Edit || request instanceof Step;
     }
 
+    private boolean hasWaitedTooLong() {
+      return request instanceof Request.Edit edit
+          && StallDetector.hasWaitedTooLong(edit, clock.wallMillis());
+    }
+
     private void serveLocally() {
+      if (hasWaitedTooLong()) {
+        fail(StallDetector.REFUSAL);
+        return;
+      }
       isLocalUntried = false;
       withLocalReplica = true;
       replicas.serve(route.group(), request, local -> onReply(self, local));
@@ -175,7 +189,11 @@ final class Errands {
     }
 
     private void forwardTo(ServerId peer) {
-      send(peer, request);
+      if (hasWaitedTooLong()) {
+        fail(StallDetector.REFUSAL);
+      } else {
+        send(peer, request);
+      }
     }
 
     private void send(ServerId peer, Request sent) {

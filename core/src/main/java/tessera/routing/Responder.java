@@ -22,6 +22,7 @@ import tessera.base.Metrics;
 import tessera.base.ServerId;
 import tessera.link.Links;
 import tessera.liveness.Liveness;
+import tessera.runtime.Clock;
 
 /**
  * Answers peers' calls and feeds their subscriptions, from this server's own replicas.
@@ -50,7 +51,7 @@ final class Responder {
   private final Replicas replicas;
   private final LocalFeeds localFeeds;
   private final Concierge concierge;
-  private final Deadlines deadlines;
+  private final Clock clock;
   private final Counter feedsOpen;
   private final Counter feedsOverflowed;
   private final Map<ServerId, Map<Long, Relay>> relays = new HashMap<>();
@@ -62,7 +63,7 @@ final class Responder {
       Replicas replicas,
       LocalFeeds localFeeds,
       Concierge concierge,
-      Deadlines deadlines,
+      Clock clock,
       Metrics metrics) {
     this.links = links;
     this.lanes = lanes;
@@ -70,7 +71,7 @@ final class Responder {
     this.replicas = replicas;
     this.localFeeds = localFeeds;
     this.concierge = concierge;
-    this.deadlines = deadlines;
+    this.clock = clock;
     this.feedsOpen =
         metrics.counter("feeds_open", "Peers' subscriptions to this server's replicas");
     this.feedsOverflowed =
@@ -88,8 +89,10 @@ final class Responder {
   }
 
   private boolean isStale(Message.Ask ask) {
-    long ageNanos = deadlines.nanos() - ask.echoNanos();
-    return (ask.request() instanceof Request.Edit && ageNanos > LONGEST_TRANSIT_NANOS)
+    long ageNanos = clock.nanos() - ask.echoNanos();
+    boolean isAgeUnknown = ask.echoNanos() < clock.resumedNanos();
+    return (ask.request() instanceof Request.Edit
+            && (isAgeUnknown || ageNanos > LONGEST_TRANSIT_NANOS))
         || (ask.request() instanceof Step.Ask && ageNanos > LONGEST_VOTE_TRANSIT_NANOS);
   }
 

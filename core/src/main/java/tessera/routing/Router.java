@@ -17,6 +17,7 @@ import tessera.board.Boards;
 import tessera.link.Links;
 import tessera.liveness.Liveness;
 import tessera.liveness.Liveness.Verdict;
+import tessera.runtime.Clock;
 
 /** Takes requests and watches for boards whose route is known, and dispatches peers' messages. */
 public final class Router {
@@ -36,6 +37,7 @@ public final class Router {
       Neighbours neighbours,
       Boards boards,
       Concierge concierge,
+      Clock clock,
       Deadlines deadlines,
       Metrics metrics) {
     var replicas = new Replicas(self, boards, concierge);
@@ -46,8 +48,8 @@ public final class Router {
     this.calls = new Calls(lanes, liveness, metrics);
     this.remoteFeeds = new RemoteFeeds(lanes, liveness);
     this.responder =
-        new Responder(links, lanes, liveness, replicas, localFeeds, concierge, deadlines, metrics);
-    this.errands = new Errands(self, replicas, calls, neighbours, deadlines, metrics);
+        new Responder(links, lanes, liveness, replicas, localFeeds, concierge, clock, metrics);
+    this.errands = new Errands(self, replicas, calls, neighbours, clock, deadlines, metrics);
     this.subscriptions =
         new Subscriptions(self, localFeeds, remoteFeeds, neighbours, deadlines, metrics);
     links.register(Links.Protocol.ROUTING, new Dispatcher());

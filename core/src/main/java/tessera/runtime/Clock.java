@@ -6,6 +6,8 @@ import java.util.TreeSet;
 public final class Clock {
   public static final long NEVER = Long.MAX_VALUE;
 
+  private static final long SUSPENSION_MILLIS = 60_000;
+
   private final TreeSet<Timer> armed =
       new TreeSet<>(
           (a, b) ->
@@ -14,6 +16,7 @@ public final class Clock {
                   : Long.compare(a.order, b.order));
   private long nanos;
   private long wallMillis;
+  private long resumedNanos;
   private long timersSet;
 
   /** Monotonic time since this server started. */
@@ -26,11 +29,22 @@ public final class Clock {
     return wallMillis;
   }
 
+  /**
+   * When the wall clock last gained over a minute on the monotonic one in a single step, or 0. The
+   * machine may have been suspended then, so what happened before may be older than it seems.
+   */
+  public long resumedNanos() {
+    return resumedNanos;
+  }
+
   public Timer timer(Runnable action) {
     return new Timer(action);
   }
 
   public void advance(long nanos, long wallMillis) {
+    if (wallMillis - this.wallMillis > (nanos - this.nanos) / 1_000_000 + SUSPENSION_MILLIS) {
+      resumedNanos = nanos;
+    }
     this.nanos = Math.max(this.nanos, nanos);
     this.wallMillis = wallMillis;
   }

@@ -14,6 +14,7 @@ import static tessera.sim.fleet.SimulatedFleet.D;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tessera.api.StallDetector;
 import tessera.base.ServerId;
 import tessera.sim.fleet.Layout;
 import tessera.sim.fleet.SimulatedBoard;
@@ -90,7 +91,8 @@ class WrongClockTest {
     for (ServerId server : servers) {
       fleet.server(server).setClock(error.toMillis());
     }
-    fleet.runFor(ofSeconds(1));
+    // A leap looks like a suspension, and until the server recovers it would refuse the edits.
+    fleet.runFor(ofMillis(StallDetector.RECOVERY_MILLIS));
   }
 
   private void confirmAnotherEdit() {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import tessera.api.Reply;
+import tessera.api.StallDetector;
 import tessera.fuzz.Pieces;
 import tessera.fuzz.Target;
 import tessera.server.auth.Rights;
@@ -41,7 +42,9 @@ public final class RequestJsonTarget implements Target {
       new Admission(new Rights("root", true, List.of(), List.of(), Long.MAX_VALUE));
   private final List<Consumer<Message>> readings =
       List.of(
-          message -> admin.edit(message, 0),
+          message ->
+              admin.edit(
+                  message, 0, new StallDetector(Long.MAX_VALUE, System.nanoTime(), 0).newStamper()),
           admin::read,
           admin::cut,
           admin::history,

@@ -20,6 +20,7 @@ import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
 import tessera.api.Request;
 import tessera.api.Service;
+import tessera.api.StallDetector;
 import tessera.base.Metrics;
 import tessera.server.auth.Rights;
 import tessera.server.auth.Secret;
@@ -66,7 +67,9 @@ final class Visit {
                 isClosing = true;
               }
             });
-    new Reception(channel.eventLoop(), PERIMETER, ORIGINS, Page.NONE, new Starting(), shared)
+    var stalls = new StallDetector(Long.MAX_VALUE, System.nanoTime(), System.currentTimeMillis());
+    new Reception(
+            channel.eventLoop(), PERIMETER, ORIGINS, Page.NONE, new Starting(), shared, stalls)
         .admit(channel);
   }
 

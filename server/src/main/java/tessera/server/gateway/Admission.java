@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Presence;
 import tessera.api.Request;
+import tessera.api.StallDetector;
 import tessera.base.ServerId;
 import tessera.server.auth.BadTokenException;
 import tessera.server.auth.Rights;
@@ -62,7 +63,7 @@ record Admission(Rights rights) {
     return granted - Math.min(granted, DEFAULT_TIMEOUT_MILLIS) / 20;
   }
 
-  Request.Edit edit(Message message, long nowMillis) {
+  Request.Edit edit(Message message, long nowMillis, StallDetector.Stamper stamper) {
     String client = message.client;
     if (client == null || client.isEmpty() || !isText(client, MAX_CLIENT_CHARS)) {
       throw malformed("an edit needs \"client\", a random string of 1 to 64 characters");
@@ -87,9 +88,18 @@ record Admission(Rights rights) {
         throw forbidden("edit " + board, "--write");
       }
     }
-    long atMillis = message.at == ABSENT ? nowMillis : message.at;
+    long atMillis =
+        message.at == ABSENT
+            ? stamper.stamp(System.nanoTime(), nowMillis).orElseThrow(Denial::stalled)
+            : message.at;
     return new Request.Edit(
-        rights.subject(), client, message.n, atMillis, Math.max(0, message.settled), parts);
+        rights.subject(),
+        client,
+        message.n,
+        atMillis,
+        Math.max(0, message.settled),
+        parts,
+        message.at == ABSENT);
   }
 
   Request.Read read(Message message) {

@@ -1,6 +1,7 @@
 package tessera.server.gateway;
 
 import tessera.api.Answer;
+import tessera.api.StallDetector;
 
 /** A request that the gateway turns down by itself. The message says what to change. */
 final class Denial extends RuntimeException {
@@ -26,6 +27,10 @@ final class Denial extends RuntimeException {
 
   static Denial unauthorized(String message) {
     return new Denial(Answer.Invalid.Reason.UNAUTHORIZED, message);
+  }
+
+  static Denial stalled() {
+    return new Denial(StallDetector.REFUSAL, StallDetector.REFUSAL.message());
   }
 
   static Denial tooLarge() {

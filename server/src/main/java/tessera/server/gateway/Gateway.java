@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import tessera.api.Service;
+import tessera.api.StallDetector;
 import tessera.server.runtime.ServiceThread;
 import tessera.server.runtime.Transport;
 
@@ -26,6 +27,11 @@ import tessera.server.runtime.Transport;
 public final class Gateway implements AutoCloseable {
   private static final int ORIGINS_SECONDS = 5;
 
+  /** Tests lower this, so that they need not pause a server for minutes. */
+  private static final long MAX_WAIT_MILLIS =
+      Math.min(
+          StallDetector.MAX_WAIT_MILLIS, Long.getLong("tessera.maxWaitMillis", Long.MAX_VALUE));
+
   private final Shared shared;
   private final Map<EventLoop, Reception> receptions = new ConcurrentHashMap<>();
   private final Page page;
@@ -33,6 +39,7 @@ public final class Gateway implements AutoCloseable {
   private final Origins origins;
   private final ServiceThread thread;
   private final EventLoopGroup loops;
+  private final StallTicker ticker;
   private final Channel listener;
 
   public Gateway(
@@ -53,11 +60,14 @@ public final class Gateway implements AutoCloseable {
             threads,
             new DefaultThreadFactory("gateway", true),
             Transport.ioHandlers(thread::beatNanos));
+    ticker = new StallTicker(MAX_WAIT_MILLIS, loops);
+    ticker.start();
     ChannelFactory<ServerChannel> listeners = Transport::listener;
     ChannelFuture bind =
         new ServerBootstrap()
             .group(loops)
             .channelFactory(listeners)
+            .handler(ticker)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
@@ -112,7 +122,9 @@ public final class Gateway implements AutoCloseable {
     receptions
         .computeIfAbsent(
             channel.eventLoop(),
-            loop -> new Reception(loop, perimeter, origins, page, thread, shared))
+            loop ->
+                new Reception(
+                    loop, perimeter, origins, page, thread, shared, ticker.detectorOf(loop)))
         .admit(channel);
     shared.farewell.admit(channel);
   }

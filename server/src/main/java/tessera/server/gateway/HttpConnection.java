@@ -41,6 +41,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.api.StallDetector;
 
 /**
  * One HTTP/1.1 connection, until it closes or becomes a WebSocket.
@@ -85,6 +86,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   private final RequestDecoder decoder;
   private final SlowSenders.Intake intake;
   private final Budget.Account unsent;
+  private final StallDetector.Stamper stamper;
   private final Supplier<ChannelHandler> webSocket;
   private final Queue<Incoming> waiting = new ArrayDeque<>();
   private @Nullable Incoming arriving;
@@ -92,6 +94,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
 
   /** What the requests that wait or are being served hold. */
   private long arrivedBytes;
+
+  /** When reading was last turned off, because pipelined requests were waiting. */
+  private long heldBackSinceNanos;
 
   private boolean inputEnded;
   private boolean leaving;
@@ -102,12 +107,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
       RequestDecoder decoder,
       SlowSenders.Intake intake,
       Budget.Account unsent,
+      StallDetector.Stamper stamper,
       Supplier<ChannelHandler> webSocket) {
     this.routes = routes;
     this.origins = origins;
     this.decoder = decoder;
     this.intake = intake;
     this.unsent = unsent;
+    this.stamper = stamper;
     this.webSocket = webSocket;
   }
 
@@ -193,7 +200,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
 
   private void serveNext(ChannelHandlerContext context) {
     Incoming request = serving ? null : waiting.poll();
-    context.channel().config().setAutoRead(waiting.isEmpty());
+    setReading(context, waiting.isEmpty());
     if (request == null) {
       if (inputEnded && !serving) {
         context.close();
@@ -213,14 +220,27 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
       upgrade(context, request.head);
     } else {
       byte[] body = request.body.toByteArray();
-      routes.serve(request.head, body, response -> respond(context, request, response));
+      routes.serve(request.head, body, stamper, response -> respond(context, request, response));
     }
+  }
+
+  /** While reading is off, the client's later requests wait in the socket. */
+  private void setReading(ChannelHandlerContext context, boolean isReading) {
+    if (isReading && context.channel().config().isAutoRead()) {
+      return;
+    }
+    long nowNanos = System.nanoTime();
+    if (!context.channel().config().isAutoRead()) {
+      stamper.onHeldBack(nowNanos - heldBackSinceNanos);
+    }
+    heldBackSinceNanos = nowNanos;
+    context.channel().config().setAutoRead(isReading);
   }
 
   private void respond(ChannelHandlerContext context, Incoming request, FullHttpResponse response) {
     origins.share(request.head, response);
-    if (leaving && waiting.isEmpty()) {
-      // The client's next connection may then be balanced to another server.
+    if ((leaving || stamper.hasRefused()) && waiting.isEmpty()) {
+      // The client's next connection may be balanced to another server, and holds no old bytes.
       request.keepAlive = false;
       inputEnded = true;
     }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import tessera.api.Answer;
 import tessera.api.Reply;
+import tessera.api.StallDetector;
 import tessera.server.auth.Rights;
 import tessera.server.auth.Tokens;
 
@@ -24,7 +25,8 @@ final class Rehearsal {
     long nowMillis = System.currentTimeMillis();
     var rights = new Rights("rehearsal", true, List.of(), List.of(), nowMillis + TOKEN_MILLIS);
     Admission bearer = Admission.of(tokens, tokens.issue(rights));
-    bearer.edit(JsonReader.readBody(EDIT.getBytes(UTF_8)), nowMillis);
+    var stalls = new StallDetector(Long.MAX_VALUE, System.nanoTime(), nowMillis);
+    bearer.edit(JsonReader.readBody(EDIT.getBytes(UTF_8)), nowMillis, stalls.newStamper());
     Message create = JsonReader.readBody(CREATE.getBytes(UTF_8));
     create.board = "b";
     bearer.create(create);

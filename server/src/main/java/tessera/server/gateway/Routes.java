@@ -29,6 +29,7 @@ import tessera.api.Command;
 import tessera.api.Reply;
 import tessera.api.Request;
 import tessera.api.Service;
+import tessera.api.StallDetector;
 import tessera.base.ServerId;
 import tessera.server.auth.Rights;
 
@@ -117,15 +118,23 @@ final class Routes {
   }
 
   /** Tells {@code respond} exactly once, perhaps before it returns. */
-  void serve(HttpRequest head, byte[] body, Consumer<FullHttpResponse> respond) {
+  void serve(
+      HttpRequest head,
+      byte[] body,
+      StallDetector.Stamper stamper,
+      Consumer<FullHttpResponse> respond) {
     try {
-      route(head, body, respond);
+      route(head, body, stamper, respond);
     } catch (Denial denial) {
       respond.accept(Responses.of(denial));
     }
   }
 
-  private void route(HttpRequest head, byte[] body, Consumer<FullHttpResponse> respond) {
+  private void route(
+      HttpRequest head,
+      byte[] body,
+      StallDetector.Stamper stamper,
+      Consumer<FullHttpResponse> respond) {
     var uri = new QueryStringDecoder(head.uri());
     String path;
     Map<String, List<String>> query;
@@ -147,7 +156,7 @@ final class Routes {
       if (match.matches()) {
         if (route.method().equals(method)) {
           String board = match.groupCount() > 0 ? match.group(1) : null;
-          route.action().accept(new Exchange(head, board, query, body, respond));
+          route.action().accept(new Exchange(head, board, query, body, stamper, respond));
           return;
         }
         allowed.add(route.method().name());
@@ -179,6 +188,7 @@ final class Routes {
     private final @Nullable String board;
     private final Map<String, List<String>> query;
     private final byte[] body;
+    private final StallDetector.Stamper stamper;
     private final Consumer<FullHttpResponse> respond;
 
     Exchange(
@@ -186,18 +196,20 @@ final class Routes {
         @Nullable String board,
         Map<String, List<String>> query,
         byte[] body,
+        StallDetector.Stamper stamper,
         Consumer<FullHttpResponse> respond) {
       this.head = head;
       this.board = board;
       this.query = query;
       this.body = body;
+      this.stamper = stamper;
       this.respond = respond;
     }
 
     void edit() {
       Admission bearer = bearer();
       Message message = fromBody();
-      submit(bearer.edit(message, System.currentTimeMillis()), message);
+      submit(bearer.edit(message, System.currentTimeMillis(), stamper), message);
     }
 
     void read() {

@@ -26,6 +26,7 @@ import org.slf4j.LoggerFactory;
 import tessera.api.Reply;
 import tessera.api.Request;
 import tessera.api.Service;
+import tessera.api.StallDetector;
 import tessera.base.ServerId;
 import tessera.server.auth.Rights;
 
@@ -54,13 +55,19 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
   private final Sender sender;
   private final Watches watches;
   private final Seats seats;
+  private final StallDetector.Stamper stamper;
   private @Nullable Admission bearer;
   private String token = "";
   private int hellosFailed;
   private Future<?> deadline;
   private boolean closing;
 
-  WebSocketConnection(Channel channel, Perimeter perimeter, Desk desk, Shared shared) {
+  WebSocketConnection(
+      Channel channel,
+      Perimeter perimeter,
+      Desk desk,
+      Shared shared,
+      StallDetector.Stamper stamper) {
     this.channel = channel;
     this.perimeter = perimeter;
     this.desk = desk;
@@ -68,6 +75,7 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
     this.sender = new Sender(channel, desk, shared, this::closeAsTooSlow);
     this.watches = new Watches(desk, sender, shared.watches.newAccount());
     this.seats = new Seats(channel, desk, sender);
+    this.stamper = stamper;
     this.deadline = closeIn(HELLO_WITHIN_MILLIS, "unauthorized: send a hello with a good token");
   }
 
@@ -93,6 +101,11 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
       dispatch(message);
     } catch (Denial denial) {
       sender.answer(message.ref, new Reply(denial.answer(), null));
+      if (stamper.hasRefused()) {
+        close(
+            WebSocketCloseStatus.TRY_AGAIN_LATER,
+            "stalled: this server was stalled; connect again");
+      }
     }
   }
 
@@ -105,7 +118,7 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
     switch (String.valueOf(message.type)) {
       case "hello" -> onHello(ref, message.token, nowMillis);
       case "ping" -> sender.ok(ref, json -> json.field("time", nowMillis));
-      case "edit" -> submit(ref, bearer(nowMillis).edit(message, nowMillis), message);
+      case "edit" -> submit(ref, bearer(nowMillis).edit(message, nowMillis, stamper), message);
       case "read" -> submit(ref, bearer(nowMillis).read(message), message);
       case "history" -> submit(ref, bearer(nowMillis).history(message), message);
       case "cluster" -> {

@@ -6,6 +6,7 @@ import static tessera.sim.check.Violation.require;
 
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -44,6 +45,9 @@ public final class HonestErrors implements Observer {
   private final Map<Object, Set<String>> announcedWhenAsked = new HashMap<>();
   private final Map<String, Long> settledByClient = new HashMap<>();
 
+  /** For each attempt that was sent without {@code at}, the one that its server gave it. */
+  private final IdentityHashMap<Request, Long> stamps = new IdentityHashMap<>();
+
   private final Set<Seat> members = new HashSet<>();
 
   private long slowestClockMillis;
@@ -78,6 +82,11 @@ public final class HonestErrors implements Observer {
                   create.servers(),
                   new String(create.initJson(), UTF_8)));
     }
+  }
+
+  @Override
+  public void onStamped(Call call, long atMillis) {
+    stamps.put(call.request(), atMillis);
   }
 
   @Override
@@ -160,7 +169,8 @@ public final class HonestErrors implements Observer {
   }
 
   private boolean mayHaveExpired(Request.Edit edit) {
-    return edit.atMillis() + REMEMBERED_MILLIS <= millisAt(nanos.getAsLong()) + fastestClockMillis;
+    long atMillis = stamps.getOrDefault(edit, edit.atMillis());
+    return atMillis + REMEMBERED_MILLIS <= millisAt(nanos.getAsLong()) + fastestClockMillis;
   }
 
   private boolean isDeserved(Call call, Answer.Invalid.Reason reason, Set<String> boards) {

@@ -120,6 +120,9 @@ public interface Observer {
   /** The bytes are durable: they were synced, or recovery has found them. */
   default void onSynced(ServerId server, byte[] bytes) {}
 
+  /** The server has read an edit that was sent without {@code at}, and given it this one. */
+  default void onStamped(Call call, long atMillis) {}
+
   /** From now on some wall clock differs by this much from the simulation's own. */
   default void onClockSet(long offsetMillis) {}
 

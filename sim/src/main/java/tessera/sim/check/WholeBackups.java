@@ -44,6 +44,11 @@ public final class WholeBackups implements Observer {
   }
 
   @Override
+  public void onStamped(Call call, long atMillis) {
+    earliestAtMillis.merge(Tag.of((Request.Edit) call.request()), atMillis, Math::min);
+  }
+
+  @Override
   public void onAnswered(Call call, Answer answer) {
     if (call.request() instanceof Request.CreateBoard create && answer instanceof Answer.Created) {
       confirmed.putIfAbsent(create.board(), 0L);

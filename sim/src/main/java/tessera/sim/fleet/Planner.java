@@ -11,9 +11,11 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
 import tessera.api.Request;
 import tessera.base.ServerId;
 import tessera.sim.check.Tag;
+import tessera.sim.world.Connection;
 
 /**
  * A client. Like the libraries, it sends a request again, through any server, until it has a final
@@ -148,13 +150,13 @@ public final class Planner {
         || fleet.stopwatchNanos() - firstSentNanos < RESEND_WINDOW_NANOS;
   }
 
-  /** The request as the server's gateway would pass it on. */
-  Request asTakenBy(ServerId server, Request request) {
-    long nowMillis = fleet.server(server).wallMillis();
-    return unstamped && request instanceof Request.Edit edit
-        ? new Request.Edit(
-            edit.subject(), edit.client(), edit.n(), nowMillis, edit.settled(), edit.parts())
-        : request;
+  void sendOver(
+      Connection connection, Request request, long timeoutNanos, Consumer<Answer> onAnswer) {
+    if (unstamped && request instanceof Request.Edit edit) {
+      connection.submitUnstamped(edit, timeoutNanos, onAnswer);
+    } else {
+      connection.submit(request, timeoutNanos, onAnswer);
+    }
   }
 
   /** Tries again a little later, and the later the more often it has failed, through any server. */

@@ -143,8 +143,7 @@ public final class Submission {
         .server(server)
         .connect(onLost)
         .ifPresentOrElse(
-            connection ->
-                connection.submit(planner.asTakenBy(server, request), allowedNanos, onAnswer),
+            connection -> planner.sendOver(connection, request, allowedNanos, onAnswer),
             () -> fleet.world().after(0, onLost));
   }
 

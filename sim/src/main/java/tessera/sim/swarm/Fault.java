@@ -22,6 +22,7 @@ enum Fault {
   SIGTERM(Terminations::terminate),
   ROLLING_RESTART(Terminations::restartInTurn),
   PAUSE(ServerFaults::pause),
+  LONG_PAUSE(LongPause::strike),
   CLOCK_JUMP(ServerFaults::jumpClock),
   STALLED_DISK(ServerFaults::stallDisk),
   FULL_DISK(ServerFaults::fillDisk),

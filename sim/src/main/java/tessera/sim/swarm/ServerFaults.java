@@ -84,7 +84,7 @@ final class ServerFaults {
     }
   }
 
-  private static void outliveOutcomes(Stage stage) {
+  static void outliveOutcomes(Stage stage) {
     if (!stage.isInTruce()) {
       leap(stage, OUTCOME_LIFE.toMillis());
       stage.fleet.lapse(OUTCOME_LIFE.toNanos());

@@ -76,6 +76,14 @@ final class Workload {
     }
   }
 
+  /** One attempt at an edit without {@code at}, which is applied as often as it is ordered. */
+  Optional<Submission> editWithoutAt(ServerId server, SimulatedBoard board) {
+    return stopped
+        ? Optional.empty()
+        : Optional.of(
+            fleet.planner("script").unstamped().withAttempts(1).via(server).submit(board));
+  }
+
   /** A read and an edit through this server, now. */
   void askAt(ServerId server) {
     if (!stopped && !fleet.boards().isEmpty()) {

@@ -11,6 +11,7 @@ import tessera.api.Event;
 import tessera.api.Reply;
 import tessera.api.Request;
 import tessera.api.Service;
+import tessera.api.StallDetector;
 import tessera.base.ServerId;
 import tessera.sim.check.Call;
 import tessera.sim.check.Watcher;
@@ -41,22 +42,48 @@ public final class Connection {
   }
 
   public void submit(Request request, long timeoutNanos, Consumer<Answer> onAnswer) {
+    Consumer<Reply> replies = answering(begin(request, timeoutNanos), onAnswer);
+    send(() -> life.node().service().submit(request, timeoutNanos / MILLIS, replies));
+  }
+
+  /** Leaves the edit's {@code at} out. As a gateway does, the server stamps it when it reads it. */
+  public void submitUnstamped(Request.Edit edit, long timeoutNanos, Consumer<Answer> onAnswer) {
+    // The checkers tell attempts apart by their objects, since each has its own stamp.
+    Call call = begin(withAt(edit, edit.atMillis()), timeoutNanos);
+    Consumer<Reply> replies = answering(call, onAnswer);
+    send(
+        () -> {
+          OptionalLong stamp = life.stamp();
+          if (stamp.isEmpty()) {
+            replies.accept(new Reply(StallDetector.REFUSAL, null));
+            return;
+          }
+          world.tell(observer -> observer.onStamped(call, stamp.getAsLong()));
+          life.node()
+              .service()
+              .submit(withAt(edit, stamp.getAsLong()), timeoutNanos / MILLIS, replies);
+        });
+  }
+
+  private Call begin(Request request, long timeoutNanos) {
     var call = new Call(world.newId(), server, request, world.nanos(), timeoutNanos);
     world.tell(observer -> observer.onSent(call));
-    send(
-        () ->
-            life.node()
-                .service()
-                .submit(
-                    request,
-                    timeoutNanos / MILLIS,
-                    reply ->
-                        life.emit(
-                            () -> {
-                              open.remove(this);
-                              world.tell(observer -> observer.onAnswered(call, reply.answer()));
-                              onAnswer.accept(reply.answer());
-                            })));
+    return call;
+  }
+
+  private Consumer<Reply> answering(Call call, Consumer<Answer> onAnswer) {
+    return reply ->
+        life.emit(
+            () -> {
+              open.remove(this);
+              world.tell(observer -> observer.onAnswered(call, reply.answer()));
+              onAnswer.accept(reply.answer());
+            });
+  }
+
+  private static Request.Edit withAt(Request.Edit edit, long atMillis) {
+    return new Request.Edit(
+        edit.subject(), edit.client(), edit.n(), atMillis, edit.settled(), edit.parts(), true);
   }
 
   /** Behind the checkers' backs, for a restored board, whose past they have not seen. */

@@ -3,15 +3,18 @@ package tessera.sim.world;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static tessera.sim.world.Timeline.MICROS;
+import static tessera.sim.world.Timeline.MILLIS;
 
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import tessera.api.StallDetector;
 import tessera.base.Address;
 import tessera.board.Board;
 import tessera.group.Application;
@@ -52,10 +55,12 @@ final class Life {
   private final List<Runnable> erasures = new ArrayList<>();
 
   private final Node node;
+  private final StallDetector stalls;
   private long startNanos;
   private long busyUntilNanos;
   private long timerNanos;
   private long wakeNanos = Clock.NEVER;
+  private long clockStoppedNanos = Clock.NEVER;
   private boolean paused;
   private boolean datagramsWait;
   private boolean ended;
@@ -80,7 +85,31 @@ final class Life {
             server.wallMillis(),
             this::onFatal,
             this::observe);
+    this.stalls = new StallDetector(StallDetector.MAX_WAIT_MILLIS, 0, server.wallMillis());
     wakeAt(startNanos);
+    tickLater();
+  }
+
+  /** The gateway's threads tick on their own, and so cause no turn. */
+  private void tickLater() {
+    world.after(
+        StallDetector.TICK_MILLIS * MILLIS,
+        () -> {
+          if (!ended) {
+            if (!paused) {
+              stalls.tick(world.nanos() - startNanos, server.wallMillis(), false);
+            }
+            tickLater();
+          }
+        });
+  }
+
+  /**
+   * The stamp for an edit without {@code at} that is read now. Its connection counts as accepted
+   * just now, which is the case in which a gateway knows least.
+   */
+  OptionalLong stamp() {
+    return stalls.newStamper().stamp(world.nanos() - startNanos, server.wallMillis());
   }
 
   Node node() {
@@ -123,16 +152,27 @@ final class Life {
     paused = true;
   }
 
+  /** Its monotonic clock stands still until it is resumed. */
+  void stopClock() {
+    clockStoppedNanos = world.nanos();
+  }
+
   /** A server that wakes may serve its clients before it reads what its peers have said. */
   void resume() {
     paused = false;
+    if (clockStoppedNanos != Clock.NEVER) {
+      startNanos += world.nanos() - clockStoppedNanos;
+      clockStoppedNanos = Clock.NEVER;
+    }
     datagramsWait = random.nextBoolean();
     wakeAt(world.nanos());
   }
 
   /** Moves its monotonic clock on. */
   void lapse(long nanos) {
-    startNanos -= nanos;
+    if (clockStoppedNanos == Clock.NEVER) {
+      startNanos -= nanos;
+    }
     post(() -> {});
   }
 

@@ -131,6 +131,15 @@ public final class SimulatedServer {
     }
   }
 
+  /** A pause of the whole machine, in which its monotonic clock stands still. */
+  public void suspend() {
+    if (life != null && !life.isPaused()) {
+      pause();
+      world.fault("stop the monotonic clock of " + id());
+      life.stopClock();
+    }
+  }
+
   public void resume() {
     if (life != null && life.isPaused()) {
       world.fault("resume " + id());

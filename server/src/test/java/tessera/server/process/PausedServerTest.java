@@ -1,0 +1,75 @@
+package tessera.server.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.server.testing.Http;
+import tessera.server.testing.RawSocket;
+import tessera.server.testing.Socket;
+
+/**
+ * Edits without {@code at} wait in the sockets of a server that is stopped with SIGSTOP. The
+ * server's limit on that wait is lowered, so that five seconds are a long stall.
+ */
+final class PausedServerTest {
+  private static final String REFUSAL = "cannot tell how long";
+
+  @Test
+  void editsThatWaitedOutALongPauseAreRefusedAndMayBeSentAgain(
+      @TempDir(cleanup = ON_SUCCESS) Path dir) throws Exception {
+    try (var cluster = new Cluster(dir, 3)) {
+      Cluster.Server paused = cluster.server("s1");
+      paused.javaOptions = "-Dtessera.maxWaitMillis=3000";
+      cluster.found();
+      Http http = paused.http;
+      String settings = "{'app':'berth-plan','replicas':3,'init':{'berths':[],'cranes':[]}}";
+      assertThat(http.insist("PUT", "/v1/boards/quay", settings).code()).isIn(200, 201);
+      String split = post(http, 1);
+
+      try (var halfRead = new RawSocket(paused.port);
+          var established = new RawSocket(paused.port);
+          var webSocket = Socket.to(http)) {
+        halfRead.send(split.substring(0, split.length() - 1));
+        established.send("GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n").expect("200");
+        paused.process().signal("STOP");
+        Thread.sleep(1_000); // The signal takes a moment to stop every thread.
+        try (var notYetAccepted = new RawSocket(paused.port)) {
+          halfRead.send(split.substring(split.length() - 1));
+          established.send(post(http, 2));
+          notYetAccepted.send(post(http, 3));
+          webSocket.send("{'type':'edit','ref':4," + edit(4).substring(1));
+          Thread.sleep(4_000);
+
+          paused.process().signal("CONT");
+
+          halfRead.expect(REFUSAL);
+          established.expect("connection: close");
+          notYetAccepted.expect(REFUSAL);
+          assertThat(webSocket.next("answer").path("status").asString()).isEqualTo("refused");
+          assertThat(webSocket.awaitClose()).startsWith("stalled");
+        }
+      }
+
+      assertThat(http.insist("GET", "/v1/boards/quay", "").json().path("seq").asInt()).isZero();
+      for (int n = 1; n <= 4; n++) {
+        assertThat(http.insist("POST", "/v1/edits", edit(n)).json().at("/seqs/quay").asInt())
+            .isEqualTo(n);
+      }
+    }
+  }
+
+  private static String edit(int n) {
+    return "{'client':'c','n':%d,'boards':{'quay':[{'op':'equip','addCranes':['C%d']}]}}"
+        .formatted(n, n);
+  }
+
+  private static String post(Http server, int n) {
+    String body = edit(n).replace('\'', '"');
+    return "POST /v1/edits HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\n"
+            .formatted(server.token())
+        + "Content-Length: %d\r\n\r\n%s".formatted(body.length(), body);
+  }
+}
