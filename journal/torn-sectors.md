@@ -58,7 +58,10 @@ Over 3,000 random seeds, whose loads are light, batches took 1.2 GB and padding 
 - **The reserve** of a full disk, three segments, holds 12,288 batches. The half segment that is kept for view changes holds 2,048, and
   view changes of many boards share batches.
 - **Reclaiming** moved two ledgers a step, and each step could be a batch. A segment full of small ledgers would then have needed more than the reserve
-  to move, and a full disk would have stayed full (`ReclaimingTest.smallLedgersShareSectors…`). A step now moves a sector's worth at least.
+  to move, and a full disk would have stayed full (`ReclaimingTest.smallLedgersShareSectors…`). A step now moves a sector's worth at least, and a whole batch while the disk is full.
+- **A slow creation.** Our first version stalled for good in 24 runs of three full-disk scenarios on 200 seeds. The log used up its reserve while the
+  creation of a spare was under way, and learned only then that the disk was full, with nothing left for reclaiming. That race was there before, but
+  padding uses the reserve faster. The log now has no room for edits while it is more than one segment into its reserve (`Segments.isOutrun`).
 - **A restart** reads at most the budget, as before, but a quiet server reaches that size sooner. Its time goes mostly to records, of which
   there are then fewer, and zeros are skipped many at a time. We have not timed it.
 

@@ -106,12 +106,14 @@ final class Reclaimer {
     if (writer.backlogBytes() > settings.backlogBytes() / 2) {
       return; // The next sync wakes us.
     }
-    long enough = writer.backlogBytes() + settings.batchBytes() / 8;
+    // A full disk has no edits to delay, and its reserve must not be spent on padding.
+    boolean isFull = segments.isFull();
+    long enough = writer.backlogBytes() + settings.batchBytes() / (isFull ? 1 : 8);
     // A step's batch takes a whole sector, so small ledgers move together until they fill one.
-    long sectorLeft = writer.sectorBytes();
-    for (int i = 0; (i < MOVES_PER_STEP || sectorLeft > 0) && !round.isEmpty(); i++) {
+    long bytesLeft = isFull ? settings.batchBytes() : writer.sectorBytes();
+    for (int i = 0; (i < MOVES_PER_STEP || bytesLeft > 0) && !round.isEmpty(); i++) {
       StoredLedger ledger = round.remove();
-      sectorLeft -= ledger.baseBytes() - Contents.BASE_OVERHEAD_BYTES;
+      bytesLeft -= ledger.baseBytes() - Contents.BASE_OVERHEAD_BYTES;
       if (pins.isPinning(ledger, oldest) && writer.canAfford(ledger.baseBytes())) {
         moves.increment();
         ledger.moveForward();

@@ -101,7 +101,9 @@ public final class SegmentedLog implements Log {
 
   @Override
   public boolean hasRoom() {
-    return !segments.isFull() && writer.backlogBytes() <= settings.backlogBytes();
+    return !segments.isFull()
+        && !segments.isOutrun()
+        && writer.backlogBytes() <= settings.backlogBytes();
   }
 
   /** Runs the callbacks that are due, and starts a write if one is needed and none is in flight. */

@@ -113,6 +113,15 @@ final class Segments {
     return (end - Position.segment(position)) * segmentBytes - Position.offset(position);
   }
 
+  /**
+   * Whether the log has gone more than a segment into its reserve while a spare is being created.
+   * That creation may yet be refused, and reclaiming would then have nothing left to write to.
+   */
+  boolean isOutrun() {
+    boolean hasHadReserve = end > settings.spareSegments();
+    return hasHadReserve && end < reached + settings.spareSegments();
+  }
+
   /** From a refused creation until the reserve is whole again; or near the index's limit. */
   boolean isFull() {
     return full || count() > Place.MAX_SEGMENTS / 2;
