@@ -29,6 +29,9 @@ Figures are of the code as it was when they were taken.
 - [tokens-and-steps](tokens-and-steps.md): tokens follow load, and most steps skip membership.
 - [progress-feeds](progress-feeds.md): acknowledgements for many groups in one message.
 - [roster-changes](roster-changes.md): one server at a time, and a newcomer that takes no orders.
+- [surveying-before-a-loss](surveying-before-a-loss.md): seed 80823, and why `accept-loss` asks every server twice.
+- [setting-aside](setting-aside.md): keeping an erased replica's log for a week.
+- [checking-real-losses](checking-real-losses.md): what the checkers forgive after `accept-loss`, and what they do not.
 - [random-roster-changes](random-roster-changes.md): an operator among the faults, six bugs, and a fix that Spin refuted.
 - [log](log.md): torn tails, damage and reclaiming in one log for all groups.
 - [late-spare-segment](late-spare-segment.md): why an idle log stayed one segment over its budget.

@@ -81,6 +81,7 @@ public final class Board implements Application {
   }
 
   /** Empty until the board is created. */
+  @Override
   public String name() {
     return custody.name();
   }
@@ -336,7 +337,7 @@ public final class Board implements Application {
     return Content.read(in, shared.apps(), recorder).digest();
   }
 
-  private static Decoder open(byte[] snapshot) {
+  static Decoder open(byte[] snapshot) {
     var in = new Decoder(snapshot);
     Formats.requireReadable("a board's snapshot", in.number());
     return in;

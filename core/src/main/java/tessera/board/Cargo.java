@@ -3,6 +3,7 @@ package tessera.board;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Archival;
@@ -73,7 +74,7 @@ public final class Cargo {
   }
 
   /** Makes the board, or gives null. Either way the image is used up. */
-  @Nullable Machine open(Apps apps, Content.Observer observer, Steps steps) {
+  @Nullable Machine open(Apps apps, Content.Observer observer, Consumer<Claim> onTurn) {
     App named = apps.named(app);
     byte[] bytes = image.toByteArray();
     image = new ByteArrayOutputStream(0);
@@ -84,7 +85,7 @@ public final class Cargo {
         return null;
       }
       var content = new Content(board, named, state, whole.seq(), observer);
-      return new Machine(content, Outcomes.after(whole.judged()), steps::onTurn);
+      return new Machine(content, Outcomes.after(whole.judged()), onTurn);
     } catch (RuntimeException unfit) {
       // The message is in every replica's log, and must not stop them all.
       return null;

@@ -96,7 +96,7 @@ final class Genesis {
     if (step instanceof Archival.Load load) {
       return requireNonNull(cargo).load(load);
     }
-    custody.keep(requireNonNull(cargo).open(shared.apps(), recorder, steps));
+    custody.keep(requireNonNull(cargo).open(shared.apps(), recorder, steps::onTurn));
     if (custody.isEmpty()) {
       return new Answer.Invalid(
           Answer.Invalid.Reason.MALFORMED,

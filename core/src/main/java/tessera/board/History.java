@@ -88,6 +88,13 @@ final class History {
     Note.readAll(in.bytes()).forEach(note -> note.write(openSheet));
   }
 
+  /** Passes over what {@link #write} wrote. */
+  static void skip(Decoder in) {
+    in.number();
+    in.number();
+    in.bytes();
+  }
+
   /** The replica starts from a snapshot, which sheets from before the restart may lead up to. */
   void onStarted() {
     if (sheets.lastIndex() < fullSheets) {

@@ -21,6 +21,11 @@ public interface Application {
    */
   void onMessage(long position, byte[] message, long ticket);
 
+  /** What an operator knows the group by, or nothing. */
+  default String name() {
+    return "";
+  }
+
   /** A message in its place. */
   record Delivered(long position, byte[] message) {}
 

@@ -20,6 +20,7 @@ final class Availability {
   private boolean hasCaughtUp;
   private long troubledSinceNanos = Clock.NEVER;
   private boolean isChanging;
+  private boolean seesGroupAtWork;
 
   Availability(Peers peers, Audit audit, Waker waker) {
     this.peers = peers;
@@ -33,6 +34,7 @@ final class Availability {
     isChanging = false;
     boolean isWell = isDelivering && peers.self().standing().mood().isSatisfied();
     troubledSinceNanos = isWell ? Clock.NEVER : Math.min(troubledSinceNanos, waker.nowNanos());
+    seesGroupAtWork = isWell || isLeftOut();
     if (audit.isInDoubt()) {
       return Group.Status.DIVERGED;
     }
@@ -48,7 +50,13 @@ final class Availability {
             && !isLeftOut()
             && !(waker.isPast(troubledSinceNanos + LEISURE_NANOS)
                 && waker.isPast(troubledSinceNanos + PATIENCE_NANOS));
+    seesGroupAtWork |= isChanging;
     return isChanging ? Group.Status.CHANGING_VIEW : Group.Status.STALLED;
+  }
+
+  /** Whether, when last assessed, the group was at work, with this replica or without it. */
+  boolean seesGroupAtWork() {
+    return seesGroupAtWork;
   }
 
   /** Whether it has been between views for nearly as long as it may. */

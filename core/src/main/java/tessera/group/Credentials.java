@@ -5,6 +5,7 @@ import static tessera.base.Invariants.invariant;
 import java.util.Optional;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
+import tessera.base.ServerId;
 import tessera.log.Ledger;
 
 /**
@@ -19,6 +20,7 @@ final class Credentials {
   private long promise;
   private boolean intact;
   private boolean proven;
+  private boolean isDeclaredLost;
 
   /** Takes up what the ledger holds, and goes back on nothing that an earlier replica here knew. */
   Credentials(Ledger ledger, Tombstone earlier) {
@@ -30,6 +32,7 @@ final class Credentials {
       roster = Roster.read(in).orLater(roster);
       promise = in.number();
       intact = in.flag() && !ledger.wasDamaged();
+      isDeclaredLost = in.flag();
     }
     witness(earlier.promise());
     if (state == null || ledger.wasDamaged()) {
@@ -47,14 +50,29 @@ final class Credentials {
     return roster;
   }
 
-  /** False if that is no news. */
-  boolean learn(Roster installed) {
+  /**
+   * False if that is no news. A decree needs all its survivors, so each of them learns the decree
+   * itself. A replica that hears of a later era in any other way was not among them.
+   */
+  boolean learn(Roster installed, ServerId self) {
     if (installed.epoch() <= roster.epoch()) {
       return false;
     }
+    isDeclaredLost |=
+        installed.era() > roster.era()
+            && ledger.lastIndex() > 0
+            && !(installed.isDecreed() && installed.contains(self));
     roster = installed;
     save();
     return true;
+  }
+
+  /**
+   * Whether the group has gone on from other logs than this one, which may contradict its order. It
+   * is logged with the roster that says so, or a crash could let this log back into the group.
+   */
+  boolean isDeclaredLost() {
+    return isDeclaredLost;
   }
 
   /** An operator's word that this disk is no old copy. It holds until the next restart. */
@@ -96,6 +114,6 @@ final class Credentials {
   private void save() {
     var out = new Encoder();
     roster.write(out);
-    ledger.putState(out.number(promise).flag(intact).toBytes());
+    ledger.putState(out.number(promise).flag(intact).flag(isDeclaredLost).toBytes());
   }
 }

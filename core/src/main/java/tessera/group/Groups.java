@@ -29,6 +29,7 @@ public final class Groups {
   private final Site site;
   private final Neighbours neighbours;
   private final Tombstones tombstones;
+  private final SetAsideCopies setAside;
   private final Lodging lodging = new Lodging();
   private final Int2ObjectHashMap<Replica> replicas = new Int2ObjectHashMap<>();
   private final Agenda agenda;
@@ -52,6 +53,7 @@ public final class Groups {
     this.clock = clock;
     this.neighbours = new Neighbours(self, links, liveness);
     this.tombstones = new Tombstones(log);
+    this.setAside = new SetAsideCopies(log, clock, metrics);
     this.site =
         new Site(
             self,
@@ -109,10 +111,11 @@ public final class Groups {
     findOrOpen(id, Configuration.of(roster)).ifPresent(Replica::allowFounding);
   }
 
-  /** Erases all that this server has of a group that is no more. */
+  /** Erases the replica of a group that is no more, and sets its log aside. */
   public void dissolve(GroupId id) {
     Replica replica = replicas.get(id.number());
     if (replica != null) {
+      setAside(id, replica, SetAsideCopy.Cause.DELETED);
       tombstones.onForgotten(id, replica.toTombstone());
       erase(id);
       site.counters().dissolved.increment();
@@ -167,6 +170,12 @@ public final class Groups {
     return replica;
   }
 
+  private void setAside(GroupId id, Replica replica, SetAsideCopy.Cause cause) {
+    if (site.log().ledger(Log.Shelf.GROUP, id.number()).lastIndex() > 0) {
+      setAside.add(id, replica.name(), cause);
+    }
+  }
+
   private void erase(GroupId id) {
     Replica replica = replicas.remove(id.number());
     if (replica != null) {
@@ -204,11 +213,18 @@ public final class Groups {
     }
 
     @Override
-    public void onRetired(GroupId id, Tombstone tombstone) {
+    public void onRetired(GroupId id, Tombstone tombstone, SetAsideCopy.@Nullable Cause cause) {
+      if (cause != null) {
+        setAside(id, requireNonNull(replicas.get(id.number())), cause);
+      }
       // In this order, since an erased replica that left no tombstone is as bad as a lost disk.
       tombstones.put(id, tombstone);
       erase(id);
       site.counters().retired.increment();
+      if (tombstone.roster().contains(site.self().server())) {
+        // It was declared lost, and has been added again since.
+        Groups.this.open(id, tombstone.roster());
+      }
     }
   }
 

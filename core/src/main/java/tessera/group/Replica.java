@@ -28,8 +28,8 @@ final class Replica implements Group, Waker.Sleeper {
     /** Tells a server that this one has no dealings with it in the group, and by which roster. */
     void sendNotice(ServerId server, GroupId id);
 
-    /** Must {@link #dissolve} the replica. */
-    void onRetired(GroupId id, Tombstone tombstone);
+    /** Must {@link #dissolve} the replica, and given a cause, first set its log aside. */
+    void onRetired(GroupId id, Tombstone tombstone, SetAsideCopy.@Nullable Cause cause);
   }
 
   private final GroupId id;
@@ -158,7 +158,7 @@ final class Replica implements Group, Waker.Sleeper {
     if (from == null && isUnaware) {
       landlord.sendNotice(sender, id);
     }
-    if (from == null) {
+    if (from == null || credentials.isDeclaredLost()) {
       site.counters().staleMessages.increment();
     } else {
       dispatch(from, message);
@@ -172,6 +172,10 @@ final class Replica implements Group, Waker.Sleeper {
     return peers.find(server) == null
         ? Standing.parted(own.configuration().given(roster()), own.promise(), own.lastView())
         : null;
+  }
+
+  String name() {
+    return application.name();
   }
 
   Dependence dependence() {
@@ -257,10 +261,12 @@ final class Replica implements Group, Waker.Sleeper {
   private void fullStep() {
     routine = null;
     landmarks = transcript.landmarks();
-    fetcher.step();
-    membership.step();
-    delivery.step();
-    audit.step();
+    if (!credentials.isDeclaredLost()) {
+      fetcher.step();
+      membership.step();
+      delivery.step();
+      audit.step();
+    }
     succession.step();
     if (succession.isUnwanted()) {
       retire();
@@ -312,7 +318,8 @@ final class Replica implements Group, Waker.Sleeper {
     peers.all().stream()
         .filter(peer -> !peer.equals(peers.self()))
         .forEach(peer -> landlord.sendNotice(peer.server(), id));
-    landlord.onRetired(id, toTombstone());
+    landlord.onRetired(
+        id, toTombstone(), succession.causeToSetAside(availability.seesGroupAtWork()));
   }
 
   private void report(Status assessed) {

@@ -19,8 +19,8 @@ import tessera.base.ServerId;
  * @param isDecreed it is what an operator says has survived, and no view has taken it up yet
  */
 public record Roster(long epoch, List<ServerId> servers, boolean isDecreed) {
-  /** A decree must outrank whatever the lost servers agreed unheard. */
-  private static final long DECREE_EPOCHS = 100;
+  /** A decree must outrank whatever the lost servers agreed unheard, and begins an era. */
+  private static final long DECREE_EPOCHS = 1 << 20;
 
   public Roster {
     servers = List.copyOf(servers);
@@ -37,6 +37,11 @@ public record Roster(long epoch, List<ServerId> servers, boolean isDecreed) {
 
   public void write(Encoder out) {
     out.number(epoch).list(servers, ServerId::write).flag(isDecreed);
+  }
+
+  /** Rises with each decree, and so tells the order after a loss from the order that was lost. */
+  public int era() {
+    return (int) (epoch / DECREE_EPOCHS);
   }
 
   public int size() {

@@ -54,7 +54,7 @@ final class Succession {
   }
 
   void learn(Roster installed) {
-    if (credentials.learn(installed)) {
+    if (credentials.learn(installed, peers.identity().server())) {
       hasNews = true;
       wasLeftOut |= !installed.contains(peers.identity().server());
       review();
@@ -152,11 +152,26 @@ final class Succession {
    * Whether the replica may erase itself. A newcomer that has logged the view that brings it in may
    * not, whatever is intended by now: that view may have been installed on its word.
    *
-   * <p>One that hears of a roster without it goes even if it is awaited, and starts afresh. A
-   * decree may lie between, and then what it has delivered is no part of the group's order.
+   * <p>One that hears of a roster without it goes even if it is awaited, and starts afresh. So does
+   * one that a decree left out, even if it is on the roster again: what it has delivered may be no
+   * part of the group's order.
    */
   boolean isUnwanted() {
-    return !peers.self().isOnRoster() && (wasLeftOut || !isAwaited(peers.self()));
+    return credentials.isDeclaredLost()
+        || (!peers.self().isOnRoster() && (wasLeftOut || !isAwaited(peers.self())));
+  }
+
+  /**
+   * Why an unwanted replica's log may be the last copy of something, if it may. A group that was
+   * seen at work just now holds all that was confirmed, and no edit rests on a mere guest.
+   */
+  SetAsideCopy.@Nullable Cause causeToSetAside(boolean seesGroupAtWork) {
+    if (credentials.isDeclaredLost()) {
+      return SetAsideCopy.Cause.DECLARED_LOST;
+    }
+    boolean wasMember =
+        transcript.logged().view().configuration().includes(peers.identity().server());
+    return wasMember && !seesGroupAtWork ? SetAsideCopy.Cause.REPLACED : null;
   }
 
   /** Whether the roster, or this replica's prospects on it, have changed since the last call. */
@@ -178,7 +193,7 @@ final class Succession {
 
   private void review() {
     Configuration logged = transcript.logged().view().configuration();
-    credentials.learn(logged.installed());
+    credentials.learn(logged.installed(), peers.identity().server());
     Roster installed = credentials.roster();
     Roster next = wasPassedOver(installed) ? null : logged.given(installed).next();
     if (next == null && intended != null && intended.follows(installed)) {

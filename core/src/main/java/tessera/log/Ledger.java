@@ -72,7 +72,7 @@ public interface Ledger {
    */
   void read(long index, int maxBytes, Consumer<List<byte[]>> done);
 
-  /** Gives the checkpoint, if any, then each record after it, and waits. Only for recovery. */
+  /** Gives the checkpoint, if any, then each record after it, and waits for the disk. */
   void replay(Consumer<byte[]> checkpoint, Consumer<byte[]> records);
 
   /** Drops everything, state included. */

@@ -29,7 +29,7 @@ public interface Disk {
   /** The size of a segment, in bytes. Only for recovery. */
   int sizeOf(long segment);
 
-  /** Reads and waits. Only for recovery. */
+  /** Reads and waits. Only for recovery, and to set aside a replica that is being erased. */
   byte[] readNow(long segment, int offset, int length);
 
   /** May begin to read a whole segment; the supplier waits for it. Only for recovery. */

@@ -108,7 +108,8 @@ final class BoardCommands {
     remote.say(answer, (detach ? answer.path("message").asString() : done) + ".");
   }
 
-  @Command(description = "Deletes a board and its history, for good.")
+  @Command(
+      description = "Deletes a board and its history. `tessera salvage` can export it for 7 days.")
   void delete(@Parameters(paramLabel = "BOARD") String board, @Mixin Remote remote)
       throws InterruptedException {
     remote.say(remote.send("DELETE", pathOf(board), Remote.object()), board + " is deleted.");

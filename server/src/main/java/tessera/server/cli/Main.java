@@ -58,6 +58,7 @@ public final class Main {
             .addSubcommand(new BackupCommand())
             .addSubcommand(new RestoreCommand())
             .addSubcommand(new VerifyCommand())
+            .addSubcommand(new SalvageCommand())
             .setExpandAtFiles(false)
             .registerConverter(Address.class, Main::parseAddress)
             .setParameterExceptionHandler(

@@ -4,6 +4,7 @@ import static tessera.sim.check.Violation.require;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 import tessera.api.Event;
 import tessera.base.ServerId;
 import tessera.group.GroupId;
@@ -29,6 +30,12 @@ final class CatchUpFirst implements Observer {
   @Override
   public void onStarted(ServerId server, int life) {
     furthestSeqAtStart.put(server, new HashMap<>(furthestSeq));
+  }
+
+  @Override
+  public void onOrderDestroyed(GroupId group, long position, long seq) {
+    Stream.concat(Stream.of(furthestSeq), furthestSeqAtStart.values().stream())
+        .forEach(seqs -> seqs.computeIfPresent(group, (unused, owed) -> Math.min(owed, seq)));
   }
 
   @Override

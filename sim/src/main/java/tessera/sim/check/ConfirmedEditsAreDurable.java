@@ -64,6 +64,11 @@ final class ConfirmedEditsAreDurable implements Observer {
   }
 
   @Override
+  public void onOrderDestroyed(GroupId group, long position, long seq) {
+    furthestSeq.computeIfPresent(group, (unused, furthest) -> Math.min(furthest, seq));
+  }
+
+  @Override
   public void onAtRest(Copy copy, long seq) {
     long furthest = furthestSeq.getOrDefault(copy.group(), 0L);
     require(seq == furthest, PROMISE, "%s came to rest at seq %d of %d", copy, seq, furthest);

@@ -10,6 +10,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Request;
+import tessera.group.GroupId;
 
 /**
  * However often and wherever an edit is sent, it is applied at most once and has one final outcome,
@@ -25,6 +26,13 @@ final class ExactlyOnce implements Observer {
     final Set<Integer> possibleCauses = new HashSet<>();
 
     final Map<String, Long> appliedAt = new HashMap<>();
+
+    /** The attempts that were not turned away, whenever they were sent. */
+    final Set<Integer> attempts = new HashSet<>();
+
+    /** Where each group first delivered it. */
+    final Map<GroupId, Long> positions = new HashMap<>();
+
     boolean wasHeld;
     @Nullable Answer outcome;
   }
@@ -40,8 +48,28 @@ final class ExactlyOnce implements Observer {
   public void onSent(Call call) {
     if (call.request() instanceof Request.Edit edit) {
       Fate fate = fate(Tag.of(edit));
+      fate.attempts.add(call.id());
       if (fate.appliedAt.isEmpty()) {
         fate.possibleCauses.add(call.id());
+      }
+    }
+  }
+
+  @Override
+  public void onMessage(Copy copy, long position, byte[] message) {
+    fate(Tag.firstIn(message)).positions.putIfAbsent(copy.group(), position);
+  }
+
+  /** An edit that was judged only in the part of the order that is lost may be judged afresh. */
+  @Override
+  public void onOrderDestroyed(GroupId group, long position, long seq) {
+    String board = witness.boardOf(group).orElse("");
+    for (Fate fate : fates.values()) {
+      if (fate.positions.getOrDefault(group, 0L) > position) {
+        fate.positions.remove(group);
+        fate.appliedAt.remove(board);
+        fate.outcome = null;
+        fate.possibleCauses.addAll(fate.attempts);
       }
     }
   }
@@ -89,6 +117,7 @@ final class ExactlyOnce implements Observer {
     }
     Fate fate = fate(Tag.of(edit));
     if (answer instanceof Answer.Refused || answer instanceof Answer.Invalid) {
+      fate.attempts.remove(call.id());
       fate.possibleCauses.remove(call.id());
       require(
           (fate.appliedAt.isEmpty() && !fate.wasHeld) || !fate.possibleCauses.isEmpty(),

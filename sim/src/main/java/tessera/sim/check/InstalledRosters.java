@@ -183,7 +183,7 @@ final class InstalledRosters implements Observer {
     erased.computeIfAbsent(holder, unused -> new TreeSet<>()).add(writesBefore);
     epochsAtErasure.putIfAbsent(new Erasure(holder, writesBefore), installed.epoch());
     require(
-        !installed.contains(copy.server()),
+        !installed.contains(copy.server()) || wasDeclaredLost(copy),
         JOINT,
         "%s erased itself, though on %s",
         copy,
@@ -200,6 +200,13 @@ final class InstalledRosters implements Observer {
           copy,
           next.view());
     }
+  }
+
+  /** Whether a decree that is later than the roster which it was opened with has left it out. */
+  private boolean wasDeclaredLost(Copy copy) {
+    return decreesOf(copy.group()).stream()
+        .anyMatch(
+            decree -> decree.epoch() > copy.roster().epoch() && !decree.contains(copy.server()));
   }
 
   private Set<ServerId> holdersOf(GroupId group, View view) {

@@ -67,6 +67,12 @@ final class MajorityViews implements Observer {
     numbers.put(position, view.number());
   }
 
+  @Override
+  public void onOrderDestroyed(GroupId group, long position, long seq) {
+    numberByPosition.getOrDefault(group, new TreeMap<>()).tailMap(position, false).clear();
+    epochByPosition.getOrDefault(group, new TreeMap<>()).tailMap(position, false).clear();
+  }
+
   /** A majority of a roster that is over is no majority, and nor is one two changes ahead. */
   private void requireInTurn(Copy copy, long position, View view) {
     var epochs = epochByPosition.computeIfAbsent(copy.group(), unused -> new TreeMap<>());

@@ -5,6 +5,8 @@ import static tessera.sim.check.Violation.require;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import tessera.group.GroupId;
 
 /**
@@ -17,11 +19,27 @@ final class NoDuplicates implements Observer {
   private record Message(GroupId group, ByteBuffer bytes) {}
 
   private final Map<Message, Integer> undelivered = new HashMap<>();
+  private final Map<GroupId, NavigableMap<Long, Message>> delivered = new HashMap<>();
   private final Map<GroupId, Long> furthestPosition = new HashMap<>();
 
   @Override
   public void onMulticast(Copy copy, byte[] message) {
     undelivered.merge(new Message(copy.group(), ByteBuffer.wrap(message)), 1, Integer::sum);
+  }
+
+  /**
+   * A survivor may hold what only the lost servers had delivered, and delivers it in new places.
+   */
+  @Override
+  public void onOrderDestroyed(GroupId group, long position, long seq) {
+    NavigableMap<Long, Message> lost = deliveredIn(group).tailMap(position, false);
+    lost.values().forEach(message -> undelivered.computeIfPresent(message, (unused, n) -> n + 1));
+    lost.clear();
+    furthestPosition.put(group, position);
+  }
+
+  private NavigableMap<Long, Message> deliveredIn(GroupId group) {
+    return delivered.computeIfAbsent(group, unused -> new TreeMap<>());
   }
 
   @Override
@@ -30,6 +48,7 @@ final class NoDuplicates implements Observer {
       return;
     }
     furthestPosition.put(copy.group(), position);
+    deliveredIn(copy.group()).put(position, new Message(copy.group(), ByteBuffer.wrap(message)));
     Integer left =
         undelivered.computeIfPresent(
             new Message(copy.group(), ByteBuffer.wrap(message)), (unused, count) -> count - 1);

@@ -6,6 +6,7 @@ import tessera.api.Event;
 import tessera.app.StateHash;
 import tessera.base.ServerId;
 import tessera.group.Group;
+import tessera.group.GroupId;
 import tessera.group.Roster;
 import tessera.group.View;
 
@@ -84,6 +85,9 @@ public interface Observer {
 
   /** The replica takes an operator's word that only these servers are left. */
   default void onDecreed(Copy copy, List<ServerId> survivors) {}
+
+  /** Every copy of the group's order beyond this position and {@code seq} has been destroyed. */
+  default void onOrderDestroyed(GroupId group, long position, long seq) {}
 
   /** The replica has ended a turn taking this roster for installed. */
   default void onBelieves(Copy copy, Roster installed) {}

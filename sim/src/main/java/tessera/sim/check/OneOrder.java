@@ -49,6 +49,16 @@ final class OneOrder implements Observer {
     agree(copy, "the hash of seq", seq, hash);
   }
 
+  @Override
+  public void onOrderDestroyed(GroupId group, long position, long seq) {
+    firstClaims
+        .keySet()
+        .removeIf(
+            place ->
+                place.group.equals(group)
+                    && place.number > (place.kind.equals("position") ? position : seq));
+  }
+
   private void agree(Copy copy, String kind, long number, Object value) {
     Claim first =
         firstClaims.putIfAbsent(new Place(copy.group(), kind, number), new Claim(copy, value));

@@ -26,7 +26,7 @@ public final class Promises {
         new ExactlyOnce(witness),
         new AllOrNone(witness),
         new NoCycle(witness),
-        new RealTimeOrder(),
+        new RealTimeOrder(witness),
         new WholeMoves(witness),
         new TrueHolds(witness),
         new TrueAnswers(witness),

@@ -7,9 +7,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import tessera.api.Answer;
 import tessera.api.Event;
 import tessera.api.Request;
+import tessera.group.GroupId;
 
 /**
  * Edits and default reads come after everything that was confirmed, or shown by a default read,
@@ -23,6 +25,19 @@ final class RealTimeOrder implements Observer {
 
   /** Of each edit, the attempts that may have caused its outcome, oldest first. */
   private final Map<Tag, List<Call>> attempts = new HashMap<>();
+
+  private final Witness witness;
+
+  RealTimeOrder(Witness witness) {
+    this.witness = witness;
+  }
+
+  @Override
+  public void onOrderDestroyed(GroupId group, long position, long seq) {
+    String board = witness.boardOf(group).orElse("");
+    Stream.concat(Stream.of(known), knownAtCall.values().stream())
+        .forEach(seqs -> seqs.computeIfPresent(board, (unused, seen) -> Math.min(seen, seq)));
+  }
 
   @Override
   public void onSent(Call call) {

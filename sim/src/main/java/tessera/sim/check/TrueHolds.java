@@ -76,6 +76,12 @@ final class TrueHolds implements Observer {
   }
 
   @Override
+  public void onOrderDestroyed(GroupId group, long position, long seq) {
+    beforePosition.keySet().removeIf(place -> place.group.equals(group) && place.number > position);
+    momentsOfSeq.keySet().removeIf(place -> place.group.equals(group) && place.number > seq);
+  }
+
+  @Override
   public void onAtRest(Copy copy, long seq) {
     isAtPeace = true;
   }

@@ -40,6 +40,11 @@ final class ViewSynchrony implements Observer {
     onDelivered(copy, position);
   }
 
+  @Override
+  public void onOrderDestroyed(GroupId group, long position, long seq) {
+    positions.getOrDefault(group, new TreeSet<>()).tailSet(position, false).clear();
+  }
+
   private void onDelivered(Copy copy, long position) {
     TreeSet<Long> known =
         positions.computeIfAbsent(copy.group(), unused -> new TreeSet<>(List.of(0L)));

@@ -6,9 +6,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import tessera.api.Answer;
 import tessera.api.Event;
 import tessera.api.Request;
+import tessera.group.GroupId;
 
 /**
  * Once any client has been shown one board's part of an edit, no later default read lacks another
@@ -47,6 +49,13 @@ final class WholeMoves implements Observer {
     if (answer instanceof Answer.Edits edits) {
       edits.events().forEach(this::note);
     }
+  }
+
+  @Override
+  public void onOrderDestroyed(GroupId group, long position, long seq) {
+    String board = witness.boardOf(group).orElse("");
+    Stream.concat(Stream.of(shown), shownAtCall.values().stream())
+        .forEach(seqs -> seqs.computeIfPresent(board, (unused, seen) -> Math.min(seen, seq)));
   }
 
   @Override

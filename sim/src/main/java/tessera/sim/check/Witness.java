@@ -41,6 +41,7 @@ public final class Witness implements Observer {
     final List<Step> steps = new ArrayList<>();
     final Map<Tag, Long> seqByTag = new HashMap<>();
     final TreeMap<Long, Installed> views = new TreeMap<>();
+    final TreeMap<Long, Long> viewByPosition = new TreeMap<>();
     final Map<Long, StateHash> hashBySeq = new HashMap<>();
     final TreeMap<Long, Roster> rosters = new TreeMap<>();
 
@@ -78,6 +79,18 @@ public final class Witness implements Observer {
     List<ServerId> members = view.members().stream().map(Member::server).sorted().toList();
     past.rosters.put(view.roster().epoch(), view.roster());
     past.views.putIfAbsent(view.number(), new Installed(members, past.steps.size()));
+    past.viewByPosition.put(position, view.number());
+  }
+
+  @Override
+  public void onOrderDestroyed(GroupId group, long position, long seq) {
+    Past past = past(group);
+    past.steps.subList((int) Math.min(seq, past.steps.size()), past.steps.size()).clear();
+    past.seqByTag.values().removeIf(lost -> lost > seq);
+    past.hashBySeq.keySet().removeIf(lost -> lost > seq);
+    Map<Long, Long> lostViews = past.viewByPosition.tailMap(position, false);
+    lostViews.values().forEach(past.views::remove);
+    lostViews.clear();
   }
 
   @Override
@@ -154,6 +167,13 @@ public final class Witness implements Observer {
   /** Whether the replica is of the board, and not of a founding that was given up. */
   boolean isCurrent(Copy copy, String board) {
     return isBoard(board) && group(board).equals(Optional.of(copy.group()));
+  }
+
+  /** The board that the group holds, if it is a board's. */
+  Optional<String> boardOf(GroupId group) {
+    return initialPlans.keySet().stream()
+        .filter(board -> group(board).equals(Optional.of(group)))
+        .findAny();
   }
 
   /** The board's rosters so far, decrees among them. */

@@ -136,6 +136,7 @@ public final class SimulatedFleet {
   public SortedMap<String, Long> counts() {
     var totals = new TreeMap<String, Long>();
     servers.values().forEach(server -> server.addCountsTo(totals));
+    totals.put("real_losses_total", world.losses().count());
     return totals;
   }
 

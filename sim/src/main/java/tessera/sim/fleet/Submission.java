@@ -110,6 +110,11 @@ public final class Submission {
     send(server, this::record);
   }
 
+  /** Makes no further attempt. */
+  public void giveUp() {
+    end();
+  }
+
   /** The listener is told once: when there is a final answer, or the planner gives up. */
   public Submission whenOver(Consumer<Submission> listener) {
     listeners = listeners.andThen(listener);

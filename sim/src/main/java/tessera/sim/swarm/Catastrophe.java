@@ -6,21 +6,25 @@ import static tessera.sim.world.Timeline.SECONDS;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import tessera.api.Command;
 import tessera.base.ServerId;
 import tessera.directory.DirectoryApp;
 import tessera.group.Group;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.world.ObservedReplica;
+import tessera.sim.world.SimulatedDisk;
 import tessera.sim.world.SimulatedServer;
 
 /**
- * Most of a board's disks are lost at once, and the operator accepts the loss. It falls at a moment
- * when, in every group, some survivor has delivered all that anyone has. So nothing that was
- * confirmed is really lost, and the checkers forgive nothing.
+ * Most of a board's disks are lost at once, and the operator accepts the loss. It mostly falls at a
+ * moment when, in every group, some survivor has delivered all that anyone has, so that nothing is
+ * really lost. In its other form the survivors are first cut off while edits are confirmed without
+ * them, and one of the lost disks may turn up again later.
  */
 final class Catastrophe {
   private static final long WAIT_NANOS = 2 * SECONDS;
+  private static final long LONGEST_CUT_NANOS = 700 * MILLIS;
   private static final long POLL_NANOS = 7 * MILLIS;
   private static final long ORDER_GAP_NANOS = 1_600 * MILLIS;
 
@@ -33,13 +37,26 @@ final class Catastrophe {
   }
 
   static void strike(Stage stage, SimulatedServer victim) {
+    strike(stage, victim, catastrophe -> catastrophe.awaitMoment(catastrophe::loseDisks));
+  }
+
+  /** A lost part of a multi-board edit may stay half applied, which no checker can judge. */
+  static void strikeWithLoss(Stage stage, SimulatedServer victim) {
+    if (stage.swarm.hasMoves()) {
+      strike(stage, victim);
+    } else {
+      strike(stage, victim, catastrophe -> catastrophe.awaitMoment(catastrophe::cutOffSurvivors));
+    }
+  }
+
+  private static void strike(Stage stage, SimulatedServer victim, Consumer<Catastrophe> begin) {
     List<ServerId> roster = stage.boardOf(victim).roster();
     if (!stage.hasHadCatastrophe && roster.size() >= 3) {
       int count = stage.dice.between(roster.size() / 2 + 1, roster.size() - 1);
       List<ServerId> lost = stage.dice.some(count, roster);
       if (stage.disks.leavesASeed(lost)) {
         stage.interlude(WAIT_NANOS);
-        new Catastrophe(stage, lost).awaitMoment();
+        begin.accept(new Catastrophe(stage, lost));
       }
     }
   }
@@ -68,14 +85,52 @@ final class Catastrophe {
     }
   }
 
-  private void awaitMoment() {
+  private void awaitMoment(Runnable then) {
     if (stage.isFounding()
         || stage.deletions.areUnderWay()
         || !stage.tamperedBoards.isEmpty()
         || !stage.groups().stream().allMatch(this::wouldLoseNothing)) {
-      stage.later(POLL_NANOS, this::awaitMoment);
-      return;
+      stage.later(POLL_NANOS, () -> awaitMoment(then));
+    } else {
+      then.run();
     }
+  }
+
+  private void cutOffSurvivors() {
+    List<Long> epochs = stage.groups().stream().map(SimulatedBoard::epoch).toList();
+    stage.network().partition(lost);
+    for (SimulatedBoard board : stage.fleet.boards()) {
+      for (int left = stage.dice.between(1, 8); left > 0; left--) {
+        stage.workload.editAt(stage.dice.pick(lost), board);
+      }
+    }
+    stage.later(
+        stage.dice.scaled(2 * MILLIS, LONGEST_CUT_NANOS),
+        () -> {
+          // The directory loses nothing here, and every board keeps a sound copy.
+          if (!stage.isFounding()
+              && stage.groups().stream().map(SimulatedBoard::epoch).toList().equals(epochs)
+              && stage.groups().stream().allMatch(this::isSound)
+              && hasSurvivorWithAll(stage.fleet.directory())) {
+            SimulatedServer found = stage.fleet.server(stage.dice.pick(lost));
+            SimulatedDisk.Image image = found.disk().image();
+            loseDisks();
+            stage.later(stage.dice.scaled(1 * SECONDS, 8 * SECONDS), () -> putBack(found, image));
+          }
+        });
+  }
+
+  /** It is one old disk, and so waits for the groups to be able to bear one. */
+  private void putBack(SimulatedServer server, SimulatedDisk.Image image) {
+    if (!stage.isInTruce() && stage.disks.allowsAgeing(server.id())) {
+      server.restoreDisk(image);
+      server.start();
+    } else {
+      stage.later(100 * MILLIS, () -> putBack(server, image));
+    }
+  }
+
+  private void loseDisks() {
     stage.hasHadCatastrophe = true;
     stage.truce(50 * MILLIS); // For the survivors to sync what they have delivered.
     stage.network().setWeather(stage.swarm.weather());
@@ -96,13 +151,18 @@ final class Catastrophe {
   }
 
   private boolean wouldLoseNothing(SimulatedBoard board) {
+    return board.isLevel() && isSound(board) && hasSurvivorWithAll(board);
+  }
+
+  private boolean isSound(SimulatedBoard board) {
+    return stage.disks.isSound(board.group().orElseThrow());
+  }
+
+  private boolean hasSurvivorWithAll(SimulatedBoard board) {
     long furthest = board.replicas().stream().mapToLong(ObservedReplica::position).max().orElse(0);
-    return board.isLevel()
-        && stage.disks.isSound(board.group().orElseThrow())
-        && board.replicas().stream()
-            .anyMatch(
-                replica ->
-                    !lost.contains(replica.copy().server()) && replica.position() == furthest);
+    return board.replicas().stream()
+        .anyMatch(
+            replica -> !lost.contains(replica.copy().server()) && replica.position() == furthest);
   }
 
   /** Until a view has taken the decree up, whether or not faults have been called off. */

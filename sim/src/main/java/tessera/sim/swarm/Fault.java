@@ -46,6 +46,8 @@ enum Fault {
   VOUCHING(Orders::vouch),
   DELETION(Deletions::strike),
   CATASTROPHE(Catastrophe::strike),
+  REAL_LOSS(Catastrophe::strikeWithLoss),
+  MISTAKEN_LOSS(MistakenLoss::strike),
   SCHISM(Schism::strike);
 
   /** What an operator does, with more weight on what changes a roster. */
@@ -63,7 +65,9 @@ enum Fault {
           VOUCHING,
           DELETION,
           DELETION,
-          CATASTROPHE);
+          CATASTROPHE,
+          REAL_LOSS,
+          MISTAKEN_LOSS);
 
   /** All that mix well, with more weight on those that test the rules for restarts. */
   static final List<Fault> USUAL =

@@ -11,7 +11,11 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import tessera.api.Request;
 import tessera.base.ServerId;
+import tessera.group.GroupId;
+import tessera.sim.check.Call;
+import tessera.sim.check.Observer;
 import tessera.sim.fleet.Planner;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedFleet;
@@ -22,7 +26,7 @@ import tessera.sim.fleet.Submission;
  * Clients at random: edits that often collide, resends and late copies through any server, reads of
  * both kinds, history and watches. It is open loop, so a broken fleet gets as much as a sound one.
  */
-final class Workload {
+final class Workload implements Observer {
   private static final int PLANNERS = 5;
 
   /** Beyond this many requests that are still being retried, new ones are tried only once. */
@@ -49,6 +53,7 @@ final class Workload {
     fleet.planner(planner(1)).settling();
     fleet.planner(planner(2)).backdating(Duration.ofSeconds(dice.oneIn(2) ? 299 : 0));
     fleet.planner(planner(3)).unstamped();
+    fleet.world().observe(this);
   }
 
   void start() {
@@ -60,6 +65,23 @@ final class Workload {
 
   void stop() {
     stopped = true;
+  }
+
+  /** Clients that have seen what is lost start afresh, as the guide to fleets says they must. */
+  @Override
+  public void onOrderDestroyed(GroupId group, long position, long seq) {
+    for (SimulatedBoard board : fleet.boards()) {
+      if (board.group().equals(Optional.of(group))) {
+        watches.stream().filter(watch -> watch.isOf(board)).forEach(SimulatedWatch::startAfresh);
+        for (Submission waiting : List.copyOf(unfinished)) {
+          if (Call.boardsOf(waiting.request()).contains(board.name())
+              && waiting.request() instanceof Request.Read read
+              && read.atLeast().orElse(0) > seq) {
+            waiting.giveUp();
+          }
+        }
+      }
+    }
   }
 
   /** Several requests at nearly the same time. */

@@ -86,6 +86,7 @@ final class Life {
             this::onFatal,
             this::observe);
     this.stalls = new StallDetector(StallDetector.MAX_WAIT_MILLIS, 0, server.wallMillis());
+    disk.onRecovered();
     wakeAt(startNanos);
     tickLater();
   }

@@ -12,12 +12,18 @@ final class ObservedDisk implements Disk {
   private final Disk disk;
   private final Consumer<Runnable> inbox;
   private int changesUnderWay;
+  private boolean isRecovering = true;
 
   ObservedDisk(World world, ServerId server, Disk disk, Consumer<Runnable> inbox) {
     this.world = world;
     this.server = server;
     this.disk = disk;
     this.inbox = inbox;
+  }
+
+  /** From now on, what is read was reported when it was synced or recovered. */
+  void onRecovered() {
+    isRecovering = false;
   }
 
   boolean isIdle() {
@@ -42,7 +48,9 @@ final class ObservedDisk implements Disk {
   @Override
   public byte[] readNow(long segment, int offset, int length) {
     byte[] bytes = disk.readNow(segment, offset, length);
-    world.tell(observer -> observer.onSynced(server, bytes));
+    if (isRecovering) {
+      world.tell(observer -> observer.onSynced(server, bytes));
+    }
     return bytes;
   }
 

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import tessera.app.StateHash;
@@ -20,6 +21,7 @@ import tessera.group.Group;
 import tessera.group.Roster;
 import tessera.group.View;
 import tessera.sim.check.Copy;
+import tessera.sim.check.Observer;
 import tessera.sim.check.Tag;
 
 /** Stands between a group and its board, and tells the observers what passes. */
@@ -40,6 +42,7 @@ public final class ObservedReplica implements Application {
   private boolean serving;
   private boolean wasMember;
   private boolean flushed;
+  private boolean isOnLostOrder;
 
   /** What to tell of the messages that another thread was given, once the board shows them. */
   private @Nullable Runnable untold;
@@ -190,12 +193,23 @@ public final class ObservedReplica implements Application {
 
   private void tellMessage(long position, byte[] message) {
     this.position = position;
-    world.tell(observer -> observer.onMessage(copy, position, message));
+    noteProgress(position, 0);
+    tellDelivery(observer -> observer.onMessage(copy, position, message));
+  }
+
+  private void noteProgress(long position, long seq) {
+    isOnLostOrder = world.losses().isOnLostOrder(copy, group.roster(), position, seq);
+  }
+
+  private void tellDelivery(Consumer<Observer> event) {
+    if (!isOnLostOrder) {
+      world.tell(event);
+    }
   }
 
   private void after(byte[] message, boolean wasCreated, long seqBefore) {
     if (board.isCreated() && !wasCreated) {
-      world.tell(observer -> observer.onCreated(copy, board.name()));
+      tellDelivery(observer -> observer.onCreated(copy, board.name()));
     }
     tellApplied(message, tellHoldChanges(takeHoldChanges(), seqBefore), board.seq());
     tellState();
@@ -205,7 +219,7 @@ public final class ObservedReplica implements Application {
   private void tellApplied(byte[] message, long accounted, long seq) {
     if (accounted != seq) {
       Tag edit = Tag.firstIn(message);
-      world.tell(observer -> observer.onApplied(copy, board.name(), seq, edit));
+      tellDelivery(observer -> observer.onApplied(copy, board.name(), seq, edit));
     }
   }
 
@@ -213,8 +227,14 @@ public final class ObservedReplica implements Application {
   public void onView(long position, View view) {
     tellUntold();
     views.add(view);
-    world.tell(observer -> observer.onView(copy, position, view));
+    noteProgress(position, 0);
+    tellDelivery(observer -> observer.onView(copy, position, view));
     board.onView(position, view);
+  }
+
+  @Override
+  public String name() {
+    return board.name();
   }
 
   @Override
@@ -228,6 +248,7 @@ public final class ObservedReplica implements Application {
     snapshotsRestored++;
     world.tell(observer -> observer.onRestored(copy));
     board.restore(snapshot);
+    noteProgress(0, board.seq());
     takeHoldChanges(); // The snapshot's holds are no news.
     tampered = new String(snapshot, ISO_8859_1).contains(GHOST);
     if (tampered) {
@@ -303,7 +324,7 @@ public final class ObservedReplica implements Application {
       if (change.applied().isPresent()) {
         Tag edit = change.applied().get();
         seq = change.seq();
-        world.tell(observer -> observer.onApplied(copy, board.name(), change.seq(), edit));
+        tellDelivery(observer -> observer.onApplied(copy, board.name(), change.seq(), edit));
       }
       tellState(seq, change.hash(), change.holds());
     }
@@ -325,11 +346,11 @@ public final class ObservedReplica implements Application {
   }
 
   private void tellState(long seq, StateHash hash, List<Tag> holds) {
-    world.tell(observer -> observer.onHolding(copy, seq, holds));
+    tellDelivery(observer -> observer.onHolding(copy, seq, holds));
     if (tampered) {
       world.tell(observer -> observer.onTamperedState(hash));
     } else if (board.isCreated()) {
-      world.tell(observer -> observer.onState(copy, seq, hash));
+      tellDelivery(observer -> observer.onState(copy, seq, hash));
     }
   }
 }

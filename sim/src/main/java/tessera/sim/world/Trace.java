@@ -13,6 +13,7 @@ import tessera.api.Answer;
 import tessera.api.Event;
 import tessera.base.ServerId;
 import tessera.group.Group;
+import tessera.group.GroupId;
 import tessera.group.Roster;
 import tessera.group.View;
 import tessera.sim.check.Call;
@@ -122,6 +123,11 @@ public final class Trace implements Observer {
   @Override
   public void onMessage(Copy copy, long position, byte[] message) {
     note(() -> copy + " delivers " + position + ": " + message.length + " bytes");
+  }
+
+  @Override
+  public void onOrderDestroyed(GroupId group, long position, long seq) {
+    note(() -> "g" + group.number() + " loses all after position " + position + ", seq " + seq);
   }
 
   @Override

@@ -6,6 +6,7 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import tessera.sim.check.AcceptedLosses;
 import tessera.sim.check.Observer;
 
 /** What all parts of one simulation share: its time, its chance, and those who observe it. */
@@ -14,6 +15,7 @@ public final class World {
   private final List<Observer> observers = new ArrayList<>();
   private final SplittableRandom random;
   private final Trace trace;
+  private final AcceptedLosses losses = new AcceptedLosses(this::tell);
   private int lastId;
   private boolean hasWorkers;
 
@@ -22,6 +24,7 @@ public final class World {
     random = new SplittableRandom(seed);
     trace = new Trace(timeline, traceLines);
     observers.add(trace);
+    observers.add(losses);
   }
 
   public long nanos() {
@@ -52,6 +55,10 @@ public final class World {
 
   boolean hasWorkers() {
     return hasWorkers;
+  }
+
+  public AcceptedLosses losses() {
+    return losses;
   }
 
   public int newId() {

@@ -1,0 +1,22 @@
+package tessera.backup;
+
+import java.util.List;
+import java.util.function.ToIntFunction;
+import tessera.api.BoardSpec;
+import tessera.board.Salvage;
+
+/** Makes a backup of one board that was rebuilt from a copy that was set aside. */
+public final class SalvagedBoard {
+  /** The directory had the board's settings, and a replica does not know them. */
+  private static final int REPLICAS = 3;
+
+  private SalvagedBoard() {}
+
+  /** Gives the backup's one record to {@code append}, which returns its number. */
+  public static Manifest backUp(Salvage.Result board, ToIntFunction<byte[]> append) {
+    var spec = new BoardSpec(board.snapshot().board(), board.app(), REPLICAS, "", List.of(), "");
+    int record = append.applyAsInt(Records.ofCopy(board.snapshot()));
+    return new Manifest(
+        List.of(new Manifest.Entry(spec, board.snapshot().seq(), board.judged(), List.of(record))));
+  }
+}

@@ -1,0 +1,33 @@
+# Surveying every replica before a loss is accepted
+
+**Decision:** `status`, `vouch` and `accept-loss` treat a board as stalled only after a second survey, in which every server reports on that board, finds no working replica. **Commit:** fleet: survey every replica before a loss is accepted or a board is called stalled. **Status:** still holds.
+
+## The problem
+
+The one survey listed only troubled replicas, and the code took "not reported" for "no copy". Asked through a server that
+was cut off from two of a working board's three servers, `accept-loss` said that no copy was left, and erased the board when
+all three were named. In seed 80823 the directory had moved from A, B, C to B, C, D while A was down. B and C lost their disks.
+D had not yet noticed and so reported nothing, and the directory went on from A's stale copy.
+
+Five of the six scenarios in `RescueSurveyTest` failed before the change. Seed 80823 failed at `6a7a74d`, and passed with this change alone, before the random runs were given new faults.
+
+## Options
+
+- **Report every replica in the one survey.** That is three reports for each board of the fleet on every `status`, and the answer is cut
+  off at 50,000. A report that is cut off is again mistaken for no copy. Not built.
+- **Count a server that answers and reports nothing as working.** It may also have no replica at all, and it would not tell its roster. Not built.
+- **A second survey, of the suspects only.** Chosen. A healthy fleet pays nothing. The first survey now gets half of the command's time instead of two thirds.
+
+## The rules, and why
+
+- One working replica is enough to refuse, because a replica works only with a majority behind it. Counting those that *answer* measured the asker's network.
+- Up to three other servers survey the silent ones. Without them a server that reaches none of a board's servers, but does reach the directory, could still delete it.
+- A silent server that was not named blocks the command if it may hold a copy. The survivors cannot know who that is, since the lost majority may
+  have changed the roster without them. Only the directory can, so it is believed if one of its replicas works and the asker's mirror is level with it.
+  Otherwise every server must answer or be named. Requiring that always was simpler, but a large fleet always has some server down.
+- A named server that answers with an *intact* copy makes the command refuse. My first thought was to refuse for any copy. But a board can wait for
+  nothing except servers with damaged or partial copies, and the operator would then have nobody to name. Those are kept among the survivors instead.
+
+## What it cannot do
+
+Servers that nobody on the asker's side reaches look dead. If the operator names them, the board goes on twice. When the partition heals, the named side [sets its copy aside](setting-aside.md).

@@ -1,0 +1,140 @@
+package tessera.server.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.server.testing.Await;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * A mistaken {@code accept-loss} on real servers, and the way back from one that was carried out.
+ */
+class AcceptLossTest {
+  private static final String BOOKING =
+      """
+      {"client": "c", "n": %d, "at": %d, "boards": {"north": [{"op": "equip", "addBerths": ["B%1$d"]}]}}""";
+
+  @TempDir Path dir;
+  private Cluster cluster;
+
+  @Test
+  void aWorkingBoardIsNotGivenUpAndLostEditsAreSalvaged() throws Exception {
+    Path backup = dir.resolve("north.backup");
+    try (var started = new Cluster(Files.createDirectory(dir.resolve("old")), 6)) {
+      cluster = started;
+      for (Cluster.Server server : cluster.servers) {
+        server.flags = List.of("--dev-partition=" + dir.resolve(server.name));
+      }
+      cluster.found();
+      run("board create north --servers s4,s5,s6");
+      assertThat(edit("s4", 1)).isOne();
+      askThroughAServerThatIsCutOff();
+      loseAnEdit();
+      salvage(backup);
+    }
+    try (var started = new Cluster(Files.createDirectory(dir.resolve("new")), 3)) {
+      cluster = started;
+      for (Cluster.Server server : cluster.servers) {
+        server.start();
+      }
+      run("restore " + backup);
+      assertThat(read("s1").toString()).contains("B1", "B2", "B3").doesNotContain("B4");
+    }
+  }
+
+  private void askThroughAServerThatIsCutOff() throws Exception {
+    cutOff("s1", "s5", "s6");
+    assertThat(run("status")).contains("4 of 6 servers answer").doesNotContain("no_majority");
+    assertThat(fail("board accept-loss north --lost s5,s6 --yes")).contains("has a majority");
+    assertThat(fail("board accept-loss north --lost s4,s5,s6 --yes")).contains("has a majority");
+    assertThat(edit("s4", 2)).isEqualTo(2);
+    cutOff("s1");
+  }
+
+  private void loseAnEdit() throws Exception {
+    cutOff("s4", "s5", "s6");
+    assertThat(edit("s5", 3)).isEqualTo(3);
+    cluster.server("s5").kill();
+    cluster.server("s6").kill();
+    cutOff("s4");
+    Await.until("the board stalls", () -> run("status").contains("no_majority"));
+    assertThat(fail("board accept-loss north --lost s4,s5,s6 --yes")).contains("has a copy on s4");
+    run("board accept-loss north --lost s5,s6 --yes");
+    assertThat(edit("s4", 4)).isEqualTo(3);
+  }
+
+  private void salvage(Path backup) throws Exception {
+    Cluster.Server returned = cluster.server("s5");
+    returned.start();
+    returned.awaitReady();
+    Await.until(
+        "it sets its replica aside",
+        () -> returned.http.get("/metrics").text().contains("\ntessera_set_aside_copies 1"));
+    returned.stop();
+    String data = "--data=" + returned.data;
+    assertThat(outputOf(Launch.in(dir, "salvage", data)))
+        .containsPattern("1 +north +declared_lost");
+    assertThat(outputOf(Launch.in(dir, "salvage", data, "--copy=1"))).contains("B3");
+    assertThat(outputOf(Launch.in(dir, "salvage", data, "--copy=1", "--out=" + backup)))
+        .contains("north at seq 3");
+  }
+
+  /** Cuts the wires between that server and the others; with no others, mends every wire. */
+  private void cutOff(String server, String... others) throws Exception {
+    var ports = new ArrayList<String>();
+    for (String other : others) {
+      ports.add(String.valueOf(cluster.server(other).port));
+      Files.write(dir.resolve(other), List.of(String.valueOf(cluster.server(server).port)));
+    }
+    Files.write(dir.resolve(server), ports);
+    if (others.length == 0) {
+      for (Cluster.Server each : cluster.servers) {
+        Files.write(dir.resolve(each.name), List.of());
+      }
+    }
+    Thread.sleep(1_000); // The servers read these files every 50 ms.
+  }
+
+  private long edit(String via, int n) throws Exception {
+    String body = BOOKING.formatted(n, System.currentTimeMillis());
+    return cluster
+        .server(via)
+        .http
+        .insist("POST", "/v1/edits", body)
+        .json()
+        .at("/seqs/north")
+        .asLong();
+  }
+
+  private JsonNode read(String via) throws Exception {
+    return cluster.server(via).http.insist("GET", "/v1/boards/north", "").json().path("state");
+  }
+
+  private String run(String command) throws Exception {
+    return outputOf(start(command));
+  }
+
+  private static String outputOf(Launch launch) throws Exception {
+    assertThat(launch.exitCode()).as(launch.err()).isZero();
+    return launch.out();
+  }
+
+  private String fail(String command) throws Exception {
+    Launch launch = start(command);
+    assertThat(launch.exitCode()).isOne();
+    return launch.err();
+  }
+
+  private Launch start(String command) throws IOException {
+    var args = new ArrayList<>(List.of(command.split(" ", -1)));
+    args.add("--url=http://127.0.0.1:" + cluster.server("s1").port);
+    args.add("--secret-file=" + cluster.secret);
+    return Launch.in(cluster.dir, args.toArray(String[]::new));
+  }
+}
