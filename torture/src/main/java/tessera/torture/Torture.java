@@ -1,6 +1,7 @@
 package tessera.torture;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,12 @@ public final class Torture implements Callable<Integer> {
       names = "--episodes",
       description = "Go on until so many episodes of faults were played, however slow the machine.")
   int episodes;
+
+  @Option(
+      names = "--only",
+      paramLabel = "EPISODE",
+      description = "Play only this episode, at least once. May be repeated.")
+  List<String> only = new ArrayList<>();
 
   @Option(names = "--subnet", description = "Servers listen on SUBNET.1 and up (${DEFAULT-VALUE}).")
   String subnet = "127.0.8";
@@ -102,7 +109,8 @@ public final class Torture implements Callable<Integer> {
         var nemesis = new Nemesis(cluster, firewall, target, load, recorder, options.seed);
         nemesis.awaitCluster();
         load.start();
-        nemesis.play(options.seconds, episodes, episode -> showProgress(recorder, load, episode));
+        nemesis.play(
+            options.seconds, episodes, only, episode -> showProgress(recorder, load, episode));
         showProgress(recorder, load, "settling and reading back");
         load.finish();
         nemesis.lastLook();

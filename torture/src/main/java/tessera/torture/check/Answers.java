@@ -16,8 +16,8 @@ import tessera.torture.record.Time;
 
 /** Rules that judge one answer by itself: its form, its promptness, and whether it may be given. */
 final class Answers {
-  /** Added to every promised time, for the trip through both machines' queues. */
-  static final long ALLOWANCE = Time.SECOND;
+  /** Added to the time for an answer, which the server counts without the trip there and back. */
+  private static final long ALLOWANCE = 250 * Time.MILLISECOND;
 
   static final long DEFAULT_TIMEOUT_MS = 5_000;
   private static final long MEMORY_MS = 5 * 60_000;
@@ -61,6 +61,8 @@ final class Answers {
               ? answer.has("retryAfterMs")
               : boards.contains(Json.text(answer, "board")) && Json.number(answer, "seq") >= 0;
       findings.require(ANSWERS, explained, "lacks board and seq, or retryAfterMs: %s", exchange);
+    } else if (exchange.is("refused")) {
+      findings.require(ANSWERS, answer.has("retryAfterMs"), "lacks retryAfterMs: %s", exchange);
     }
     checkValidity(attempt);
   }
@@ -156,7 +158,7 @@ final class Answers {
         && (exchange.is("confirmed") || exchange.is("unknown") || !exchange.reason().isEmpty());
   }
 
-  private void checkTime(Exchange exchange, long timeoutMs) {
+  void checkTime(Exchange exchange, long timeoutMs) {
     long sent = exchange.sent();
     long got = exchange.got();
     long excess = got - sent - timeoutMs * Time.MILLISECOND - ALLOWANCE;

@@ -48,6 +48,7 @@ public final class Checker {
     run.all(Entry.Probe.class).forEach(new Answers(run, findings)::onProbe);
     Fleet.check(run, findings);
     Backups.check(run, findings);
+    Experiments.check(run, findings);
     Recovery.check(run, findings);
   }
 
@@ -106,7 +107,6 @@ public final class Checker {
         Faults: %s
         Answers to edits: %s
         Longest wait for an outcome: %s. The recorder itself was late for %s in all.
-
         """
             .formatted(
                 run.start.seed(),
@@ -117,6 +117,12 @@ public final class Checker {
                 answers,
                 Time.show(longest),
                 Time.show(run.lateness(0, Run.NEVER))));
+    for (var fault : run.all(Entry.SideFault.class)) {
+      report.append(
+          "%s: %s, for %s\n"
+              .formatted(fault.experiment(), fault.what(), Time.show(fault.to() - fault.from())));
+    }
+    report.append('\n');
     for (var promise : Promise.values()) {
       report.append(
           String.format(

@@ -15,6 +15,8 @@ final class Fleet {
   /** Its notice, its wait for a majority without it, and the last request's 5 s. */
   private static final long LONGEST_STOP = (1 + 20 + 5) * Time.SECOND;
 
+  private static final long STATUS_TIMEOUT_MS = 3_000;
+
   private Fleet() {}
 
   static void check(Run run, Findings findings) {
@@ -62,12 +64,15 @@ final class Fleet {
     for (var stop : run.all(Entry.Stopped.class)) {
       findings.require(
           Promise.HAND_OVER,
-          stop.ended() - stop.told() <= LONGEST_STOP + Answers.ALLOWANCE,
+          stop.ended() - stop.told() <= LONGEST_STOP,
           "%s was told to stop at %s, and did not in time",
           stop.server(),
           Time.show(stop.told()));
     }
+    var answers = new Answers(run, findings);
+    run.commands.forEach(c -> answers.checkTime(c.exchange(), Answers.DEFAULT_TIMEOUT_MS));
     for (var status : run.all(Entry.Status.class)) {
+      answers.checkTime(status.exchange(), STATUS_TIMEOUT_MS);
       findings.require(
           Promise.STATUS, status.exchange().is("ok"), "no status: %s", status.exchange());
     }

@@ -21,7 +21,7 @@ final class Outages {
   private static final long NOTICE = SECOND;
 
   private static final long NEARLY_TIMED_OUT =
-      Answers.DEFAULT_TIMEOUT_MS * Time.MILLISECOND - Answers.ALLOWANCE;
+      Answers.DEFAULT_TIMEOUT_MS * Time.MILLISECOND - SECOND;
 
   /** A board that is offered fewer edits than this is not judged. */
   private static final int MIN_OFFERED = 5;

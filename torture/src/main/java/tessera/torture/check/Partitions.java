@@ -104,10 +104,16 @@ final class Partitions {
     }
   }
 
+  /**
+   * The 2 s need no allowance: the cut was in force before its recorded start, and an edit arrives
+   * after it was sent. An edit that was sent in the cut's last second may have arrived after its
+   * end, unless it was answered before. Another board may abort a multi-board edit that it decides.
+   */
   private void checkRefusals(Fault partition, List<String> side) {
-    within(partition.from() + REFUSAL_DELAY + Answers.ALLOWANCE, Run.NEVER, side)
-        .takeWhile(sent -> sent.attempt.sent() < partition.to() - Answers.ALLOWANCE)
-        .filter(sent -> !sent.edit.isMultiBoard() && !sent.attempt.is("lost"))
+    within(partition.from() + REFUSAL_DELAY, Run.NEVER, side)
+        .takeWhile(sent -> sent.attempt.sent() < partition.to())
+        .filter(sent -> Math.min(sent.attempt.sent() + SECOND, sent.attempt.got()) < partition.to())
+        .filter(sent -> sent.edit.boards.get(0).equals(board.id) && !sent.attempt.is("lost"))
         .filter(sent -> !run.silenced(sent.attempt.server(), partition.from(), partition.to()))
         .forEach(
             sent ->
@@ -122,7 +128,7 @@ final class Partitions {
   }
 
   private void checkStallNotices(Fault partition, List<String> side) {
-    long due = partition.from() + STALL_DELAY + Answers.ALLOWANCE;
+    long due = partition.from() + STALL_DELAY;
     long deadline = due + run.lateness(partition.from(), due);
     for (var stream : board.watches.streams()) {
       String server = stream.watch.server();

@@ -15,7 +15,7 @@ import tessera.torture.record.Time;
  * only that some server of the majority decides some edit, and only while the fault lasts.
  */
 final class Refusals {
-  private static final long LONGEST_SPELL = 3 * SECOND + Answers.ALLOWANCE;
+  private static final long LONGEST_SPELL = 3 * SECOND;
 
   /** So few refusals in a row may be chance, however far apart they are. */
   private static final int MIN_REFUSED = 5;

@@ -34,6 +34,7 @@ final class Timeline {
           Map.entry(Fault.LOSS, "#b8b8b8"),
           Map.entry(Fault.WIPE, "#000000"),
           Map.entry(Fault.OLD_DISK, "#cc79a7"),
+          Map.entry(Fault.TORN_WRITE, "#8d6e63"),
           Map.entry(Fault.DRAIN, "#7e57c2"));
   private static final List<Map.Entry<String, String>> ANSWER_COLOURS =
       List.of(

@@ -26,6 +26,14 @@ public final class Cluster implements AutoCloseable {
 
   private static final int PORTS = 10_000;
 
+  /** Servers spread and replace so soon that boards move unasked in the middle of other faults. */
+  private static final int MOVE_SOON_SECONDS = 3;
+
+  private static final int MOVE_NEVER_SECONDS = 86_400;
+
+  /** An experiment's disks are in {@code experiments/NAME/disks}. */
+  private static final int EXPERIMENT_DEPTH = 3;
+
   final List<Server> servers = new ArrayList<>();
   final int port;
   final Launcher launcher;
@@ -34,6 +42,12 @@ public final class Cluster implements AutoCloseable {
 
   /** Lays out servers at {@code subnet}.1 and up, and one more to join later. Port 0 is any. */
   public Cluster(Path script, Path folder, String subnet, int wantedPort, int size)
+      throws IOException {
+    this(script, folder, subnet, wantedPort, size, MOVE_SOON_SECONDS);
+  }
+
+  private Cluster(
+      Path script, Path folder, String subnet, int wantedPort, int size, int moveAfterSeconds)
       throws IOException {
     if (size < SEEDS || size > 253 || !subnet.matches("127\\.\\d+\\.\\d+")) {
       throw new IllegalArgumentException("--servers must be 3 to 253, and --subnet like 127.0.8");
@@ -54,7 +68,9 @@ public final class Cluster implements AutoCloseable {
     String seeds =
         hosts.stream().limit(SEEDS).map(host -> host + ":" + port).collect(Collectors.joining(","));
     for (String host : hosts) {
-      servers.add(new Server("s" + (servers.size() + 1), host, port, seeds, launcher, folder));
+      servers.add(
+          new Server(
+              "s" + (servers.size() + 1), host, port, seeds, launcher, folder, moveAfterSeconds));
     }
   }
 
@@ -67,6 +83,11 @@ public final class Cluster implements AutoCloseable {
   /** Lays out the smallest cluster there is, at these addresses and another port. */
   Cluster another(Path elsewhere) throws IOException {
     return new Cluster(launcher.script(), elsewhere, subnet, 0, SEEDS);
+  }
+
+  /** Lays out a cluster at these addresses and another port, in which nothing moves unasked. */
+  Cluster another(Path elsewhere, int size) throws IOException {
+    return new Cluster(launcher.script(), elsewhere, subnet, 0, size, MOVE_NEVER_SECONDS);
   }
 
   private static boolean isFree(String host, int port) {
@@ -106,7 +127,13 @@ public final class Cluster implements AutoCloseable {
 
   /** Frees the space that the servers took, for a run that leaves nothing to look into. */
   public void discardDisks() throws IOException, InterruptedException {
-    Shell.run("rm", "-rf", folder.resolve("disks").toString());
+    List<Path> disks;
+    try (var paths = Files.walk(folder, EXPERIMENT_DEPTH)) {
+      disks = paths.filter(path -> path.endsWith("disks")).toList();
+    }
+    for (var path : disks) {
+      Shell.run("rm", "-rf", path.toString());
+    }
   }
 
   @Override

@@ -3,6 +3,7 @@ package tessera.torture.fault;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -119,9 +120,23 @@ final class Faults {
     } else {
       victim.wipe();
     }
+    return untilFlushed(old ? Fault.OLD_DISK : Fault.WIPE, from, victim);
+  }
+
+  /**
+   * Damages the last sector that a dead server wrote. Nobody outside can tell whether that sector
+   * had been synced, so the disk counts as the one bad disk.
+   */
+  Ongoing tear(Server victim, Random random) throws IOException {
+    long from = recorder.now();
+    victim.tearLastSector(random);
+    return untilFlushed(Fault.TORN_WRITE, from, victim);
+  }
+
+  private Ongoing untilFlushed(String kind, long from, Server victim) {
     return () -> {
       boolean whole = health.awaitWhole();
-      record(old ? Fault.OLD_DISK : Fault.WIPE, from, List.of(victim), List.of());
+      record(kind, from, List.of(victim), List.of());
       // The swap may have cost a tombstone. Another disk from before that roster ended would be
       // the second bad one in it.
       if (health.takeMoved()) {

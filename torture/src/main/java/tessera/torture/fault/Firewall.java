@@ -13,13 +13,14 @@ public final class Firewall implements AutoCloseable {
   /** Drops a share of what some servers send to others. */
   record Rule(List<Server> from, List<Server> to, int percent) {}
 
-  private final String table = "inet tessera_torture_" + ProcessHandle.current().pid();
+  private final String table;
   private final int port;
   private final List<Rule> rules = new ArrayList<>();
   private boolean closed;
 
   private Firewall(int port) {
     this.port = port;
+    table = "inet tessera_torture_" + ProcessHandle.current().pid() + "_" + port;
   }
 
   /** Makes the table, or throws if the tool or the privilege is lacking. */

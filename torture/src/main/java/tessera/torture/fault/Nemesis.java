@@ -26,6 +26,8 @@ public final class Nemesis {
 
   private record Episode(String name, boolean needsFirewall, Script script) {}
 
+  private static final String CLOCK_JUMPS = "clock jumps";
+
   private final List<Server> all;
   private final Recorder recorder;
   private final Health health;
@@ -39,6 +41,8 @@ public final class Nemesis {
   private final Load load;
   private final Server newcomer;
   private final boolean hasFirewall;
+  private final Cluster cluster;
+  private final long seed;
 
   public Nemesis(
       Cluster cluster,
@@ -47,6 +51,8 @@ public final class Nemesis {
       Load load,
       Recorder recorder,
       long seed) {
+    this.cluster = cluster;
+    this.seed = seed;
     this.load = load;
     newcomer = cluster.newcomer();
     this.recorder = recorder;
@@ -66,6 +72,7 @@ public final class Nemesis {
 
   /** The first round keeps this order, so that a short run meets the harshest faults. */
   private List<Episode> episodes() {
+    var losses = new AcceptLoss(cluster, recorder, seed);
     return List.of(
         new Episode(
             "partition", true, () -> dice.hold(faults.partition(dice.minority()), 6_500, 8_000)),
@@ -114,7 +121,17 @@ public final class Nemesis {
         new Episode(
             "long partition",
             true,
-            () -> dice.hold(faults.partition(dice.minority()), 12_000, 25_000)));
+            () -> dice.hold(faults.partition(dice.minority()), 12_000, 25_000)),
+        new Episode(
+            "pause until replaced",
+            false,
+            () -> dice.hold(faults.pause(dice.some(1)), 20_000, 25_000)),
+        new Episode("torn write", false, () -> tear(dice.some(1))),
+        new Episode("kill all and tear a write", false, () -> tear(dice.some(all.size()))),
+        new Episode("accept-loss when cut off", true, losses::askThroughCutOffServer),
+        new Episode("lose edits", false, losses::loseEdits),
+        new Episode("lose the directory", false, losses::loseDirectory),
+        new Episode(CLOCK_JUMPS, false, new ClockJumps(cluster, recorder, seed)::play));
   }
 
   /** Waits until all servers but the newcomer have joined and are ready. */
@@ -124,12 +141,36 @@ public final class Nemesis {
     }
   }
 
-  /** Begins episodes for so long, and at least so many, and tells {@code progress} of each. */
-  public void play(int seconds, int minEpisodes, Consumer<String> progress)
+  /**
+   * Begins episodes for so long, and at least so many, and tells {@code progress} of each. A server
+   * of a second cluster is paused all the while.
+   *
+   * @param only the names of the episodes to play, or none for all
+   */
+  public void play(int seconds, int minEpisodes, List<String> only, Consumer<String> progress)
+      throws IOException, InterruptedException {
+    var round = new ArrayList<>(episodes());
+    var names = round.stream().map(Episode::name).toList();
+    if (!names.containsAll(only)) {
+      throw new IllegalArgumentException("--only takes some of " + names);
+    }
+    round.removeIf(episode -> !only.isEmpty() && !only.contains(episode.name));
+    round.removeIf(episode -> episode.needsFirewall && !hasFirewall);
+    if (FakeClock.library().isEmpty() && round.removeIf(e -> e.name.equals(CLOCK_JUMPS))) {
+      progress.accept("NO CLOCK WILL JUMP: libfaketime is not installed");
+    }
+    if (round.isEmpty()) {
+      throw new IOException("none of these episodes can be played on this machine");
+    }
+    int least = Math.max(minEpisodes, only.isEmpty() ? 0 : round.size());
+    progress.accept("pause a server of a second cluster");
+    LongPause.during(() -> playRounds(round, seconds, least, progress), cluster, recorder, seed);
+  }
+
+  private void playRounds(
+      List<Episode> round, int seconds, int minEpisodes, Consumer<String> progress)
       throws IOException, InterruptedException {
     long end = recorder.now() + seconds * Time.SECOND;
-    var round = new ArrayList<>(episodes());
-    round.removeIf(episode -> episode.needsFirewall && !hasFirewall);
     try {
       progress.accept("add a server");
       dice.hold(faults.add(newcomer), 1_500, 2_000);
@@ -206,6 +247,15 @@ public final class Nemesis {
       faults.kill(killed.subList(0, 1)).end();
     }
     swap.end();
+  }
+
+  /** Kills some servers, and damages the last sector of the first one's log. */
+  private void tear(List<Server> killed) throws IOException, InterruptedException {
+    health.requireWhole();
+    var outage = faults.kill(killed);
+    var damage = faults.tear(killed.get(0), random);
+    dice.hold(outage, 0, 1_000);
+    damage.end();
   }
 
   /**

@@ -4,17 +4,16 @@ import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Random;
 import org.jspecify.annotations.Nullable;
 
 /** One server process and its disk. */
 final class Server {
-  // In seconds, and so short that boards move unasked in the middle of other faults.
-  private static final String SPREAD_AFTER = "3";
-  private static final String REPLACE_AFTER = "3";
-
   final String name;
   final String host;
   private final List<String> command;
@@ -23,9 +22,17 @@ final class Server {
   private final Path log;
   private @Nullable Process process;
   private @Nullable Process leaving;
+  private @Nullable FakeClock clock;
   private boolean retired;
 
-  Server(String name, String host, int port, String seeds, Launcher launcher, Path folder) {
+  Server(
+      String name,
+      String host,
+      int port,
+      String seeds,
+      Launcher launcher,
+      Path folder,
+      int moveAfterSeconds) {
     this.name = name;
     this.host = host;
     data = folder.resolve("disks").resolve(name).toAbsolutePath();
@@ -43,9 +50,9 @@ final class Server {
             "--seeds",
             seeds,
             "--spread-after",
-            SPREAD_AFTER,
+            String.valueOf(moveAfterSeconds),
             "--replace-after",
-            REPLACE_AFTER);
+            String.valueOf(moveAfterSeconds));
   }
 
   synchronized void start() throws IOException {
@@ -53,6 +60,9 @@ final class Server {
       Files.createDirectories(data);
       var builder = new ProcessBuilder(command).redirectErrorStream(true);
       builder.environment().putIfAbsent("TESSERA_JAVA_OPTS", "-Xmx1g");
+      if (clock != null) {
+        builder.environment().putAll(clock.environment());
+      }
       process = builder.redirectOutput(Redirect.appendTo(log.toFile())).start();
     }
   }
@@ -71,6 +81,9 @@ final class Server {
     }
     if (process != null) {
       process.destroyForcibly().onExit().join();
+      if (clock != null) {
+        FakeClock.cleanUpAfter(process.pid());
+      }
       process = null;
     }
   }
@@ -110,6 +123,15 @@ final class Server {
     }
   }
 
+  /** From its next start, the server reads a wall clock that {@link #setClock} can move. */
+  synchronized void useFakeClock() throws IOException {
+    clock = new FakeClock(log.resolveSibling(name + ".clock"));
+  }
+
+  synchronized void setClock(Duration offset) throws IOException {
+    Objects.requireNonNull(clock, "the server has no fake clock").set(offset);
+  }
+
   // The disk is touched only while the server is dead.
 
   boolean hasBackup() {
@@ -130,6 +152,10 @@ final class Server {
 
   void wipe() throws IOException, InterruptedException {
     Shell.run("rm", "-rf", data.toString());
+  }
+
+  void tearLastSector(Random random) throws IOException {
+    TornWrite.damageLastSector(data, random);
   }
 
   private static void copy(Path from, Path to) throws IOException, InterruptedException {

@@ -99,6 +99,9 @@ final class Planner {
         case 0 -> 10 * MINUTE_MS;
         case 1 -> -10 * MINUTE_MS;
         case 2, 3, 4, 5, 6, 7, 8, 9 -> 5 * MINUTE_MS - clients.random.nextInt(20_000);
+        // These lie on either side of the minute that an edit may be ahead.
+        case 10 -> -MINUTE_MS - 10_000;
+        case 11 -> -MINUTE_MS + 10_000;
         default -> 0;
       };
     }

@@ -43,6 +43,9 @@ public sealed interface Entry {
     public static final String WIPE = "wipe";
     public static final String OLD_DISK = "old-disk";
 
+    /** The last sector that a killed server had written was damaged. */
+    public static final String TORN_WRITE = "torn-write";
+
     /** A new server, until it listens. */
     public static final String ADD = "add";
 
@@ -69,7 +72,7 @@ public sealed interface Entry {
     }
 
     public boolean swapsDisk() {
-      return kind.equals(WIPE) || kind.equals(OLD_DISK);
+      return List.of(WIPE, OLD_DISK, TORN_WRITE).contains(kind);
     }
 
     public boolean overlaps(long start, long end) {
@@ -159,6 +162,59 @@ public sealed interface Entry {
 
   /** A backup that could not be taken, or not be restored. */
   record NoBackup(long from, long to, boolean restoring, String why) implements Entry {}
+
+  // In the run's file, of the experiments that have a cluster of their own.
+
+  /** Names one experiment's cluster. */
+  record Experiment(Kind kind, long began) {
+    public enum Kind {
+      LONG_PAUSE,
+      CLOCK_JUMPS,
+      BOARD_LOSS,
+      DIRECTORY_LOSS,
+      CUT_OFF
+    }
+
+    @Override
+    public String toString() {
+      return kind + " at " + Time.show(began);
+    }
+  }
+
+  /** One request of an experiment. The board is empty if it is an edit, which names its own. */
+  record Step(
+      Experiment experiment, Action action, String board, JsonNode request, Exchange exchange)
+      implements Entry {}
+
+  enum Action {
+    MAKE,
+    /** Asks for an existing board with other settings. */
+    MAKE_RIVAL,
+    EDIT,
+    READ,
+    /** Reads a board with a token that is for another one. */
+    READ_FORBIDDEN,
+    /** The last of the tries to edit a board through one server, after the faults. */
+    LAST_EDIT,
+    /** The last of the tries to read a board through one server, after the faults. */
+    LAST_READ,
+    /** A command whose answer is not judged, only its effects. */
+    COMMAND,
+    /** An {@code accept-loss} that the server has the means to recognise as wrong. */
+    WRONG_COMMAND,
+    /** Asks for the status through a server that reaches a working replica of the board. */
+    STATUS
+  }
+
+  /** A fault of an experiment, for the report. */
+  record SideFault(Experiment experiment, String what, long from, long to) implements Entry {}
+
+  /** A loss was accepted at that time. A surviving replica held the edits up to {@code keptSeq}. */
+  record Loss(Experiment experiment, String board, long keptSeq, long at) implements Entry {}
+
+  /** The last answer to each of several requests, which were repeated until they succeeded. */
+  record Retried(Experiment experiment, String after, long since, List<Exchange> answers)
+      implements Entry {}
 
   // In a board's file. What names several boards is written to the file of each.
 

@@ -16,6 +16,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import tessera.torture.record.Entry;
 import tessera.torture.record.Entry.Fault;
+import tessera.torture.record.Exchange;
 
 class DoctoredFaultsTest extends Doctoring {
   @Test
@@ -55,8 +56,71 @@ class DoctoredFaultsTest extends Doctoring {
   }
 
   @Test
+  void aMinorityThatDoesNotRefuseJustAfterTwoSeconds() {
+    leaveUnknownJustAfterTwoSeconds(north);
+    caught(REFUSAL_TIME, "unknown");
+  }
+
+  @Test
+  void aMinorityThatDoesNotRefuseAMultiBoardEdit() {
+    leaveUnknownJustAfterTwoSeconds(north, south);
+    caught(REFUSAL_TIME, "unknown");
+  }
+
+  private void leaveUnknownJustAfterTwoSeconds(Story.Board... boards) {
+    s.fault(
+        Fault.PARTITION,
+        List.of("s3"),
+        () -> {
+          s.now += 2 * SECOND;
+          s.send("s3", s.booking(boards), answer("unknown", ""));
+        });
+  }
+
+  @Test
+  void aTornDiskThatMakesAMajority() {
+    confirmBehindAPartitionAfter(Fault.TORN_WRITE);
+    caught(CATCH_UP, "during the partition");
+  }
+
+  @Test
+  void aServerThatRefusesForJustOverThreeSeconds() {
+    for (int i = 0; i < 5; i++) {
+      s.now += 3 * SECOND / 4;
+      s.send("s2", s.booking(north), answer("refused", "catching_up"));
+    }
+    caught(Promise.REFUSALS_END, "refused 5 edits in a row");
+  }
+
+  @Test
+  void aRefusalThatDoesNotSayWhenToRetry() {
+    s.send("s2", s.booking(north), answer("refused", "overloaded")).remove("retryAfterMs");
+    caught(Promise.ANSWERS, "lacks retryAfterMs");
+  }
+
+  @Test
+  void anAnswerThatIsHalfASecondLate() {
+    s.send("s1", s.booking(north), () -> s.now += 11 * SECOND / 2, answer("unknown", ""));
+    caught(ANSWER_TIME, "allowed 5000 ms");
+  }
+
+  @Test
+  void aStatusThatTakesFourSeconds() {
+    var slow = new Exchange("s1", s.now, s.now + 4 * SECOND, 200, json("{}"));
+    s.run.add(new Entry.Status(List.of(), List.of(), slow));
+    caught(ANSWER_TIME, "allowed 3000 ms");
+  }
+
+  @Test
+  void aCommandThatTakesSixSeconds() {
+    var slow = new Exchange("s1", s.now, s.now + 6 * SECOND, 200, json("{}"));
+    s.run.add(new Entry.Command(Entry.Command.UNDRAIN, "s4", 0, slow));
+    caught(ANSWER_TIME, "allowed 5000 ms");
+  }
+
+  @Test
   void aWatcherLeftInTheDark() {
-    s.fault(Fault.PARTITION, List.of("s3"), () -> s.now += 7 * SECOND);
+    s.fault(Fault.PARTITION, List.of("s3"), () -> s.now += 5 * SECOND + 1);
     caught(STALL_NOTICE, "was not told");
   }
 

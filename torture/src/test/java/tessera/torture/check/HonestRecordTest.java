@@ -93,6 +93,11 @@ class HonestRecordTest {
         });
 
     runTheFleet();
+    for (var kind : Entry.Experiment.Kind.values()) {
+      var experiment = new Entry.Experiment(kind, s.now);
+      var read = s.exchange("s1", 200, json("{'state':{'name':'a','list':[]}}"));
+      s.run.add(new Entry.Step(experiment, Entry.Action.LAST_READ, "a", json("{}"), read));
+    }
 
     var checker = new Checker(s.write(folder), true);
 

@@ -1,0 +1,171 @@
+package tessera.torture.check;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import tessera.torture.record.Entry.Action;
+import tessera.torture.record.Entry.Loss;
+import tessera.torture.record.Entry.Step;
+import tessera.torture.record.Exchange;
+import tessera.torture.record.Json;
+
+/**
+ * Judges a list-append workload. Every edit appends its {@code n} to a list on each of its boards,
+ * so a board's last read shows which edit took each {@code seq}.
+ */
+final class AppendHistory {
+  /** One edit, with the answers to all its attempts. */
+  private record Edit(long n, List<String> boards, List<Exchange> attempts) {
+    List<Exchange> outcomes() {
+      return attempts.stream().filter(a -> a.is("confirmed") || a.is("rejected")).toList();
+    }
+
+    boolean mayHaveApplied() {
+      return attempts.stream().noneMatch(a -> a.is("rejected"))
+          && attempts.stream().anyMatch(a -> !a.is("refused") && !a.is("invalid"));
+    }
+  }
+
+  private final Promise promise;
+  private final Findings findings;
+  private final Map<Long, Edit> edits = new TreeMap<>();
+
+  /** By board, the {@code seq} of each edit that it holds. */
+  private final Map<String, Map<Long, Long>> applied = new TreeMap<>();
+
+  private AppendHistory(Promise promise, Findings findings) {
+    this.promise = promise;
+    this.findings = findings;
+  }
+
+  static void check(List<Step> steps, List<Loss> losses, Promise promise, Findings findings) {
+    var history = new AppendHistory(promise, findings);
+    var made = new TreeSet<String>();
+    for (var step : steps) {
+      if (step.action() == Action.EDIT) {
+        var boards = List.copyOf(step.request().path("boards").propertyNames());
+        history
+            .edits
+            .computeIfAbsent(
+                Json.number(step.request(), "n"), n -> new Edit(n, boards, new ArrayList<>()))
+            .attempts
+            .add(step.exchange());
+      } else if (step.action() == Action.MAKE && step.exchange().is("ok")) {
+        made.add(step.board());
+      }
+    }
+    var reads =
+        steps.stream()
+            .filter(step -> step.action() == Action.LAST_READ)
+            .collect(groupingBy(Step::board, mapping(Step::exchange, toList())));
+    for (String board : made) {
+      var last = reads.getOrDefault(board, List.of());
+      findings.require(Promise.COMPLETE, !last.isEmpty(), "%s was never read back", board);
+      var served = last.stream().filter(read -> read.is("ok")).toList();
+      if (!served.isEmpty()) {
+        history.checkList(board, served);
+        history.checkSurvival(
+            board,
+            served.get(served.size() - 1),
+            losses.stream().filter(loss -> loss.board().equals(board)).toList());
+      }
+    }
+    history.edits.values().forEach(history::checkEdit);
+  }
+
+  /** The reads were made one after another, so each is a prefix of the last. */
+  private void checkList(String board, List<Exchange> reads) {
+    var list = listOf(reads.get(reads.size() - 1));
+    for (var read : reads) {
+      var shown = listOf(read);
+      findings.require(
+          promise,
+          shown.size() <= list.size() && shown.equals(list.subList(0, shown.size())),
+          "%s has two histories: %s",
+          board,
+          read);
+    }
+    var seqs = new HashMap<Long, Long>();
+    applied.put(board, seqs);
+    long seq = 0;
+    for (long n : list) {
+      seqs.putIfAbsent(n, ++seq);
+      long first = seqs.getOrDefault(n, seq);
+      var edit = edits.getOrDefault(n, new Edit(n, List.of(), List.of()));
+      findings.require(
+          promise, first == seq, "%s applied twice, at %s and %s: %s", board, first, seq, edit);
+      findings.require(
+          promise,
+          edit.boards.contains(board) && edit.mayHaveApplied(),
+          "%s holds edit %s, which was not sent there or was turned away: %s",
+          board,
+          n,
+          edit);
+    }
+  }
+
+  /** An accepted loss excuses one unbroken suffix of what was confirmed before it. */
+  private void checkSurvival(String board, Exchange lastRead, List<Loss> losses) {
+    var seqs = applied.getOrDefault(board, Map.of());
+    long lostAt = losses.stream().mapToLong(Loss::at).max().orElse(Long.MIN_VALUE);
+    long kept = losses.stream().mapToLong(Loss::keptSeq).max().orElse(0);
+    var lost = new TreeMap<Long, Edit>();
+    for (var edit : edits.values()) {
+      for (var outcome : edit.outcomes()) {
+        long seq = Json.number(outcome.answer().path("seqs"), board);
+        if (seq == Json.ABSENT || outcome.got() > lastRead.sent()) {
+          continue;
+        }
+        boolean before = outcome.sent() < lostAt;
+        if (before && !seqs.containsKey(edit.n)) {
+          lost.put(seq, edit);
+        } else {
+          findings.require(
+              promise,
+              seqs.getOrDefault(edit.n, Json.ABSENT) == seq,
+              "%s lacks a confirmed edit at %s: %s",
+              board,
+              seq,
+              edit);
+          kept = before ? Math.max(kept, seq) : kept;
+        }
+      }
+    }
+    if (!losses.isEmpty()
+        && findings.require(Promise.COMPLETE, !lost.isEmpty(), "%s lost no edit", board)) {
+      findings.require(
+          promise,
+          lost.firstKey() > kept,
+          "%s lost more than the suffix after %s: %s",
+          board,
+          kept,
+          lost.firstEntry().getValue());
+    }
+  }
+
+  private void checkEdit(Edit edit) {
+    var outcomes =
+        edit.outcomes().stream()
+            .map(outcome -> List.of(outcome.reason(), outcome.answer().path("seqs")))
+            .distinct();
+    findings.require(promise, outcomes.count() <= 1, "two outcomes: %s", edit);
+    var presence =
+        edit.boards.stream()
+            .filter(applied::containsKey)
+            .map(board -> applied.getOrDefault(board, Map.of()).containsKey(edit.n))
+            .distinct();
+    findings.require(promise, presence.count() <= 1, "applied on only some boards: %s", edit);
+  }
+
+  private static List<Long> listOf(Exchange read) {
+    var list = read.answer().path("state").path("list");
+    return list.valueStream().map(n -> n.asLong(Json.ABSENT)).toList();
+  }
+}

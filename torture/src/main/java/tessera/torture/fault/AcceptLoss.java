@@ -1,0 +1,176 @@
+package tessera.torture.fault;
+
+import java.io.IOException;
+import java.util.List;
+import tessera.torture.fault.Firewall.Rule;
+import tessera.torture.record.Entry;
+import tessera.torture.record.Entry.Action;
+import tessera.torture.record.Entry.Experiment.Kind;
+import tessera.torture.record.Entry.Rest;
+import tessera.torture.record.Exchange;
+import tessera.torture.record.Json;
+import tessera.torture.record.Recorder;
+
+/** The experiments with {@code accept-loss}: where it must lose edits, and where it must not. */
+final class AcceptLoss {
+  private static final int EDIT_PERIOD_MS = 15;
+
+  /** Time for the load to confirm edits, or for servers to notice a fault. */
+  private static final int PHASE_MS = 3_000;
+
+  private final Cluster main;
+  private final Recorder recorder;
+  private final long seed;
+
+  AcceptLoss(Cluster main, Recorder recorder, long seed) {
+    this.main = main;
+    this.recorder = recorder;
+    this.seed = seed;
+  }
+
+  /** A board works on s4, s5 and s6. The operator asks s1, which reaches one of them, then none. */
+  void askThroughCutOffServer() throws IOException, InterruptedException {
+    try (var side = new SideCluster(main, Kind.CUT_OFF, 6, recorder, seed);
+        var firewall = Firewall.open(side.cluster)) {
+      Runtime.getRuntime().addShutdownHook(new Thread(firewall::close));
+      side.found();
+      side.make("partly-seen", "s4", "s5", "s6");
+      side.make("unseen", "s4", "s5", "s6");
+      side.client.start(EDIT_PERIOD_MS, true);
+
+      long from = recorder.now();
+      var rules = cutOff(side, firewall, "s5", "s6");
+      side.client.ask(Action.STATUS, "partly-seen", "s1", "GET", "/v1/status", Json.object());
+      for (boolean confirm : List.of(false, true)) {
+        command(side, Action.WRONG_COMMAND, "s1", "partly-seen", confirm, "s5", "s6");
+        command(side, Action.WRONG_COMMAND, "s1", "partly-seen", confirm, "s4", "s5", "s6");
+      }
+      command(side, Action.COMMAND, "s1", "", true, "s5", "s6");
+      firewall.remove(rules);
+      side.recordFault("s1 cut off from two of three replicas", from);
+
+      // Now s1 cannot tell the replicas from dead ones, so it may take the command.
+      from = recorder.now();
+      rules = cutOff(side, firewall, "s4", "s5", "s6");
+      command(side, Action.COMMAND, "s1", "unseen", true, "s4", "s5", "s6");
+      Thread.sleep(PHASE_MS);
+      firewall.remove(rules);
+      side.recordFault("s1 cut off from all three replicas", from);
+      Thread.sleep(PHASE_MS);
+      side.readBack();
+    }
+  }
+
+  private static List<Rule> cutOff(SideCluster side, Firewall firewall, String... others)
+      throws IOException, InterruptedException {
+    var one = side.servers("s1");
+    var rules =
+        List.of(new Rule(one, side.servers(others), 100), new Rule(side.servers(others), one, 100));
+    firewall.add(rules);
+    Thread.sleep(PHASE_MS);
+    return rules;
+  }
+
+  /**
+   * First s3 is killed and then s4, while their boards go on. Then s5, s6 and s7 lose their disks.
+   * The board of three must go on from s4, and so must the board of five, although s3 is back
+   * sooner. One lost server is running with an empty disk by then, and the others are dead.
+   */
+  void loseEdits() throws IOException, InterruptedException {
+    try (var side = new SideCluster(main, Kind.BOARD_LOSS, 7, recorder, seed)) {
+      side.found();
+      side.make("three", "s4", "s5", "s6");
+      side.make("five", "s3", "s4", "s5", "s6", "s7");
+      side.make("bystander", "s1", "s2", "s5");
+      side.client.start(EDIT_PERIOD_MS, false);
+      Thread.sleep(PHASE_MS);
+      side.server("s3").kill();
+      Thread.sleep(PHASE_MS);
+      var held = side.client.get("s4", "/v1/replicas");
+      // What a replica has applied is on a majority of the disks, and soon on its own.
+      Thread.sleep(1_000);
+      side.server("s4").kill();
+      Thread.sleep(PHASE_MS);
+
+      long from = recorder.now();
+      side.destroy("s5", "s6", "s7");
+      for (var replica : held.answer().path("replicas")) {
+        recorder.write(
+            new Entry.Loss(
+                side.experiment,
+                Json.text(replica, "board"),
+                Json.number(replica, "seq"),
+                recorder.now()));
+      }
+      side.start("s3");
+      side.start("s5");
+      Thread.sleep(PHASE_MS);
+      command(side, Action.WRONG_COMMAND, "s1", "five", true, "s5", "s6", "s7");
+      side.server("s4").start();
+      insist(side, "s1", "five", "s5", "s6", "s7");
+      insist(side, "s2", "three", "s5", "s6");
+      side.recordFault("a majority of two boards' disks lost", from);
+      side.start("s6");
+      side.start("s7");
+      side.awaitReady();
+      Thread.sleep(PHASE_MS);
+      side.readBack();
+    }
+  }
+
+  /** The directory goes on from s3, which was dead while a board was made on other servers. */
+  void loseDirectory() throws IOException, InterruptedException {
+    try (var side = new SideCluster(main, Kind.DIRECTORY_LOSS, 6, recorder, seed)) {
+      side.found();
+      side.make("antwerp", "s4", "s5", "s6");
+      side.client.start(EDIT_PERIOD_MS, false);
+      Thread.sleep(1_000);
+      side.server("s3").kill();
+      side.make("rotterdam", "s4", "s5", "s6");
+      side.make("bremen", "s4", "s5", "s1");
+      String token = side.token("--write=hamburg");
+      Thread.sleep(PHASE_MS);
+
+      long from = recorder.now();
+      side.destroy("s1", "s2");
+      side.start("s3");
+      insist(side, "s3", Rest.DIRECTORY, "s1", "s2");
+      side.recordFault("two of the directory's three disks lost", from);
+      side.server("s1").start();
+      side.server("s2").start();
+      side.make("hamburg", "s4", "s5", "s6");
+      side.client.makeRival("s3", "bremen", List.of("s3", "s5", "s6"));
+      side.awaitReady();
+      for (String server : side.names) {
+        var none = Json.object();
+        side.client.askWith(
+            token, Action.READ, "hamburg", server, "GET", "/v1/boards/hamburg", none);
+        side.client.askWith(
+            token, Action.READ_FORBIDDEN, "rotterdam", server, "GET", "/v1/boards/rotterdam", none);
+      }
+      Thread.sleep(PHASE_MS);
+      side.readBack();
+    }
+  }
+
+  private static void insist(SideCluster side, String through, String board, String... lost)
+      throws InterruptedException {
+    side.require(
+        "accept-loss on " + board, () -> command(side, Action.COMMAND, through, board, true, lost));
+  }
+
+  /** An empty board stands for all that lack a majority. */
+  private static Exchange command(
+      SideCluster side,
+      Action action,
+      String through,
+      String board,
+      boolean confirm,
+      String... lost) {
+    var body = Json.object().put("confirm", confirm).set("servers", Json.array(List.of(lost)));
+    if (!board.isEmpty()) {
+      body.put("board", board);
+    }
+    return side.client.ask(action, board, through, "POST", "/v1/accept-loss", body);
+  }
+}

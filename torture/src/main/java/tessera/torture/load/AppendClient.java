@@ -1,0 +1,212 @@
+package tessera.torture.load;
+
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import tessera.torture.record.Entry.Action;
+import tessera.torture.record.Entry.Experiment;
+import tessera.torture.record.Entry.Step;
+import tessera.torture.record.Exchange;
+import tessera.torture.record.Json;
+import tessera.torture.record.Recorder;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * The client of an experiment, with a list-append workload. Each board is a JSON document that
+ * holds its own name and a list, and each edit appends its {@code n} to that list. One read thus
+ * shows a board's identity and its whole history. This class is safe for any thread.
+ */
+public final class AppendClient implements AutoCloseable {
+  private static final int MAX_ATTEMPTS = 4;
+  private static final int RESEND_MS = 200;
+  private static final int LATE_COPY_MS = 20_000;
+
+  private final Experiment experiment;
+  private final Http http;
+  private final String token;
+  private final Recorder recorder;
+  private final Random random;
+  private final AtomicLong lastN = new AtomicLong();
+  private final AtomicInteger unanswered = new AtomicInteger();
+  private final List<String> boards = new CopyOnWriteArrayList<>();
+  private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+  private volatile List<String> gateways;
+  private volatile long clockOffsetMs;
+
+  public AppendClient(
+      Experiment experiment, Map<String, URI> urls, String token, Recorder recorder, long seed) {
+    this.experiment = experiment;
+    this.token = token;
+    this.recorder = recorder;
+    http = new Http(urls, recorder::now);
+    gateways = List.copyOf(urls.keySet());
+    random = new Random(seed);
+  }
+
+  /** The boards that this client has made. */
+  public List<String> boards() {
+    return List.copyOf(boards);
+  }
+
+  /** Asks once for a board, which the background load also edits if it was granted. */
+  public Exchange make(String server, String board, List<String> roster) {
+    var answer = put(Action.MAKE, server, board, board, roster);
+    if (answer.is("ok") && !boards.contains(board)) {
+      boards.add(board);
+    }
+    return answer;
+  }
+
+  /** Asks for an existing board with other settings. */
+  public Exchange makeRival(String server, String board, List<String> roster) {
+    return put(Action.MAKE_RIVAL, server, board, "the rival of " + board, roster);
+  }
+
+  private Exchange put(
+      Action action, String server, String board, String name, List<String> roster) {
+    var settings = Json.object().put("app", "json").put("replicas", roster.size());
+    settings.set("servers", Json.array(roster));
+    settings.putObject("init").put("name", name).putArray("list");
+    return ask(action, board, server, "PUT", "/v1/boards/" + board, settings);
+  }
+
+  /** Drafts a new edit without {@code at}. */
+  public ObjectNode append(List<String> to) {
+    long n = lastN.incrementAndGet();
+    var edit = Json.object().put("client", "appender-" + experiment.began()).put("n", n);
+    var parts = edit.putObject("boards");
+    for (String board : to) {
+      parts.putArray(board).addObject().put("op", "add").put("path", "/list/-").put("value", n);
+    }
+    return edit;
+  }
+
+  public Exchange send(String server, JsonNode edit) {
+    return sendAsync(server, edit).join();
+  }
+
+  /** Records an attempt that was sent by other means. */
+  public void record(JsonNode edit, Exchange exchange) {
+    recorder.write(new Step(experiment, Action.EDIT, "", edit, exchange));
+  }
+
+  /** Sends a request with the admin's token, and records it. */
+  public Exchange ask(
+      Action action, String board, String server, String method, String path, JsonNode body) {
+    return askWith(token, action, board, server, method, path, body);
+  }
+
+  public Exchange askWith(
+      String bearer,
+      Action action,
+      String board,
+      String server,
+      String method,
+      String path,
+      JsonNode body) {
+    var answer =
+        http.send(server, bearer, method, path, body.isEmpty() ? "" : body.toString()).join();
+    recorder.write(new Step(experiment, action, board, body, answer));
+    return answer;
+  }
+
+  /** Sends a {@code GET} that is not recorded. */
+  public Exchange get(String server, String path) {
+    return http.get(server, token, path).join();
+  }
+
+  /** Sends the background load to these servers only. */
+  public void useGateways(List<String> servers) {
+    gateways = servers;
+  }
+
+  /** A third of the background edits take their {@code at} from a clock that is this far ahead. */
+  public void followClock(long offsetMs) {
+    clockOffsetMs = offsetMs;
+  }
+
+  /**
+   * Starts the background load.
+   *
+   * @param lossless whether no edit can be lost, so that multi-board edits and late copies of
+   *     confirmed edits are safe to send
+   */
+  public void start(int periodMs, boolean lossless) {
+    var unused =
+        timer.scheduleWithFixedDelay(() -> submit(lossless), 0, periodMs, TimeUnit.MILLISECONDS);
+  }
+
+  private void submit(boolean lossless) {
+    var chosen = new ArrayList<>(List.of(any(boards)));
+    String second = any(boards);
+    if (lossless && random.nextInt(10) == 0 && !chosen.contains(second)) {
+      chosen.add(second);
+    }
+    var edit = append(chosen);
+    switch (random.nextInt(3)) {
+      case 0 -> edit.put("at", System.currentTimeMillis());
+      case 1 -> edit.put("at", System.currentTimeMillis() + clockOffsetMs);
+      default -> {}
+    }
+    attempt(edit, 1);
+    if (lossless && random.nextBoolean()) {
+      later(random.nextInt(LATE_COPY_MS), () -> attempt(edit, MAX_ATTEMPTS));
+    }
+  }
+
+  private void attempt(JsonNode edit, int attempt) {
+    var unused =
+        sendAsync(any(gateways), edit)
+            .thenAccept(
+                answer -> {
+                  if (answer.undecided() && attempt < MAX_ATTEMPTS) {
+                    later(RESEND_MS << attempt, () -> attempt(edit, attempt + 1));
+                  }
+                });
+  }
+
+  private CompletableFuture<Exchange> sendAsync(String server, JsonNode edit) {
+    unanswered.incrementAndGet();
+    return http.send(server, token, "POST", "/v1/edits", edit.toString())
+        .thenApply(
+            answer -> {
+              record(edit, answer);
+              unanswered.decrementAndGet();
+              return answer;
+            });
+  }
+
+  private synchronized void later(int delayMs, Runnable task) {
+    if (!timer.isShutdown()) {
+      var unused = timer.schedule(task, delayMs, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private String any(List<String> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+
+  /** Stops the background load, and waits until every attempt is in the record. */
+  public void stop() throws InterruptedException {
+    close();
+    timer.awaitTermination(Http.PATIENCE.toSeconds(), TimeUnit.SECONDS);
+    while (unanswered.get() > 0) {
+      Thread.sleep(50);
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    timer.shutdownNow();
+  }
+}
