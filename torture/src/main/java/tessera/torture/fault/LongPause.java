@@ -71,6 +71,10 @@ final class LongPause {
     side.client.start(EDIT_PERIOD_MS, true);
     meanwhile.play();
 
+    if (side.server(PAUSED).isNoLongerPaused()) {
+      // The kernel resumes a stopped process, and hangs it up, when its process group is orphaned.
+      throw new IOException("the long pause ended early; to run in the background, use setsid");
+    }
     side.server(PAUSED).signal("CONT");
     side.recordFault("%s paused with %d edits waiting".formatted(PAUSED, waiting.size()), from);
     side.client.useGateways(side.names);

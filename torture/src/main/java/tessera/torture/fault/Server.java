@@ -109,6 +109,15 @@ final class Server {
     }
   }
 
+  /** Whether it has ended or was resumed. Where there is no /proc, only the former is noticed. */
+  synchronized boolean isNoLongerPaused() throws IOException {
+    if (process == null || !process.isAlive()) {
+      return true;
+    }
+    var status = Path.of("/proc", String.valueOf(process.pid()), "status");
+    return Files.exists(status) && !Files.readString(status).contains("State:\tT");
+  }
+
   /** Sends SIGTERM, and gives the process, whose end is then no surprise. */
   synchronized Optional<Process> terminate() {
     leaving = process;

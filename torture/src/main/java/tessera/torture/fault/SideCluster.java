@@ -72,8 +72,9 @@ final class SideCluster implements AutoCloseable {
   }
 
   void awaitReady() throws InterruptedException {
+    long deadline = recorder.now() + PATIENCE;
     for (String server : names) {
-      require(server + " to be ready", () -> client.get(server, "/readyz"));
+      require(server + " to be ready", deadline, () -> client.get(server, "/readyz"));
     }
   }
 
@@ -98,7 +99,12 @@ final class SideCluster implements AutoCloseable {
 
   /** Repeats a request until it succeeds, and records it if a minute was not enough. */
   void require(String what, Supplier<Exchange> request) throws InterruptedException {
-    var last = retry(recorder.now() + PATIENCE, request, SideCluster::succeeded);
+    require(what, recorder.now() + PATIENCE, request);
+  }
+
+  private void require(String what, long deadline, Supplier<Exchange> request)
+      throws InterruptedException {
+    var last = retry(deadline, request, SideCluster::succeeded);
     if (!succeeded(last)) {
       recorder.write(new Entry.Stuck(what + " in " + experiment + ": " + last, recorder.now()));
     }
