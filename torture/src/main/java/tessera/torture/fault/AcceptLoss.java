@@ -28,7 +28,7 @@ final class AcceptLoss {
     this.seed = seed;
   }
 
-  /** A board works on s4, s5 and s6. The operator asks s1, which reaches one of them, then none. */
+  /** Boards work on s4, s5 and s6. The operator asks s1, which reaches one of them, then none. */
   void askThroughCutOffServer() throws IOException, InterruptedException {
     try (var side = new SideCluster(main, Kind.CUT_OFF, 6, recorder, seed);
         var firewall = Firewall.open(side.cluster)) {
@@ -36,10 +36,11 @@ final class AcceptLoss {
       side.found();
       side.make("partly-seen", "s4", "s5", "s6");
       side.make("unseen", "s4", "s5", "s6");
+      side.make("isolated", "s4", "s5", "s6");
       side.client.start(EDIT_PERIOD_MS, true);
 
       long from = recorder.now();
-      var rules = cutOff(side, firewall, "s5", "s6");
+      var rules = cutOff(firewall, side.servers("s1"), side.servers("s5", "s6"));
       side.client.ask(Action.STATUS, "partly-seen", "s1", "GET", "/v1/status", Json.object());
       for (boolean confirm : List.of(false, true)) {
         command(side, Action.WRONG_COMMAND, "s1", "partly-seen", confirm, "s5", "s6");
@@ -51,21 +52,27 @@ final class AcceptLoss {
 
       // Now s1 cannot tell the replicas from dead ones, so it may take the command.
       from = recorder.now();
-      rules = cutOff(side, firewall, "s4", "s5", "s6");
+      rules = cutOff(firewall, side.servers("s1"), side.servers("s4", "s5", "s6"));
       command(side, Action.COMMAND, "s1", "unseen", true, "s4", "s5", "s6");
       Thread.sleep(PHASE_MS);
       firewall.remove(rules);
       side.recordFault("s1 cut off from all three replicas", from);
+
+      // Nor can any server of the directory, while the board works on behind the partition.
+      from = recorder.now();
+      rules = cutOff(firewall, side.servers("s1", "s2", "s3"), side.servers("s4", "s5", "s6"));
+      command(side, Action.COMMAND, "s1", "isolated", true, "s4", "s5", "s6");
+      Thread.sleep(PHASE_MS);
+      firewall.remove(rules);
+      side.recordFault("the whole directory cut off from all three replicas", from);
       Thread.sleep(PHASE_MS);
       side.readBack();
     }
   }
 
-  private static List<Rule> cutOff(SideCluster side, Firewall firewall, String... others)
+  private static List<Rule> cutOff(Firewall firewall, List<Server> some, List<Server> others)
       throws IOException, InterruptedException {
-    var one = side.servers("s1");
-    var rules =
-        List.of(new Rule(one, side.servers(others), 100), new Rule(side.servers(others), one, 100));
+    var rules = List.of(new Rule(some, others, 100), new Rule(others, some, 100));
     firewall.add(rules);
     Thread.sleep(PHASE_MS);
     return rules;
