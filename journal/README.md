@@ -92,4 +92,5 @@ Figures are of the code as it was when they were taken.
 - [former-rosters-in-a-minority](former-rosters-in-a-minority.md): seed 97365, where the checker was wrong.
 - [bad-input](bad-input.md): what fuzzing found, and what a client can make a server hold.
 - [promise-checker](promise-checker.md): judging real processes by what their clients saw.
+- [torture-experiments](torture-experiments.md): long pauses, clock jumps and accepted losses on real processes, and exact time limits.
 - [torturing-rosters](torturing-rosters.md): judging from outside a roster that moves.

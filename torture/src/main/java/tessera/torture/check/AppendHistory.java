@@ -1,15 +1,13 @@
 package tessera.torture.check;
 
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.mapping;
-import static java.util.stream.Collectors.toList;
-
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import tessera.torture.record.Entry.Action;
 import tessera.torture.record.Entry.Loss;
 import tessera.torture.record.Entry.Step;
@@ -61,12 +59,8 @@ final class AppendHistory {
         made.add(step.board());
       }
     }
-    var reads =
-        steps.stream()
-            .filter(step -> step.action() == Action.LAST_READ)
-            .collect(groupingBy(Step::board, mapping(Step::exchange, toList())));
     for (String board : made) {
-      var last = reads.getOrDefault(board, List.of());
+      var last = lastLooks(steps, board);
       findings.require(Promise.COMPLETE, !last.isEmpty(), "%s was never read back", board);
       var served = last.stream().filter(read -> read.is("ok")).toList();
       if (!served.isEmpty()) {
@@ -80,7 +74,19 @@ final class AppendHistory {
     history.edits.values().forEach(history::checkEdit);
   }
 
-  /** The reads were made one after another, so each is a prefix of the last. */
+  /** A board's last reads in the order of time, or else its salvaged copies, the longest last. */
+  private static List<Exchange> lastLooks(List<Step> steps, String board) {
+    var own = steps.stream().filter(step -> step.board().equals(board)).toList();
+    var reads = own.stream().filter(step -> step.action() == Action.LAST_READ).map(Step::exchange);
+    var copies =
+        own.stream()
+            .filter(step -> step.action() == Action.SALVAGE)
+            .map(Step::exchange)
+            .sorted(Comparator.comparingInt(copy -> listOf(copy).size()));
+    return Stream.concat(reads, copies).toList();
+  }
+
+  /** Each read must be a prefix of the last. */
   private void checkList(String board, List<Exchange> reads) {
     var list = listOf(reads.get(reads.size() - 1));
     for (var read : reads) {

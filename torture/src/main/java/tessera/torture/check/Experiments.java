@@ -30,6 +30,7 @@ final class Experiments {
               var findings = new Findings(experiment.toString());
               var promise = Promise.valueOf(experiment.kind().name());
               steps.forEach(step -> checkStep(step, promise, findings));
+              checkDenials(steps, promise, findings);
               run.all(Entry.Retried.class).stream()
                   .filter(retried -> retried.experiment().equals(experiment))
                   .forEach(retried -> checkRecovery(retried, promise, findings));
@@ -46,7 +47,8 @@ final class Experiments {
     var answer = step.exchange();
     String board = step.board();
     switch (step.action()) {
-      case EDIT -> checkEdit(step, promise, findings);
+      case SALVAGE ->
+          findings.require(promise, answer.is("ok"), "%s was not set aside: %s", board, answer);
       case MAKE_RIVAL ->
           findings.require(promise, !answer.is("ok"), "%s was made again: %s", board, answer);
       case READ_FORBIDDEN ->
@@ -58,7 +60,7 @@ final class Experiments {
           findings.require(
               promise, !answer.is("ok"), "accept-loss %s was taken: %s", step.request(), answer);
       case STATUS -> checkStatus(step, promise, findings);
-      case MAKE, READ, COMMAND -> {}
+      case MAKE, EDIT, READ, COMMAND -> {}
     }
     if (answer.is("ok") && List.of(Action.READ, Action.LAST_READ).contains(step.action())) {
       String name = Json.text(answer.answer().path("state"), "name");
@@ -66,11 +68,20 @@ final class Experiments {
     }
   }
 
-  /** A directory that has lost its record of a board may deny it until it has adopted it again. */
-  private static void checkEdit(Step step, Promise promise, Findings findings) {
-    if (step.experiment().kind() != Experiment.Kind.DIRECTORY_LOSS) {
-      var answer = step.exchange();
-      findings.require(promise, answer.http() != 404, "a board was denied: %s", answer);
+  /**
+   * A directory that has lost its record of a board may deny it until it has adopted it again. A
+   * board that had to be salvaged is deleted.
+   */
+  private static void checkDenials(List<Step> steps, Promise promise, Findings findings) {
+    var deleted =
+        steps.stream().filter(s -> s.action() == Action.SALVAGE).map(Step::board).toList();
+    for (var step : steps) {
+      if (step.action() == Action.EDIT
+          && step.experiment().kind() != Experiment.Kind.DIRECTORY_LOSS
+          && deleted.stream().noneMatch(step.request().path("boards")::has)) {
+        var answer = step.exchange();
+        findings.require(promise, answer.http() != 404, "a board was denied: %s", answer);
+      }
     }
   }
 

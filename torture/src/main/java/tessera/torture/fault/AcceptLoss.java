@@ -37,7 +37,7 @@ final class AcceptLoss {
       side.make("partly-seen", "s4", "s5", "s6");
       side.make("unseen", "s4", "s5", "s6");
       side.make("isolated", "s4", "s5", "s6");
-      side.client.start(EDIT_PERIOD_MS, true);
+      side.client.start(EDIT_PERIOD_MS, false);
 
       long from = recorder.now();
       var rules = cutOff(firewall, side.servers("s1"), side.servers("s5", "s6"));
@@ -50,7 +50,7 @@ final class AcceptLoss {
       firewall.remove(rules);
       side.recordFault("s1 cut off from two of three replicas", from);
 
-      // Now s1 cannot tell the replicas from dead ones, so it may take the command.
+      // Now s1 reaches no replica itself, but other servers do.
       from = recorder.now();
       rules = cutOff(firewall, side.servers("s1"), side.servers("s4", "s5", "s6"));
       command(side, Action.COMMAND, "s1", "unseen", true, "s4", "s5", "s6");
@@ -58,16 +58,44 @@ final class AcceptLoss {
       firewall.remove(rules);
       side.recordFault("s1 cut off from all three replicas", from);
 
-      // Nor can any server of the directory, while the board works on behind the partition.
+      // Nobody on this side can tell the replicas from dead ones, so the command may be taken.
       from = recorder.now();
       rules = cutOff(firewall, side.servers("s1", "s2", "s3"), side.servers("s4", "s5", "s6"));
-      command(side, Action.COMMAND, "s1", "isolated", true, "s4", "s5", "s6");
+      var deletion = command(side, Action.COMMAND, "s1", "isolated", true, "s4", "s5", "s6");
       Thread.sleep(PHASE_MS);
       firewall.remove(rules);
       side.recordFault("the whole directory cut off from all three replicas", from);
       Thread.sleep(PHASE_MS);
+      if (deletion.is("ok")) {
+        side.client.stop();
+        side.client.forget("isolated");
+        for (String server : List.of("s4", "s5", "s6")) {
+          salvage(side, server, "isolated");
+        }
+      }
       side.readBack();
     }
+  }
+
+  /** Stops a server once it has erased a board, and records the copy that it has set aside. */
+  private void salvage(SideCluster side, String server, String board)
+      throws IOException, InterruptedException {
+    SideCluster.retry(
+        recorder.now() + SideCluster.PATIENCE,
+        () -> side.client.get(server, "/v1/replicas"),
+        held -> held.is("ok") && !held.answer().findValuesAsString("board").contains(board));
+    side.server(server).kill();
+    long from = recorder.now();
+    Exchange copy;
+    try {
+      var answer = Json.object().set("state", side.server(server).salvage(board));
+      copy = new Exchange(server, from, recorder.now(), 200, answer);
+    } catch (IOException e) {
+      copy = Exchange.lost(server, from, recorder.now(), e.toString());
+    }
+    recorder.write(new Entry.Step(side.experiment, Action.SALVAGE, board, Json.object(), copy));
+    side.start(server);
+    side.awaitReady();
   }
 
   private static List<Rule> cutOff(Firewall firewall, List<Server> some, List<Server> others)

@@ -10,7 +10,11 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Random;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tessera.torture.record.Json;
+import tools.jackson.databind.JsonNode;
 
 /** One server process and its disk. */
 final class Server {
@@ -161,6 +165,19 @@ final class Server {
 
   void wipe() throws IOException, InterruptedException {
     Shell.run("rm", "-rf", data.toString());
+  }
+
+  /** The state of the copy of a board that the server has set aside. */
+  JsonNode salvage(String board) throws IOException, InterruptedException {
+    var list = List.of(command.get(0), "salvage", "--data", data.toString());
+    for (String line : Shell.run("", list).lines().toList()) {
+      var columns = Pattern.compile(" +").splitAsStream(line).toList();
+      if (columns.size() > 1 && columns.get(1).equals(board)) {
+        var print = Stream.concat(list.stream(), Stream.of("--copy", columns.get(0)));
+        return Json.parse(Shell.run("", print.toList()));
+      }
+    }
+    throw new IOException(name + " has set aside no copy of " + board);
   }
 
   void tearLastSector(Random random) throws IOException {

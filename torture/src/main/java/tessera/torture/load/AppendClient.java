@@ -58,6 +58,11 @@ public final class AppendClient implements AutoCloseable {
     return List.copyOf(boards);
   }
 
+  /** Sends nothing more to a board that was deleted. */
+  public void forget(String board) {
+    boards.remove(board);
+  }
+
   /** Asks once for a board, which the background load also edits if it was granted. */
   public Exchange make(String server, String board, List<String> roster) {
     var answer = put(Action.MAKE, server, board, board, roster);

@@ -198,6 +198,8 @@ public sealed interface Entry {
     LAST_EDIT,
     /** The last of the tries to read a board through one server, after the faults. */
     LAST_READ,
+    /** Prints the copy that a stopped server has set aside of a board that was declared lost. */
+    SALVAGE,
     /** A command whose answer is not judged, only its effects. */
     COMMAND,
     /** An {@code accept-loss} that the server has the means to recognise as wrong. */

@@ -180,6 +180,23 @@ class DoctoredExperimentsTest extends Doctoring {
   }
 
   @Test
+  void anIsolatedBoardThatIsNotSetAside() {
+    begin(CUT_OFF);
+    step(Action.SALVAGE, 0, answer("lost", ""));
+    caught(CUT_OFF, "was not set aside");
+  }
+
+  @Test
+  void copiesThatAllLackAConfirmedEdit() {
+    begin(CUT_OFF);
+    confirm(1, 1);
+    confirm(2, 2);
+    step(Action.SALVAGE, 200, json("{'state':{'list':[1]}}"));
+    step(Action.SALVAGE, 200, json("{'state':{'list':[]}}"));
+    caught(CUT_OFF, "lacks a confirmed edit at 2");
+  }
+
+  @Test
   void aStatusThatIgnoresAWorkingReplica() {
     begin(CUT_OFF);
     status("['s5','s6']");
