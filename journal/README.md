@@ -41,6 +41,7 @@ Figures are of the code as it was when they were taken.
 
 - [exactly-once](exactly-once.md): when a board may forget an outcome.
 - [long-pauses](long-pauses.md): an edit without `at` that waited in a paused server.
+- [wrong-clocks](wrong-clocks.md): tombstones in the place of a floor that never fell, so that wrong clocks leave no harm behind.
 - [history](history.md): a note per applied edit, for history and watches.
 - [cold-boards](cold-boards.md): what a delivery touches, how often to checkpoint, and what a restart costs.
 - [berth-plan](berth-plan.md): a draft laid over compact indexes.

@@ -1,5 +1,8 @@
 # Exactly once: when may a board forget an outcome?
 
+The floor that never falls, which this entry describes, has been replaced: see [wrong-clocks](wrong-clocks.md).
+The reasoning about edits without `at` still holds.
+
 **The problem.** A resent edit must never be applied twice, and the table that ensures it must
 drain. The design's rule is a floor on `at` that rises in the board's order: an outcome goes when the
 floor passes its `at`, and nothing below the floor is applied.

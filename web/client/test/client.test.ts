@@ -184,6 +184,12 @@ describe("resending", () => {
     expect(await outcomeOf(edit)).toMatchObject(outcome);
   });
 
+  test.each([600_000, -600_000])("stamps an edit again if clocks were set by %d ms", async (ms) => {
+    await outcomeOf(north.edit({ op: "equip", addBerths: ["B8"] }));
+    cluster.clockErrorMillis = ms;
+    expect(await outcomeOf(north.edit(book(AURORA)))).toMatchObject({ status: "confirmed" });
+  });
+
   test("goes on after a reload, with the versions that later edits wait for", async () => {
     const disk = new ModelDisk(world);
     const before = await world.connect("ines", { store: disk.open() });

@@ -7,6 +7,8 @@ import { type Denial, isSetback, type Snapshot, type Verdict } from "./wire.ts";
 
 /** How long a server may work on one attempt, before another server gets the chance. */
 const ATTEMPT_MILLIS = 2_000;
+/** How far ahead of a server's clock the API lets `at` be. */
+const MAX_AHEAD_MILLIS = 60_000;
 
 export interface Names {
   /** Gives the edit a name that no edit has had, and stores that. Rejects if it could not. */
@@ -77,10 +79,15 @@ export async function submit(
       if (!inDoubt && !hasPatience()) return ended("failed", answer);
       await backoff.pause(waitBefore(answer));
     } else if (!inDoubt) {
-      // A laptop that has slept stamps an old time, until it next hears a server's.
-      if (answer.reason !== "expired" || !hasPatience()) return ended("failed", answer);
-      name = undefined;
+      // The stamp is wrong if this laptop has slept, or the servers' clocks have been set, since it
+      // last heard their time.
+      const isExpired = answer.reason === "expired";
+      const mayBeAhead = answer.reason === "malformed";
+      if (!(isExpired || mayBeAhead) || !hasPatience()) return ended("failed", answer);
       await fleet.ask(decider, { type: "ping" });
+      const isAhead = at - (fleet.time() ?? at) > MAX_AHEAD_MILLIS / 2;
+      if (!isExpired && !isAhead) return ended("failed", answer);
+      name = undefined;
       await backoff.pause();
     } else if (answer.reason === "expired") {
       const outcome = await searchHistory(fleet, edit, name, answer);

@@ -67,6 +67,8 @@ export class ModelCluster {
   watchLagMillis = 1;
 
   readonly #world: World;
+  clockErrorMillis = 0;
+
   readonly #boards = new Map<string, ModelBoard>();
   readonly #connections = new Set<Connection>();
   readonly #outcomes = new Map<string, object>();
@@ -78,7 +80,7 @@ export class ModelCluster {
   }
 
   time(): number {
-    return EPOCH_MILLIS + Math.floor(this.#world.now);
+    return EPOCH_MILLIS + Math.floor(this.#world.now) + this.clockErrorMillis;
   }
 
   create<State, Op>(id: string, model: Model<State, Op>, init: unknown): void {
@@ -242,6 +244,7 @@ export class ModelCluster {
     if ((this.#contents.get(name) ?? content) !== content) throw new Error(`${name} was reused`);
     this.#contents.set(name, content);
 
+    if (at > this.time() + 60_000) return denial("invalid", "malformed");
     // Outcomes are forgotten as early as the contract allows.
     if (at < this.time() - REMEMBER_MILLIS) return denial("invalid", "expired");
     if (n <= (this.#settled.get(sender) ?? 0)) return denial("invalid", "settled");

@@ -217,7 +217,23 @@ final class Link implements Environment.Listener {
     }
   }
 
-  private long serverMillis() {
+  /** Asks for the server's time again, and then runs the action, answered or not. */
+  void refreshTime(Runnable action) {
+    send(
+        new Call() {
+          @Override
+          public void transmit(Environment.Connection connection, long ref, long serverMillis) {
+            connection.send("{\"type\":\"ping\",\"ref\":" + ref + "}");
+          }
+
+          @Override
+          public void onAnswer(Link link, Message answer) {
+            action.run();
+          }
+        });
+  }
+
+  long serverMillis() {
     return NANOSECONDS.toMillis(environment.nanos()) + serverMinusLocalMillis;
   }
 

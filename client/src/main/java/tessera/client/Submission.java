@@ -12,6 +12,9 @@ import java.util.function.Consumer;
  * and let the next edit overtake it.
  */
 final class Submission extends Errand {
+  /** How far ahead of a server's clock the API lets {@code at} be. */
+  private static final long MAX_AHEAD_MILLIS = 60_000;
+
   private final Edits edits;
   private final Edit edit;
   private final List<String> lanes;
@@ -90,13 +93,17 @@ final class Submission extends Errand {
     if (!answer.reason.equals("held") && !answer.reason.equals("aborted")) {
       finish(new Outcome.Rejected(answer.board, answer.seq, answer.reason, answer.message));
     } else if (hasPatience()) {
-      edits.settle(n);
-      n = 0;
-      links.counters.retries.increment();
-      sendAfterBackoff(answer.retryAfterMillis);
+      retryAsNewEdit(answer.retryAfterMillis);
     } else {
       giveUp(answer.reason, answer.message);
     }
+  }
+
+  private void retryAsNewEdit(long afterMillis) {
+    edits.settle(n);
+    n = 0;
+    links.counters.retries.increment();
+    sendAfterBackoff(afterMillis);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The search never fails: it answers Unknown.
@@ -109,6 +116,18 @@ final class Submission extends Errand {
       // An earlier attempt may have been valid: this server's clock, or the token, may be at fault.
       links.fleet.moveOn(board, link.server(), links.environment.nanos());
       sendAfterBackoff(0);
+    } else if (hasPatience()
+        && (answer.reason.equals("expired") || answer.reason.equals("malformed"))) {
+      // The server's clock may have been set since the link last heard it.
+      link.refreshTime(() -> onTimeRefreshed(link.serverMillis(), answer));
+    } else {
+      giveUp(answer.reason, answer.message);
+    }
+  }
+
+  private void onTimeRefreshed(long serverMillis, Message answer) {
+    if (Math.abs(atMillis - serverMillis) > MAX_AHEAD_MILLIS / 2) {
+      retryAsNewEdit(0);
     } else {
       giveUp(answer.reason, answer.message);
     }

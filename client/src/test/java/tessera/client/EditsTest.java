@@ -235,6 +235,37 @@ final class EditsTest {
   }
 
   @Test
+  void anEditStampedBeforeTheServersClocksWereSetIsStampedAgain() {
+    for (long errorMillis : new long[] {86_400_000, 0, -86_400_000, 0}) {
+      var unused = session.edit(EAST);
+      world.next().confirm("east", 1);
+      String reason = errorMillis > world.clockErrorMillis ? "expired" : "malformed";
+      world.clockErrorMillis = errorMillis;
+
+      var outcome = session.edit(EAST);
+      World.Request first = world.next();
+      first.fail("invalid", reason);
+      World.Request second = world.next();
+      second.confirm("east", 2);
+
+      assertThat(second.number("n")).isEqualTo(first.number("n") + 1);
+      assertThat(second.number("at"))
+          .isEqualTo(World.SERVER_EPOCH_MILLIS + world.millis + errorMillis);
+      assertThat(outcome.getNow(null)).isInstanceOf(Outcome.Confirmed.class);
+    }
+  }
+
+  @Test
+  void anEditThatIsMalformedForAnotherReasonFails() {
+    var outcome = session.edit(EAST);
+
+    world.next().fail("invalid", "malformed");
+    world.pass(10);
+
+    assertThat(outcome.getNow(null)).isInstanceOf(Outcome.Failed.class);
+  }
+
+  @Test
   void anExpiredEditIsFoundInHistoryPastAShortPage() {
     var outcome = expireAnEditSentAfterSeqFive();
 

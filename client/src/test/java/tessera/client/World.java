@@ -84,7 +84,7 @@ final class World implements Environment {
             "'type':'answer','ref':"
                 + ref
                 + ",'time':"
-                + (SERVER_EPOCH_MILLIS + millis)
+                + (SERVER_EPOCH_MILLIS + millis + clockErrorMillis)
                 + ','
                 + fields);
       }
@@ -140,6 +140,7 @@ final class World implements Environment {
       new PriorityQueue<>(
           Comparator.comparingLong(Timer::atMillis).thenComparingLong(Timer::order));
   private final RandomGenerator random = new SplittableRandom(1);
+  long clockErrorMillis;
   private long timersSet;
 
   World() {

@@ -93,7 +93,9 @@ public final class Restore {
   public void start() {
     if (firstSeq.isPresent()
         && boards().stream().anyMatch(board -> board.seq() >= firstSeq.getAsLong())) {
-      throw new BackupException("the backup comes from the future; is this machine's clock right?");
+      throw new BackupException(
+          "the backup comes from the future; is this machine's clock right? If it is, an earlier"
+              + " restore ran on a clock that was ahead: use --keep-seqs");
     }
     Listings.gather(cluster, this::inspect);
   }

@@ -8,13 +8,13 @@ import java.util.OptionalInt;
  */
 public final class Formats {
   /** What this build can speak. Two servers speak the newest that both can. */
-  public static final Range WIRE = new Range(2, 2);
+  public static final Range WIRE = new Range(3, 3);
 
   /** What this build can read. */
-  public static final Range DISK = new Range(6, 6);
+  public static final Range DISK = new Range(6, 7);
 
   /** What it writes. That lags a release behind what it can read, so an upgrade can be undone. */
-  public static final int DISK_WRITTEN = 6;
+  public static final int DISK_WRITTEN = 7;
 
   /**
    * The first byte of each datagram. It stands for the hello's layout and signature, by which

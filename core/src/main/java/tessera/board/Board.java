@@ -220,7 +220,7 @@ public final class Board implements Application {
         onClaimsChanged();
       }
       if (ticket != NO_TICKET) {
-        edits.noteFloor();
+        edits.recordTick();
         tickets.onDelivered(ticket, answer);
       }
     }
@@ -286,12 +286,13 @@ public final class Board implements Application {
 
   @Override
   public void restore(byte[] snapshot) {
-    Decoder in = open(snapshot);
+    var in = new Decoder(snapshot);
+    long format = readFormat(in);
     boolean hadPast = isCreated();
     recorder.onView(in.number());
     custody.keep(
         in.flag()
-            ? Machine.read(Content.read(in, shared.apps(), recorder), in, steps::onTurn)
+            ? Machine.read(Content.read(in, shared.apps(), recorder), in, format, steps::onTurn)
             : null);
     history.restore(in);
     genesis.restore(in);
@@ -329,7 +330,8 @@ public final class Board implements Application {
 
   @Override
   public long digestOf(byte[] snapshot) {
-    Decoder in = open(snapshot);
+    var in = new Decoder(snapshot);
+    readFormat(in);
     in.number(); // The view.
     if (!in.flag()) {
       return Content.digest(0, StateHash.ZERO);
@@ -337,10 +339,10 @@ public final class Board implements Application {
     return Content.read(in, shared.apps(), recorder).digest();
   }
 
-  static Decoder open(byte[] snapshot) {
-    var in = new Decoder(snapshot);
-    Formats.requireReadable("a board's snapshot", in.number());
-    return in;
+  static long readFormat(Decoder in) {
+    long format = in.number();
+    Formats.requireReadable("a board's snapshot", format);
+    return format;
   }
 
   @Override

@@ -1,10 +1,13 @@
 package tessera.board;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.AnswerCodec;
 import tessera.api.EditId;
+import tessera.api.Judged.Tombstone;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.base.MalformedException;
@@ -21,12 +24,27 @@ final class ClientOutcomes {
   // The columns.
   private static final int N = 0;
   private static final int SEQ = 1;
-  private static final int EXPIRY = 2;
-  private static final int WIDTH = 3;
+  private static final int LATEST_AT = 2;
+  private static final int TICK = 3;
+  private static final int WIDTH = 4;
+
+  /** Each {@code at} is rounded outwards to this, so that a snapshot finds most of them equal. */
+  private static final long STEP_MILLIS = 10_000;
+
+  /** In disk format 6 an outcome's expiry lay over this much above the floor of its time. */
+  private static final long FORMAT6_LIFETIME_MILLIS = 2 * Outcomes.RESEND_WINDOW_MILLIS;
 
   private final String name;
   private long settled;
-  private long expiryMillis;
+  private long lastTick;
+
+  /** Contains every {@code at} that has been judged, or answered from here. */
+  private final IntervalSet attempts = new IntervalSet();
+
+  // The highest n and the latest "at" of the outcomes that were dropped for their age.
+  private long forgottenN;
+  private long forgottenAtMillis;
+
   private long[] rows = new long[MIN_ROWS * WIDTH];
 
   /** By row, the encoded answers that are more than a {@code seq}. Null until there is one. */
@@ -53,16 +71,33 @@ final class ClientOutcomes {
   }
 
   /**
-   * The latest expiry of any outcome that was ever here. The settled mark stands in for the
-   * outcomes that it removed, so it must last as long as they would have.
+   * When its latest outcome was added. The settled mark stands in for the outcomes that it removed,
+   * so it must last as long as they would have.
    */
-  long expiryMillis() {
-    return expiryMillis;
+  long lastTick() {
+    return lastTick;
   }
 
-  /** The highest {@code n} that is settled or has an outcome. */
+  long latestAtMillis() {
+    return attempts.size() == 0 ? 0 : attempts.to(attempts.size() - 1);
+  }
+
+  /** What must stay behind when this client is dropped. */
+  List<Tombstone> tombstones() {
+    var all = new ArrayList<Tombstone>(attempts.size());
+    for (int i = 0; i < attempts.size(); i++) {
+      all.add(new Tombstone(Tombstone.keyOf(name), highest(), attempts.from(i), attempts.to(i)));
+    }
+    return all;
+  }
+
+  boolean mayHaveForgotten(long n, long atMillis) {
+    return n <= forgottenN && atMillis <= forgottenAtMillis;
+  }
+
+  /** The highest {@code n} that is settled, or has or had an outcome. */
   long highest() {
-    return size() == 0 ? settled : Math.max(settled, get(end - 1, N));
+    return Math.max(Math.max(settled, forgottenN), size() == 0 ? 0 : get(end - 1, N));
   }
 
   int size() {
@@ -81,26 +116,54 @@ final class ClientOutcomes {
   }
 
   /** Adds the outcome of an edit that has none. */
-  void add(long n, Outcome outcome, long expiresMillis) {
+  void add(long n, Outcome outcome, long atMillis, long tick) {
     Answer other = outcome.other();
-    add(n, outcome.seq(), other == null ? null : encode(other), expiresMillis);
+    add(n, outcome.seq(), other == null ? null : encode(other), addAttempt(atMillis), tick);
+    lastTick = tick;
+  }
+
+  /** Makes whatever will be left of this edit stop a copy with this {@code at} too. */
+  void noteAttempt(long n, long atMillis) {
+    long roundedMillis = addAttempt(atMillis);
+    int row = firstRowFrom(n);
+    if (holds(row, n)) {
+      rows[row * WIDTH + LATEST_AT] = Math.max(get(row, LATEST_AT), roundedMillis);
+    }
   }
 
   /**
-   * Makes whatever stands for this edit, its outcome or the settled mark, last at least so long.
+   * For a client from a backup or from disk format 6, of which only an upper bound on {@code at} is
+   * known. Its last edit lies within a lifetime of that, and the floor covers what is below it.
+   *
+   * @param floorMillis that of format 6, or 0
    */
-  void keep(long n, long expiresMillis) {
-    int row = firstRowFrom(n);
-    if (holds(row, n)) {
-      rows[row * WIDTH + EXPIRY] = Math.max(get(row, EXPIRY), expiresMillis);
-    }
-    expiryMillis = Math.max(expiryMillis, expiresMillis);
+  void assumeAttemptsUpTo(long latestMillis, long floorMillis) {
+    long lastEditMillis = latestMillis - FORMAT6_LIFETIME_MILLIS - STEP_MILLIS;
+    attempts.add(
+        floorMillis == 0 ? lastEditMillis : Math.min(floorMillis, lastEditMillis), latestMillis);
+    lastTick = Math.max(lastTick, format6Tick(latestMillis, floorMillis));
   }
 
-  /** Raises the settled mark, and forgets the first outcomes while they are settled or expired. */
-  void trim(long settledNow, long horizonMillis) {
+  /** A tick no earlier than the one at which an outcome with this expiry was remembered. */
+  private static long format6Tick(long expiryMillis, long floorMillis) {
+    return Math.min(floorMillis, expiryMillis - FORMAT6_LIFETIME_MILLIS);
+  }
+
+  /** Returns the time rounded up. */
+  private long addAttempt(long atMillis) {
+    long fromMillis = atMillis - Math.floorMod(atMillis, STEP_MILLIS);
+    attempts.add(fromMillis, fromMillis + STEP_MILLIS);
+    return fromMillis + STEP_MILLIS;
+  }
+
+  /** Raises the settled mark, and forgets the first outcomes while they are settled or old. */
+  void trim(long settledNow, long agedTick) {
     settled = Math.max(settled, settledNow);
-    while (start < end && (get(start, N) <= settled || get(start, EXPIRY) < horizonMillis)) {
+    while (start < end && (get(start, N) <= settled || get(start, TICK) < agedTick)) {
+      if (get(start, N) > settled) {
+        forgottenN = Math.max(forgottenN, get(start, N));
+        forgottenAtMillis = Math.max(forgottenAtMillis, get(start, LATEST_AT));
+      }
       setOther(start++, null);
     }
     if (capacity() > 8 * Math.max(MIN_ROWS, size())) {
@@ -108,7 +171,7 @@ final class ClientOutcomes {
     }
   }
 
-  private void add(long n, long seq, byte @Nullable [] other, long expiresMillis) {
+  private void add(long n, long seq, byte @Nullable [] other, long atMillis, long tick) {
     if (end == capacity()) {
       makeRoom();
     }
@@ -116,9 +179,9 @@ final class ClientOutcomes {
     moveRows(row, row + 1);
     rows[row * WIDTH + N] = n;
     rows[row * WIDTH + SEQ] = seq;
-    rows[row * WIDTH + EXPIRY] = expiresMillis;
+    rows[row * WIDTH + LATEST_AT] = atMillis;
+    rows[row * WIDTH + TICK] = tick;
     setOther(row, other);
-    expiryMillis = Math.max(expiryMillis, expiresMillis);
   }
 
   private int firstRowFrom(long n) {
@@ -192,9 +255,11 @@ final class ClientOutcomes {
     return out.toBytes();
   }
 
-  /** Each outcome is written as its difference from the one before, mostly in four bytes. */
+  /** Each outcome is written as its difference from the one before, mostly in five bytes. */
   void write(Encoder out) {
-    out.string(name).number(settled).number(expiryMillis).number(size());
+    out.string(name).number(settled).number(lastTick).number(forgottenN).number(forgottenAtMillis);
+    attempts.write(out);
+    out.number(size());
     for (int row = start; row < end; row++) {
       for (int column = 0; column < WIDTH; column++) {
         out.number(get(row, column) - (row == start ? 0 : get(row - 1, column)));
@@ -210,19 +275,36 @@ final class ClientOutcomes {
   static ClientOutcomes read(Decoder in) {
     var client = new ClientOutcomes(in.string());
     client.settled = in.number();
-    client.expiryMillis = in.number();
-    long n = 0;
-    long seq = 0;
-    long expiresMillis = 0;
-    for (int left = in.int31(); left > 0; left--) {
-      n += in.number();
-      if (client.size() > 0 && n <= client.get(client.end - 1, N)) {
-        throw new MalformedException("a client's outcomes are out of order");
-      }
-      seq += in.number();
-      expiresMillis += in.number();
-      client.add(n, seq, in.flag() ? in.bytes() : null, expiresMillis);
+    client.lastTick = in.number();
+    client.forgottenN = in.number();
+    client.forgottenAtMillis = in.number();
+    client.attempts.read(in);
+    client.readRows(in, WIDTH);
+    return client;
+  }
+
+  /** That format has no ticks, and in the place of each {@code at} a later time, its expiry. */
+  static ClientOutcomes readFormat6(Decoder in, long floorMillis) {
+    var client = new ClientOutcomes(in.string());
+    client.settled = in.number();
+    client.assumeAttemptsUpTo(in.number(), floorMillis);
+    client.readRows(in, TICK);
+    for (int row = client.start; row < client.end; row++) {
+      client.rows[row * WIDTH + TICK] = format6Tick(client.get(row, LATEST_AT), floorMillis);
     }
     return client;
+  }
+
+  private void readRows(Decoder in, int columns) {
+    long[] row = new long[WIDTH];
+    for (int left = in.int31(); left > 0; left--) {
+      for (int column = 0; column < columns; column++) {
+        row[column] += in.number();
+      }
+      if (size() > 0 && row[N] <= get(end - 1, N)) {
+        throw new MalformedException("a client's outcomes are out of order");
+      }
+      add(row[N], row[SEQ], in.flag() ? in.bytes() : null, row[LATEST_AT], row[TICK]);
+    }
   }
 }

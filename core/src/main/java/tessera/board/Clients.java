@@ -9,21 +9,23 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.EditId;
 
 /**
- * The clients that a board remembers, by name and by expiry.
+ * The clients that a board remembers, by name and by the tick of their latest outcome.
  *
- * <p>Nearly every edit puts off its client's expiry, and the queue is not told. A client stays
- * filed under the old one until that comes up, about ten minutes on, and is filed again then.
+ * <p>Nearly every edit changes that tick, and the queue is not told. A client stays filed under the
+ * old one until that comes up, about ten minutes on, and is filed again then.
  */
 final class Clients {
-  private record Filed(long millis, ClientOutcomes client) {}
+  private record Filed(long tick, ClientOutcomes client) {}
 
-  private static final Comparator<Filed> SOONEST_FIRST = Comparator.comparingLong(Filed::millis);
+  /** The name breaks ties, since a queue that was built from a snapshot has another layout. */
+  private static final Comparator<Filed> OLDEST_FIRST =
+      Comparator.comparingLong(Filed::tick).thenComparing(filed -> filed.client().name());
 
   private final Map<String, ClientOutcomes> byName = new LinkedHashMap<>();
-  private final PriorityQueue<Filed> byExpiry = new PriorityQueue<>(1, SOONEST_FIRST);
+  private final PriorityQueue<Filed> byAge = new PriorityQueue<>(1, OLDEST_FIRST);
 
-  /** No client expires before this. */
-  private long soonestMillis = Long.MAX_VALUE;
+  /** No client's latest outcome is older than this. */
+  private long oldestTick = Long.MAX_VALUE;
 
   @Nullable ClientOutcomes find(EditId id) {
     return byName.get(ClientOutcomes.nameIn(id));
@@ -31,8 +33,8 @@ final class Clients {
 
   void add(ClientOutcomes client) {
     byName.put(client.name(), client);
-    byExpiry.add(new Filed(client.expiryMillis(), client));
-    soonestMillis = Math.min(soonestMillis, client.expiryMillis());
+    byAge.add(new Filed(client.lastTick(), client));
+    oldestTick = Math.min(oldestTick, client.lastTick());
   }
 
   /** In the order of their coming, which is the same on every replica. */
@@ -44,24 +46,22 @@ final class Clients {
     return byName.size();
   }
 
-  long soonestExpiryMillis() {
-    while (!byExpiry.isEmpty()
-        && byExpiry.element().millis() < byExpiry.element().client().expiryMillis()) {
-      ClientOutcomes client = byExpiry.remove().client();
-      byExpiry.add(new Filed(client.expiryMillis(), client));
+  long oldestTick() {
+    while (!byAge.isEmpty() && byAge.element().tick() < byAge.element().client().lastTick()) {
+      ClientOutcomes client = byAge.remove().client();
+      byAge.add(new Filed(client.lastTick(), client));
     }
-    soonestMillis = byExpiry.isEmpty() ? Long.MAX_VALUE : byExpiry.element().millis();
-    return soonestMillis;
+    oldestTick = byAge.isEmpty() ? Long.MAX_VALUE : byAge.element().tick();
+    return oldestTick;
   }
 
-  /** Forgets the clients that expire below the horizon, and says how many outcomes they had. */
-  int forgetBelow(long horizonMillis) {
-    int outcomes = 0;
-    while (soonestMillis < horizonMillis && soonestExpiryMillis() < horizonMillis) {
-      ClientOutcomes client = byExpiry.remove().client();
-      byName.remove(client.name());
-      outcomes += client.size();
+  /** Removes the client that has been silent longest, if it has been so since before this tick. */
+  @Nullable ClientOutcomes pollOlderThan(long tick) {
+    if (oldestTick >= tick || oldestTick() >= tick) {
+      return null;
     }
-    return outcomes;
+    ClientOutcomes client = byAge.remove().client();
+    byName.remove(client.name());
+    return client;
   }
 }

@@ -55,7 +55,7 @@ final class Coordination {
     if (earlier != null) {
       counters.commitsResumed().increment();
       tell(earlier);
-    } else if (board.machine().outcomes().willHaveExpired(edit.atMillis(), edit.floors())) {
+    } else if (board.machine().outcomes().willHaveExpired(edit)) {
       // Nothing is held for it. The group is still asked, as it may know an outcome that we do not.
       steps.multicast(
           new Message.Decide(edit, votes, Refusals.aborted(board.name(), "it came too late")),

@@ -122,7 +122,8 @@ final class Decisions {
   private void abortUnlessDecided(Step.Remind remind) {
     if (remind.seq() == 0
         && !claims.isSealed()
-        && outcomes.recall(remind.id(), remind.atMillis(), content.name()) == null) {
+        && outcomes.recall(remind.id(), remind.atMillis(), Timestamps.NONE, content.name())
+            == null) {
       Answer aborted =
           Refusals.aborted(
               content.name(), "the server that was deciding it failed or was too slow");

@@ -18,14 +18,14 @@ final class Edits {
   private final Tickets tickets;
   private final Steps steps;
   private final Shared shared;
-  private final FloorTrail trail;
+  private final TickHistory ticks;
 
   Edits(Board board, Tickets tickets, Steps steps, Shared shared) {
     this.board = board;
     this.tickets = tickets;
     this.steps = steps;
     this.shared = shared;
-    this.trail = new FloorTrail(shared.clock());
+    this.ticks = new TickHistory(shared.clock());
   }
 
   /** The first of the edit's parts is this board's. */
@@ -35,7 +35,7 @@ final class Edits {
             new EditId(request.subject(), request.client(), request.n()),
             request.atMillis(),
             request.settled(),
-            floors(),
+            timestamps(),
             request.parts().get(0).opsJson());
     List<Request.Part> others = request.parts().subList(1, request.parts().size());
     Answer early = answerWithoutGroup(board.machine(), edit);
@@ -48,16 +48,17 @@ final class Edits {
     }
   }
 
-  /** Only a replica that takes edits needs the trail, so the others are spared it. */
-  void noteFloor() {
-    trail.onFloor(board.machine().outcomes().floorMillis());
+  /** Only a replica that takes edits needs the history, so the others are spared it. */
+  void recordTick() {
+    ticks.record(board.machine().outcomes().tick());
   }
 
-  private Floors floors() {
-    noteFloor();
-    long seenMillis = board.machine().outcomes().floorMillis();
-    long nextMillis = Math.max(seenMillis, shared.floorClock().floorMillis(board.group().roster()));
-    return new Floors(nextMillis, seenMillis, trail.agedMillis());
+  private Timestamps timestamps() {
+    recordTick();
+    return new Timestamps(
+        shared.floorClock().floorMillis(board.group().roster()),
+        board.machine().outcomes().tick(),
+        ticks.agedTick());
   }
 
   private @Nullable Answer answerWithoutGroup(Machine machine, Message.Edit edit) {
@@ -72,7 +73,7 @@ final class Edits {
     if (board.isStalled()) {
       return Refusals.noMajority(board.group());
     }
-    // The mark might be gone by the time that a copy is delivered, and Floors would not tell.
+    // The mark might be gone by the time that a copy is delivered, and its ticks would not tell.
     if (machine.outcomes().isSettled(edit.id()) && machine.decisions().find(edit.id()) == null) {
       return Outcomes.settled(edit.id());
     }
@@ -83,7 +84,7 @@ final class Edits {
       shared.counters().overloads().increment();
       return Refusals.overloaded("too many edits await this board, or its disks are full");
     }
-    if (!machine.outcomes().hasRoom(edit.floors())) {
+    if (!machine.outcomes().hasRoom(edit.timestamps())) {
       shared.counters().overloads().increment();
       return Refusals.overloaded("this board remembers too many outcomes; send 'settled'");
     }

@@ -8,9 +8,9 @@ import tessera.liveness.Liveness;
 import tessera.runtime.Clock;
 
 /**
- * Says how far a board's floor on {@code at} may rise. The floor never falls, so one clock that ran
- * a year ahead would expire every edit for a year. It therefore follows only a time that this
- * server and a majority of the roster have all reached.
+ * Gives the <em>floor</em>: the oldest {@code at} that an edit may have now. It follows only a time
+ * that this server and a majority of the roster have all reached, so that one clock that runs ahead
+ * expires nothing. It falls again when the clocks do.
  */
 final class FloorClock {
   private final Liveness liveness;
@@ -21,7 +21,7 @@ final class FloorClock {
     this.clock = clock;
   }
 
-  /** Zero, which raises nothing, unless a majority's clocks are known, and two at least. */
+  /** Zero, which expires nothing, unless a majority's clocks are known, and two at least. */
   long floorMillis(Roster roster) {
     long[] ascending = new long[roster.size()];
     int known = 0;

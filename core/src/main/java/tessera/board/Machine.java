@@ -77,8 +77,8 @@ final class Machine {
     decisions.write(out);
   }
 
-  static Machine read(Content content, Decoder in, Consumer<Claim> onTurn) {
-    var machine = new Machine(content, Outcomes.read(in), onTurn);
+  static Machine read(Content content, Decoder in, long format, Consumer<Claim> onTurn) {
+    var machine = new Machine(content, Outcomes.read(in, format), onTurn);
     machine.claims.read(in);
     machine.decisions.read(in);
 
@@ -86,17 +86,17 @@ final class Machine {
   }
 
   private @Nullable Answer judgedBefore(Message.Edit edit) {
-    outcomes.raiseFloors(edit.floors());
+    outcomes.advance(edit.timestamps());
     Commitment commitment = decisions.recall(edit.id(), edit.atMillis());
     if (commitment != null) {
       return Answer.Verdict.commitAt(commitment.timestamp());
     }
-    Answer earlier = outcomes.recall(edit.id(), edit.atMillis(), content.name());
+    Answer earlier = outcomes.recall(edit.id(), edit.atMillis(), edit.timestamps(), content.name());
     if (earlier == null && claims.isSealed()) {
 
       return Refusals.sealed();
     }
-    return earlier == null && outcomes.mayHaveForgottenSince(edit.floors().seenMillis())
+    return earlier == null && outcomes.mayHaveForgottenSince(edit.timestamps().seenTick())
         ? new Answer.Unknown("it was under way for longer than the board remembers")
         : earlier;
   }

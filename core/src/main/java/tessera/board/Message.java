@@ -67,10 +67,10 @@ sealed interface Message {
   }
 
   /** One attempt at an edit of this board alone. */
-  record Edit(EditId id, long atMillis, long settled, Floors floors, byte[] opsJson)
+  record Edit(EditId id, long atMillis, long settled, Timestamps timestamps, byte[] opsJson)
       implements Message {
     static Edit read(Decoder in) {
-      return new Edit(EditId.read(in), in.number(), in.number(), Floors.read(in), in.bytes());
+      return new Edit(EditId.read(in), in.number(), in.number(), Timestamps.read(in), in.bytes());
     }
 
     @Override
@@ -81,7 +81,7 @@ sealed interface Message {
     private Encoder writeAs(Kind kind) {
       var out = new Encoder(opsJson.length + 128).choice(kind);
       id.write(out);
-      floors.write(out.number(atMillis).number(settled));
+      timestamps.write(out.number(atMillis).number(settled));
       return out.bytes(opsJson);
     }
   }

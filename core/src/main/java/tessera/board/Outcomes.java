@@ -2,11 +2,13 @@ package tessera.board;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.EditId;
 import tessera.api.Judged;
+import tessera.api.Judged.Tombstone;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 
@@ -14,14 +16,16 @@ import tessera.base.Encoder;
  * The replicated table by which an edit is applied at most once.
  *
  * <p>An attempt is judged afresh only if its edit has no outcome here, its {@code n} is above its
- * client's settled mark, and its {@code at} is not below the <em>floor</em>. An outcome is
- * forgotten only when one of the other two will stop every copy. The floor rises in the board's
- * order, so all replicas forget the same things at the same position, whatever their clocks say.
+ * client's settled mark, and it is not among the {@link ForgottenEdits}. An outcome is kept for ten
+ * monotonic minutes, which are measured against a logical clock that ticks with each attempt. That
+ * happens in the board's order, so all replicas forget the same things at the same position.
  *
- * <p>That is enough for copies that bear one {@code at}. An edit that has none is stamped anew at
- * each attempt, by clocks that may say anything, so two more rules use no wall clock at all. An
- * outcome is kept until the <em>aged floor</em> shows that nine minutes have really passed. And a
- * copy is not judged if something may have been remembered and forgotten while it was under way.
+ * <p>Wall clocks decide only whether the attempt at hand is too old, and leave nothing behind that
+ * concerns other clients' or later edits. So clocks that were wrong do no harm once they are right.
+ *
+ * <p>An edit without {@code at} is stamped anew at each attempt, so that no record of its earlier
+ * stamps will know it. It relies on the ten minutes, and on one more rule: a copy is not judged if
+ * something may have been remembered and forgotten while it was under way.
  */
 final class Outcomes {
   /** For how long a client may resend an edit, and so how far the floor trails the time. */
@@ -33,15 +37,18 @@ final class Outcomes {
    */
   static final int MAX_ENTRIES = 1 << 23;
 
-  /** An outcome's expiry lies further than this above the floor at which it was remembered. */
-  private static final long LIFETIME_MILLIS = 2 * RESEND_WINDOW_MILLIS;
-
-  /** Expiries are rounded up to this, so that a snapshot finds most of them equal. */
-  private static final long EXPIRY_STEP_MILLIS = 10_000;
-
   private final Clients clients = new Clients();
-  private long floorMillis;
-  private long agedFloorMillis;
+  private final ForgottenEdits forgottenEdits = new ForgottenEdits();
+  private long tick;
+
+  /** What was remembered before this tick is over ten minutes old, and is forgotten. */
+  private long agedTick;
+
+  /**
+   * Disk format 6 had no tombstones, but one floor on {@code at} that never fell. Its log must be
+   * replayed by that rule. This is 0 from the board's first later edit on.
+   */
+  private long format6FloorMillis;
 
   private int outcomes;
   private int forgotten; // Not replicated.
@@ -53,19 +60,25 @@ final class Outcomes {
 
   /**
    * The answer to an attempt that must not be judged afresh, or null. Any copy with the same {@code
-   * at} is from now on stopped for good, whatever the clocks do: a voter lets go of its hold on the
-   * strength of that.
+   * at} is from now on stopped for good, whatever the clocks do: on the strength of that a voter
+   * lets go of its hold, and a client takes an expired edit that history lacks for failed.
    */
-  @Nullable Answer recall(EditId id, long atMillis, String board) {
+  @Nullable Answer recall(EditId id, long atMillis, Timestamps timestamps, String board) {
     ClientOutcomes client = clients.find(id);
     if (client != null) {
       Outcome outcome = client.find(id.n());
       if (outcome != null || id.n() <= client.settled()) {
-        client.keep(id.n(), atMillis);
+        client.noteAttempt(id.n(), atMillis);
         return outcome != null ? outcome.toAnswer(board) : settled(id);
       }
     }
-    return atMillis < floorMillis ? expired() : null;
+    if (!hasExpired(client, id, atMillis, timestamps)) {
+      return null;
+    }
+    long key = Tombstone.keyOf(ClientOutcomes.nameIn(id));
+    forgottenEdits.add(new Tombstone(key, id.n(), atMillis, atMillis));
+    forgottenEdits.compact(timestamps.floorMillis());
+    return expired();
   }
 
   static Answer expired() {
@@ -87,42 +100,65 @@ final class Outcomes {
     return client != null && id.n() <= client.settled();
   }
 
-  boolean willHaveExpired(long atMillis, Floors floors) {
-    return atMillis < Math.max(floorMillis, floors.nextMillis());
+  boolean willHaveExpired(Message.Edit edit) {
+    return hasExpired(clients.find(edit.id()), edit.id(), edit.atMillis(), edit.timestamps());
   }
 
-  /** Whether an outcome that came after the floor stood there may be gone again. */
-  boolean mayHaveForgottenSince(long seenFloorMillis) {
-    return seenFloorMillis < agedFloorMillis;
+  private boolean hasExpired(
+      @Nullable ClientOutcomes client, EditId id, long atMillis, Timestamps timestamps) {
+    if (atMillis < Math.max(timestamps.floorMillis(), format6FloorMillis)) {
+      return true;
+    }
+    return !timestamps.isFormat6()
+        && ((client != null && client.mayHaveForgotten(id.n(), atMillis))
+            || forgottenEdits.covers(id, atMillis));
   }
 
-  long floorMillis() {
-    return floorMillis;
+  /** Whether an outcome that came after this tick may be gone again. */
+  boolean mayHaveForgottenSince(long seenTick) {
+    return seenTick < agedTick;
+  }
+
+  long tick() {
+    return tick;
   }
 
   int entries() {
     return outcomes + clients.size();
   }
 
-  /**
-   * Only edits raise the floors, so a full table must still admit one that frees some entries, or
-   * that takes the floor past them and so begins their nine minutes.
-   */
-  boolean hasRoom(Floors floors) {
-    if (entries() < MAX_ENTRIES) {
-      return true;
-    }
-    long soonestMillis = clients.soonestExpiryMillis();
-    return soonestMillis < floors.nextMillis()
-        && (soonestMillis >= floorMillis || soonestMillis < floors.agedMillis() + LIFETIME_MILLIS);
+  /** Only edits make the table forget, so a full one must still admit an edit that will. */
+  boolean hasRoom(Timestamps timestamps) {
+    return entries() < MAX_ENTRIES || clients.oldestTick() < timestamps.agedTick();
   }
 
-  void raiseFloors(Floors floors) {
-    floorMillis = Math.max(floorMillis, floors.nextMillis());
-    agedFloorMillis = Math.max(agedFloorMillis, floors.agedMillis());
-    int expired = clients.forgetBelow(horizonMillis());
-    outcomes -= expired;
-    forgotten += expired;
+  /** Lets time pass as an edit's sender has seen it. */
+  void advance(Timestamps timestamps) {
+    long floorMillis = timestamps.floorMillis();
+    if (timestamps.isFormat6()) {
+      format6FloorMillis = Math.max(format6FloorMillis, floorMillis);
+      tick = Math.max(tick, floorMillis);
+    } else {
+      tick++;
+      replaceFormat6Floor(floorMillis);
+    }
+    agedTick = Math.max(agedTick, Math.min(tick, timestamps.agedTick()));
+    for (ClientOutcomes client; (client = clients.pollOlderThan(agedTick)) != null; ) {
+      outcomes -= client.size();
+      forgotten += client.size();
+      client.tombstones().forEach(forgottenEdits::add);
+    }
+    forgottenEdits.compact(floorMillis);
+  }
+
+  /**
+   * Only wrong clocks can have left the old floor above the present one, so that part is dropped.
+   */
+  private void replaceFormat6Floor(long floorMillis) {
+    if (format6FloorMillis != 0 && floorMillis != 0) {
+      forgottenEdits.add(Tombstone.ofAnyClient(0, Math.min(format6FloorMillis, floorMillis) - 1));
+      format6FloorMillis = 0;
+    }
   }
 
   /** How many outcomes have gone with their silent clients since the last call. */
@@ -137,8 +173,8 @@ final class Outcomes {
     ClientOutcomes client = known != null ? known : new ClientOutcomes(ClientOutcomes.nameIn(id));
 
     outcomes -= client.size();
-    client.add(id.n(), outcome, expiryOf(atMillis));
-    client.trim(settled, horizonMillis());
+    client.add(id.n(), outcome, atMillis, tick);
+    client.trim(settled, agedTick);
     outcomes += client.size();
     if (known == null) {
       clients.add(client);
@@ -147,59 +183,55 @@ final class Outcomes {
 
   /** The edits that are committed may be applied already, and have no outcome yet. */
   Judged judged(Collection<Commitment> open) {
-    var all = new ArrayList<Judged.Client>();
-    clients
-        .all()
-        .forEach(it -> all.add(new Judged.Client(it.name(), it.highest(), it.expiryMillis())));
-    for (Commitment edit : open) {
-      all.add(
-          new Judged.Client(
-              ClientOutcomes.nameIn(edit.id()), edit.id().n(), expiryOf(edit.atMillis())));
+    var recent = new ArrayList<Judged.Client>();
+    List<Tombstone> tombstones = forgottenEdits.tombstones();
+    for (ClientOutcomes client : clients.all()) {
+      recent.add(new Judged.Client(client.name(), client.highest(), client.latestAtMillis()));
+      tombstones.addAll(client.tombstones());
     }
-    return new Judged(floorMillis, all);
+    for (Commitment edit : open) {
+      recent.add(
+          new Judged.Client(ClientOutcomes.nameIn(edit.id()), edit.id().n(), edit.atMillis()));
+    }
+    return new Judged(format6FloorMillis, recent, tombstones);
   }
 
   static Outcomes after(Judged judged) {
+    var table = new Outcomes();
+    table.format6FloorMillis = judged.floorMillis();
+    table.tick = judged.floorMillis();
     var byName = new TreeMap<String, ClientOutcomes>();
     for (Judged.Client entry : judged.clients()) {
       ClientOutcomes client = byName.computeIfAbsent(entry.name(), ClientOutcomes::new);
       client.trim(entry.n(), 0);
-      client.keep(entry.n(), entry.expiryMillis());
+      client.assumeAttemptsUpTo(entry.latestAtMillis(), judged.floorMillis());
     }
-    var table = new Outcomes();
-    table.floorMillis = judged.floorMillis();
     byName.values().forEach(table.clients::add);
+    judged.tombstones().forEach(table.forgottenEdits::add);
     return table;
   }
 
-  /** What expires below this is forgotten. It was remembered before the aged floor was reached. */
-  private long horizonMillis() {
-    return Math.min(floorMillis, agedFloorMillis + LIFETIME_MILLIS);
-  }
-
-  /**
-   * The floor that must be passed before an outcome is forgotten.
-   *
-   * <p>The edit's own {@code at} would do if every copy bore it. But a resend that leaves it out is
-   * stamped anew, up to a window later, and may then lie in some queue for any time: so the floor
-   * must pass that later stamp too. The window starts no earlier than the board's own time, in case
-   * a slow clock stamped the first attempt.
-   */
-  private long expiryOf(long atMillis) {
-    long lastStampMillis = Math.max(atMillis + RESEND_WINDOW_MILLIS, floorMillis + LIFETIME_MILLIS);
-    return (lastStampMillis / EXPIRY_STEP_MILLIS + 1) * EXPIRY_STEP_MILLIS;
-  }
-
   void write(Encoder out) {
-    out.number(floorMillis).number(agedFloorMillis).list(clients.all(), ClientOutcomes::write);
+    out.number(format6FloorMillis).number(agedTick).number(tick);
+    out.list(clients.all(), ClientOutcomes::write);
+    forgottenEdits.write(out);
   }
 
-  static Outcomes read(Decoder in) {
+  static Outcomes read(Decoder in, long format) {
     var table = new Outcomes();
-    table.floorMillis = in.number();
-    table.agedFloorMillis = in.number();
-
-    for (ClientOutcomes client : in.list(ClientOutcomes::read)) {
+    long floorMillis = in.number();
+    table.format6FloorMillis = floorMillis;
+    table.agedTick = in.number();
+    List<ClientOutcomes> clients;
+    if (format == 6) {
+      table.tick = floorMillis;
+      clients = in.list(from -> ClientOutcomes.readFormat6(from, floorMillis));
+    } else {
+      table.tick = in.number();
+      clients = in.list(ClientOutcomes::read);
+      table.forgottenEdits.read(in);
+    }
+    for (ClientOutcomes client : clients) {
       table.clients.add(client);
       table.outcomes += client.size();
     }

@@ -55,10 +55,11 @@ public final class Salvage {
 
   /** Reads what {@link Board#snapshot} wrote. */
   private void restore(byte[] snapshot) {
-    Decoder in = Board.open(snapshot);
+    var in = new Decoder(snapshot);
+    long format = Board.readFormat(in);
     in.number(); // The view.
     if (in.flag()) {
-      machine = Machine.read(Content.read(in, apps, UNOBSERVED), in, unused -> {});
+      machine = Machine.read(Content.read(in, apps, UNOBSERVED), in, format, unused -> {});
     } else {
       History.skip(in);
       cargo = in.remaining() > 0 ? Cargo.read(in) : null;

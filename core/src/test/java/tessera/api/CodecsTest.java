@@ -111,7 +111,13 @@ class CodecsTest {
             new Answer.Edits(List.of(EDIT)),
             new Answer.Created(true),
             new Answer.Watching(),
-            new Answer.Marked(7, HASH, new Judged(1, List.of(new Judged.Client("c", 4, 5)))),
+            new Answer.Marked(
+                7,
+                HASH,
+                new Judged(
+                    1,
+                    List.of(new Judged.Client("c", 4, 5)),
+                    List.of(new Judged.Tombstone(7, 8, 9, 10)))),
             new Answer.Listing(
                 List.of(new Answer.Listing.Entry(SPEC, SOME)), SERVERS, List.of("json")),
             new Answer.Cut(List.of(SNAPSHOT)),

@@ -141,7 +141,7 @@ class ExactlyOnceTest {
 
     outliveAllOutcomes();
 
-    assertThat(replica.board.rememberedEntries()).isEqualTo(2 * 2);
+    assertThat(replica.board.rememberedEntries()).isEqualTo(2);
   }
 
   @Test

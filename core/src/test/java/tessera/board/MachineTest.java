@@ -158,7 +158,7 @@ final class MachineTest {
 
   /** North decides an edit that adds one to its tally. */
   private static Message decide(long n, long atMillis, Vote vote) {
-    var own = new Message.Edit(id(n), atMillis, 0, new Floors(0, 0, 0), "1".getBytes(UTF_8));
+    var own = new Message.Edit(id(n), atMillis, 0, new Timestamps(0, 0, 0), "1".getBytes(UTF_8));
     return new Message.Decide(own, List.of(vote), null);
   }
 

@@ -179,7 +179,7 @@ class OutingTest {
 
   private byte[] edit(String ops) {
     long atMillis = replica.clock.wallMillis();
-    return new Message.Edit(nextId(), atMillis, 0, new Floors(0, 0, 0), ops.getBytes(UTF_8))
+    return new Message.Edit(nextId(), atMillis, 0, new Timestamps(0, 0, 0), ops.getBytes(UTF_8))
         .toBytes();
   }
 

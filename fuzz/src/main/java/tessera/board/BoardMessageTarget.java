@@ -32,7 +32,7 @@ public final class BoardMessageTarget implements Target {
   }
 
   private static Message.Edit edit(long n, String berth) {
-    return new Message.Edit(new EditId("s", "c", n), 9, 0, new Floors(3, 2, 1), equip(berth));
+    return new Message.Edit(new EditId("s", "c", n), 9, 0, new Timestamps(3, 2, 1), equip(berth));
   }
 
   private static byte[] equip(String berth) {

@@ -5,6 +5,8 @@ import java.util.List;
 import tessera.app.App;
 import tessera.app.BadInputException;
 import tessera.base.Decoder;
+import tessera.base.Formats;
+import tessera.base.MalformedException;
 import tessera.berthplan.BerthPlanApp;
 import tessera.fuzz.Codec;
 import tessera.fuzz.Target;
@@ -18,10 +20,11 @@ public final class BoardSnapshotTarget implements Target, Content.Observer {
   private final List<App> kinds =
       List.of(new BerthPlanApp(), new GuardedApp(new BerthPlanApp(), "1"));
   private final Apps apps = new Apps(kinds);
-  private final Codec<Machine> codec = Codec.of(this::read, Machine::write);
+  private final Codec<Machine> codec =
+      Codec.of(in -> read(in, Formats.DISK_WRITTEN), Machine::write);
 
-  private Machine read(Decoder in) {
-    return Machine.read(Content.read(in, apps, this), in, claim -> {});
+  private Machine read(Decoder in, long format) {
+    return Machine.read(Content.read(in, apps, this), in, format, claim -> {});
   }
 
   @Override
@@ -40,11 +43,19 @@ public final class BoardSnapshotTarget implements Target, Content.Observer {
 
   @Override
   public boolean feed(byte[] input) {
+    boolean isOldest = feed(input, Formats.DISK.oldest());
+    return feed(input, Formats.DISK_WRITTEN) || isOldest;
+  }
+
+  private boolean feed(byte[] input, long format) {
+    Machine machine;
     try {
-      return codec.feed(input);
-    } catch (BadInputException | MissingAppException e) {
+      machine = read(new Decoder(input), format);
+    } catch (MalformedException | BadInputException | MissingAppException e) {
       return false;
     }
+    codec.checkRoundTrip(machine);
+    return true;
   }
 
   @Override

@@ -19,7 +19,9 @@ final class BackupTarget implements Target {
   @Override
   public List<byte[]> seeds() {
     var spec = new BoardSpec("b", "json", 3, "", List.of(new ServerId("a")), "d");
-    var judged = new Judged(1, List.of(new Judged.Client("c", 2, 3)));
+    var judged =
+        new Judged(
+            1, List.of(new Judged.Client("c", 2, 3)), List.of(new Judged.Tombstone(7, 8, 9, 10)));
     return List.of(
         manifests.write(new Manifest(List.of(new Manifest.Entry(spec, 4, judged, List.of(0, 1))))),
         images.write(new Image(4, StateHash.ZERO, new byte[2], judged)));

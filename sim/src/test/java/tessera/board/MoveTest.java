@@ -162,10 +162,12 @@ final class MoveTest extends MoveStory {
   void anEditThatExpiresWhileABoardMayHoldItIsNotCalledInvalid() {
     begin();
     holdWires(west, east);
-    var edit =
-        onceVia(D).withTimeout(AGES).backdating(ofMillis(299_900)).submit(east.part(), west.part());
+    Planner planner = onceVia(D).withTimeout(AGES);
+    var edit = planner.backdating(ofMillis(299_900)).submit(east.part(), west.part());
     fleet.runFor(ofMillis(150));
-    confirm(east.part()); // It raises the floor past the edit.
+    // The client's next edit expires, and its tombstone covers the earlier one too.
+    assertThat(answerTo(planner.backdating(ofMillis(300_010)).submit(east.part())))
+        .isInstanceOf(Answer.Invalid.class);
 
     assertThat(answerTo(edit)).isInstanceOf(Answer.Unknown.class);
     recover();

@@ -86,7 +86,7 @@ class BackupFileTest {
     byte[] page =
         Records.ofPage(List.of(new Event.Edit("a", 4, hash, 4, "s", "c", 5, STATE, List.of("b"))));
     var spec = new BoardSpec("a", "json", 3, "oslo", List.of(new ServerId("s1")), "0f");
-    var judged = new Judged(6, List.of(new Judged.Client("1:sc", 5, 7)));
+    var judged = new Judged(6, List.of(new Judged.Client("1:sc", 5, 7)), List.of());
     try (var writer = new BackupWriter(dir.resolve("backup"))) {
       List<Integer> records = List.of(writer.append(copy), writer.append(page));
       writer.finish(new Manifest(List.of(new Manifest.Entry(spec, 4, judged, records)))).close();
@@ -107,7 +107,8 @@ class BackupFileTest {
     Path path = dir.resolve("backup");
     try (var writer = new BackupWriter(path)) {
       var entry =
-          new Manifest.Entry(spec, 7, new Judged(0, List.of()), List.of(writer.append(copy)));
+          new Manifest.Entry(
+              spec, 7, new Judged(0, List.of(), List.of()), List.of(writer.append(copy)));
       writer.finish(new Manifest(List.of(entry))).close();
       writer.publish();
     }

@@ -1,6 +1,7 @@
 package tessera.sim.check;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static tessera.sim.check.Violation.require;
 
@@ -30,9 +31,30 @@ public final class HonestErrors implements Observer {
 
   private static final String PROMISE = "a request is invalid only for a true reason";
   private static final long REMEMBERED_MILLIS = 300_000;
+  private static final long KEPT_NANOS = 600_000_000_000L;
   private static final long AHEAD_MILLIS = 60_000;
 
   private record Seat(ServerId server, GroupId group) {}
+
+  /** What the clocks have done since an edit was made. What they did before is no excuse. */
+  private final class Lifetime {
+    private final long startNanos = stopwatchNanos();
+    private long fastestClockMillis;
+
+    Lifetime() {
+      clockOffsetsMillis.values().forEach(this::onClock);
+    }
+
+    void onClock(long offsetMillis) {
+      fastestClockMillis = Math.max(fastestClockMillis, offsetMillis);
+    }
+
+    /** An {@code at} from a clock that ran ahead does not oblige a board to remember for days. */
+    boolean mayHaveExpired(long atMillis) {
+      return atMillis + REMEMBERED_MILLIS <= millisAt(nanos.getAsLong()) + fastestClockMillis
+          || stopwatchNanos() - startNanos >= KEPT_NANOS;
+    }
+  }
 
   private final Witness witness;
   private final LongSupplier nanos;
@@ -51,7 +73,9 @@ public final class HonestErrors implements Observer {
   private final Set<Seat> members = new HashSet<>();
 
   private long slowestClockMillis;
-  private long fastestClockMillis;
+  private long lapsedNanos;
+  private final Map<ServerId, Long> clockOffsetsMillis = new HashMap<>();
+  private final Map<Tag, Lifetime> lifetimes = new HashMap<>();
 
   HonestErrors(Witness witness, LongSupplier nanos) {
     this.witness = witness;
@@ -59,9 +83,20 @@ public final class HonestErrors implements Observer {
   }
 
   @Override
-  public void onClockSet(long offsetMillis) {
+  public void onClockSet(ServerId server, long offsetMillis) {
     slowestClockMillis = Math.min(slowestClockMillis, offsetMillis);
-    fastestClockMillis = Math.max(fastestClockMillis, offsetMillis);
+    clockOffsetsMillis.put(server, offsetMillis);
+    lifetimes.values().forEach(lifetime -> lifetime.onClock(offsetMillis));
+  }
+
+  @Override
+  public void onEditMade(Tag edit) {
+    lifetimes.computeIfAbsent(edit, unused -> new Lifetime());
+  }
+
+  @Override
+  public void onLapsed(long nanos) {
+    lapsedNanos += nanos;
   }
 
   @Override
@@ -71,6 +106,7 @@ public final class HonestErrors implements Observer {
     }
     announcedWhenAsked.put(call.id(), new HashSet<>(announced));
     if (call.request() instanceof Request.Edit edit) {
+      onEditMade(Tag.of(edit));
       settledByClient.merge(edit.client(), edit.settled(), Math::max);
     } else if (call.request() instanceof Request.CreateBoard create) {
       settingsAsked
@@ -170,7 +206,11 @@ public final class HonestErrors implements Observer {
 
   private boolean mayHaveExpired(Request.Edit edit) {
     long atMillis = stamps.getOrDefault(edit, edit.atMillis());
-    return atMillis + REMEMBERED_MILLIS <= millisAt(nanos.getAsLong()) + fastestClockMillis;
+    return requireNonNull(lifetimes.get(Tag.of(edit))).mayHaveExpired(atMillis);
+  }
+
+  private long stopwatchNanos() {
+    return nanos.getAsLong() + lapsedNanos;
   }
 
   private boolean isDeserved(Call call, Answer.Invalid.Reason reason, Set<String> boards) {

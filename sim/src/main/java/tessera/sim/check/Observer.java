@@ -124,11 +124,17 @@ public interface Observer {
   /** The bytes are durable: they were synced, or recovery has found them. */
   default void onSynced(ServerId server, byte[] bytes) {}
 
+  /** A client has named and stamped an edit, though its first attempt may reach no server. */
+  default void onEditMade(Tag edit) {}
+
   /** The server has read an edit that was sent without {@code at}, and given it this one. */
   default void onStamped(Call call, long atMillis) {}
 
-  /** From now on some wall clock differs by this much from the simulation's own. */
-  default void onClockSet(long offsetMillis) {}
+  /** From now on the server's wall clock differs by this much from the simulation's own. */
+  default void onClockSet(ServerId server, long offsetMillis) {}
+
+  /** Every monotonic clock has moved on by this much, though the simulation's own has not. */
+  default void onLapsed(long nanos) {}
 
   /** Anything that is done to the fleet, or undone. */
   default void onFault(String what) {}

@@ -11,6 +11,7 @@ import java.util.TreeSet;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Image;
+import tessera.api.Judged.Tombstone;
 import tessera.api.Request;
 
 /**
@@ -25,7 +26,7 @@ public final class WholeBackups implements Observer {
   private static final String ONCE = "no edit in a backup can be applied again";
 
   private final Witness witness;
-  private final Map<Tag, Long> earliestAtMillis = new HashMap<>();
+  private final Map<Tag, Set<Long>> stampsMillis = new HashMap<>();
   private final Map<String, Long> confirmed = new TreeMap<>();
   private final Map<String, Long> confirmedAtStart = new TreeMap<>();
   private final Set<String> doomed = new TreeSet<>();
@@ -39,13 +40,13 @@ public final class WholeBackups implements Observer {
     if (call.request() instanceof Command.Delete delete) {
       doomed.add(delete.board());
     } else if (call.request() instanceof Request.Edit edit) {
-      earliestAtMillis.merge(Tag.of(edit), edit.atMillis(), Math::min);
+      noteStamp(edit, edit.atMillis());
     }
   }
 
   @Override
   public void onStamped(Call call, long atMillis) {
-    earliestAtMillis.merge(Tag.of((Request.Edit) call.request()), atMillis, Math::min);
+    noteStamp((Request.Edit) call.request(), atMillis);
   }
 
   @Override
@@ -112,8 +113,7 @@ public final class WholeBackups implements Observer {
       Request.Edit edit = step.edit();
       require(
           !Collections.min(Witness.boardsOf(edit)).equals(board)
-              || earliestAtMillis.getOrDefault(step.tag(), Long.MAX_VALUE)
-                  < image.judged().floorMillis()
+              || image.judged().tombstones().stream().anyMatch(it -> covers(it, edit))
               || image.judged().clients().stream()
                   .anyMatch(it -> it.name().endsWith(edit.client()) && it.n() >= edit.n()),
           ONCE,
@@ -122,6 +122,19 @@ public final class WholeBackups implements Observer {
           board,
           image.judged());
     }
+  }
+
+  private boolean covers(Tombstone tombstone, Request.Edit edit) {
+    String name = edit.subject().length() + ":" + edit.subject() + edit.client();
+    return (tombstone.client() == Tombstone.ANY_CLIENT
+            || tombstone.client() == Tombstone.keyOf(name))
+        && tombstone.n() >= edit.n()
+        && stampsMillis.getOrDefault(Tag.of(edit), Set.of()).stream()
+            .anyMatch(at -> tombstone.fromMillis() <= at && at <= tombstone.toMillis());
+  }
+
+  private void noteStamp(Request.Edit edit, long atMillis) {
+    stampsMillis.computeIfAbsent(Tag.of(edit), unused -> new TreeSet<>()).add(atMillis);
   }
 
   private void requireWhole(String board, long seq, Map<String, Long> cut) {

@@ -107,6 +107,7 @@ public final class Planner {
     long atMillis = fleet.server(server).wallMillis() - ageMillis;
     var edit =
         new Request.Edit("planner", name, n, atMillis, settles ? unsettled.first() - 1 : 0, tagged);
+    fleet.world().tell(observer -> observer.onEditMade(tag));
     return send(edit, server).whenOver(unused -> unsettled.remove(n));
   }
 

@@ -256,6 +256,7 @@ public final class SimulatedFleet {
   public void lapse(long nanos) {
     world.fault("let " + nanos / SECONDS + " s go by");
     lapsedNanos += nanos;
+    world.tell(observer -> observer.onLapsed(nanos));
     servers.values().forEach(server -> server.lapse(nanos));
   }
 

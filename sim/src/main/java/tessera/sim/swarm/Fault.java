@@ -24,6 +24,7 @@ enum Fault {
   PAUSE(ServerFaults::pause),
   LONG_PAUSE(LongPause::strike),
   CLOCK_JUMP(ServerFaults::jumpClock),
+  WRONG_CLOCKS(WrongClocks::strike),
   STALLED_DISK(ServerFaults::stallDisk),
   FULL_DISK(ServerFaults::fillDisk),
   BIT_FLIP(ServerFaults::flipBit),

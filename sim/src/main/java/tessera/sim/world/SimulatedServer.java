@@ -186,7 +186,7 @@ public final class SimulatedServer {
     if (offsetMillis != clockOffsetMillis) {
       world.fault("set the clock of " + id() + " off by " + offsetMillis + " ms");
       clockOffsetMillis = offsetMillis;
-      world.tell(observer -> observer.onClockSet(offsetMillis));
+      world.tell(observer -> observer.onClockSet(id(), offsetMillis));
     }
   }
 

@@ -1,0 +1,60 @@
+package tessera.board;
+
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayDeque;
+import tessera.runtime.Clock;
+
+/**
+ * Where this replica has seen its board's logical clock during the last ten minutes. The minutes
+ * are those of the monotonic clock, so they have really passed, whatever the wall clocks did.
+ *
+ * <p>It is not replicated, and a restart empties it. That only makes the board remember for longer.
+ */
+final class TickHistory {
+  /**
+   * Five minutes in which a client may resend, and five in which the last resend is still fresh.
+   */
+  private static final long AGE_NANOS = MINUTES.toNanos(10);
+
+  /** There is at most one sample for each such period, and so there are at most 61. */
+  private static final long PERIOD_NANOS = SECONDS.toNanos(10);
+
+  private record Sample(long reachedByNanos, long tick) {}
+
+  private final ArrayDeque<Sample> samples = new ArrayDeque<>(1);
+  private final Clock clock;
+  private long periodEndNanos;
+  private long latestTick;
+  private long agedTick;
+
+  TickHistory(Clock clock) {
+    this.clock = clock;
+  }
+
+  void record(long tick) {
+    long nowNanos = clock.nanos();
+    if (tick < latestTick) {
+      // The state was replaced by an earlier one, as after an accepted loss.
+      samples.clear();
+      agedTick = 0;
+      latestTick = 0;
+    }
+    if (nowNanos >= periodEndNanos) {
+      samples.add(new Sample(periodEndNanos, latestTick));
+      periodEndNanos = (nowNanos / PERIOD_NANOS + 1) * PERIOD_NANOS;
+    }
+    latestTick = tick;
+    while (!samples.isEmpty() && nowNanos - samples.element().reachedByNanos() >= AGE_NANOS) {
+      agedTick = samples.remove().tick();
+    }
+  }
+
+  /**
+   * A tick that had been reached ten minutes before the last {@link #record}; 0 if none is known.
+   */
+  long agedTick() {
+    return agedTick;
+  }
+}

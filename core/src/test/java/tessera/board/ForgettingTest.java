@@ -1,0 +1,133 @@
+package tessera.board;
+
+import static java.time.Duration.ofDays;
+import static java.time.Duration.ofHours;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.board.Answers.brief;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import tessera.api.Answer;
+import tessera.api.Request;
+
+/** What a board does about edits whose outcomes it has dropped, while its wall clocks jump. */
+class ForgettingTest {
+  private final ScriptedReplica replica = ScriptedReplica.created();
+
+  @Test
+  void anEditThatWrongClocksCalledExpiredIsNotAppliedWhenTheyAreRight() {
+    Request.Edit edit = replica.edit(1, "1");
+    replica.leap(ofDays(30));
+    assertThat(brief(replica.ask(edit))).isEqualTo("expired");
+
+    replica.leap(ofDays(-30));
+
+    assertThat(brief(replica.ask(edit))).isEqualTo("expired");
+    assertThat(brief(replica.ask(replica.edit(2, "1")))).isEqualTo("confirmed 1");
+  }
+
+  @Test
+  void aClientThatNeverSettlesGoesOnAndItsOutcomesStillDrain() {
+    var edits = new ArrayList<Request.Edit>();
+    replica.leap(ofHours(1));
+    for (int n = 1; n <= 240; n++) {
+      replica.leap(ofHours(n == 121 ? -1 : 0));
+      edits.add(replica.edit(n, "1"));
+      assertThat(brief(replica.ask(edits.get(n - 1)))).isEqualTo("confirmed " + n);
+      replica.pass(ofMinutes(1));
+    }
+    assertThat(replica.board.rememberedEntries()).isLessThan(15);
+
+    replica.leap(ofHours(-4));
+    edits.forEach(replica::ask);
+
+    assertThat(replica.tally()).isEqualTo(240);
+  }
+
+  @Test
+  void aLowerNumberMayBeUsedAfterAHigherOneIsForgotten() {
+    for (int n = 100; n < 120; n++) {
+      replica.ask(replica.edit(n, "1"));
+      replica.pass(ofMinutes(1));
+    }
+    Request.Edit lower = replica.edit(1, "1");
+    replica.pass(ofMinutes(5));
+    replica.ask(replica.edit(120, "1"));
+
+    assertThat(brief(replica.ask(lower))).isEqualTo("confirmed 22");
+  }
+
+  @Test
+  void moreClientsThanCanBeNamedCloseOnlyTheTimesThatTheyUsed() {
+    var edits = new ArrayList<Request.Edit>(List.of(replica.edit("before-and-after", 1, 0, "1")));
+    replica.ask(edits.get(0));
+    replica.leap(ofDays(30));
+    edits.add(replica.edit("before-and-after", 2, 1, "1"));
+    replica.ask(edits.get(1));
+    for (int client = 0; client < 3 * ForgottenEdits.NAMED; client++) {
+      edits.add(replica.edit("client" + client, 1, 0, "1"));
+      replica.ask(edits.get(edits.size() - 1));
+      replica.pass(ofSeconds(2));
+    }
+    var restored = new ScriptedReplica();
+    restored.installSnapshotOf(replica);
+    assertThat(restored.board.snapshot()).isEqualTo(replica.board.snapshot());
+    assertThat(replica.board.snapshot().length).isLessThan(100_000);
+
+    replica.leap(ofDays(-30));
+
+    assertThat(replica.ask(replica.edit("new", 1, 0, "0"))).isInstanceOf(Answer.Confirmed.class);
+    edits.forEach(replica::ask);
+    assertThat(replica.tally()).isEqualTo(edits.size());
+  }
+
+  @Test
+  void clientsFromTheFutureKeepTheirNamesUntilTheirTimeHasPassed() {
+    replica.leap(ofDays(1));
+    for (int client = 0; client < 2 * ForgottenEdits.NAMED; client++) {
+      replica.ask(replica.edit("client" + client, 1, 0, "1"));
+    }
+    replica.leap(ofDays(-1));
+    for (int hour = 0; hour < 24; hour++) {
+      replica.applyEdits(1, "0");
+      replica.pass(ofHours(1));
+    }
+
+    assertThat(replica.ask(replica.edit("new", 1, 0, "1"))).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
+  void noEditIsAppliedTwiceOrAfterItExpiredHoweverTheClocksJump() {
+    for (int seed = 0; seed < 10; seed++) {
+      var random = new Random(seed);
+      var board = ScriptedReplica.created();
+      var twin = ScriptedReplica.created();
+      var edits = new ArrayList<Request.Edit>();
+      var answered = new HashSet<Long>();
+      for (int n = 1; n <= 3_000; n++) {
+        board.pass(ofSeconds(random.nextInt(60)));
+        board.leap(ofMinutes(random.nextInt(50) == 0 ? random.nextInt(600) - 300 : 0));
+        String client = "c" + random.nextInt(random.nextBoolean() ? 5 : 100_000);
+        edits.add(board.edit(client, n, random.nextInt(3) == 0 ? n / 2 : 0, "1"));
+        for (int among : new int[] {3, 50, n}) {
+          Request.Edit copy = edits.get(n - 1 - random.nextInt(Math.min(among, n)));
+          long before = board.tally();
+          long position = board.position();
+          board.ask(copy);
+          assertThat(answered.add(copy.n()) || board.tally() == before).isTrue();
+          board.logged.tailMap(position, false).values().forEach(it -> twin.deliver(it, 0));
+        }
+        if (n % 250 == 0) {
+          assertThat(twin.board.snapshot()).isEqualTo(board.board.snapshot());
+          twin.installSnapshotOf(board);
+        }
+      }
+      assertThat(board.tally()).isGreaterThan(1_000);
+    }
+  }
+}
