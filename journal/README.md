@@ -1,97 +1,201 @@
 # Journal
 
-One entry for each key decision: the problem, the options with their numbers, and what failed.
-Figures are of the code as it was when they were taken.
+The journal has one entry for each key design decision. An entry begins with the decision, its commit and whether it
+still holds. It then gives the problem, the options with their measurements, and what failed, including our wrong
+guesses. Figures describe the code as it was when they were taken. [ARCHITECTURE.md](../ARCHITECTURE.md) describes the
+system as it is now, and explains its terms.
 
-**Links and liveness**
+## Ten entries to read first
 
-- [link-sessions](link-sessions.md): telling a server's later incarnation from its earlier one.
-- [link-streams](link-streams.md): ten thousand ordered streams with no table of streams.
-- [link-loss](link-loss.md): a congestion window that tells light loss from heavy.
-- [liveness](liveness.md): suspecting within 400 ms, and not because of loss.
+1. [Model checking the view change with Spin](view-change-model.md). Spin found a four-step run in which a wiped disk
+   forgets a promise and two views conflict, which shows why a coordinator must ask for every report a second time.
+2. [Model checking roster changes with Spin](roster-model.md). "Bad disks are a minority" is not a strong enough
+   assumption once membership can change: it must hold of former rosters too.
+3. [Ordering messages: multicast, forwarding to the sequencer, or a rotating token](ordering.md). We built Isis's
+   multicast, Totem's ring and three other schemes, and found that multicasting from the sender does not save the hop
+   that we had assumed.
+4. [Multi-board edits: one decider compared with Skeen's algorithm and pairwise ordering](multi-board-rivals.md). The
+   fastest protocol without faults was by far the worst in a partition, where 88% of unrelated moves failed, against
+   1.4% with one decider.
+5. [Exactly once: when may a board forget an outcome?](exactly-once.md) Applying an edit exactly once is easy until the
+   table of outcomes must shrink; several plausible rules for forgetting each applied an edit twice.
+6. [Keeping a corrupted state from spreading to other replicas](witnesses.md). A vote on state hashes picks the
+   corrupted copy if that copy could be given to another replica first, so voters must be independent.
+7. [Testing the simulator with planted bugs](planted-bugs.md). A simulator proves little until it catches deliberate
+   bugs, and ours missed several for thousands of seeds until we aimed faults or checkers at them.
+8. [Cascading view changes when CPU is short](flush-storms.md). View changes can delay heartbeats and so cause more view
+   changes, and a simulator in which computation takes no time cannot show it.
+9. [Handling a server that is alive but slow](slow-servers.md). A server that is slow but still sends heartbeats can do
+   more harm than a dead one, and needs its own detection.
+10. [Pausing between the syncs of a busy log](resting-log.md). After three wrong guesses, the tail latency turned out to
+    come from disk interrupts, and syncing less often cut the p99 from about 100 ms to 13.
 
-**Groups and their log**
+## All entries
 
-- [views-in-the-order](views-in-the-order.md): views as entries, and where the code left the first design.
-- [ordering](ordering.md): multicast, forwarding or a rotating token, and why size decides.
-- [view-change-model](view-change-model.md): what a search of the view change with Spin taught.
-- [roster-model](roster-model.md): a minority of which roster, and other answers from Spin.
-- [sick-groups](sick-groups.md): taking memory back from groups that deliver nothing.
-- [standstills](standstills.md): ways to stop for good without breaking a promise, and those that are left.
-- [views-that-never-install](views-that-never-install.md): a deadlock with all replicas up, and two suspected ones.
-- [witnesses](witnesses.md): keeping a wrong state from getting a second vote.
-- [flush-storms](flush-storms.md): view changes that fed on themselves when processors were short.
-- [failures-of-scale](failures-of-scale.md): each fault on real processes at a third of the peak, in plots.
-- [slow-servers](slow-servers.md): a server that answers its heartbeats and nothing else in time.
-- [demand](demand.md): which boards go first after a failure, and where the long waits went.
-- [flush-bytes](flush-bytes.md): what a failover sends for each board, and a target that is missed.
-- [stragglers](stragglers.md): a view change waits for a quorum and nobody else.
-- [tokens-and-steps](tokens-and-steps.md): tokens follow load, and most steps skip membership.
-- [progress-feeds](progress-feeds.md): acknowledgements for many groups in one message.
-- [roster-changes](roster-changes.md): one server at a time, and a newcomer that takes no orders.
-- [surveying-before-a-loss](surveying-before-a-loss.md): seed 80823, and why `accept-loss` asks every server twice.
-- [setting-aside](setting-aside.md): keeping an erased replica's log for a week.
-- [checking-real-losses](checking-real-losses.md): what the checkers forgive after `accept-loss`, and what they do not.
-- [random-roster-changes](random-roster-changes.md): an operator among the faults, six bugs, and a fix that Spin refuted.
-- [log](log.md): torn tails, damage and reclaiming in one log for all groups.
-- [late-spare-segment](late-spare-segment.md): why an idle log stayed one segment over its budget.
-- [torn-sectors](torn-sectors.md): no write touches a sector that holds synced data, and what that costs.
+### Links and failure detection
 
-**Boards**
+- [Link sessions: telling a restarted server from its earlier process](link-sessions.md). A handshake that a dead
+  process cannot replay, and what an idle session costs.
+- [Ten thousand ordered streams on one link, with no state for idle ones](link-streams.md). Each frame points to the
+  previous frame of its stream.
+- [Congestion control that tolerates light packet loss](link-loss.md). A minimum congestion window, and two wrong
+  guesses about backing off.
+- [A failure detector that reacts within 400 ms and tolerates packet loss](liveness.md). Echoed heartbeats, fast probes,
+  and damping of servers that flap.
+- [Limiting the datagram rate of a server with one core](datagram-budget.md). Fewer and fuller datagrams, at the price
+  of up to 3 ms.
 
-- [exactly-once](exactly-once.md): when a board may forget an outcome.
-- [long-pauses](long-pauses.md): an edit without `at` that waited in a paused server.
-- [wrong-clocks](wrong-clocks.md): tombstones in the place of a floor that never fell, so that wrong clocks leave no harm behind.
-- [history](history.md): a note per applied edit, for history and watches.
-- [cold-boards](cold-boards.md): what a delivery touches, how often to checkpoint, and what a restart costs.
-- [berth-plan](berth-plan.md): a draft laid over compact indexes.
-- [berth-plan-speed](berth-plan-speed.md): flat arrays changed in place, and quick paths that never say no.
-- [json-app](json-app.md): a hash that an edit can afford, and holds as locks on paths.
-- [apps-that-throw](apps-that-throw.md): undoing a user's half-made edit, and never mixing two versions.
-- [multi-board](multi-board.md): who drives an edit on several boards, and who remembers what.
-- [multi-board-model](multi-board-model.md): three things that its model says the code must get right.
-- [multi-board-review](multi-board-review.md): five faults that only reading the code found.
-- [multi-board-rivals](multi-board-rivals.md): plain Skeen is faster, until a partition; what one order costs.
+### Ordering and view changes
 
-**The fleet and its servers**
+- [The group layer's design: views are log entries, and one status message drives membership](views-in-the-order.md).
+  The main choices, and where the code departs from the starting design.
+- [Ordering messages: multicast, forwarding to the sequencer, or a rotating token](ordering.md). Five schemes measured,
+  and why the message's size decides.
+- [Model checking the view change with Spin](view-change-model.md). How the model was made small enough, and what it
+  showed.
+- [A view change waits only for a quorum](stragglers.md). Why it is safe not to wait for slow members.
+- [Liveness bugs: boards that stalled under lasting faults](standstills.md). Distant members, full disks and blocked
+  reads.
+- [A view that could never be installed](views-that-never-install.md). A deadlock with all replicas up, and two
+  suspected ones.
+- [Keeping a corrupted state from spreading to other replicas](witnesses.md). No state leaves a replica until a second
+  member has confirmed its hash.
+- [Balancing sequencers by load, and skipping membership work for routine messages](tokens-and-steps.md). How busy
+  boards spread over servers.
+- [Batching the acknowledgements of many groups in one message](progress-feeds.md). An optimisation that saved less than
+  we hoped.
 
-- [directory-and-founding](directory-and-founding.md): finding any board, and founding it exactly once.
-- [placement](placement.md): cells that split, and what growing costs.
-- [moving-boards](moving-boards.md): who chooses, who is dead, deleting safely, and a tree of mirrors.
-- [excerpts](excerpts.md): 64 servers keep the whole directory, and the others their own part.
-- [datagram-budget](datagram-budget.md): keeping the busiest board's sequencer within what one core can send.
-- [fleet-at-scale](fleet-at-scale.md): 3,200 simulated servers and 60 real ones, and what is not flat.
-- [local-watches](local-watches.md): what a restarted server must know before it takes one.
-- [boards-made-again](boards-made-again.md): why a deleted board's name is never used again.
-- [backup](backup.md): one cut of 20,000 boards, for which no edit waits.
-- [routing](routing.md): when a forwarded edit may be called refused.
-- [wrong-name-wrong-folder](wrong-name-wrong-folder.md): two mistakes of operators that must do no harm.
-- [security](security.md): rotating the secret under live sessions, and what writing the claims down found.
-- [server-threads](server-threads.md): a server's threads, and what a client may cost.
-- [overload](overload.md): where the excess should wait, and when to refuse it.
-- [beat](beat.md): what wake-ups and system calls cost, and how a busy server avoids them.
-- [second-thread](second-thread.md): one protocol thread or several, and why reading ahead bought nothing.
-- [collector](collector.md): which collector, how large a heap, and what the compiler does to a failover.
-- [resting-log](resting-log.md): the tail came from the disk's interrupts.
-- [launcher](launcher.md): builds named by their content.
-- [handing-over](handing-over.md): SIGTERM, by calling oneself slow.
-- [sigterm-in-random-runs](sigterm-in-random-runs.md): orderly stops among the other faults.
-- [format-versions](format-versions.md): noticing that a format has changed.
-- [client-and-bench](client-and-bench.md): one user's edits in order, and offering the peak load.
-- [generator-speed](generator-speed.md): what an edit costs the load generator, and why it was late.
-- [faults-from-outside](faults-from-outside.md): how the failures of scale are made and judged.
-- [optimistic-rebase](optimistic-rebase.md): showing an edit at once, in a copy that is still provably the servers'.
-- [presence](presence.md): cursors across servers, with no agreement and no state.
-- [chart-rendering](chart-rendering.md): 2,000 calls and 2,000 edits a second, in SVG.
-- [serving-the-page](serving-the-page.md): a page that outlives its server, and faults without root.
+### Roster changes
 
-**Testing**
+- [Changing which servers hold a board](roster-changes.md). One server at a time, and the traps on the way.
+- [Model checking roster changes with Spin](roster-model.md). Two counterexamples to the first assumption about disks.
+- [Random roster changes in the simulator](random-roster-changes.md). Six bugs, and a fix that Spin refuted.
+- [Surveying every replica before a loss is accepted](surveying-before-a-loss.md). Seed 80823, and why `accept-loss`
+  asks every server twice.
+- [Setting erased replicas aside](setting-aside.md). The log of an erased replica is kept for a week.
 
-- [simulator](simulator.md): whole servers, a witness, and faults that aim.
-- [simulating-moves](simulating-moves.md): judging edits on several boards, and what that found.
-- [planted-bugs](planted-bugs.md): the bugs that the simulator must catch, and how soon it does.
-- [former-rosters-in-a-minority](former-rosters-in-a-minority.md): seed 97365, where the checker was wrong.
-- [bad-input](bad-input.md): what fuzzing found, and what a client can make a server hold.
-- [promise-checker](promise-checker.md): judging real processes by what their clients saw.
-- [torture-experiments](torture-experiments.md): long pauses, clock jumps and accepted losses on real processes, and exact time limits.
-- [torturing-rosters](torturing-rosters.md): judging from outside a roster that moves.
+### Failures under load
+
+- [Cascading view changes when CPU is short](flush-storms.md). A cluster that never recovered from one wiped server.
+- [After a failure, boards with waiting clients change views first](demand.md). Where the latency of a failover came
+  from.
+- [Reducing the network traffic of a failover](flush-bytes.md). Batched membership messages, and a target that is still
+  missed.
+- [Handling a server that is alive but slow](slow-servers.md). How such a server is detected and avoided, and four
+  defences measured on and off.
+- [Reclaiming memory from stalled groups](sick-groups.md). How one stalled board is kept from blocking the others.
+- [Admission control under overload](overload.md). Where excess edits should wait, and when to refuse them.
+- [Graceful shutdown on SIGTERM](handing-over.md). Rolling restarts without a failover.
+- [Measuring each kind of fault on real processes under load](failures-of-scale.md). Plots of the latency through each
+  fault.
+
+### The log
+
+- [One log for all groups: torn writes, corruption and reclaiming space](log.md). How recovery tells a crash from
+  corruption.
+- [Torn writes that destroy their sectors](torn-sectors.md). No write touches a sector that holds synced data, and what
+  that costs.
+- [An idle log that stayed one segment over its budget](late-spare-segment.md). A missing wake-up of the code that
+  reclaims space.
+- [Pausing between the syncs of a busy log](resting-log.md). Tail latency that came from disk interrupts.
+
+### Boards and applications
+
+- [Exactly once: when may a board forget an outcome?](exactly-once.md) Four ways to apply an edit twice, and the rules
+  that closed them.
+- [Wrong clocks: what may a board make irreversible?](wrong-clocks.md) How a board works again after clocks that were
+  far ahead are corrected.
+- [Long pauses: an edit without `at` that waited in a server](long-pauses.md). How a paused server could apply an edit
+  twice.
+- [Storing edit history as an index into the log](history.md). How watchers resume from a sequence number.
+- [The berth plan: validating an edit on a draft before applying it](berth-plan.md). The first version of the
+  application that schedules ships.
+- [Storing the berth plan in flat arrays](berth-plan-speed.md). Each optimisation measured, and a target that was
+  missed.
+- [The JSON application: an incremental hash, and locks on paths](json-app.md). A hash that a browser can recompute.
+- [User applications that throw exceptions, and application versions](apps-that-throw.md). Undoing a half-made edit, and
+  never mixing two versions of an application.
+
+### Edits on several boards
+
+- [Multi-board edits: who drives the protocol, and who recovers it](multi-board.md). Who repeats what after a crash, and
+  when each table may forget.
+- [Model checking multi-board edits with Spin](multi-board-model.md). Three rules that the code must follow, and a model
+  that at first tested too little.
+- [Five bugs in multi-board edits that a code review found](multi-board-review.md). What the model and the random tests
+  had missed.
+- [Multi-board edits: one decider compared with Skeen's algorithm and pairwise ordering](multi-board-rivals.md). Latency
+  without faults, and availability in a partition.
+
+### The directory and the fleet
+
+- [The directory of boards, and creating a board exactly once](directory-and-founding.md). How any server finds any
+  board.
+- [Only 64 servers keep the whole directory](excerpts.md). How the other servers manage with a part of it.
+- [Placing boards in cells of up to 30 servers](placement.md). How a server's peers stay bounded, and what growth costs.
+- [Moving and deleting boards, and distributing the directory](moving-boards.md). Who chooses the moves, and who
+  declares a server dead.
+- [Why a deleted board's name is never reused](boards-made-again.md). Three schemes for reuse that failed.
+- [Forwarding requests: when an edit is refused, and when its outcome is unknown](routing.md). What a server may tell a
+  client during a partition.
+- [When a restarted server may accept a local watch](local-watches.md). A server may have been replaced while it was
+  down.
+- [How a server's costs grow with the fleet, up to 3,200 servers](fleet-at-scale.md). 3,200 simulated servers and 60
+  real ones.
+
+### Operation and security
+
+- [Taking a consistent backup without pausing edits](backup.md). One consistent cut of 20,000 boards.
+- [Surviving a duplicate server name, or a data folder from another cluster](wrong-name-wrong-folder.md). Two operator
+  mistakes that must do no harm.
+- [Detecting changes to the wire and disk formats](format-versions.md). A test that fails when a format changes without
+  a new version.
+- [Rotating the cluster secret without restarts, and other security findings](security.md). What a forged datagram
+  costs, and four bugs that writing the threat model found.
+- [Fuzzing the decoders, and bounding the memory that clients can use](bad-input.md). What fuzzing found, and how slow
+  clients could exhaust a server.
+- [The launcher: builds named by a hash of their sources](launcher.md). Why a rebuild cannot harm a running server.
+
+### Server performance
+
+- [A server's threads, and limits on what a client may cost](server-threads.md). The first design.
+- [Pacing a busy server's threads to save wake-ups and system calls](beat.md). What wake-ups cost, and what polling
+  costs instead.
+- [One protocol thread, plus a worker that applies edits](second-thread.md). The options for using more cores, and why
+  prefetching gained nothing.
+- [The cost of an edit on a board that is not in the CPU cache](cold-boards.md). Cache misses, the frequency of
+  checkpoints, and the cost of a restart.
+- [Choosing the garbage collector, the heap size and the JIT options](collector.md). From G1 to Shenandoah and back, and
+  how the compiler slows a failover.
+
+### Clients and the web page
+
+- [The Java client and the load generator](client-and-bench.md). Keeping one user's edits in order, and offering the
+  peak load.
+- [Optimistic edits in the browser client](optimistic-rebase.md). Showing an edit at once, in a copy that can still be
+  verified.
+- [Presence: relaying cursors without ordering or storing them](presence.md). Four ways to relay cursors between
+  servers.
+- [Drawing 2,000 ship visits in the browser while 2,000 edits a second arrive](chart-rendering.md). Why SVG was enough.
+- [Serving the web page through server failures, and demo faults without root](serving-the-page.md). Where the page may
+  connect, and how it reloads.
+
+### Testing and benchmarks
+
+- [The deterministic simulator](simulator.md). Its design, and the bugs that it found first.
+- [Simulating multi-board edits](simulating-moves.md). Its checkers, and what they found.
+- [Testing the simulator with planted bugs](planted-bugs.md). How soon each bug is caught, and which were missed at
+  first.
+- [SIGTERM in the random runs](sigterm-in-random-runs.md). Graceful shutdowns among the other faults.
+- [Which `unknown` a minority may answer](former-rosters-in-a-minority.md). Seed 97365, where the checker was wrong.
+- [Checking an accepted loss that is real](checking-real-losses.md). What the checkers forgive after `accept-loss`, and
+  what they do not.
+- [Checking real servers from their clients' records](promise-checker.md). The design of `torture`, and the results of
+  its runs.
+- [Checking real servers while rosters change](torturing-rosters.md). How to judge a majority when no client sees the
+  roster change.
+- [Torture's experiments, and its exact time limits](torture-experiments.md). Faults that real processes had not met
+  before, and exact time limits.
+- [How the benchmark injects faults and judges the results](faults-from-outside.md). The tools for each fault, and two
+  figures that would have misled.
+- [Making the load generator cheaper](generator-speed.md). What an edit costs the generator, and why it ran late.

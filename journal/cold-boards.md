@@ -3,7 +3,7 @@
 **Decision:** Delivering an edit touches and allocates as few objects as possible: a client's outcomes live in one
 reused array, and 16 history notes share one log record. **Commit:** `9e1d6ba`. **Status:** partly superseded by
 [progress-feeds](progress-feeds.md): a minimum gap between a busy board's checkpoints, which was rejected here, was
-added later.
+added later. [wrong-clocks](wrong-clocks.md) changed how outcomes expire.
 
 **The problem.** At the peak load a server delivers about 90,000 edits a second to 10,000 boards. Nearly every object
 that a delivery touches has therefore left the CPU cache, and the garbage collector copies every object that the

@@ -1,11 +1,16 @@
 # Exactly once: when may a board forget an outcome?
 
-The floor that never falls, which this entry describes, has been replaced: see [wrong-clocks](wrong-clocks.md).
-The reasoning about edits without `at` still holds.
+**Decision:** A board remembers each edit's outcome, so that a resend gets the same answer. It forgets the outcome only
+when the client has acknowledged it, or when enough time has passed on the monotonic clock that no valid resend can
+still be applied. **Commit:** `c009dea`, then `a27e5ba`. **Status:** partly superseded by
+[wrong-clocks](wrong-clocks.md): tombstones replaced the stored floor that never falls, and outcomes now age by the
+monotonic clock alone. [long-pauses](long-pauses.md) closed the case of an edit that waits in a paused server. The
+reasoning about edits without `at` still holds.
 
-**The problem.** A resent edit must never be applied twice, and the table that ensures it must
-drain. The design's rule is a floor on `at` that rises in the board's order: an outcome goes when the
-floor passes its `at`, and nothing below the floor is applied.
+**The problem.** A resent edit must never be applied twice, so a board keeps a table of outcomes, and that table must
+not grow for ever. Each edit has a timestamp, `at`. The starting design's rule was a *floor*, a minimum for `at` that
+rose in the board's order: an outcome was forgotten when the floor passed its `at`, and no edit below the floor was
+applied. The rest of this entry describes the rules as they were before [wrong-clocks](wrong-clocks.md).
 
 **That rule is not enough.** A client may leave `at` out, and then each attempt is stamped anew.
 Resending is promised to be safe for five minutes. A resend stamped at 4:59 and delivered at 5:11
@@ -58,10 +63,10 @@ promise is about arrival: a copy is recognised if a server passes it on within e
 outcome, which leaves a lawful resend three to spare. Monotonic clocks must not run much too fast. An edit
 with `at` depends on neither.
 
-**Whose clock raises the floor.** The floor never falls, so one server a year ahead would expire a
+**Whose clock raises the floor.** The floor never fell, so one server a year ahead would have expired a
 board for a year. Each message carries the lower of its sender's clock and the time that a majority
 of the roster has reached, less five minutes. With fewer than a majority known it raises nothing. A
-majority of clocks that are wrong together can still do the harm.
+majority of clocks that were wrong together could still do the harm, [until the floor was no longer stored](wrong-clocks.md).
 
 **`settled`.** The mark replaces the outcomes below it, so it lives as long as the longest-lived of
 them would have.

@@ -2,7 +2,8 @@
 
 **Decision:** A Spin model checks the protocol for multi-board edits exhaustively, and deliberately broken variants
 check the model. It found no flaw in the design, and three rules that the code must follow. **Commit:** `d0dba92`.
-**Status:** still holds.
+**Status:** partly superseded by [wrong-clocks](wrong-clocks.md): the model still has a floor, but the code now uses
+tombstones to recognise a forgotten edit.
 
 **Problem.** In a multi-board edit each board reserves what it needs (a *hold*) and votes, and one board (the *decider*)
 commits or aborts. Boards later forget the outcome, once a *floor* on edits' timestamps has passed it, and a late

@@ -2,8 +2,9 @@
 
 **Decision:** One replica drives a multi-board edit and logs nothing of its own. Each voting board repeats its vote
 until the deciding board (the first by name) answers, and that one retry recovers from every lost message or crash.
-**Commit:** `5080d84`. **Status:** still holds. [multi-board-rivals](multi-board-rivals.md) later measured it against
-two alternatives.
+**Commit:** `5080d84`. **Status:** partly superseded by [wrong-clocks](wrong-clocks.md): outcomes no longer have a
+wall-clock expiry, and a tombstone covers each attempt's `at` instead. [multi-board-rivals](multi-board-rivals.md)
+measured the protocol against two alternatives.
 
 ## The problem
 
@@ -31,7 +32,8 @@ carry just that number, and can't touch a later hold for the same edit.
 
 **A release pins the outcome.** A voter lets go because the decider says that the edit can't commit. That
 must stay true for a `Decide` that is still in some queue, whatever the clocks do. So whenever an outcome
-is recalled for an attempt, its expiry is stretched past that attempt's `at`; and a voter shares a hold
+is recalled for an attempt, it is made to cover that attempt's `at` (at first by stretching its expiry);
+and a voter shares a hold
 only between attempts with the same `at`.
 
 **The decider is the first board by name**, not one picked by a hash. Either is fixed by the set of boards,

@@ -3,7 +3,8 @@
 **Decision:** The `torture` tool runs real servers under load and faults, records every request and answer, and checks
 the record against each documented promise. It was written from the public contract alone, and verifies the order that
 the servers claim instead of searching for one. **Commit:** `e70f16b`. **Status:** still holds.
-[torturing-rosters](torturing-rosters.md) extended it to roster changes.
+[torturing-rosters](torturing-rosters.md) extended it to roster changes. [torture-experiments](torture-experiments.md)
+added long pauses, clock jumps and accepted losses.
 
 **Problem.** The simulator checks the protocol, and was written with knowledge of its internals. We also wanted a
 checker of real processes that knows only what we tell users. So `torture` was written from the promises and the public

@@ -4,6 +4,7 @@
 rules of a roster change directly instead of waiting for a lost edit. This found six bugs, and Spin refuted one tempting
 fix. **Commit:** `d3bdd9e`, then `06bec8f`. **Status:** partly superseded by [boards-made-again](boards-made-again.md):
 names of deleted boards are no longer reused, so the parts about reuse are history.
+[checking-real-losses](checking-real-losses.md) added losses that really lose edits.
 
 **Problem.** Changes to a board's *roster* (the servers that hold it) had a Spin model and scenario tests, but no random
 simulation ever changed one. And [the model](roster-model.md) suggested that random faults alone would rarely find a

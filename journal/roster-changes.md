@@ -2,7 +2,9 @@
 
 **Decision:** A board's roster (the servers that hold it) changes by one server at a time, as part of a view change. The
 quorum of reports is counted in the old roster, and a majority of both rosters must log the new view. **Commit:**
-`a771271`. **Status:** still holds.
+`a771271`. **Status:** partly superseded by [setting-aside](setting-aside.md) and
+[surveying-before-a-loss](surveying-before-a-loss.md): a replica that may be the last copy is kept for a week after it
+is erased, and a loss is accepted only after a survey of every server.
 
 **Problem.** A board's roster was fixed when the board was created, so a server could not be drained or replaced, and a
 new server could not take over existing boards. The group layer assumed this everywhere: for example, it kept peers in
@@ -30,7 +32,8 @@ coordinator needs no history. It judges by the latest that it knows, and gives u
 *A newcomer takes no orders.* It is opened by a member's standing that names it in a next roster, as a wiped
 server always was, and erases itself when none does. So a cancelled move needs no clean-up message.
 
-*Accepting a loss is a roster too.* An operator's decree is an installed roster a hundred epochs on. It
+*Accepting a loss is a roster too.* An operator's decree is an installed roster far ahead in epochs (100 then,
+[2^20 now](setting-aside.md)). It
 spreads like any other, so it is given to one survivor and works with the directory down.
 
 ## Traps
