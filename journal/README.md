@@ -72,7 +72,7 @@ system as it is now, and explains its terms.
 - [Random roster changes in the simulator](random-roster-changes.md). Six bugs, and a fix that Spin refuted.
 - [Surveying every replica before a loss is accepted](surveying-before-a-loss.md). Seed 80823, and why `accept-loss`
   asks every server twice.
-- [Setting erased replicas aside](setting-aside.md). The log of an erased replica is kept for a week.
+- [Setting erased replicas aside](setting-aside.md). A replica that may be the last copy is kept for a week.
 
 ### Failures under load
 
