@@ -90,10 +90,13 @@ public final class Registrar {
   private Answer pageAfter(String name) {
     if (!mirror.isWhole()) {
       return Refusals.catchingUp("this server has just given up the whole directory");
+    } else if (mirror.directory().isRecovering()) {
+      return Refusals.catchingUp("the directory is recovering the boards that it lost");
     }
     return new Answer.Listing(
         mirror.directory().boardsAfter(name).stream()
             .filter(board -> !board.isDirectory() && board.founding() == null)
+            .filter(board -> !board.isDisplaced())
             .limit(BOARDS_PER_PAGE)
             .map(Registrar::describe)
             .toList(),

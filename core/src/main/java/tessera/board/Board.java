@@ -17,6 +17,7 @@ import tessera.base.Encoder;
 import tessera.base.Formats;
 import tessera.base.Member;
 import tessera.group.Application;
+import tessera.group.EraAware;
 import tessera.group.Group;
 import tessera.group.View;
 import tessera.guard.AppFailure;
@@ -204,6 +205,12 @@ public final class Board implements Application {
     return watchers.add(after, events);
   }
 
+  /** Tells every present watcher that its stream has ended. */
+  public void endWatches() {
+    custody.recall();
+    watchers.close();
+  }
+
   @Override
   public void onMessage(long position, byte[] bytes, long ticket) {
     Message message = Message.read(bytes);
@@ -266,6 +273,11 @@ public final class Board implements Application {
   public void onView(long position, View installed) {
     recorder.onView(installed.number());
     if (isCreated()) {
+      if (machine().content().enterEraOf(installed.roster())) {
+        history.erase();
+        history.startAt(seq());
+        watchers.onStateReplaced();
+      }
       var members = installed.members().stream().map(Member::server).toList();
       watchers.onView(new Event.View(name(), installed.number(), seq(), members));
     }
@@ -371,7 +383,15 @@ public final class Board implements Application {
       return false;
     }
     Group.Status status = group.status();
-    return status != Group.Status.CATCHING_UP && status != Group.Status.DIVERGED;
+    return status != Group.Status.CATCHING_UP && status != Group.Status.DIVERGED && !awaitsEra();
+  }
+
+  /**
+   * A survivor delivers the rest of its log before the view that begins an era. The lost servers
+   * may have confirmed other edits in those places, so nobody must act on these.
+   */
+  private boolean awaitsEra() {
+    return state() instanceof EraAware && group.view().roster().era() < group.roster().era();
   }
 
   private boolean isWorking() {

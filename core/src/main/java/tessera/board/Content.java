@@ -16,6 +16,8 @@ import tessera.app.State;
 import tessera.app.StateHash;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
+import tessera.group.EraAware;
+import tessera.group.Roster;
 import tessera.guard.GuardedState;
 
 /**
@@ -27,6 +29,9 @@ import tessera.guard.GuardedState;
 final class Content {
   /** The reason given for an edit on which the application threw. */
   static final String APP_FAILED = "app_failed";
+
+  /** An era's {@code seq}s start at its number times two to this power. */
+  private static final int ERA_SHIFT = 40;
 
   private static final Logger LOG = LoggerFactory.getLogger(Content.class);
 
@@ -92,6 +97,18 @@ final class Content {
       advance(part);
     }
     return rejection;
+  }
+
+  /**
+   * Tells an {@link EraAware} state of a view. With a new era, {@code seq} leaps past any that a
+   * lost edit had, so whoever saw those edits is behind and takes a snapshot.
+   */
+  boolean enterEraOf(Roster installed) {
+    boolean isNew = state instanceof EraAware aware && aware.enterEraOf(installed, seq);
+    if (isNew) {
+      seq = (long) installed.era() << ERA_SHIFT;
+    }
+    return isNew;
   }
 
   HoldAttempt hold(Part part) {

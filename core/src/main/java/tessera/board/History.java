@@ -69,8 +69,9 @@ final class History {
     }
   }
 
-  /** The board was restored at this {@code seq}. No group has a message at position 0. */
+  /** The board was restored at this {@code seq}, or leapt to it. No message has position 0. */
   void startAt(long seq) {
+    openSheet.clear();
     fullSheets = seq / NOTES_PER_SHEET;
     for (long lost = seq % NOTES_PER_SHEET; lost > 0; lost--) {
       new Note(0, 0, 0, StateHash.ZERO).write(openSheet);

@@ -11,6 +11,7 @@ import tessera.api.Event;
 import tessera.base.Address;
 import tessera.base.ServerId;
 import tessera.directory.Change;
+import tessera.directory.Directory;
 import tessera.directory.Mirror;
 import tessera.directory.Objection;
 import tessera.directory.Seat;
@@ -79,6 +80,12 @@ public final class Enrolment implements Mirror.Listener {
     if (hasJoined() && isRemoved()) {
       LOG.info("{} has been removed; stop it once it is empty, or undrain it", self.id());
     }
+  }
+
+  /** This start's registration may be lost, and an earlier incarnation's be on record again. */
+  @Override
+  public void onEraBegun(Directory former) {
+    joined = false;
   }
 
   @Override

@@ -27,6 +27,11 @@ public record BoardEntry(
     List<ServerId> target,
     @Nullable Founding founding,
     boolean isClosing) {
+  private static final String DISPLACED = "recovered-";
+
+  /** The longest name that a client may use. */
+  private static final int MAX_NAME_CHARS = 64;
+
   /**
    * What it takes to found the group.
    *
@@ -74,7 +79,26 @@ public record BoardEntry(
 
   /** Whether asking for these settings again is asking for this board, as made or as resized. */
   public boolean fits(BoardSettings asked) {
-    return asked.equals(settings) || asked.equals(settings.withReplicas(replicas));
+    return asked.equals(settings)
+        || asked.equals(settings.withReplicas(replicas))
+        || (!settings.isKnown() && asked.app().equals(settings.app()));
+  }
+
+  /**
+   * Whether the directory forgot this board, and its name went to another before it was adopted. It
+   * is then on record under a name that it does not know itself by, and can only be read.
+   */
+  public boolean isDisplaced() {
+    return name.startsWith(DISPLACED) && name.startsWith(displacedName("", group));
+  }
+
+  static String displacedName(String wanted, GroupId group) {
+    String whole = DISPLACED + group.number() + "." + wanted;
+    return whole.substring(0, Math.min(whole.length(), MAX_NAME_CHARS));
+  }
+
+  BoardEntry named(String other) {
+    return new BoardEntry(other, settings, group, roster, replicas, target, founding, isClosing);
   }
 
   BoardEntry founded() {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import tessera.app.Rejection;
 import tessera.base.Member;
 import tessera.base.ServerId;
@@ -21,7 +22,12 @@ record BoardRules(Directory directory, Loads loads, Placement placement, Reshapi
   static final int MAX_FOUNDING_CHARS = 16 << 20;
 
   Optional<Rejection> apply(Change change) {
-    if (change instanceof Change.CreateBoard create) {
+    if (directory.isRecovering()
+        && (change instanceof Change.CreateBoard
+            || change instanceof Change.Resize
+            || change instanceof Change.Delete)) {
+      return Objection.BUSY.because("the directory is recovering the boards that it lost");
+    } else if (change instanceof Change.CreateBoard create) {
       return create(create);
     } else if (change instanceof Change.Refound refound) {
       return refound(refound);
@@ -58,6 +64,13 @@ record BoardRules(Directory directory, Loads loads, Placement placement, Reshapi
               + " have joined the cluster: start more, or ask for fewer");
     }
     return Optional.empty();
+  }
+
+  /** During a recovery a board's size and servers may be out of date, so it stays where it is. */
+  @Nullable List<ServerId> targetFor(BoardEntry board, Mandate mandate) {
+    return directory.isRecovering() && !board.isDirectory()
+        ? null
+        : reshaping.targetFor(board, mandate);
   }
 
   private Optional<Rejection> create(Change.CreateBoard create) {
@@ -104,6 +117,9 @@ record BoardRules(Directory directory, Loads loads, Placement placement, Reshapi
     Optional<String> obstacle = obstacleTo(settings);
     if (obstacle.isPresent()) {
       return Objection.UNPLACEABLE.because(obstacle.get());
+    }
+    if (!directory.era().mayIssue(directory.nextGroup())) {
+      return Objection.FULL.because("the cluster has used up its group numbers");
     }
     Roster roster = placement.choose(settings, down);
     List<Seat> seats =
@@ -173,7 +189,7 @@ record BoardRules(Directory directory, Loads loads, Placement placement, Reshapi
 
   private Optional<Rejection> bury(BoardEntry board) {
     directory.remove(board);
-    directory.graves().add(new Graveyard.Grave(board.name(), board.group()));
+    directory.graves().add(new Grave(board.name(), board.group()));
     return Optional.empty();
   }
 
@@ -194,7 +210,7 @@ record BoardRules(Directory directory, Loads loads, Placement placement, Reshapi
     boolean isNews = false;
     for (GroupId group : review.groups()) {
       BoardEntry old = directory.boardOf(group);
-      List<ServerId> target = old == null ? null : reshaping.targetFor(old, review.mandate());
+      List<ServerId> target = old == null ? null : targetFor(old, review.mandate());
       if (old != null && target != null) {
         directory.put(old.boundFor(target));
         isNews = true;

@@ -24,6 +24,15 @@ public record BoardSettings(
         HexFormat.of().formatHex(digest.toByteArray()));
   }
 
+  /** For a board that is known only from its replicas, which keep nothing but its app. */
+  public static BoardSettings unknown(String app, int replicas) {
+    return new BoardSettings(app, replicas, "", List.of(), "");
+  }
+
+  boolean isKnown() {
+    return !initDigest.isEmpty();
+  }
+
   BoardSettings withReplicas(int count) {
     return new BoardSettings(app, count, affinity, pinned, initDigest);
   }

@@ -70,6 +70,13 @@ public sealed interface Change {
   /** Gives those of these boards that need one a new target. */
   record Review(List<GroupId> groups, Mandate mandate) implements Change {}
 
+  /** Offers entries that the directory may have lost. It takes those that are news to it. */
+  record Adopt(List<ServerEntry> servers, List<BoardEntry> boards, List<Grave> graves)
+      implements Change {}
+
+  /** The servers have had their time to offer what the directory lost as that era began. */
+  record EndRecovery(int era) implements Change {}
+
   static Change fromJson(byte[] json) {
     return Json.read(json, Change.class);
   }

@@ -2,6 +2,7 @@ package tessera.directory;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
@@ -17,7 +18,7 @@ import tessera.app.Rejection;
 import tessera.app.State;
 import tessera.app.StateHash;
 import tessera.base.ServerId;
-import tessera.directory.Graveyard.Grave;
+import tessera.group.EraAware;
 import tessera.group.GroupId;
 import tessera.group.Roster;
 
@@ -28,10 +29,15 @@ import tessera.group.Roster;
  * <p>A copy that is not {@link #isWhole} has only what its {@link Excerpt}s gave it. It answers
  * truly about those entries, and nothing may be concluded from what it lacks.
  */
-public final class Directory implements State {
+public final class Directory implements State, EraAware {
 
-  /** The part of the state that is neither a server nor a board. */
-  record Header(long cluster, int nextGroup) {}
+  /**
+   * The part of the state that is neither a server nor a board.
+   *
+   * @param era left out until edits have been lost, so that older data keeps its hash
+   */
+  record Header(
+      long cluster, int nextGroup, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Era era) {}
 
   record Document(Header header, List<Seat> seats, List<BoardEntry> boards, List<Grave> graves) {}
 
@@ -45,7 +51,7 @@ public final class Directory implements State {
   /** One that is forgotten is asked about again, if it ever matters. */
   private static final int MAX_ORPHANS = 16_384;
 
-  private Header header = new Header(0, DirectoryApp.GROUP.number());
+  private Header header = new Header(0, DirectoryApp.GROUP.number(), null);
   private final TreeMap<ServerId, Seat> seats = new TreeMap<>();
   private final TreeMap<String, BoardEntry> boards = new TreeMap<>();
   private final Graveyard graves = new Graveyard();
@@ -161,18 +167,46 @@ public final class Directory implements State {
     return Collections.unmodifiableCollection(boards.tailMap(name, false).values());
   }
 
-  /** Every group with a lower number has been given to a board. */
+  /** No board will be given a group with a lower number. */
   public int nextGroup() {
     return header.nextGroup();
   }
 
   /**
    * Whether the group was given up or deleted. Numbers are not reused, so an old copy may say so
-   * too.
+   * too. A group that the directory may merely have forgotten is no orphan.
    */
   public boolean isOrphan(GroupId group) {
-    return boardOf(group) == null
-        && (orphans == null ? group.number() < nextGroup() : orphans.containsKey(group));
+    if (boardOf(group) != null) {
+      return false;
+    } else if (orphans != null) {
+      return orphans.containsKey(group);
+    }
+    return era().mayHaveForgotten(group) ? graves.contains(group) : group.number() < nextGroup();
+  }
+
+  /** It rises whenever the directory goes on from a loss of its edits. */
+  public int eraNumber() {
+    return era().number();
+  }
+
+  /** Whether the group's number was given out before the directory's latest loss. */
+  public boolean isOfEarlierEra(GroupId group) {
+    return Era.of(group) < eraNumber();
+  }
+
+  /** Whether edits were lost just now, so that a board may exist though it is not on record. */
+  public boolean isRecovering() {
+    return era().isRecovering();
+  }
+
+  @Override
+  public boolean enterEraOf(Roster installed, long seq) {
+    boolean isNew = cluster() != 0 && installed.era() > eraNumber();
+    if (isNew) {
+      recoveryRules().beginEra(installed, seq);
+    }
+    return isNew;
   }
 
   public boolean wasDeleted(GroupId group) {
@@ -183,7 +217,7 @@ public final class Directory implements State {
 
   /** Whether a {@link Change.Review} under this mandate would change the board's target. */
   public boolean wantsReview(BoardEntry board, Mandate mandate) {
-    return reshaping.targetFor(board, mandate) != null;
+    return boardRules().targetFor(board, mandate) != null;
   }
 
   /** The board's roster one step nearer to its target, or null if it is there. */
@@ -212,6 +246,10 @@ public final class Directory implements State {
       return new ServerRules(this, loads).assign(assign);
     } else if (change instanceof Change.Testify testify) {
       return new ServerRules(this, loads).testify(testify);
+    } else if (change instanceof Change.Adopt adopt) {
+      return recoveryRules().adopt(adopt);
+    } else if (change instanceof Change.EndRecovery end) {
+      return recoveryRules().endRecovery(end);
     }
     return boardRules().apply(change);
   }
@@ -235,6 +273,24 @@ public final class Directory implements State {
 
   Header header() {
     return header;
+  }
+
+  Era era() {
+    return header.era() == null ? Era.FIRST : header.era();
+  }
+
+  void setEra(Era era) {
+    header = new Header(cluster(), Math.max(nextGroup(), era.firstGroup()), era);
+  }
+
+  /** An excerpt knows no deleted board's name. */
+  List<Grave> knownGraves() {
+    return orphans == null
+        ? graves.all()
+        : orphans.values().stream()
+            .filter(Excerpt.Orphan::wasDeleted)
+            .map(orphan -> new Grave("", orphan.group()))
+            .toList();
   }
 
   /** All of a copy that is not whole. */
@@ -264,7 +320,7 @@ public final class Directory implements State {
   }
 
   GroupId takeGroup() {
-    header = new Header(cluster(), nextGroup() + 1);
+    header = new Header(cluster(), nextGroup() + 1, header.era());
     return new GroupId(nextGroup() - 1);
   }
 
@@ -312,7 +368,7 @@ public final class Directory implements State {
     if (cluster() != 0) {
       return Objection.STALE.because("the cluster is founded");
     }
-    header = new Header(found.cluster(), nextGroup());
+    header = new Header(found.cluster(), nextGroup(), null);
     int size = found.seeds().size();
     var settings = new BoardSettings(DirectoryApp.NAME, size, "", List.of(), "");
     put(
@@ -323,6 +379,10 @@ public final class Directory implements State {
 
   private BoardRules boardRules() {
     return new BoardRules(this, loads, placement, reshaping);
+  }
+
+  private RecoveryRules recoveryRules() {
+    return new RecoveryRules(this, new ServerRules(this, loads));
   }
 
   private void replace(@Nullable BoardEntry old, @Nullable BoardEntry board) {

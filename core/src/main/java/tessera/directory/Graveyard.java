@@ -12,8 +12,6 @@ import tessera.group.GroupId;
  * second board of that name would be handed the first one's {@code seq}s, resends and votes.
  */
 final class Graveyard {
-  record Grave(String name, GroupId group) {}
-
   private final TreeMap<String, Grave> graves = new TreeMap<>();
 
   // All that follows is derived from the above.

@@ -1,6 +1,7 @@
 package tessera.directory;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -27,7 +28,9 @@ public final class Interests {
   private final Set<ServerId> servers = new HashSet<>();
   private final Set<GroupId> changedGroups = new LinkedHashSet<>();
   private final Set<ServerId> changedServers = new LinkedHashSet<>();
-  private boolean hasBegun;
+
+  /** The era of the feed's latest first excerpt, if there has been one. */
+  private int era = -1;
 
   public Interests(ServerId server, Mirror mirror) {
     this.server = server;
@@ -54,15 +57,18 @@ public final class Interests {
 
   /** Whether the next excerpt will say more than how far the directory has come. */
   public boolean hasNews() {
-    return !hasBegun || !changedGroups.isEmpty() || !changedServers.isEmpty();
+    return needsFirst() || !changedGroups.isEmpty() || !changedServers.isEmpty();
   }
 
   /** The next event of the server's feed. The mirror must be whole. */
   public Event.Snapshot next() {
     Directory whole = mirror.directory();
-    boolean isFirst = !hasBegun;
-    hasBegun = true;
+    boolean isFirst = needsFirst();
+    era = whole.eraNumber();
     if (isFirst) {
+      changedGroups.addAll(
+          groups.stream().sorted(Comparator.comparingInt(GroupId::number)).toList());
+      servers.clear();
       whole.boards().stream().filter(this::concerns).map(BoardEntry::group).forEach(this::include);
     }
     var boards = new ArrayList<BoardEntry>();
@@ -83,6 +89,11 @@ public final class Interests {
     changedServers.clear();
     return new Excerpt(whole.header(), whole.apps(), seats, orphans, boards)
         .toEvent(isFirst, mirror.seq());
+  }
+
+  /** A sequel has no way to say that an entry was lost. */
+  private boolean needsFirst() {
+    return era != mirror.directory().eraNumber();
   }
 
   private boolean concerns(BoardEntry board) {

@@ -37,6 +37,13 @@ public final class Mirror {
      */
     default void onAdvanced(Event event) {}
 
+    /**
+     * The directory has lost edits.
+     *
+     * @param former the mirror's former copy if it showed any of them, and otherwise an empty one
+     */
+    default void onEraBegun(Directory former) {}
+
     /** The present watch is of no more use: the mirror {@link #needsSnapshot}. */
     default void onDisagreement() {}
   }
@@ -172,6 +179,12 @@ public final class Mirror {
     needsSnapshot = false;
     directory = next;
     keepers = null;
+    if (next.eraNumber() > old.eraNumber()) {
+      // A copy that was behind the survivor has nothing to add, and could undo an edit that is
+      // kept.
+      Directory ahead = !tellsAll && seq > next.era().keptSeq() ? old : new Directory();
+      news.add(listener -> listener.onEraBegun(ahead));
+    }
     for (Seat seat : directory.seats()) {
       if (tellsAll || !seat.equals(old.seat(seat.id()))) {
         collector.onSeat(seat);

@@ -118,7 +118,7 @@ public final class Checkup {
         if (order.survivors().isEmpty()) {
           board.group().vouch();
         } else {
-          board.group().acceptLoss(order.survivors());
+          board.group().acceptLoss(order.survivors(), order.epoch());
         }
       }
     }

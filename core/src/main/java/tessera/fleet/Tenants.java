@@ -112,7 +112,10 @@ public final class Tenants implements Host, Mirror.Listener {
       BoardEntry board = directory.boardOf(id);
       Board replica = boards.get(id);
       if (board == null && !directory.isOrphan(id)) {
-        unlisted.add(number);
+        // A whole copy may have forgotten the group, which then waits here to be adopted.
+        if (!directory.isWhole()) {
+          unlisted.add(number);
+        }
         continue;
       } else if (board == null) {
         // A group that was given up never took an edit. If the mirror says otherwise, it is wrong.

@@ -43,8 +43,11 @@ public interface Group {
   /**
    * Takes an operator's word that all but these servers are gone for good. They go on from the
    * furthest of their logs, and whatever only the others held is lost.
+   *
+   * @param knownEpoch the latest roster's that any server knows of. This replica may have missed an
+   *     earlier decree, whose era the new one must not repeat
    */
-  void acceptLoss(List<ServerId> survivors);
+  void acceptLoss(List<ServerId> survivors, long knownEpoch);
 
   Status status();
 

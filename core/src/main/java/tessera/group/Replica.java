@@ -394,8 +394,8 @@ final class Replica implements Group, Waker.Sleeper {
   }
 
   @Override
-  public void acceptLoss(List<ServerId> survivors) {
-    intend(roster().decree(survivors), null);
+  public void acceptLoss(List<ServerId> survivors, long knownEpoch) {
+    intend(roster().decree(survivors, knownEpoch), null);
   }
 
   @Override

@@ -100,8 +100,8 @@ public record Roster(long epoch, List<ServerId> servers, boolean isDecreed) {
     return other.epoch > epoch ? other : this;
   }
 
-  Roster decree(List<ServerId> survivors) {
-    return new Roster(epoch + DECREE_EPOCHS, survivors, true);
+  Roster decree(List<ServerId> survivors, long knownEpoch) {
+    return new Roster(Math.max(epoch, knownEpoch) + DECREE_EPOCHS, survivors, true);
   }
 
   /** The ordinary roster that takes a decree's place. */

@@ -64,7 +64,7 @@ final class Lookups {
         deadlineNanos,
         answer -> {
           if (answer instanceof Report.Location location) {
-            found.accept(remember(question.board(), location));
+            found.accept(remember(question, location));
             return;
           }
           if (answer instanceof Answer.Invalid) {
@@ -104,13 +104,18 @@ final class Lookups {
     }
   }
 
-  private Route remember(String board, Report.Location location) {
+  private Route remember(Command.Locate question, Report.Location location) {
+    String board = question.board();
     var roster = new Roster(location.epoch(), location.roster(), location.isDecreed());
     var route = new Route(board, new GroupId(location.group()), roster);
     Card old = cards.get(board);
-    if (old != null && isLater(old.route(), route)) {
+    // After the directory has lost edits, a name may go back to a group with a lower number.
+    if (old != null
+        && isLater(old.route(), route)
+        && (!question.isFresh() || old.route().group().equals(route.group()))) {
       return old.route(); // That keeper is behind the last one.
     }
+    deleted.remove(route.group()); // It may have been forgotten, and adopted since.
     location.sites().forEach(addresses::learn);
     cards.put(board, new Card(route, location.app(), clock.nanos()));
     dropEldest(cards.keySet());

@@ -37,6 +37,7 @@ import tessera.cluster.Referrals;
 import tessera.cluster.Seeds;
 import tessera.cluster.Upstream;
 import tessera.directory.Assignments;
+import tessera.directory.BoardEntry;
 import tessera.directory.DirectoryApp;
 import tessera.directory.Mirror;
 import tessera.directory.ServerEntry;
@@ -44,6 +45,7 @@ import tessera.fleet.AppVersions;
 import tessera.fleet.BoardCreations;
 import tessera.fleet.Checkup;
 import tessera.fleet.Commands;
+import tessera.fleet.DirectoryRecovery;
 import tessera.fleet.Foundings;
 import tessera.fleet.Pulse;
 import tessera.fleet.Reviewer;
@@ -51,6 +53,7 @@ import tessera.fleet.Sentry;
 import tessera.fleet.Steward;
 import tessera.fleet.Surveys;
 import tessera.fleet.Tenants;
+import tessera.group.GroupId;
 import tessera.group.Groups;
 import tessera.group.Host;
 import tessera.link.DatagramLinks;
@@ -91,6 +94,7 @@ public final class Node {
   private final SegmentedLog log;
   private final DatagramLinks links;
   private final Groups groups;
+  private final Mirror mirror;
   private final Founder founder;
   private final Downstream downstream;
   private final Excerpts excerpts;
@@ -149,7 +153,7 @@ public final class Node {
 
     var deadlines = new Deadlines(clock);
     var neighbours = new Neighbours(liveness, clock);
-    var mirror = new Mirror(config.fleet().keepers());
+    this.mirror = new Mirror(config.fleet().keepers());
     var versions = new AppVersions(config.apps(), mirror, this::stop);
     var entry = new ServerEntry(self, config.advertised(), config.zone(), versions.loaded());
     var seeds = new Seeds(entry, config.seeds(), links);
@@ -182,6 +186,7 @@ public final class Node {
     this.commands = new Commands(name, mirror, directory, sentry, surveys, checkup, deadlines);
     mirror.addListener(new Reviewer(config.fleet(), mirror, directory, boards, clock));
 
+    mirror.addListener(new DirectoryRecovery(mirror, directory, boards, clock));
     var lookups = new Lookups(referrals, addresses, clock);
     var resolver = new Resolver(mirror, directory, lookups, boards, router, clock);
     var creations =
@@ -325,6 +330,12 @@ public final class Node {
       } else if (request instanceof Request.FoundCluster) {
         answer.accept(founder.tryFounding());
       }
+    }
+
+    @Override
+    public @Nullable String displacedNameOf(GroupId group) {
+      BoardEntry board = mirror.directory().boardOf(group);
+      return board != null && board.isDisplaced() ? board.name() : null;
     }
 
     @Override

@@ -87,9 +87,15 @@ final class Resolver {
     return card == null || mirror.directory().isOrphan(card.route().group()) ? null : card.route();
   }
 
-  /** Only a founded group is given edits, so one that has applied any needs no directory. */
+  /**
+   * Only a founded group is given edits, so one that has applied any needs no directory. But if the
+   * directory has lost edits since, the name may be another board's by now.
+   */
   private @Nullable Route unlistedRoute(String name) {
     GroupId group = unlisted.get(name);
+    if (group != null && mirror.directory().isOfEarlierEra(group)) {
+      return null;
+    }
     Board replica =
         group == null || mirror.directory().wasDeleted(group) ? null : boards.get(group);
     return replica != null && replica.seq() > 0
@@ -109,7 +115,7 @@ final class Resolver {
   /** The same group's route by the latest roster known here, or null if its board is deleted. */
   @Nullable Route latest(Route route) {
     BoardEntry board = mirror.directory().boardOf(route.group());
-    if (mirror.directory().isOrphan(route.group())) {
+    if (mirror.directory().isOrphan(route.group()) || (board != null && board.isDisplaced())) {
       return null;
     } else if (board == null) {
       return mirror.isWhole() ? route : lookups.latest(route);
@@ -260,6 +266,8 @@ final class Resolver {
       failed.accept(Refusals.catchingUp("this server has just given up the whole directory"));
     } else if (mirror.directory().board(name) != null) {
       failed.accept(Refusals.catchingUp("board " + name + " is being founded"));
+    } else if (mirror.directory().isRecovering()) {
+      failed.accept(Refusals.catchingUp("the directory is recovering the boards that it lost"));
     } else {
       failed.accept(noSuchBoard(name));
     }

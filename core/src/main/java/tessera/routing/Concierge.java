@@ -21,6 +21,9 @@ public interface Concierge {
   /** Answers at most once, perhaps at once. */
   void serve(Request request, Consumer<Answer> answer);
 
+  /** The name under which the group's board is on record, if another board has taken its own. */
+  @Nullable String displacedNameOf(GroupId group);
+
   /** Streams this server's copy of the directory, after this call returns; null if it has none. */
   Service.@Nullable Watch relay(OptionalLong after, Consumer<Event> events);
 

@@ -4,6 +4,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Archival;
+import tessera.api.Event;
 import tessera.api.Reply;
 import tessera.api.Request;
 import tessera.api.Step;
@@ -41,7 +42,14 @@ final class Replicas {
       return;
     }
     Consumer<Answer> answer = given -> reply.accept(new Reply(given, sequencerElsewhere(board)));
-    if (request instanceof Request.Edit edit) {
+    String displacedName = concierge.displacedNameOf(group);
+    String name = displacedName != null ? displacedName : board.name();
+    if (board.isCreated() && !isFor(name, request)) {
+      // A client's rights were checked by name, so an old route must not lead it to another board.
+      reply.accept(new Reply(Refusals.catchingUp("the route to the board is out of date"), null));
+    } else if (displacedName != null) {
+      serveDisplaced(board, displacedName, request, answer);
+    } else if (request instanceof Request.Edit edit) {
       board.edit(edit, answer);
     } else if (request instanceof Step step) {
       board.step(step, answer);
@@ -65,6 +73,7 @@ final class Replicas {
     return board != null
             && board.isCreated()
             && !board.group().isLeaving()
+            && concierge.displacedNameOf(group) == null
             && (isWorking(board) || isStalled(board))
         ? board
         : null;
@@ -90,6 +99,44 @@ final class Replicas {
   private static boolean isWorking(Board board) {
     Group.Status status = board.group().status();
     return status == Group.Status.MEMBER || status == Group.Status.CHANGING_VIEW;
+  }
+
+  private static boolean isFor(String name, Request request) {
+    if (request instanceof Request.Edit edit) {
+      return edit.parts().get(0).board().equals(name);
+    } else if (request instanceof Step step) {
+      return step.board().equals(name);
+    } else if (request instanceof Request.Read read) {
+      return read.board().equals(name);
+    } else if (request instanceof Request.History history) {
+      return history.board().equals(name);
+    } else if (request instanceof Request.Barrier barrier) {
+      return barrier.board().equals(name);
+    }
+    return !(request instanceof Archival archival) || archival.board().equals(name);
+  }
+
+  /** Its edits, events and votes would all bear the name that is now another board's. */
+  private static void serveDisplaced(
+      Board board, String name, Request request, Consumer<Answer> answer) {
+    if (request instanceof Request.Read read) {
+      board.read(
+          read,
+          given ->
+              answer.accept(
+                  given instanceof Answer.Found found ? renamed(found.snapshot(), name) : given));
+    } else {
+      answer.accept(
+          new Answer.Invalid(
+              Answer.Invalid.Reason.NOT_POSSIBLE,
+              "board " + name + " can only be read or deleted; copy its state to a new board"));
+    }
+  }
+
+  private static Answer renamed(Event.Snapshot shown, String name) {
+    return new Answer.Found(
+        new Event.Snapshot(
+            name, shown.seq(), shown.hash(), shown.view(), shown.stateJson(), shown.pending()));
   }
 
   private void barrier(Board board, Consumer<Answer> answer) {

@@ -253,7 +253,7 @@ final class ScriptedReplica implements Group {
   }
 
   @Override
-  public void acceptLoss(List<ServerId> survivors) {
+  public void acceptLoss(List<ServerId> survivors, long knownEpoch) {
     throw new UnsupportedOperationException();
   }
 

@@ -38,7 +38,7 @@ public final class DirectoryTarget implements Target {
     }
     var excerpt =
         new Excerpt(
-            new Directory.Header(7, 3),
+            new Directory.Header(7, 3, null),
             List.of("json"),
             List.copyOf(state.seats()),
             List.of(new Excerpt.Orphan(new GroupId(2), true)),

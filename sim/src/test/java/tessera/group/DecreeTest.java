@@ -31,7 +31,7 @@ final class DecreeTest extends Story {
 
     fleet.crash(passer);
     network.partition(List.of(D));
-    fleet.server(survivor).inNextTurn(() -> groupOn(survivor).acceptLoss(List.of(survivor)));
+    fleet.server(survivor).inNextTurn(() -> groupOn(survivor).acceptLoss(List.of(survivor), 0));
     fleet.runUntil(() -> board.hasView(survivor));
     Submission edit = confirmVia(survivor);
     fleet.runFor(AGES);

@@ -71,23 +71,35 @@ public final class SimulatedFleet {
   }
 
   public static SimulatedFleet withSeed(long seed, Layout layout) {
-    return new SimulatedFleet(
-        new World(
-            ScenarioSeed.replacing(seed),
-            Boolean.getBoolean("tessera.trace") ? System.out::println : null),
-        layout);
+    return new SimulatedFleet(worldOf(seed), layout);
+  }
+
+  /** Without the checkers, for a story in which one name comes to stand for two boards. */
+  public static SimulatedFleet unchecked(long seed, Layout layout) {
+    return new SimulatedFleet(worldOf(seed), layout, false);
+  }
+
+  private static World worldOf(long seed) {
+    return new World(
+        ScenarioSeed.replacing(seed),
+        Boolean.getBoolean("tessera.trace") ? System.out::println : null);
   }
 
   public SimulatedFleet(World world, Layout layout) {
+    this(world, layout, true);
+  }
+
+  private SimulatedFleet(World world, Layout layout, boolean isChecked) {
     this.world = world;
     this.layout = layout;
     this.network = new SimulatedNetwork(world);
-    Promises.checkers(witness, world::nanos).forEach(world::observe);
+    (isChecked ? Promises.checkers(witness, world::nanos) : List.of(witness))
+        .forEach(world::observe);
     for (int index = 0; index < layout.servers(); index++) {
       servers.put(Layout.name(index), new SimulatedServer(world, layout.config(index), network));
     }
     servers.values().forEach(SimulatedServer::start);
-    directory = SimulatedBoard.directory(this, serverIds().subList(0, layout.seeds()));
+    directory = SimulatedBoard.directory(this, seeds());
   }
 
   // The parts.
@@ -110,6 +122,10 @@ public final class SimulatedFleet {
 
   public List<ServerId> serverIds() {
     return List.copyOf(servers.keySet());
+  }
+
+  public List<ServerId> seeds() {
+    return serverIds().subList(0, layout.seeds());
   }
 
   /** The boards that have been asked for, whether or not they are made yet, until deleted. */
@@ -272,6 +288,11 @@ public final class SimulatedFleet {
   /** Crashes them and empties their disks. They stay down until restarted. */
   public void wipe(ServerId... ids) {
     forEach(ids, SimulatedServer::wipe);
+  }
+
+  /** Wipes the directory's other servers. */
+  public void wipeDirectoryExcept(ServerId survivor) {
+    directory.roster().stream().filter(id -> !id.equals(survivor)).forEach(this::wipe);
   }
 
   /** Cuts them off from the rest. If all else is well, the minority has 2 s to begin refusing. */

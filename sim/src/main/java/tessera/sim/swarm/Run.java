@@ -29,6 +29,7 @@ public record Run(
     @Nullable Throwable failure) {
   private static final int SIEGES_ONE_IN = 6;
   private static final int ORDEALS_ONE_IN = 4;
+  private static final int DIRECTORY_LOSSES_ONE_IN = 8;
 
   /** With {@code traceLines}, everything that happens is told to it. */
   public static Run of(long seed, @Nullable Consumer<String> traceLines) {
@@ -59,6 +60,8 @@ public record Run(
         new Ordeal(fleet, swarm, dice).undergo();
       } else if (dice.oneIn(SIEGES_ONE_IN)) {
         new Siege(fleet, swarm, dice).lay();
+      } else if (dice.oneIn(DIRECTORY_LOSSES_ONE_IN)) {
+        new DirectoryLoss(fleet, dice).run();
       }
     } catch (SimulationFailure e) {
       failure = e;

@@ -47,9 +47,9 @@ record ObservedGroup(World world, Copy copy, Group group) implements Group {
   }
 
   @Override
-  public void acceptLoss(List<ServerId> survivors) {
+  public void acceptLoss(List<ServerId> survivors, long knownEpoch) {
     world.tell(observer -> observer.onDecreed(copy, survivors));
-    group.acceptLoss(survivors);
+    group.acceptLoss(survivors, knownEpoch);
   }
 
   @Override

@@ -1,0 +1,64 @@
+package tessera.directory;
+
+import java.util.ArrayList;
+import java.util.List;
+import tessera.group.GroupId;
+
+/**
+ * The time since the directory last lost edits by {@code accept-loss}. Each era has its own range
+ * of group numbers, so the directory need not remember a number in order never to repeat it.
+ *
+ * @param keptSeq the last edit before this era that was not lost
+ * @param isRecovering whether servers are still being given time to report what was forgotten
+ * @param completeBelow for each earlier era, the group number below which nothing was forgotten
+ */
+record Era(int number, long keptSeq, boolean isRecovering, List<Integer> completeBelow) {
+  static final Era FIRST = new Era(0, 0, false, List.of());
+
+  /** An era has four numbers for each board that a cluster may make, for foundings that fail. */
+  private static final int GROUP_BITS = 22;
+
+  /** From this era on there are no numbers left, and no board can be made. */
+  static final int EXHAUSTED = Integer.MAX_VALUE >> GROUP_BITS;
+
+  Era {
+    if (completeBelow.size() != Math.min(number, EXHAUSTED)) {
+      throw new IllegalArgumentException("each earlier era is accounted for");
+    }
+    completeBelow = List.copyOf(completeBelow);
+  }
+
+  static int of(GroupId group) {
+    return group.number() >>> GROUP_BITS;
+  }
+
+  int firstGroup() {
+    return firstGroupOf(number);
+  }
+
+  boolean mayIssue(int group) {
+    return number < EXHAUSTED && of(new GroupId(group)) == number;
+  }
+
+  /** Whether the group may have been given to a board by an edit that was lost. */
+  boolean mayHaveForgotten(GroupId group) {
+    return of(group) < completeBelow.size() && group.number() >= completeBelow.get(of(group));
+  }
+
+  /** A later era, given the number below which this one's record is complete. */
+  Era succeededBy(int later, long kept, int complete) {
+    var bounds = new ArrayList<>(completeBelow);
+    while (bounds.size() < Math.min(later, EXHAUSTED)) {
+      bounds.add(bounds.size() == number ? complete : firstGroupOf(bounds.size()));
+    }
+    return new Era(later, kept, true, bounds);
+  }
+
+  Era recovered() {
+    return new Era(number, keptSeq, false, completeBelow);
+  }
+
+  private static int firstGroupOf(int era) {
+    return Math.min(era, EXHAUSTED) << GROUP_BITS;
+  }
+}

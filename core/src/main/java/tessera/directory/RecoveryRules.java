@@ -1,0 +1,124 @@
+package tessera.directory;
+
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import tessera.app.Rejection;
+import tessera.group.GroupId;
+import tessera.group.Roster;
+
+/** How the directory goes on after it has lost edits, and takes back what the servers remember. */
+record RecoveryRules(Directory directory, ServerRules servers) {
+  /**
+   * Drops every founding under way. The lost edits may have finished it, given it up, or given its
+   * number to another board. If it came to anything, its servers will offer it for adoption.
+   */
+  void beginEra(Roster own, long keptSeq) {
+    Era era = directory.era();
+    int completeBelow = directory.nextGroup();
+    for (BoardEntry board : List.copyOf(directory.boards())) {
+      if (board.founding() != null) {
+        directory.remove(board);
+        completeBelow = era.firstGroup();
+      } else if (board.isDirectory()) {
+        directory.put(board.at(own).boundFor(List.of()));
+      } else if (!board.target().isEmpty()) {
+        directory.put(board.boundFor(List.of()));
+      }
+    }
+    directory.setEra(era.succeededBy(own.era(), keptSeq, completeBelow));
+  }
+
+  Optional<Rejection> endRecovery(Change.EndRecovery end) {
+    if (!directory.isRecovering() || directory.era().number() != end.era()) {
+      return Objection.STALE.because("that recovery is over");
+    }
+    directory.setEra(directory.era().recovered());
+    return Optional.empty();
+  }
+
+  Optional<Rejection> adopt(Change.Adopt adopt) {
+    boolean isNews = false;
+    for (ServerEntry server : adopt.servers()) {
+      isNews |= servers.register(new Change.Register(server, 0)).isEmpty();
+    }
+    for (Grave grave : adopt.graves()) {
+      isNews |= bury(grave);
+    }
+    for (BoardEntry offered : adopt.boards()) {
+      BoardEntry merged = merge(directory, offered);
+      if (merged != null) {
+        boolean isKnown = directory.boardOf(merged.group()) != null;
+        directory.put(isKnown ? merged : merged.named(freeName(merged.name(), merged.group())));
+        isNews = true;
+      }
+    }
+    return isNews ? Optional.empty() : Objection.STALE.because("all that is known");
+  }
+
+  /** The entry that this copy should have, given the offer; or null if the offer is no news. */
+  static @Nullable BoardEntry merge(Directory copy, BoardEntry offered) {
+    if (offered.isDirectory()
+        || offered.founding() != null
+        || !copy.isOfEarlierEra(offered.group())
+        || copy.isOrphan(offered.group())) {
+      return null;
+    }
+    BoardEntry known = copy.boardOf(offered.group());
+    if (known == null) {
+      return offered.boundFor(List.of());
+    }
+    // Once the recovery is over, an operator may have resized the board again.
+    boolean hasLaterSize =
+        copy.isRecovering()
+            && offered.settings().isKnown()
+            && (!copy.isWhole()
+                || offered.replicas() <= copy.seats().stream().filter(Seat::isActive).count())
+            && offered.roster().epoch() >= known.roster().epoch();
+    var merged =
+        new BoardEntry(
+            known.name(),
+            known.settings().isKnown() || !offered.settings().isKnown()
+                ? known.settings()
+                : offered.settings(),
+            known.group(),
+            known.roster(),
+            hasLaterSize ? offered.replicas() : known.replicas(),
+            known.target(),
+            null,
+            known.isClosing() || offered.isClosing());
+    if (offered.roster().epoch() > known.roster().epoch()) {
+      merged = merged.at(offered.roster());
+    }
+    return merged.equals(known) ? null : merged;
+  }
+
+  private boolean bury(Grave grave) {
+    GroupId group = grave.group();
+    if (group.equals(DirectoryApp.GROUP)
+        || !directory.isOfEarlierEra(group)
+        || directory.wasDeleted(group)) {
+      return false;
+    }
+    BoardEntry known = directory.boardOf(group);
+    if (known != null) {
+      directory.remove(known);
+    }
+    String name = known != null ? known.name() : freeName(grave.name(), group);
+    directory.graves().add(new Grave(name, group));
+    return true;
+  }
+
+  /** Whichever board has the name keeps it, since clients may be using that one by now. */
+  private String freeName(String wanted, GroupId group) {
+    String name = wanted;
+    for (int attempt = 0; !isFree(name); attempt++) {
+      name = BoardEntry.displacedName(attempt == 0 ? wanted : attempt + "." + wanted, group);
+    }
+    return name;
+  }
+
+  private boolean isFree(String name) {
+    return !name.isEmpty() && directory.board(name) == null && !directory.graves().contains(name);
+  }
+}

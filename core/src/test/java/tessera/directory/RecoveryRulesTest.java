@@ -1,0 +1,134 @@
+package tessera.directory;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tessera.app.Rejection;
+import tessera.base.Address;
+import tessera.base.Member;
+import tessera.base.ServerId;
+import tessera.group.GroupId;
+import tessera.group.Roster;
+
+class RecoveryRulesTest {
+  private static final List<ServerId> SERVERS =
+      Stream.of("a", "b", "c").map(ServerId::new).toList();
+  private static final BoardSettings SETTINGS = new BoardSettings("json", 3, "", List.of(), "00");
+  private static final GroupId FORGOTTEN = new GroupId(9);
+
+  private final Directory directory = new Directory();
+
+  @BeforeEach
+  void foundCluster() {
+    apply(new Change.FoundCluster(7, new Roster(SERVERS)));
+    for (ServerId id : SERVERS) {
+      apply(new Change.Register(new ServerEntry(new Member(id, 1), new Address("h", 1), ""), 0));
+    }
+  }
+
+  @Test
+  void aDirectoryThatHasLostNothingIsWrittenAsBeforeThereWereEras() {
+    assertThat(new String(directory.toJson(), UTF_8))
+        .startsWith("{\"header\":{\"cluster\":7,\"nextGroup\":1},");
+  }
+
+  @Test
+  void onlyAGroupThatWasGivenUpBeforeTheLossIsAnOrphan() {
+    GroupId givenUp = begin("north");
+    apply(new Change.Refound("north", givenUp, List.of()));
+    apply(new Change.MarkFounded("north", groupOf("north")));
+
+    loseEdits(1);
+    loseEdits(3);
+
+    Directory copy = Directory.fromJson(directory.toJson());
+    assertThat(copy.hash()).isEqualTo(directory.hash());
+    assertThat(copy.isOrphan(givenUp)).isTrue();
+    assertThat(copy.isOrphan(FORGOTTEN)).isFalse();
+    assertThat(copy.isOrphan(new GroupId(copy.nextGroup() - 1))).isFalse();
+  }
+
+  @Test
+  void aFoundingUnderWayIsDroppedButNotGivenUp() {
+    GroupId group = begin("north");
+
+    loseEdits(1);
+
+    assertThat(directory.board("north")).isNull();
+    assertThat(directory.isOrphan(group)).isFalse();
+  }
+
+  @Test
+  void aDeletionWinsOverAnOfferInEitherOrder() {
+    loseEdits(1);
+
+    assertThat(apply(offer("north"))).isEmpty();
+    apply(new Change.Adopt(List.of(), List.of(), List.of(new Grave("north", FORGOTTEN))));
+
+    assertThat(apply(offer("north"))).isEqualTo("STALE");
+    assertThat(directory.board("north")).isNull();
+    assertThat(directory.wasDeleted(FORGOTTEN)).isTrue();
+  }
+
+  @Test
+  void aForgottenDeletionSparesTheBoardThatHasTheNameNow() {
+    loseEdits(1);
+    GroupId group = begin("north");
+
+    apply(new Change.Adopt(List.of(), List.of(), List.of(new Grave("north", FORGOTTEN))));
+
+    assertThat(groupOf("north")).isEqualTo(group);
+    assertThat(directory.graves().contains("north")).isFalse();
+  }
+
+  @Test
+  void aDisplacedBoardGetsANameThatIsFreeAndNotTooLong() {
+    String name = "n".repeat(64);
+    loseEdits(1);
+    begin(name);
+    begin(BoardEntry.displacedName(name, FORGOTTEN));
+
+    apply(offer(name));
+
+    BoardEntry displaced = requireNonNull(directory.boardOf(FORGOTTEN));
+    assertThat(displaced.isDisplaced()).isTrue();
+    assertThat(displaced.name()).hasSize(64);
+    assertThat(directory.boards()).hasSize(4).filteredOn(BoardEntry::isDisplaced).hasSize(1);
+  }
+
+  @Test
+  void noBoardIsMadeOnceTheErasAreUsedUp() {
+    loseEdits(Era.EXHAUSTED + 1);
+
+    assertThat(apply(new Change.CreateBoard("north", SETTINGS, "{}", List.of()))).isEqualTo("FULL");
+  }
+
+  private void loseEdits(int era) {
+    assertThat(directory.enterEraOf(new Roster((long) era << 20, SERVERS, false), 0)).isTrue();
+    assertThat(apply(new Change.EndRecovery(era))).isEmpty();
+  }
+
+  private static Change offer(String name) {
+    var board =
+        new BoardEntry(name, SETTINGS, FORGOTTEN, new Roster(SERVERS), 3, List.of(), null, false);
+    return new Change.Adopt(List.of(), List.of(board), List.of());
+  }
+
+  private GroupId begin(String name) {
+    assertThat(apply(new Change.CreateBoard(name, SETTINGS, "{}", List.of()))).isEmpty();
+    return groupOf(name);
+  }
+
+  private GroupId groupOf(String name) {
+    return requireNonNull(directory.board(name)).group();
+  }
+
+  private String apply(Change change) {
+    return directory.apply(change.toJson(), 0).map(Rejection::reason).orElse("");
+  }
+}
