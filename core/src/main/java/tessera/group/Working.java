@@ -169,13 +169,20 @@ final class Working implements Phase {
   /**
    * A member that the view needs may flush slowly, or be unable to. A joiner has caught up already
    * and can take that member's place in the majority, so it does not wait for the view.
+   *
+   * <p>The server that this view removes does not count. The next view would leave it out as well,
+   * so it would ask again and again, and each time the slow flush would begin anew.
    */
   private Phase admitBeforeInstalled(Next next) {
-    if (peers.all().stream().noneMatch(peer -> peer.isOnRoster() && isJoiner(peer))
-        || !isChangeDue()) {
+    Roster latest = start.view().roster();
+    boolean hasJoiner =
+        peers.all().stream()
+            .anyMatch(
+                peer -> peer.isOnRoster() && latest.contains(peer.server()) && isJoiner(peer));
+    if (!hasJoiner || !isChangeDue()) {
       return this;
     }
-    List<Peer> invited = invitees(start.view().roster());
+    List<Peer> invited = invitees(latest);
     return peers.couldFormQuorum(invited, false) ? next.coordinate(invited) : this;
   }
 

@@ -1,6 +1,9 @@
 package tessera.group;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.fleet.Ops.annotate;
+import static tessera.sim.fleet.Ops.book;
+import static tessera.sim.fleet.Ops.cancel;
 import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
@@ -12,6 +15,7 @@ import static tessera.sim.world.RarePath.REPLICAS_REVIVED;
 import static tessera.sim.world.RarePath.ROSTERS_CARRIED_ON;
 import static tessera.sim.world.RarePath.ROSTERS_PROPOSED;
 import static tessera.sim.world.RarePath.TOMBSTONES_SHOWN;
+import static tessera.sim.world.RarePath.VIEWS_PROPOSED;
 
 import java.time.Duration;
 import java.util.List;
@@ -82,6 +86,30 @@ final class RosterChangeTest extends Story {
 
     assertThat(board.on(G).replica().group().roster().servers()).containsExactly(D, E, F);
     assertThat(count(G, REPLICAS_RETIRED)).isZero();
+    recover();
+  }
+
+  @Test
+  void aLeaverThatAsksToJoinDoesNotRestartTheSlowFlushOfTheViewThatRemovesIt() {
+    fleet.pause(E);
+    fleet.runFor(Duration.ofSeconds(1));
+    for (int edit = 0; edit < 100; edit++) {
+      confirmVia(D, book("aurora", "B1", 0, 10), annotate("aurora", 3_500), cancel("aurora"));
+    }
+    network.narrow(E, 20_000);
+    fleet.resume(E);
+
+    // The view that removes F needs E, which takes many seconds to fetch up to the cut.
+    order(new Command.Drain(F));
+    fleet.runUntil(() -> count(ROSTERS_PROPOSED) == 2);
+    long proposed = count(D, VIEWS_PROPOSED);
+    fleet.runFor(Duration.ofSeconds(2));
+    assertThat(board.roster()).hasSize(4).contains(F);
+
+    fleet.runFor(Duration.ofSeconds(60));
+    assertThat(board.roster()).hasSize(3).doesNotContain(F);
+    assertThat(count(D, VIEWS_PROPOSED)).isEqualTo(proposed);
+    confirmVia(D);
     recover();
   }
 

@@ -48,6 +48,23 @@ final class RecoveryTest {
   }
 
   @Test
+  void aFlippedBitInThePaddingBetweenBatchesIsNoDamage() {
+    appendAndSync(1, "first");
+    appendAndSync(1, "second");
+    int sectorBytes = rig.disk.sectorBytes();
+    for (int end = sectorBytes; end <= 4 * sectorBytes; end += sectorBytes) {
+      rig.disk.flipBit(0, end - 1);
+    }
+
+    rig.restart();
+    appendAndSync(1, "third");
+    rig.restart();
+
+    assertThat(replay(rig.group(1))).containsExactly("first", "second", "third");
+    assertThat(rig.metric("log_flaws_total")).isZero();
+  }
+
+  @Test
   void aLogWhoseBatchesShareSectorsIsReadAndGoesOnInAFreshSector() {
     // A rig that begins with the tiniest segments has sectors of only a few bytes.
     var packed = new LogRig(2, new LogSettings(512, 128, 1, 1 << 20, 1 << 20, 1, 1, 1));

@@ -65,6 +65,14 @@ final class MinorityRefusesTest {
     assertThatThrownBy(() -> answerAfter(STRANGER, 1, UNKNOWN)).isInstanceOf(Violation.class);
   }
 
+  @Test
+  void aFormerRosterDoesNotExcuseAServerThatReachesOnlyAMinorityOfIt() {
+    shrinkToAAndCutItOff();
+    checker.onIsolated(List.of(A, B));
+
+    assertThatThrownBy(() -> answerAfter(STRANGER, 1, UNKNOWN)).isInstanceOf(Violation.class);
+  }
+
   private void shrinkToAAndCutItOff() {
     var alone = new Roster(1, List.of(A), false);
     witness.onBelieves(copy(A), alone);
