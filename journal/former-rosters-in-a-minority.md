@@ -22,3 +22,8 @@ the current roster only. So the checker was wrong, and the system was right.
 The new rule excuses nothing on a board whose roster has never changed, where the old one did. The limits of 2 s and
 10 ms are the same, and whether a side lacks the majority is still judged by the current roster. The checker cannot see
 which roster a server goes by, so it accepts any former one. `MinorityRefusesTest` shows what is excused and what is not.
+
+## What a review found
+
+The rule is right. Its set of rosters includes the current one, but the excuse is tried only where the server lacks that one's majority.
+No test showed that a minority of a former roster is not excused, and one does now.

@@ -11,3 +11,7 @@ When the disk finished the spare after the last sync, the log stayed too large u
 
 The scenario was right and is unchanged. `ReclaimingTest.aSpareThatIsCreatedAfterTheLastSyncStillMakesTheLogKeepItsBudget`
 lets the log fall idle after every write, and failed before the fix. We considered no other fix.
+
+## What a review found
+
+It found no fault. Waking the reclaimer only sets its timer, and only while the log has too many segments.

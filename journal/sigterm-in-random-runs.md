@@ -14,7 +14,7 @@ The simulator's `OrderlyStop` begins the hand-over, serves during the notice, st
 way, closes the watches, and then lets `Departure` decide when to exit. Each step runs in a turn of the process. `SIGTERM` stops one server or several at once, and
 `ROLLING_RESTART` stops each in turn without waiting for the last to be ready.
 
-A server that is still handing over when all faults are called off is killed and started again, as a supervisor's timeout would do. If it were left alone, it
+A server that is still handing over when faults are called off for a while is killed and started again, as a supervisor's timeout would do. If it were left alone, it
 could exit up to 25 s later, in the middle of a check that assumes no faults.
 
 ## What it found
@@ -27,3 +27,9 @@ these two. That run sent 22,124 signals, of which 14,927 ended in an orderly exi
 - The exit is simulated as a power loss, which is harsher than the end of a process.
 - The simulated clients ignore `leaving`, and the gateway's own code runs only in `OrderlyStopTest` and in torture.
 - The random runs judge answers and recovery. That no edit fails during a calm hand-over is judged by `RollingRestartTest` and torture.
+
+## What a review found
+
+At first the end of a run also killed every server that was still handing over, so no random run could notice a stop that never ends.
+The run now heals the fleet and requires each such server to exit by itself within 27 s, which is the sum of its own limits and a second.
+A truce in the middle of a run still kills them. A stop that needlessly waits out its 20 s passes this check, and is left to `DepartureTest`.

@@ -71,3 +71,15 @@ Over 3,000 random seeds, whose loads are light, batches took 1.2 GB and padding 
 - On a file system without direct reads, a start writes the newest segment again in place, and warns that it does.
 - The simulator's logs with tiny segments have 32 sectors to a segment, which is 512 bytes for most. Its other logs have 4 KiB.
 - The simulator flips only bits that were written. Otherwise most flips would fall in padding and test nothing.
+
+## What a review found
+
+It found no way to lose a confirmed edit within the limits above. This was by reading: no sync was made to fail on a real device.
+
+- After a failed sync and a restart without a reboot, the direct read shows the sectors that the device lacks, and only those are written.
+- That holds only if a direct read really bypasses the cache. Some file systems accept the flag and read from the cache all the same, as ext4 does
+  with `data=journal`. The repair then writes nothing and gives no warning. If the cache later loses that batch, the next recovery reports damage,
+  because the following batch vouches for it. On such a file system, reboot after a failed sync.
+- A log from before this change is read as it is. If its last write had failed, the repair writes one shared sector, as the old release would have.
+- The smaller simulated sectors are fair, because the disk tears by the same size that the log aligns to.
+- Flipping only written bits left the padding untested. `RecoveryTest.aFlippedBitInThePaddingBetweenBatchesIsNoDamage` now covers it.

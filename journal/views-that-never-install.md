@@ -58,3 +58,15 @@ harder forms of each, which passed with no change to the system.
 
 If one of three replicas cannot read a delivered edit, a second lacks it, and the third is down or has a full disk, the
 board waits for the third. The damaged disk counts as lost, so no quorum rule promises progress there.
+
+## What a review found
+
+Admitting joiners early brought in a new stall. A view that removes a server leaves it out, but that server is on the roster
+until the view is installed. It caught up, asked to join, and so began another view change, which left it out again. Each round
+restarted the flush of a slow member that the view needed. In `aLeaverThatAsksToJoinDoesNotRestartTheSlowFlushOfTheViewThatRemovesIt`
+the view was still not installed after a minute, with every server up. Now only a joiner that is on both rosters is admitted early.
+
+The review found no fault of safety. The early change is an ordinary one: its reports are judged by the installed roster, and it
+carries on a change of roster that it finds at the cut. In `spec/roster-change.pml` a coordinator may start at any moment, so the
+model covers this. The model checks no liveness, and could not have shown the stall. The bit flip within the edit's record
+is stricter than the random one, because the edit is now unreadable under every seed.

@@ -99,11 +99,15 @@ final class Stage {
 
   /** Calls off every fault under way, mends everything, and allows no new fault for a time. */
   void truce(long durationNanos) {
-    era++;
-    truceEndNanos = fleet.world().nanos() + durationNanos;
+    callOffFaults(durationNanos);
     // A process that is still handing over would exit in the middle of the truce.
     fleet.servers().stream().filter(SimulatedServer::isTerminating).forEach(SimulatedServer::crash);
     fleet.heal();
+  }
+
+  private void callOffFaults(long durationNanos) {
+    era++;
+    truceEndNanos = fleet.world().nanos() + durationNanos;
   }
 
   /** Clears the stage for a plot that other faults would spoil, and mends everything after it. */
@@ -117,10 +121,13 @@ final class Stage {
         });
   }
 
-  /** Ends all faults and orders for good. */
+  /** Ends all faults and orders for good. A server that is handing over must exit by itself. */
   void close() {
     isOver = true;
-    truce(Long.MAX_VALUE / 2);
+    callOffFaults(Long.MAX_VALUE / 2);
+    fleet.heal();
+    Terminations.awaitExits(fleet);
+    fleet.heal();
   }
 
   boolean isOver() {

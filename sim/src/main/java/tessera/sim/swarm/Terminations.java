@@ -1,15 +1,33 @@
 package tessera.sim.swarm;
 
+import static tessera.sim.check.Violation.require;
 import static tessera.sim.world.Timeline.MILLIS;
 import static tessera.sim.world.Timeline.SECONDS;
 
 import java.util.List;
 import tessera.base.ServerId;
+import tessera.node.Departure;
+import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.world.SimulatedServer;
 
 /** Orderly stops by SIGTERM. Other faults go on striking while a server hands over. */
 final class Terminations {
+  private static final long LONGEST_NOTICE_NANOS = 1 * SECONDS;
+
+  /** The notice, 5 s for the requests under way, the wait for the groups, and 1 s of slack. */
+  private static final long LONGEST_STOP_NANOS =
+      LONGEST_NOTICE_NANOS + 6 * SECONDS + Departure.PATIENCE_NANOS;
+
   private Terminations() {}
+
+  /** Runs a fleet that has no faults until every server that has had SIGTERM has exited. */
+  static void awaitExits(SimulatedFleet fleet) {
+    long deadlineNanos = fleet.world().nanos() + LONGEST_STOP_NANOS;
+    for (SimulatedServer server : fleet.servers()) {
+      fleet.runUntil(() -> !server.isTerminating() || fleet.world().nanos() > deadlineNanos);
+      require(!server.isTerminating(), "a server exits after SIGTERM", "%s is up", server.id());
+    }
+  }
 
   /** Mostly one server is stopped, and sometimes several or all at the same moment. */
   static void terminate(Stage stage, SimulatedServer victim) {
@@ -28,7 +46,7 @@ final class Terminations {
   }
 
   private static void restartEach(Stage stage, List<ServerId> servers) {
-    if (!servers.isEmpty()) {
+    if (!servers.isEmpty() && !stage.isOver()) {
       stage.later(
           stage.dice.scaled(1 * MILLIS, 500 * MILLIS),
           () ->
@@ -40,7 +58,8 @@ final class Terminations {
   }
 
   private static void stopAndRestart(Stage stage, SimulatedServer server, Runnable onStarted) {
-    long noticeNanos = stage.dice.oneIn(3) ? 0 : stage.dice.scaled(1 * MILLIS, 1 * SECONDS);
+    long noticeNanos =
+        stage.dice.oneIn(3) ? 0 : stage.dice.scaled(1 * MILLIS, LONGEST_NOTICE_NANOS);
     server.terminate(
         noticeNanos,
         () ->
