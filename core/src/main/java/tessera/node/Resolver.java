@@ -117,15 +117,17 @@ final class Resolver {
     BoardEntry board = mirror.directory().boardOf(route.group());
     if (mirror.directory().isOrphan(route.group()) || (board != null && board.isDisplaced())) {
       return null;
-    } else if (board == null) {
-      return mirror.isWhole() ? route : lookups.latest(route);
     }
+    Route known =
+        board != null
+            ? new Route(route.board(), route.group(), board.roster())
+            : mirror.isWhole() ? route : lookups.latest(route);
     Board replica = boards.get(route.group());
-    boolean isAhead = replica != null && replica.group().roster().epoch() > board.roster().epoch();
+    if (known == null || replica == null || !known.group().equals(route.group())) {
+      return known;
+    }
     return new Route(
-        route.board(),
-        route.group(),
-        isAhead ? requireNonNull(replica).group().roster() : board.roster());
+        known.board(), known.group(), known.roster().orLater(replica.group().roster()));
   }
 
   /** Empty unless this server knows the board without asking, though it may know next time. */

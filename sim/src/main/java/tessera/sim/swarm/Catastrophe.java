@@ -115,7 +115,7 @@ final class Catastrophe {
             SimulatedServer found = stage.fleet.server(stage.dice.pick(lost));
             SimulatedDisk.Image image = found.disk().image();
             loseDisks();
-            stage.later(stage.dice.scaled(1 * SECONDS, 8 * SECONDS), () -> putBack(found, image));
+            stage.later(stage.dice.scaled(500 * MILLIS, 3 * SECONDS), () -> putBack(found, image));
           }
         });
   }
