@@ -131,7 +131,8 @@ system as it is now, and explains its terms.
 
 - [The directory of boards, and creating a board exactly once](directory-and-founding.md). How any server finds any
   board.
-- [directory-eras](directory-eras.md): no group number repeats after the directory loses edits, and forgotten boards are adopted.
+- [The directory after it has lost edits](directory-eras.md). Why no group number repeats, and how forgotten boards
+  are adopted.
 - [Only 64 servers keep the whole directory](excerpts.md). How the other servers manage with a part of it.
 - [Placing boards in cells of up to 30 servers](placement.md). How a server's peers stay bounded, and what growth costs.
 - [Moving and deleting boards, and distributing the directory](moving-boards.md). Who chooses the moves, and who
