@@ -32,7 +32,7 @@ final class Credentials {
       roster = Roster.read(in).orLater(roster);
       promise = in.number();
       intact = in.flag() && !ledger.wasDamaged();
-      isDeclaredLost = in.flag();
+      isDeclaredLost = in.remaining() > 0 && in.flag(); // Disk format 6 lacks it.
     }
     witness(earlier.promise());
     if (state == null || ledger.wasDamaged()) {
