@@ -45,8 +45,8 @@ Renaming it in its own order was rejected: its holds and its history name it to 
 
 ## What went wrong on the way
 
-- At first any mirror could offer a board's size. In seed 51, a stale offer changed a size after a removal had been accepted for the
-  smaller one, and the removal never finished. Now only a mirror that was ahead of the survivor offers anything.
+- At first any mirror could offer a board's size. In one random run a removal then never finished, most likely because a stale offer had undone
+  the resize that allowed it. `aMirrorThatWasBehindTheSurvivorDoesNotUndoAResize` shows such an offer. Now only a mirror that was ahead of the survivor offers anything.
 - The first random story gave new servers true clocks in fleets whose clocks had leapt, lost disks that boards had just moved onto, and
   picked survivors with flipped bits. Those were faults of the story, which now stays within the assumptions for every board.
 
@@ -55,6 +55,10 @@ Renaming it in its own order was rejected: its holds and its history name it to 
 `DirectoryLossTest` has the scenarios, and its namesake in `server` runs the story above on real processes. About one random run in ten ends
 in `DirectoryLoss`. [`AcceptedLosses`](checking-real-losses.md) judges what the directory may lose there. `FoundedOnce` now also requires that no two boards share a group.
 Two scenarios run without the checkers, which know a board by its name and expect a survivor on the latest roster.
+
+The scenarios passed on seeds 1 to 100, and so did 2,000 random seeds. The planted bugs `reuse-group-numbers` and `forgotten-is-given-up` were
+caught at seed 14, and `adopt-from-mirrors-only` at seed 339. Three data folders written by `6a7a74d`, with a decree in the directory's log, were
+started by hand with this code, and their replicas agreed.
 
 ## What is left
 
