@@ -59,3 +59,19 @@ time again after such an answer, and send an edit that had no effect under a new
 **Evidence.** All five scenarios of `ClocksPutRightTest` and four of the six tests in `ForgettingTest` fail on the old code. Random runs have a new
 fault, `WrongClocks`. On three real servers under libfaketime, edits, moves and new boards worked 3 s after clocks came back from 30 days ahead and
 behind, on folders that the old build had disabled, and in a cluster restored from that build's backup.
+
+**Review.** An independent review found four defects. Each has a test in `Format6Test` or `ForgettingTest` that failed before its fix.
+
+- *Replicas diverged after an upgrade.* One that replayed a format 6 log made tombstones, which one that loaded a format 6 snapshot lacked. A resend
+  was then applied on one and `expired` on the other. The table now follows format 6's rules exactly until the first new edit, and is converted there from the expiries alone.
+  We loaded 200 random logs of the old build, each from its start and from six snapshots. The tables differed for all 200 before the fix, and for none after it.
+- *One slow clock lowered the old floor,* if its server sent the first new edit, so a forgotten edit could be applied again. That step now takes a majority's clocks.
+  It remains unsafe if a majority is behind at that moment, and if a majority is ahead, a disabled board stays disabled. Put the clocks right before upgrading.
+- *A jump closed more than the times that it had used.* `IntervalSet` filled its narrowest gap. On a board that had been idle for a week seven times, that was the
+  gap of a one-day jump, which holds the present. A gap's width is now divided by its distance from the present.
+- *`TickHistory` outlived the order that it described.* After an accepted loss, it noticed the new state only if its tick was lower. Otherwise it aged outcomes
+  that were seconds old, and a lawful resend without `at` was applied twice. Every snapshot now empties it.
+
+The limit of 1,024 above counts tombstones, not clients: a client leaves up to eight, and each `expired` answer leaves one.
+The review found the changed checkers and tests right. `HonestErrors` is more lenient in one way, as stated above: after ten monotonic minutes
+it excuses `expired` even for an `at` that is still in the future. That is twice the time that the contract promises.

@@ -306,6 +306,7 @@ public final class Board implements Application {
         in.flag()
             ? Machine.read(Content.read(in, shared.apps(), recorder), in, format, steps::onTurn)
             : null);
+    edits.onStateReplaced();
     history.restore(in);
     genesis.restore(in);
     if (hadPast) {

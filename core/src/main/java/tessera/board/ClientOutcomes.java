@@ -39,7 +39,7 @@ final class ClientOutcomes {
   private long lastTick;
 
   /** Contains every {@code at} that has been judged, or answered from here. */
-  private final IntervalSet attempts = new IntervalSet();
+  private IntervalSet attempts = new IntervalSet();
 
   // The highest n and the latest "at" of the outcomes that were dropped for their age.
   private long forgottenN;
@@ -119,7 +119,7 @@ final class ClientOutcomes {
   void add(long n, Outcome outcome, long atMillis, long tick) {
     Answer other = outcome.other();
     add(n, outcome.seq(), other == null ? null : encode(other), addAttempt(atMillis), tick);
-    lastTick = tick;
+    lastTick = Math.max(lastTick, tick);
   }
 
   /** Makes whatever will be left of this edit stop a copy with this {@code at} too. */
@@ -141,12 +141,39 @@ final class ClientOutcomes {
     long lastEditMillis = latestMillis - FORMAT6_LIFETIME_MILLIS - STEP_MILLIS;
     attempts.add(
         floorMillis == 0 ? lastEditMillis : Math.min(floorMillis, lastEditMillis), latestMillis);
-    lastTick = Math.max(lastTick, format6Tick(latestMillis, floorMillis));
+    lastTick = Math.max(lastTick, floorMillis == 0 ? 0 : format6Tick(latestMillis));
   }
 
-  /** A tick no earlier than the one at which an outcome with this expiry was remembered. */
-  private static long format6Tick(long expiryMillis, long floorMillis) {
-    return Math.min(floorMillis, expiryMillis - FORMAT6_LIFETIME_MILLIS);
+  /** The floor that had to be passed before format 6 forgot an outcome. */
+  static long format6Expiry(long atMillis, long floorMillis) {
+    long millis =
+        Math.max(atMillis + Outcomes.RESEND_WINDOW_MILLIS, floorMillis + FORMAT6_LIFETIME_MILLIS);
+    return (millis / STEP_MILLIS + 1) * STEP_MILLIS;
+  }
+
+  /** The tick that stands for an expiry. Its outcome was remembered no later than that. */
+  static long format6Tick(long expiryMillis) {
+    return expiryMillis - FORMAT6_LIFETIME_MILLIS;
+  }
+
+  /** Raises the format 6 expiry of this client, and of the edit's outcome if that is here. */
+  void keepUntil(long n, long expiryMillis) {
+    int row = firstRowFrom(n);
+    if (holds(row, n)) {
+      rows[row * WIDTH + TICK] = Math.max(get(row, TICK), format6Tick(expiryMillis));
+    }
+    lastTick = Math.max(lastTick, format6Tick(expiryMillis));
+  }
+
+  /** Derives all else from the expiries, since a snapshot of format 6 holds nothing more. */
+  void convertFromFormat6(long floorMillis) {
+    forgottenN = 0;
+    forgottenAtMillis = 0;
+    attempts = new IntervalSet();
+    assumeAttemptsUpTo(lastTick + FORMAT6_LIFETIME_MILLIS, floorMillis);
+    for (int row = start; row < end; row++) {
+      rows[row * WIDTH + LATEST_AT] = get(row, TICK) + FORMAT6_LIFETIME_MILLIS;
+    }
   }
 
   /** Returns the time rounded up. */
@@ -290,7 +317,8 @@ final class ClientOutcomes {
     client.assumeAttemptsUpTo(in.number(), floorMillis);
     client.readRows(in, TICK);
     for (int row = client.start; row < client.end; row++) {
-      client.rows[row * WIDTH + TICK] = format6Tick(client.get(row, LATEST_AT), floorMillis);
+      client.rows[row * WIDTH + TICK] =
+          floorMillis == 0 ? 0 : format6Tick(client.get(row, LATEST_AT));
     }
     return client;
   }

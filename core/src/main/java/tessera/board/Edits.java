@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.EditId;
 import tessera.api.Request;
+import tessera.group.Roster;
 
 /**
  * Takes in the edits that clients give to this replica, or turns them away.
@@ -53,12 +54,20 @@ final class Edits {
     ticks.record(board.machine().outcomes().tick());
   }
 
+  void onStateReplaced() {
+    ticks.clear();
+  }
+
   private Timestamps timestamps() {
     recordTick();
-    return new Timestamps(
-        shared.floorClock().floorMillis(board.group().roster()),
-        board.machine().outcomes().tick(),
-        ticks.agedTick());
+    Outcomes outcomes = board.machine().outcomes();
+    Roster roster = board.group().roster();
+    // One slow clock must not be the reason for lowering the floor of format 6.
+    long floorMillis =
+        outcomes.hasFormat6Floor()
+            ? shared.floorClock().majorityFloorMillis(roster)
+            : shared.floorClock().floorMillis(roster);
+    return new Timestamps(floorMillis, outcomes.tick(), ticks.agedTick());
   }
 
   private @Nullable Answer answerWithoutGroup(Machine machine, Message.Edit edit) {

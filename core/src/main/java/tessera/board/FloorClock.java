@@ -23,6 +23,12 @@ final class FloorClock {
 
   /** Zero, which expires nothing, unless a majority's clocks are known, and two at least. */
   long floorMillis(Roster roster) {
+    long ownMillis = Math.max(0, clock.wallMillis() - Outcomes.RESEND_WINDOW_MILLIS);
+    return Math.min(ownMillis, majorityFloorMillis(roster));
+  }
+
+  /** As {@link #floorMillis}, but this server's own clock counts only as one of the roster's. */
+  long majorityFloorMillis(Roster roster) {
     long[] ascending = new long[roster.size()];
     int known = 0;
     for (ServerId server : roster.servers()) {
@@ -36,7 +42,6 @@ final class FloorClock {
       return 0;
     }
     Arrays.sort(ascending, 0, known);
-    long reachedMillis = Math.min(clock.wallMillis(), ascending[known - roster.majority()]);
-    return Math.max(0, reachedMillis - Outcomes.RESEND_WINDOW_MILLIS);
+    return Math.max(0, ascending[known - roster.majority()] - Outcomes.RESEND_WINDOW_MILLIS);
   }
 }

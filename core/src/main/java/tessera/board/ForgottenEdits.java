@@ -59,7 +59,7 @@ final class ForgottenEdits {
     }
     int past = Math.min(named.size() - NAMED, firstEndingAfter(floorMillis - 1));
     List<Tombstone> earliest = named.subList(0, Math.max(past, named.size() - MAX_NAMED));
-    earliest.forEach(tombstone -> anonymous.add(tombstone.fromMillis(), tombstone.toMillis()));
+    earliest.forEach(it -> anonymous.add(it.fromMillis(), it.toMillis(), floorMillis));
     earliest.clear();
   }
 

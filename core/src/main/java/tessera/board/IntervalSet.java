@@ -7,8 +7,9 @@ import tessera.base.MalformedException;
 
 /**
  * A set of times, kept as a few closed intervals. It may come to contain more than was added, but
- * never less: when there are too many intervals, the narrowest gap is filled. The wide gap that a
- * jump of the clocks leaves is therefore the last to go.
+ * never less: when there are too many intervals, a gap is filled. It is the one that is narrowest
+ * for its distance from the present. The gap that a jump of the clocks leaves is therefore the last
+ * to go, even if older ones are wider.
  */
 final class IntervalSet {
   static final int MAX_INTERVALS = 8;
@@ -39,7 +40,12 @@ final class IntervalSet {
     return false;
   }
 
+  /** Adds an interval that lies at the present. */
   void add(long fromMillis, long toMillis) {
+    add(fromMillis, toMillis, fromMillis);
+  }
+
+  void add(long fromMillis, long toMillis, long nowMillis) {
     int first = 0;
     while (first < size() && to(first) < fromMillis) {
       first++;
@@ -53,18 +59,26 @@ final class IntervalSet {
     }
     replace(first, end, low, high);
     if (size() > MAX_INTERVALS) {
-      fillNarrowestGap();
+      fillNarrowestGap(nowMillis);
     }
   }
 
-  private void fillNarrowestGap() {
+  private void fillNarrowestGap(long nowMillis) {
     int narrowest = 0;
     for (int i = 1; i < size() - 1; i++) {
-      if (from(i + 1) - to(i) < from(narrowest + 1) - to(narrowest)) {
+      if (relativeGap(i, nowMillis) < relativeGap(narrowest, nowMillis)) {
         narrowest = i;
       }
     }
     replace(narrowest, narrowest + 2, from(narrowest), to(narrowest + 1));
+  }
+
+  /** The width of the gap after this interval, divided by its distance from the present. */
+  private double relativeGap(int interval, long nowMillis) {
+    double start = (double) to(interval);
+    double end = (double) from(interval + 1);
+    double now = (double) nowMillis;
+    return (end - start) / Math.max(1, Math.max(start - now, now - end));
   }
 
   /** Puts one interval in the place of those from {@code first} up to but excluding {@code end}. */

@@ -69,15 +69,20 @@ final class Outcomes {
       Outcome outcome = client.find(id.n());
       if (outcome != null || id.n() <= client.settled()) {
         client.noteAttempt(id.n(), atMillis);
+        if (isFormat6()) {
+          client.keepUntil(id.n(), atMillis);
+        }
         return outcome != null ? outcome.toAnswer(board) : settled(id);
       }
     }
     if (!hasExpired(client, id, atMillis, timestamps)) {
       return null;
     }
-    long key = Tombstone.keyOf(ClientOutcomes.nameIn(id));
-    forgottenEdits.add(new Tombstone(key, id.n(), atMillis, atMillis));
-    forgottenEdits.compact(timestamps.floorMillis());
+    if (!isFormat6()) {
+      long key = Tombstone.keyOf(ClientOutcomes.nameIn(id));
+      forgottenEdits.add(new Tombstone(key, id.n(), atMillis, atMillis));
+      forgottenEdits.compact(timestamps.floorMillis());
+    }
     return expired();
   }
 
@@ -109,7 +114,7 @@ final class Outcomes {
     if (atMillis < Math.max(timestamps.floorMillis(), format6FloorMillis)) {
       return true;
     }
-    return !timestamps.isFormat6()
+    return !isFormat6()
         && ((client != null && client.mayHaveForgotten(id.n(), atMillis))
             || forgottenEdits.covers(id, atMillis));
   }
@@ -139,16 +144,49 @@ final class Outcomes {
       format6FloorMillis = Math.max(format6FloorMillis, floorMillis);
       tick = Math.max(tick, floorMillis);
     } else {
+      if (isFormat6()) {
+        convertFromFormat6();
+      }
       tick++;
       replaceFormat6Floor(floorMillis);
     }
     agedTick = Math.max(agedTick, Math.min(tick, timestamps.agedTick()));
-    for (ClientOutcomes client; (client = clients.pollOlderThan(agedTick)) != null; ) {
+    for (ClientOutcomes client; (client = clients.pollOlderThan(horizonTick())) != null; ) {
       outcomes -= client.size();
       forgotten += client.size();
-      client.tombstones().forEach(forgottenEdits::add);
+      if (!isFormat6()) {
+        client.tombstones().forEach(forgottenEdits::add);
+      }
     }
     forgottenEdits.compact(floorMillis);
+  }
+
+  /** Whether the next edit may replace the floor of format 6 with a lower one. */
+  boolean hasFormat6Floor() {
+    return format6FloorMillis != 0;
+  }
+
+  /**
+   * Whether every edit so far was logged in format 6. The table then follows that format's rules,
+   * and nothing that its snapshots lack may count: one replica replays the entries that another has
+   * in its snapshot, and both must reach the same state.
+   */
+  private boolean isFormat6() {
+    return hasFormat6Floor() && tick == format6FloorMillis;
+  }
+
+  /** What was remembered before this tick is dropped. Format 6 also waited for the floor. */
+  private long horizonTick() {
+    return isFormat6()
+        ? Math.min(agedTick, ClientOutcomes.format6Tick(format6FloorMillis))
+        : agedTick;
+  }
+
+  private void convertFromFormat6() {
+    for (ClientOutcomes client : clients.all()) {
+      client.convertFromFormat6(format6FloorMillis);
+      tick = Math.max(tick, client.lastTick());
+    }
   }
 
   /**
@@ -174,7 +212,10 @@ final class Outcomes {
 
     outcomes -= client.size();
     client.add(id.n(), outcome, atMillis, tick);
-    client.trim(settled, agedTick);
+    if (isFormat6()) {
+      client.keepUntil(id.n(), ClientOutcomes.format6Expiry(atMillis, format6FloorMillis));
+    }
+    client.trim(settled, horizonTick());
     outcomes += client.size();
     if (known == null) {
       clients.add(client);

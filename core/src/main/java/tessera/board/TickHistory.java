@@ -10,7 +10,8 @@ import tessera.runtime.Clock;
  * Where this replica has seen its board's logical clock during the last ten minutes. The minutes
  * are those of the monotonic clock, so they have really passed, whatever the wall clocks did.
  *
- * <p>It is not replicated, and a restart empties it. That only makes the board remember for longer.
+ * <p>It is not replicated, and a restart or a snapshot empties it. That only makes the board
+ * remember for longer.
  */
 final class TickHistory {
   /**
@@ -33,14 +34,17 @@ final class TickHistory {
     this.clock = clock;
   }
 
+  /**
+   * The state was replaced. After an accepted loss, the new one may count its ticks differently.
+   */
+  void clear() {
+    samples.clear();
+    agedTick = 0;
+    latestTick = 0;
+  }
+
   void record(long tick) {
     long nowNanos = clock.nanos();
-    if (tick < latestTick) {
-      // The state was replaced by an earlier one, as after an accepted loss.
-      samples.clear();
-      agedTick = 0;
-      latestTick = 0;
-    }
     if (nowNanos >= periodEndNanos) {
       samples.add(new Sample(periodEndNanos, latestTick));
       periodEndNanos = (nowNanos / PERIOD_NANOS + 1) * PERIOD_NANOS;

@@ -102,6 +102,40 @@ class ForgettingTest {
   }
 
   @Test
+  void aJumpThatIsShorterThanEarlierIdleSpellsDoesNotCloseThePresent() {
+    for (int week = 0; week < IntervalSet.MAX_INTERVALS; week++) {
+      replica.pass(ofDays(7));
+      replica.ask(replica.edit("week" + week, 1, 0, "1"));
+    }
+    replica.leap(ofDays(1));
+    for (int client = 0; client < 2 * ForgottenEdits.NAMED; client++) {
+      replica.ask(replica.edit("client" + client, 1, 0, "1"));
+      replica.pass(ofSeconds(2));
+    }
+
+    replica.leap(ofDays(-1));
+
+    assertThat(replica.ask(replica.edit("new", 1, 0, "1"))).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
+  void theTicksOfALostOrderDoNotAgeTheOutcomesOfTheOneThatReplacedIt() {
+    replica.applyEdits(5, "0");
+    replica.pass(ofMinutes(11));
+    var survivor = ScriptedReplica.created();
+    survivor.pass(ofMinutes(11));
+    survivor.ask(survivor.edit(1, "1"));
+    survivor.applyEdits(10, "0");
+
+    replica.installSnapshotOf(survivor);
+    replica.ask(replica.edit("other", 1, 0, "0"));
+    replica.pass(ofMinutes(1));
+
+    // This is a lawful resend without "at", so it has a new stamp.
+    assertThat(brief(replica.ask(replica.edit(1, "1")))).isEqualTo("confirmed 1");
+  }
+
+  @Test
   void noEditIsAppliedTwiceOrAfterItExpiredHoweverTheClocksJump() {
     for (int seed = 0; seed < 10; seed++) {
       var random = new Random(seed);

@@ -7,6 +7,8 @@ import static tessera.board.Answers.brief;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tessera.api.Request;
+import tessera.base.Encoder;
 import tessera.group.Application;
 
 /**
@@ -40,6 +42,37 @@ class Format6Test {
     replica.board.restore(HexFormat.of().parseHex(SNAPSHOT));
 
     assertRecovered();
+  }
+
+  @Test
+  void replicasAgreeWhetherTheyStartedFromTheLogOrFromTheSnapshot() {
+    var twin = ScriptedReplica.created();
+    LOG.forEach(entry -> replica.deliver(HexFormat.of().parseHex(entry), Application.NO_TICKET));
+    twin.board.restore(HexFormat.of().parseHex(SNAPSHOT));
+
+    replica.ask(replica.edit("mei", 1, 0, "100"));
+    twin.deliver(replica.logged.lastEntry().getValue(), Application.NO_TICKET);
+
+    assertThat(twin.tally()).isEqualTo(replica.tally());
+    assertThat(outcomesOf(twin)).isEqualTo(outcomesOf(replica));
+  }
+
+  private static byte[] outcomesOf(ScriptedReplica holder) {
+    var out = new Encoder();
+    holder.board.machine().outcomes().write(out);
+    return out.toBytes();
+  }
+
+  @Test
+  void oneSlowClockDoesNotLowerItsFloor() {
+    replica.board.restore(HexFormat.of().parseHex(SNAPSHOT));
+    replica.leap(ofDays(29));
+    Request.Edit forgotten = replica.edit("sam", 1, 0, "1000");
+    // The true time is the day after the old floor, and only this server's clock is behind.
+    replica.clocks.skewMillis.put(ScriptedReplica.B, ofDays(2).toMillis());
+    replica.clocks.skewMillis.put(ScriptedReplica.C, ofDays(2).toMillis());
+
+    assertThat(brief(replica.ask(forgotten))).isEqualTo("expired");
   }
 
   private void assertRecovered() {
