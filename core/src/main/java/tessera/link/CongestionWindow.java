@@ -46,9 +46,14 @@ final class CongestionWindow {
     return inFlightBytes < limitBytes;
   }
 
-  /** The least time between two datagrams with frames. Nearly always zero. */
+  /** The least time between a full datagram and the next with frames. Nearly always zero. */
   long gapNanos() {
     return gapNanos;
+  }
+
+  /** The gap limits bytes per second, so a smaller datagram is followed by a shorter one. */
+  long gapNanosAfter(int bytes) {
+    return gapNanos * bytes / Network.MAX_DATAGRAM_BYTES;
   }
 
   /** Whether it is full, or what it lets through is being lost. */
@@ -71,7 +76,10 @@ final class CongestionWindow {
   void onAcked(long number, int bytes) {
     inFlightBytes -= bytes;
     lossRate -= lossRate / LOSS_RATE_DATAGRAMS;
-    gapNanos = gapNanos < MIN_GAP_NANOS ? 0 : gapNanos - gapNanos / 12;
+    // A narrow path passes small datagrams where it drops full ones, so while loss is heavy an
+    // ack counts only by its size.
+    long step = lossRate < HEAVY_LOSS_RATE ? gapNanos : gapNanosAfter(bytes);
+    gapNanos = gapNanos < MIN_GAP_NANOS ? 0 : gapNanos - step / 12;
     // A window that was not in use has not been shown to be too small.
     if (number > newestAtDecrease && number <= newestWhenInUse) {
       boolean slowStart = limitBytes < slowStartEndBytes;

@@ -43,6 +43,7 @@ final class Recovery {
 
   private long highestAcked;
   private long lastSentNanos;
+  private int lastSentBytes;
   private long ackDelayNanos;
   private int probes;
 
@@ -64,6 +65,7 @@ final class Recovery {
     window.onSent(number, bytes);
     ackDelayNanos = ackNow ? 0 : Arrivals.MAX_ACK_DELAY_NANOS;
     lastSentNanos = nowNanos;
+    lastSentBytes = bytes;
   }
 
   void onAck(Ack ack, long nowNanos) {
@@ -113,7 +115,7 @@ final class Recovery {
 
   /** When the next datagram with frames may leave. */
   long pacedUntilNanos() {
-    return lastSentNanos + window.gapNanos();
+    return lastSentNanos + window.gapNanosAfter(lastSentBytes);
   }
 
   boolean isProbeDue(long nowNanos) {

@@ -14,6 +14,7 @@ final class RepairTest {
   private final TestNetwork network = new TestNetwork(1);
   private final TestServer a = network.start("a");
   private final TestServer b = network.start("b");
+  private int largeSent;
 
   @BeforeEach
   void openTheSessionAndLearnTheRoundTrip() {
@@ -89,6 +90,37 @@ final class RepairTest {
     assertThat(a.metric("resent_bytes_total")).isLessThan(b.bytesOn(1) / 4);
   }
 
+  /** A policer lets small datagrams through where it drops full ones. */
+  @Test
+  void smallDatagramsThatPassAPolicerDoNotSpeedUpTheFullOnes() {
+    police(40_000);
+    sendSmallAndLargeForSeconds(4);
+    long resentBefore = a.metric("resent_bytes_total");
+    long deliveredBefore = b.bytesOn(1);
+
+    sendSmallAndLargeForSeconds(10);
+
+    long delivered = b.bytesOn(1) - deliveredBefore;
+    assertThat(delivered).isGreaterThan(10 * 30_000);
+    assertThat(a.metric("resent_bytes_total") - resentBefore).isLessThan(delivered * 6 / 10);
+  }
+
+  @Test
+  void lightTrafficIsSoonPromptAgainWhenANarrowPathWidens() {
+    police(5_000);
+    a.send(b, 1, new byte[40_000]);
+    network.runUntil(() -> b.received.size() == 1, 30_000);
+    network.blocked = datagram -> false;
+
+    // The first message still waits out the gap after a full datagram.
+    for (int sent = 1; sent <= 200; sent++) {
+      int before = b.received.size();
+      a.send(b, 1, new byte[100]);
+      network.runUntil(() -> b.received.size() > before, sent == 1 ? 101 : sent < 200 ? 15 : 1);
+      network.runMillis(2);
+    }
+  }
+
   @Test
   void aDeadPeerCostsAFewSmallDatagramsASecond() {
     network.kill(b);
@@ -138,5 +170,36 @@ final class RepairTest {
       network.runMillis(1);
     }
     return a.metric("sent_bytes_total") - before;
+  }
+
+  /** Drops what {@code a} sends beyond this rate, after a burst of half a second. */
+  private void police(long bytesPerSecond) {
+    long[] spentUntilNanos = {0};
+    network.blocked =
+        datagram -> {
+          if (!datagram.isFrom(a)) {
+            return false;
+          }
+          long untilNanos =
+              Math.max(spentUntilNanos[0], network.nanos() - MILLISECONDS.toNanos(500))
+                  + datagram.bytes().length * MILLISECONDS.toNanos(1_000) / bytesPerSecond;
+          if (untilNanos > network.nanos()) {
+            return true;
+          }
+          spentUntilNanos[0] = untilNanos;
+          return false;
+        };
+  }
+
+  /** Sends 20 bytes every 5 ms, and 4,000 more whenever the last such message has arrived. */
+  private void sendSmallAndLargeForSeconds(int seconds) {
+    for (int i = 0; i < seconds * 200; i++) {
+      a.send(b, 2, new byte[20]);
+      if (b.receivedOn(1).size() == largeSent && i % 10 == 0) {
+        a.send(b, 1, new byte[4_000]);
+        largeSent++;
+      }
+      network.runMillis(5);
+    }
   }
 }
