@@ -95,10 +95,14 @@ class DeletionTest extends FleetStory {
     var east = fleet.createBoard("east", D, E, F);
     var west = fleet.createBoard("west", G, SimulatedFleet.H, SimulatedFleet.I);
     fleet.planner("ines").withAttempts(1).submit(east.part(), west.part());
-    fleet.runUntil(() -> !west.on(G).replica().holds().isEmpty());
-    fleet.network().partition(west.roster());
+    // Any member may be the one that sends the vote, and none does before it holds.
+    List<ServerId> voters = west.roster();
+    fleet.runUntil(
+        () -> voters.stream().anyMatch(voter -> !west.on(voter).replica().holds().isEmpty()));
+    fleet.network().partition(voters);
     fleet.restart(D);
     fleet.runUntil(() -> west.on(G).replica().isInDoubt());
+    assertThat(east.seq()).isZero();
 
     order(new Command.Delete("east"), A);
     fleet.runFor(Duration.ofSeconds(1));
@@ -106,6 +110,24 @@ class DeletionTest extends FleetStory {
 
     fleet.runUntil(() -> west.on(G).replica().holds().isEmpty());
     assertThat(west.seq()).isZero();
+  }
+
+  @Test
+  void aDeciderThatHasCommittedIsDeletedOnlyOnceItsPartnerHasApplied() {
+    begin(3, 9);
+    var east = fleet.createBoard("east", D, E, F);
+    var west = fleet.createBoard("west", G, SimulatedFleet.H, SimulatedFleet.I);
+    fleet.planner("ines").withAttempts(1).submit(east.part(), west.part());
+    fleet.runUntil(() -> east.seq() == 1);
+    fleet.network().partition(west.roster());
+    fleet.restart(D);
+    fleet.runUntil(() -> west.on(G).replica().isInDoubt());
+
+    assertThat(ask(new Command.Delete("east"), A)).isInstanceOf(Answer.Unknown.class);
+    fleet.network().heal();
+
+    await(() -> replicasOn(D) + replicasOn(E) + replicasOn(F) == 0);
+    assertThat(west.seq()).isOne();
   }
 
   @Test

@@ -88,7 +88,7 @@ public final class ScenarioRunner implements TestExecutionListener {
         failure.toString().lines().limit(MESSAGE_LINES).collect(joining("\n    ", "    ", "\n"));
     String frames =
         Arrays.stream(failure.getStackTrace())
-            .filter(frame -> frame.getClassName().matches("tessera\\..*(Test|Story)"))
+            .filter(frame -> frame.getClassName().matches("tessera\\..*(Test|Story)(\\$.*)?"))
             .map(frame -> "    at " + frame + "\n")
             .collect(joining());
     return "FAILED seed %d %s %s%n%s%s    replay: sim/scenarios --seeds %d --only '%s$' --trace%n"
