@@ -107,6 +107,11 @@ final class Link {
     markReady();
   }
 
+  /** Whether it was flushed since the last call of {@link #putAwayIfIdle}. */
+  boolean wasUsed() {
+    return wasUsed;
+  }
+
   /** Gives up the link, if nothing has happened on it since the last call. */
   @Nullable Dormant putAwayIfIdle() {
     boolean isIdle = !wasUsed && !isReady && !wantsHello && scheduler.isIdle();

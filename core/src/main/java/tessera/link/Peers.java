@@ -179,13 +179,22 @@ final class Peers {
   }
 
   void flush() {
+    if (!ready.isEmpty() && !bySession.isEmpty()) {
+      sweeper.setWithin(SWEEP_NANOS);
+    }
     while (!ready.isEmpty()) {
       ready.removeFirst().flush();
     }
   }
 
+  /**
+   * A link that was not used and still cannot be put away, as with half a message from a dead peer,
+   * stays so until its next flush. The sweeps rest until then.
+   */
   private void sweep() {
+    boolean wasAnyUsed = false;
     for (Link link : List.copyOf(byName.values())) {
+      wasAnyUsed |= link.wasUsed();
       Dormant dormant = link.putAwayIfIdle();
       if (dormant != null) {
         ServerId peer = dormant.peer().server();
@@ -200,7 +209,7 @@ final class Peers {
         listeners.onDormant(peer);
       }
     }
-    if (!bySession.isEmpty()) {
+    if (wasAnyUsed && !bySession.isEmpty()) {
       sweeper.setAfter(SWEEP_NANOS);
     }
   }

@@ -41,6 +41,19 @@ class DormancyTest {
   }
 
   @Test
+  void halfAMessageFromAPeerThatDiedKeepsNoTimerRunning() {
+    exchange(1);
+    a.send(b, 2, new byte[400_000]);
+    network.runMillis(1);
+    network.kill(a);
+
+    network.runMillis(2_000);
+
+    assertThat(b.metric("peers_dormant")).isZero();
+    assertThat(b.clock.nextDueNanos()).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
   void allThatWasEverSentCanBeReplayedToNoEffect() {
     exchange(1);
     idle();
