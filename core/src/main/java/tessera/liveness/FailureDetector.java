@@ -175,7 +175,8 @@ public final class FailureDetector implements Liveness {
     if (neighbour != null) {
       return neighbour.hasRoom();
     }
-    return !server.equals(self) || disk.hasRoom();
+    // The value at the last tick. Nobody would be told of the end of a lack between two ticks.
+    return !server.equals(self) || hadRoom;
   }
 
   @Override

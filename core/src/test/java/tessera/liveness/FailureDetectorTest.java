@@ -254,6 +254,18 @@ final class FailureDetectorTest {
     assertThat(a.detector.isSteady(b.id)).isFalse();
   }
 
+  /** A replica that saw it would put off its catch-up, and nothing would wake it. */
+  @Test
+  void aLackOfRoomIsNotShownBeforeListenersCanBeToldOfIt() {
+    b.hasRoom = false;
+    assertThat(b.detector.hasRoom(b.id)).isTrue();
+
+    network.runMillis(100);
+
+    assertThat(b.detector.hasRoom(b.id)).isFalse();
+    assertThat(b.told).anyMatch(told -> told.server().equals(b.id));
+  }
+
   @Test
   void heartbeatsCarryRoomAndTheWallClock() {
     b.server.wallOffsetMillis = 3_600_000;
