@@ -96,6 +96,14 @@ final class Segments {
     return segment < end;
   }
 
+  /**
+   * Recovery knows that a segment is missing only by a later one. So the newest stays empty, unless
+   * the disk is full and it is all that is left of the reserve.
+   */
+  boolean isWritable(long segment) {
+    return exists(full ? segment : segment + 1);
+  }
+
   long oldest() {
     return oldest;
   }

@@ -159,7 +159,7 @@ final class Writer {
   private boolean mayWrite() {
     return !writing
         && !closed.isEmpty()
-        && segments.exists(Position.segment(closed.element().position()));
+        && segments.isWritable(Position.segment(closed.element().position()));
   }
 
   private void onClosed(Batch batch) {

@@ -235,6 +235,18 @@ final class ReclaimingTest {
   }
 
   @Test
+  void aFullDiskThatIsSlowToSaySoStillHasItsReserve() {
+    rig.settle();
+    rig.disk.setFull(true);
+    rig.disk.stallDirectory(true);
+    writeHistoryWhileThereIsRoom();
+    rig.disk.stallDirectory(false);
+
+    rig.group(1).checkpoint(0, bytes("x".repeat(SETTINGS.segmentBytes())), List.of());
+    rig.sync();
+  }
+
+  @Test
   void aDiskSmallerThanTheBudgetGivesUpHistoryAndGoesOn() {
     rig.restartWith(SETTINGS.withBudgetBytes(1L << 30));
     rig.disk.setCapacity(BUDGET);

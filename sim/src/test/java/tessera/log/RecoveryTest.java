@@ -297,6 +297,21 @@ final class RecoveryTest {
   }
 
   @Test
+  void aLogThatOutrunsItsSparesSyncsNothingToAFileThatNobodyWouldMiss() {
+    rig.settle();
+    rig.disk.stallDirectory(true);
+    for (int index = 1; index <= 5; index++) {
+      rig.group(1).append(index, bytes("x".repeat(SEGMENT_BYTES)));
+    }
+    rig.runFor(1_000_000_000);
+
+    long newest = rig.disk.segments().get(rig.disk.segments().size() - 1);
+    assertThat(rig.disk.readNow(newest, 0, SEGMENT_BYTES)).containsOnly(0);
+    rig.disk.stallDirectory(false);
+    rig.sync();
+  }
+
+  @Test
   void aTruncatedSegmentIsNotTakenForATornTail() {
     appendAndSync(1, "kept", "lost");
     rig.settle();

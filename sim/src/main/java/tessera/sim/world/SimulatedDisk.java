@@ -208,6 +208,12 @@ public final class SimulatedDisk implements Disk {
     lanes.forEach(Lane::start);
   }
 
+  /** Stalls only the creation and deletion of segments. Writes and reads go on. */
+  public void stallDirectory(boolean stalled) {
+    directory.isStalled = stalled;
+    directory.start();
+  }
+
   /** While full, as if others had taken all the room there is, no segment can be created. */
   public void setFull(boolean full) {
     this.full = full;
@@ -345,6 +351,7 @@ public final class SimulatedDisk implements Disk {
   private final class Lane {
     private final ArrayDeque<Operation> queue = new ArrayDeque<>();
     private boolean busy;
+    private boolean isStalled;
 
     void add(Runnable finish, Runnable interrupt) {
       queue.add(new Operation(finish, interrupt));
@@ -352,7 +359,7 @@ public final class SimulatedDisk implements Disk {
     }
 
     void start() {
-      if (busy || stalled || queue.isEmpty()) {
+      if (busy || stalled || isStalled || queue.isEmpty()) {
         return;
       }
       busy = true;
