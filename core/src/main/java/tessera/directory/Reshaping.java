@@ -178,7 +178,10 @@ final class Reshaping {
       if (draft.size() < holders.size() || draft.crowding() > crowding || !draft.isWithinLimit()) {
         continue;
       }
-      int relief = leaver.replicas - draft.chosen().get(rest.size()).replicas;
+      // Placement levels each zone by itself, so two zones may differ by one from the start.
+      Load newcomer = draft.chosen().get(rest.size());
+      int relief =
+          leaver.replicas - newcomer.replicas - (newcomer.zone.equals(leaver.zone) ? 0 : 1);
       if (draft.crowding() < crowding) {
         return draft;
       } else if (forLoad && relief >= Math.max(2, leaver.replicas / 10) && relief > bestRelief) {

@@ -29,6 +29,19 @@ class PlacementTest {
     assertThat(fleet.step()).as("a new fleet has nothing to even out").isFalse();
   }
 
+  /** A board of five takes two servers from two of the zones, so the zones' loads drift apart. */
+  @Test
+  void aNewFleetMovesNoBoardOnlyBecauseItsZonesDifferByOne() {
+    for (int seed = 0; seed < 100; seed++) {
+      var fleet = new PaperFleet(seed);
+      fleet.growTo(30);
+      for (int boards = 0; boards < 60; boards++) {
+        fleet.makeBoards(1, 0);
+        assertThat(fleet.step()).as("seed %d, board %d", seed, boards).isFalse();
+      }
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {9, 50, 200, 800, 3200})
   void everyCellGetsEveryZoneEvenIfTheyJoinOneZoneAfterAnother(int servers) {
