@@ -133,6 +133,14 @@ class ReshapingTest {
     fleet.growTo(70);
     fleet.assign(name(4), Seat.Duty.DRAINED);
     fleet.step();
+    // Moves are paced, so the next review has work only if some have ended. Half stay under way.
+    List<BoardEntry> moving =
+        fleet.directory.boards().stream().filter(board -> !board.target().isEmpty()).toList();
+    for (BoardEntry board : moving.subList(0, moving.size() / 2)) {
+      while (!fleet.board(board.name()).target().isEmpty()) {
+        fleet.install(fleet.board(board.name()));
+      }
+    }
     Directory restored = Directory.fromJson(fleet.directory.toJson());
     var review =
         new Change.Review(

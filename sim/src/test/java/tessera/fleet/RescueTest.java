@@ -28,6 +28,7 @@ class RescueTest extends FleetStory {
     begin(1, 7);
     var board = fleet.createBoard("north", D, E, F);
     confirm(board, D);
+    fleet.settle(); // Until E has the new board on its disk, it would restart with no copy.
     fleet.crash(F);
     fleet.restart(E);
     fleet.runFor(Duration.ofSeconds(3));

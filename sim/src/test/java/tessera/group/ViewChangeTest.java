@@ -162,8 +162,13 @@ final class ViewChangeTest extends Story {
   @Test
   void recheckKeepsAStaleReportAndAWipedDiskFromLosingAnEdit() {
     beginWithENextInLine();
-    // E proposes view 6. Only F hears of it, reports, and loses its disk.
-    network.partition(List.of(D));
+    // E proposes view 6. Only F hears of it, reports, and loses its disk. D's links are held and
+    // not
+    // cut, so that they work at once when mended, before it is G's turn to propose.
+    for (ServerId member : List.of(F, G, H)) {
+      network.hold(D, member);
+      network.hold(member, D);
+    }
     runUntilNext(E, VIEWS_PROPOSED);
     network.hold(E, G);
     network.cut(E, H);
@@ -171,9 +176,12 @@ final class ViewChangeTest extends Story {
     fleet.pause(E);
     network.cut(E, F);
     fleet.wipe(F);
-    fleet.restart(F);
-    // The others take F into a view below 6, where it helps to confirm an edit that G lacks.
+    // D's first proposal must succeed, since its second would be above 6. So F returns last.
     Stream.of(F, G, H).forEach(member -> network.mend(D, member));
+    fleet.runUntil(
+        () -> Stream.of(D, G, H).allMatch(id -> board.on(id).status() == Group.Status.MEMBER));
+    // The others take F into a view below 6, where it helps to confirm an edit that G lacks.
+    fleet.restart(F);
     fleet.runUntil(() -> board.hasView(D, F, G, H));
     assertThat(board.on(F).view().number()).isLessThan(6);
     Stream.of(D, F, H).forEach(member -> network.cut(G, member));

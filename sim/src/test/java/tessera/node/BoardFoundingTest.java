@@ -97,11 +97,16 @@ class BoardFoundingTest {
 
   @Test
   void aFoundingThatMayYetBeGivenUpIsNotListedAsTheBoardsView() {
+    // D must hear of the board from the directory, or it would have no name to list it by.
+    fleet.network().hold(E, D);
+    fleet.network().hold(F, D);
     var board = fleet.requestBoard("north", 3, List.of(D, E, F));
     fleet.runUntil(
         () -> fleet.server(D).metric("replicas") == 1 && fleet.server(E).metric("replicas") == 1);
 
     fleet.network().partition(List.of(D, E, F));
+    fleet.network().mend(D, E);
+    fleet.network().mend(D, F);
     fleet.runFor(Duration.ofSeconds(1));
 
     assertThat(fleet.server(D).service().replicas().next())

@@ -142,6 +142,7 @@ class RoutingTest {
 
   @Test
   void aLocalWatcherIsToldWhenARestartedReplicaCannotCatchUp() {
+    fleet.settle(); // Until F has the new board on its disk, it would restart with no replica.
     fleet.crash(F);
     fleet.isolate(D, E);
     fleet.restart(F);
@@ -272,6 +273,8 @@ class RoutingTest {
     await(ines.submit(board, Ops.book("c", "B1", 0, 1)));
     var watch = ines.watch(board);
     fleet.runUntil(watch::isUpToDate);
+    // Its snapshot may be from a member that lagged, and then the first edit came as an event.
+    int shown = watch.events().size();
 
     fleet.pause(G);
     for (int i = 0; i < 1200; i++) {
@@ -281,7 +284,9 @@ class RoutingTest {
 
     fleet.resume(G);
     fleet.runUntil(watch::isUpToDate);
-    assertThat(watch.events()).filteredOn(Event.Edit.class::isInstance).hasSize(1200);
+    assertThat(watch.events().stream().skip(shown))
+        .filteredOn(Event.Edit.class::isInstance)
+        .hasSize(1200);
   }
 
   private long feedsFrom(ServerId... servers) {

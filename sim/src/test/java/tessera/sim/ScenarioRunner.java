@@ -55,7 +55,8 @@ public final class ScenarioRunner implements TestExecutionListener {
   private boolean run(Pattern only) {
     System.setProperty(ScenarioSeed.PROPERTY, Long.toString(seed));
     LauncherFactory.create().execute(request(only), this);
-    System.out.printf("seed %d: %d run, %d failed%n", seed, ran, failed);
+    // One write, since several processes share the output.
+    System.out.print("seed " + seed + ": " + ran + " run, " + failed + " failed\n");
     return ran > 0 && failed == 0;
   }
 
