@@ -120,12 +120,15 @@ final class Rescues {
 
   /** Why the board may have a copy that the operator has not taken into account. */
   private Optional<String> obstacleTo(Stall stall, List<ServerId> lost) {
-    for (Report.Replica copy : stall.copies()) {
-      if (lost.contains(copy.server()) && Stall.isIntact(copy)) {
-        return Optional.of(
-            " has a copy on %s, at seq %d: do not name that server as lost"
-                .formatted(copy.server(), copy.seq()));
-      }
+    // By name, so that the refusal does not depend on the order in which the servers answered.
+    Optional<Report.Replica> copy =
+        stall.copies().stream()
+            .filter(each -> lost.contains(each.server()) && Stall.isIntact(each))
+            .min(Comparator.comparing(Report.Replica::server));
+    if (copy.isPresent()) {
+      return Optional.of(
+          " has a copy on %s, at seq %d: do not name that server as lost"
+              .formatted(copy.get().server(), copy.get().seq()));
     }
     List<ServerId> silent =
         diagnosis.silentPossibleHolders(stall).stream().filter(id -> !lost.contains(id)).toList();
