@@ -89,6 +89,8 @@ all history to index it, so its time grows with the budget.
 
 ## Limits
 
+- A missing file is known only by a later one, so the newest segment stays empty. Only a full disk writes to it.
+  If that file is then lost, the disk counts as an old one.
 - Rot in a last batch that was never sealed is lost silently. That disk counts as an old one.
 - If all of a ledger's frames and the manifests that name them are lost, it looks new. The group
   layer treats an empty replica as it does a damaged one.

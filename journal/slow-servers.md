@@ -62,6 +62,7 @@ time. That is reasoned and not measured: a simulated turn takes no time.
 
 **The spacing was retuned** after the tables were taken, when its scenario resent 205 kB. The gap now doubles
 while over half is lost, shrinks by a twelfth in place of an eighth, and probes carry no frames meanwhile.
+That still failed on some seeds, and the gap now [limits bytes and not datagrams](scenarios-on-any-seed.md).
 
 ## Refusing outlasted its cause
 

@@ -1,0 +1,69 @@
+# Every scenario must hold on any seed
+
+**Decision:** `sim/scenarios` runs every scenario on a range of seeds, and a scenario that fails on any of them shows a defect in the system or in its own arrangement. **Commit:** sim: run every scenario on a range of seeds. **Status:** still holds.
+
+## The problem
+
+Each scenario ran on one seed. A review ran some on other seeds, and found a board that stalled for good in a scenario
+that passed in every build. A scenario that passes on one seed proves little, and breaks for no good reason
+when an unrelated change shifts the timing.
+
+## How the seed is replaced
+
+The property `tessera.seed` replaces the seed where a fleet, a log or a test network is made, so a new scenario takes part without
+any work by its author. The property belongs to the process, so the script starts one JVM per core. We considered making each
+scenario a parameterized test, but that would change about 700 tests, and a new one could be left out by mistake.
+
+Our first version gave every test network of one run the same seed. A test that compares two seeds failed at once, and the 100 seeds of
+`LinkPropertiesTest` had become one. The chosen seed is now combined with the scenario's own.
+
+One seed costs about 57 s of CPU, averaged over ten seeds in each JVM. The first run of 200 seeds, and a second of 60, had failures in 14 scenarios.
+Two of them, in `StateTransferTest` and `DivergenceTest`, were investigated separately. The others follow.
+
+## Defects in the system
+
+Each has a test of its own that fails without the fix. The scenarios that found them are unchanged.
+
+| Found by | Cause | Fix |
+| --- | --- | --- |
+| `itsSendersDoNotFloodIt`, 4 of 200 | Each acknowledged datagram shortened the pacing gap by a twelfth. A narrow path passes small datagrams and drops full ones, so a mix of both kept the gap far too short. | The gap limits bytes per second. While loss is heavy, an acknowledgement counts by its size. |
+| `aFullDiskStillTakesViewChanges…`, 1 of 200 | The log learns that the disk is full when a spare segment is refused. If the refusal was slow, edits had used up the reserve by then. | The log has no room for edits while it is over a segment into its reserve. [The work on sectors](torn-sectors.md) met the same race. |
+| `aMissingLastSegmentIsNotTakenForTheEnd`, 2 of 200 | The log wrote to its newest file when the next spare was late. Nothing showed the loss of that file. | A segment is written only once its successor exists, unless the disk is full. |
+| `LinkPropertiesTest`, 7 of 200 | Half a message from a dead peer kept the timer that puts idle links away running for ever. | The timer rests until a link is used again. |
+| `boardsAreSpreadOverZones…`, 1 of 200 | Placement levels each zone by itself, so servers of different zones can differ by two replicas. Spreading moved a board for a difference of two, in a new fleet. | A move between zones needs a difference of one more. |
+
+`aServerThatAnswersWithACopyIsNotLost` was added later and failed on 4 of 8 seeds, because a refusal named whichever server had answered first. It now names the first by name.
+
+### The pacing gap
+
+The failures were only just over the limit of 160 kB, so the limit looked too tight. It was not: most seeds resent
+about 45 kB, and a third resent three times as much. These are the options, on 200 seeds of that scenario, and on a test network
+where one small message follows another after a narrow path has widened.
+
+| option | resent in 2 s: median | worst | small messages after widening |
+| --- | ---: | ---: | --- |
+| as it was | 49 kB | 165 kB | wait up to 91 ms, for 1 s |
+| acknowledgements count by size while loss is heavy | 38 kB | 54 kB | wait up to 93 ms, for 5.8 s |
+| the gap is in proportion to the size, and acknowledgements always count by size | 39 kB | 55 kB | the first waits 71 ms, and the rest up to 7 ms, for 0.8 s |
+| **the gap is in proportion to the size, and acknowledgements count by size while loss is heavy** | 39 kB | 55 kB | the same, for 0.7 s |
+
+We chose the last. With the one before it, by our reasoning, light random loss of small datagrams would lengthen the gap faster than acknowledgements shorten it.
+
+### A mistake on the way
+
+Our first rule for the reserve said that a new log had no room until its spares were made. A wiped server then waited a second before it caught up. No test failed; we noticed
+because a scenario caught a planted bug less often. The wait had a cause of its own: a replica could see a lack of room that ended between two ticks of the failure detector, and
+was then never told of its end. The detector now shows the value of its last tick.
+
+## Scenarios that were wrong
+
+In each, the system was right, and the arrangement had not reached the state that the scenario is about. No limit or expected result was relaxed.
+
+| Scenario | What happened on other seeds | Change |
+| --- | --- | --- |
+| `aHoldWhoseDeciderIsDeletedBeforeItHearsIsReleased`, 24 of 200 | Another member than G sent the vote before G held. The decider committed, and rightly delayed its deletion. | The cut comes when any member holds, and the scenario asserts that nothing was committed. A new scenario covers the committed case. |
+| `recheckKeepsAStaleReportAndAWipedDiskFromLosingAnEdit`, 5 of 200 | D's first proposal failed as its links came back one by one, or another member proposed. The view was then not below 6. | D's links are held and not cut, and F restarts after the others are back. With the planted bug `skip-recheck` it fails on 200 of 200 seeds. Before, it failed on 194, five of them for its arrangement. |
+| `aPausedServerIsFedFromWhereItLeftOff…`, 11 of 200 | The watch began on a member that lagged, as the API allows, so it also showed the edit from before the pause. | It counts the 1,200 edits from the pause on. |
+| `aLocalWatcherIsToldWhenARestartedReplicaCannotCatchUp` and `aBoardThatWaitsForALostDiskGoesOn…`, 1 of 260 each | The server crashed 3 ms after the board was made and before its first write of it was synced. It restarted with no copy. | The fleet settles before the crash. |
+| `aFoundingThatMayYetBeGivenUpIsNotListed…`, 1 of 200 | D heard of the group from a peer and was cut off before the directory told it the name, so it listed nothing. | The peers' messages to D are held until the cut. |
+| `aRestoredCopyMovesBoardsExactlyAsTheOriginal`, 99 of 200 | As many moves were under way as the pacing allows, so the review that must be applied had nothing to do. | Half of the moves are finished first. |
