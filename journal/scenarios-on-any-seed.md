@@ -64,6 +64,6 @@ In each, the system was right, and the arrangement had not reached the state tha
 | `aHoldWhoseDeciderIsDeletedBeforeItHearsIsReleased`, 24 of 200 | Another member than G sent the vote before G held. The decider committed, and rightly delayed its deletion. | The cut comes when any member holds, and the scenario asserts that nothing was committed. A new scenario covers the committed case. |
 | `recheckKeepsAStaleReportAndAWipedDiskFromLosingAnEdit`, 5 of 200 | D's first proposal failed as its links came back one by one, or another member proposed. The view was then not below 6. | D's links are held and not cut, and F restarts after the others are back. With the planted bug `skip-recheck` it fails on 200 of 200 seeds. Before, it failed on 194, five of them for its arrangement. |
 | `aPausedServerIsFedFromWhereItLeftOff…`, 11 of 200 | The watch began on a member that lagged, as the API allows, so it also showed the edit from before the pause. | It counts the 1,200 edits from the pause on. |
-| `aLocalWatcherIsToldWhenARestartedReplicaCannotCatchUp` and `aBoardThatWaitsForALostDiskGoesOn…`, 1 of 260 each | The server crashed 3 ms after the board was made and before its first write of it was synced. It restarted with no copy. | The fleet settles before the crash. |
+| `aLocalWatcherIsToldWhenARestartedReplicaCannotCatchUp` and `aBoardThatWaitsForALostDiskGoesOn…`, 1 of 260 each; later also `aServerThatAnswersWithACopyIsNotLost` | The server crashed 3 ms after the board was made and before its first write of it was synced. It restarted with no copy. | The fleet settles before the crash. |
 | `aFoundingThatMayYetBeGivenUpIsNotListed…`, 1 of 200 | D heard of the group from a peer and was cut off before the directory told it the name, so it listed nothing. | The peers' messages to D are held until the cut. |
 | `aRestoredCopyMovesBoardsExactlyAsTheOriginal`, 99 of 200 | As many moves were under way as the pacing allows, so the review that must be applied had nothing to do. | Half of the moves are finished first. |

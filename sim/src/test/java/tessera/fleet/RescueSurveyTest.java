@@ -56,6 +56,7 @@ class RescueSurveyTest extends FleetStory {
     begin(3, 6);
     var board = fleet.createBoard("north", D, E, F);
     confirm(board, D);
+    fleet.settle(); // Until E has the new board on its disk, it would restart with no copy.
     fleet.crash(F);
     fleet.restart(E);
     fleet.runFor(NOTICED);
