@@ -19,9 +19,17 @@ decree's view. It now counts only what was synced before the decree.
 
 ## Other changes to the checkers
 
-- `InstalledRosters` forbade a replica to erase itself while on the roster. It now allows that to one that a later decree had left out, and to no other.
+- `InstalledRosters` forbade a replica to erase itself while on the roster. It now allows that to one that a later decree had left out, or whose bad disk has taken it back to before a decree
+  (seed 4965: a survivor with a damaged log cannot tell that it was one, and already counts as a lost disk).
 - The simulated disk reported every blocking read as recovered bytes. Setting aside reads that way too, so only the reads of a recovery are now reported.
+- `InstalledRosters` looks for a view's bytes on a disk. It skips the server's own shelf, or a copy that was set aside would count as not erased.
 - After a real loss, watchers start from a snapshot, and reads that wait for a lost `seq` give up. The guide tells operators to restart clients.
+
+## Planted bugs
+
+`survey-omits-working` fails about one in seven of the seeds that have `MistakenLoss`. `lost-order-returns` was at first caught by 1 of 129 seeds
+with a real loss, and after other changes by none of 372: a lost disk was put back only among the faults, where the groups can seldom bear another old disk.
+Now one is also put back after the fleet has recovered, and 8 of 63 catch it.
 
 ## Left out
 

@@ -81,7 +81,8 @@ final class InstalledRosters implements Observer {
 
   @Override
   public void onSynced(ServerId server, byte[] bytes) {
-    writesOf(server).add(bytes);
+    // A view that is only in a copy that was set aside has been erased.
+    writesOf(server).add(SyncedTags.withoutServerShelf(bytes));
   }
 
   @Override
@@ -202,11 +203,14 @@ final class InstalledRosters implements Observer {
     }
   }
 
-  /** Whether a decree that is later than the roster which it was opened with has left it out. */
+  /**
+   * Whether a decree that is later than the roster which it was opened with has left it out, or may
+   * have for all that it can tell, because a bad disk has taken it back to before that decree.
+   */
   private boolean wasDeclaredLost(Copy copy) {
     return decreesOf(copy.group()).stream()
-        .anyMatch(
-            decree -> decree.epoch() > copy.roster().epoch() && !decree.contains(copy.server()));
+        .filter(decree -> decree.epoch() > copy.roster().epoch())
+        .anyMatch(decree -> !decree.contains(copy.server()) || spoiled.containsKey(copy.server()));
   }
 
   private Set<ServerId> holdersOf(GroupId group, View view) {

@@ -1,5 +1,6 @@
 package tessera.sim.swarm;
 
+import static java.util.Objects.requireNonNull;
 import static tessera.sim.world.Timeline.MILLIS;
 import static tessera.sim.world.Timeline.SECONDS;
 
@@ -13,7 +14,6 @@ import tessera.directory.DirectoryApp;
 import tessera.group.Group;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.world.ObservedReplica;
-import tessera.sim.world.SimulatedDisk;
 import tessera.sim.world.SimulatedServer;
 
 /**
@@ -112,21 +112,37 @@ final class Catastrophe {
               && stage.groups().stream().map(SimulatedBoard::epoch).toList().equals(epochs)
               && stage.groups().stream().allMatch(this::isSound)
               && hasSurvivorWithAll(stage.fleet.directory())) {
-            SimulatedServer found = stage.fleet.server(stage.dice.pick(lost));
-            SimulatedDisk.Image image = found.disk().image();
+            lost.forEach(id -> stage.lostDisks.put(id, stage.fleet.server(id).disk().image()));
             loseDisks();
-            stage.later(stage.dice.scaled(500 * MILLIS, 3 * SECONDS), () -> putBack(found, image));
+            stage.later(stage.dice.scaled(500 * MILLIS, 3 * SECONDS), () -> putBack(stage, lost));
           }
         });
   }
 
-  /** It is one old disk, and so waits for the groups to be able to bear one. */
-  private void putBack(SimulatedServer server, SimulatedDisk.Image image) {
-    if (!stage.isInTruce() && stage.disks.allowsAgeing(server.id())) {
-      server.restoreDisk(image);
-      server.start();
-    } else {
-      stage.later(100 * MILLIS, () -> putBack(server, image));
+  /**
+   * A lost disk turns up once the fleet has recovered, in a server that has rejoined a board which
+   * went on without it. Among the faults the groups can seldom bear one more old disk.
+   */
+  static void putBackAfterRecovery(Stage stage) {
+    if (!stage.lostDisks.isEmpty()) {
+      stage.fleet.settle();
+      putBack(
+          stage,
+          stage.fleet.boards().stream()
+              .filter(board -> board.replicas().get(0).group().roster().era() > 0)
+              .flatMap(board -> board.roster().stream())
+              .filter(stage.lostDisks::containsKey)
+              .toList());
+    }
+  }
+
+  private static void putBack(Stage stage, List<ServerId> servers) {
+    if (!servers.isEmpty() && (stage.isOver() || !stage.isInTruce())) {
+      SimulatedServer server = stage.fleet.server(stage.dice.pick(servers));
+      if (stage.disks.allowsAgeing(server.id())) {
+        server.restoreDisk(requireNonNull(stage.lostDisks.get(server.id())));
+        server.start();
+      }
     }
   }
 

@@ -44,6 +44,7 @@ final class Nemesis {
   void finishOrders() {
     Catastrophe.rescueTheHalfEmpty(stage);
     fleet.runUntil(() -> !stage.deletions.areUnderWay());
+    Catastrophe.putBackAfterRecovery(stage);
   }
 
   private void onTurn() {

@@ -40,6 +40,9 @@ final class Stage {
 
   boolean hasHadCatastrophe;
 
+  /** What the disks held that were lost with edits that the survivors lack. */
+  final Map<ServerId, SimulatedDisk.Image> lostDisks = new HashMap<>();
+
   private final Map<ServerId, List<SimulatedDisk.Image>> images = new HashMap<>();
   private final Ambush lookout;
   private long truceEndNanos;
