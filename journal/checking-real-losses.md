@@ -34,3 +34,9 @@ Now one is also put back after the fleet has recovered, and 8 of 63 catch it.
 ## Left out
 
 Seeds with multi-board edits get only the losses that lose nothing, since a move may be left half applied. Servers that are named as lost never work on behind a partition.
+
+## What a review found
+
+`AcceptedLosses` counted a server as named for every board once any command had named it, even one that was turned down, as each of
+`MistakenLoss`'s is. It now counts only commands for that board, or for all, that may have taken effect. The other checkers forget only
+what lies beyond the position that it gives them. No checker of the random runs requires that an erased last copy is set aside; only scenarios do.

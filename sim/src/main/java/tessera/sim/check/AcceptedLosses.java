@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.base.ServerId;
 import tessera.group.Group;
@@ -47,6 +48,7 @@ public final class AcceptedLosses implements Observer {
     /** Those of a decree whose view is yet to be delivered. */
     List<ServerId> survivors = List.of();
 
+    String board = "";
     int era;
     int writesBeforeDecree;
     int writesBeforeView;
@@ -54,10 +56,12 @@ public final class AcceptedLosses implements Observer {
 
   private final Consumer<Consumer<Observer>> everyone;
   private final Map<GroupId, Order> orders = new HashMap<>();
-  private final Set<ServerId> namedLost = new HashSet<>();
   private final Set<Copy> onLostOrder = new HashSet<>();
   private final List<Write> writes = new ArrayList<>();
   private final Map<ServerId, Integer> writesBeforeSpoiling = new HashMap<>();
+
+  /** The commands that may have taken effect, by call. */
+  private final Map<Integer, Command.AcceptLoss> commands = new HashMap<>();
 
   /** It must be told of each event before the other checkers are. */
   public AcceptedLosses(Consumer<Consumer<Observer>> everyone) {
@@ -88,8 +92,20 @@ public final class AcceptedLosses implements Observer {
   @Override
   public void onSent(Call call) {
     if (call.request() instanceof Command.AcceptLoss loss && loss.isConfirmed()) {
-      namedLost.addAll(loss.lost());
+      commands.put(call.id(), loss);
     }
+  }
+
+  @Override
+  public void onAnswered(Call call, Answer answer) {
+    if (answer instanceof Answer.Invalid || answer instanceof Answer.Refused) {
+      commands.remove(call.id());
+    }
+  }
+
+  @Override
+  public void onCreated(Copy copy, String board) {
+    order(copy.group()).board = board;
   }
 
   @Override
@@ -196,7 +212,7 @@ public final class AcceptedLosses implements Observer {
         (server, position) ->
             require(
                 position <= kept
-                    || (namedLost.contains(server) && !order.survivors.contains(server)),
+                    || (wasNamedLost(server, order) && !order.survivors.contains(server)),
                 PROMISE,
                 "%s goes on from position %d, but %s has delivered %d",
                 copy,
@@ -222,6 +238,12 @@ public final class AcceptedLosses implements Observer {
           tag,
           write.server);
     }
+  }
+
+  private boolean wasNamedLost(ServerId server, Order order) {
+    return commands.values().stream()
+        .filter(loss -> loss.board().equals(order.board) || loss.board().equals(Command.ALL_BOARDS))
+        .anyMatch(loss -> loss.lost().contains(server));
   }
 
   private Order order(GroupId group) {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.base.ServerId;
 import tessera.group.Group;
@@ -30,6 +31,7 @@ class AcceptedLossesTest {
     for (ServerId server : List.of(A, B, C)) {
       tell(each -> each.onOpened(copy(server)));
       tell(each -> each.onView(copy(server), 1, Forgery.view(1, A, B, C)));
+      tell(each -> each.onCreated(copy(server), Forgery.BOARD));
     }
     tell(each -> each.onMessage(copy(A), 2, EDIT));
     tell(each -> each.onMessage(copy(B), 2, EDIT));
@@ -56,6 +58,23 @@ class AcceptedLossesTest {
 
   @Test
   void whatAnUnnamedServerHoldsIsNotLost() {
+    decree(A);
+    assertThatThrownBy(() -> goOn(2)).hasMessageContaining("B has delivered 2");
+  }
+
+  @Test
+  void aServerThatWasNamedForAnotherBoardIsUnnamed() {
+    var other = new Command.AcceptLoss(List.of(B), "south", true);
+    tell(each -> each.onSent(new Call(2, C, other, 0, 0)));
+    decree(A);
+    assertThatThrownBy(() -> goOn(2)).hasMessageContaining("B has delivered 2");
+  }
+
+  @Test
+  void aServerThatWasNamedInACommandThatWasTurnedDownIsUnnamed() {
+    var call = new Call(2, C, new Command.AcceptLoss(List.of(B), Forgery.BOARD, true), 0, 0);
+    tell(each -> each.onSent(call));
+    tell(each -> each.onAnswered(call, new Answer.Invalid(Answer.Invalid.Reason.NOT_POSSIBLE, "")));
     decree(A);
     assertThatThrownBy(() -> goOn(2)).hasMessageContaining("B has delivered 2");
   }
