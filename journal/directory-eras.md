@@ -22,7 +22,7 @@ edits would find its former incarnation on record, and stop because "another ser
 | An edit that skips numbers after the loss | The survivor's own unfinished edits are resent in the new view, and can take a number first. |
 | **An era, taken from the roster in the view itself** | Chosen. No edit can come between the loss and the leap. |
 
-A decree now adds 2^20 to the roster's epoch instead of 100, and the era is the epoch divided by that. Decrees in older data are thus
+A decree now adds a multiple of 2^20 to the roster's epoch instead of 100, and the era is the epoch divided by that. Decrees in older data are thus
 in era 0, and replay as they did. The directory's header has no era until the first loss, so its hash is unchanged too. An era has
 2^22 group numbers, which leaves 511 eras. `seq` leaps to the era times 2^40, as ZooKeeper's zxid does. Mirrors, excerpts and
 barriers therefore needed no second notion of order: whoever saw the lost edits is simply behind.
@@ -64,3 +64,11 @@ started by hand with this code, and their replicas agreed.
 
 A survivor whose own mirror is lost takes no command. If no other keeper is left either, `accept-loss` cannot be given.
 A founding that was under way at the loss may leave an empty replica without a name, which is never erased.
+
+## What a review found
+
+If operators on both sides of a partition accepted a loss, both began the same era. Two new boards then got one group number, and
+one of them was 404 after the heal (`groupsDoNotRepeatWhenBothSidesOfAPartitionAcceptALoss`). A decree now skips one era for each server
+that ranks before its first survivor. Disjoint survivors of one roster thus get different eras, the later one prevails, and it adopts the other's boards.
+Sides that know different rosters, or that decree twice, can still share an era. A random era would make that rare, but 511 eras are too few for it.
+The change to `FoundedOnce` only adds a rule.

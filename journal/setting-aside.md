@@ -26,9 +26,19 @@ Age is counted in running hours, which a small ledger records. A wall clock that
 ## A defect found on the way
 
 A replica erased itself only if it heard of a roster *without* it. A disk that was declared lost, and is put back into a server that has
-rejoined since, hears of a roster *with* it, and went on from an order that the group had abandoned. Decrees now advance the epoch by 2^20, so the era
+rejoined since, hears of a roster *with* it, and went on from an order that the group had abandoned. Decrees now advance the epoch by a multiple of 2^20, so the era
 of a roster tells whether a decree lies between two rosters. A replica that learns of a later era, other than by a decree that names it, logs that it was declared lost, and starts afresh.
 
 ## Not done
 
 Export needs the server stopped, since it reuses the offline reader of `verify --data`. A board cannot be undeleted in place, and the time and the limits are constants.
+
+## What a review found
+
+The flag for a replica that was declared lost was read from every replica's saved state, and disk format 6 lacks it. No server could
+have started on data of `6a7a74d`. The flag is now optional (`CredentialsTest`).
+
+If both sides of a partition accepted a loss of one board, they shared an era, and one side's confirmed edits were not set aside
+(`whenBothSidesOfAPartitionAcceptALossOneGoesOnAndTheOtherIsSetAside`). The two sides now get [different eras](directory-eras.md#what-a-review-found).
+
+A server that returns to many deleted boards copies them all in one turn, and that has not been timed either.

@@ -31,3 +31,9 @@ Five of the six scenarios in `RescueSurveyTest` failed before the change. Seed 8
 ## What it cannot do
 
 Servers that nobody on the asker's side reaches look dead. If the operator names them, the board goes on twice. When the partition heals, the named side [sets its copy aside](setting-aside.md).
+
+## What a review found
+
+A board whose servers are all cut off from the directory can still be deleted while it works. Letting its replicas undo the deletion was
+rejected: the directory has told clients that the board is gone for good, and a disk that turns up months later could not be told from
+a partition that heals. The command's warning, the guide to fleets and the list of what is known to be broken now say so.

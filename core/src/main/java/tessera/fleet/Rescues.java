@@ -34,7 +34,9 @@ final class Rescues {
 
   private static final String LAST_COPY_WARNING =
       "No copy is left but on %s, so the board is deleted, and its name is never used again. A"
-          + " multi-board edit that was under way may be left half applied. A server that returns with a copy sets it aside for 7 days.";
+          + " multi-board edit that was under way may be left half applied. If those servers are"
+          + " only cut off, the board may still be working, and ends when they return. A server"
+          + " that returns with a copy sets it aside for 7 days.";
 
   /** Changes the directory and goes on, or else answers the operator itself. */
   interface Registrar {

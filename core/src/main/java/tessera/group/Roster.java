@@ -100,8 +100,14 @@ public record Roster(long epoch, List<ServerId> servers, boolean isDecreed) {
     return other.epoch > epoch ? other : this;
   }
 
+  /**
+   * It skips an era for each server that ranks before the first survivor. If operators on both
+   * sides of a partition decree on this roster, the two eras therefore differ, and the later one
+   * prevails.
+   */
   Roster decree(List<ServerId> survivors, long knownEpoch) {
-    return new Roster(Math.max(epoch, knownEpoch) + DECREE_EPOCHS, survivors, true);
+    long eras = 1 + servers.stream().takeWhile(server -> !survivors.contains(server)).count();
+    return new Roster(Math.max(epoch, knownEpoch) + eras * DECREE_EPOCHS, survivors, true);
   }
 
   /** The ordinary roster that takes a decree's place. */

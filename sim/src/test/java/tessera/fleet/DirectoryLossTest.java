@@ -265,6 +265,44 @@ class DirectoryLossTest extends FleetStory {
     assertThat(seqOf("second", C)).isZero();
   }
 
+  /** The checkers know one order for the directory, so this story checks for itself. */
+  @Test
+  void groupsDoNotRepeatWhenBothSidesOfAPartitionAcceptALoss() {
+    fleet = SimulatedFleet.unchecked(11, Layout.of(9));
+    fleet.foundCluster();
+    fleet.runFor(MOMENT);
+    fleet.crash(B);
+    fleet.network().partition(List.of(A, D, E, F));
+    fleet.runFor(Duration.ofSeconds(3));
+    acceptLossVia(A);
+    acceptLossVia(C);
+    fleet.runFor(RECOVERY);
+    assertThat(ask(creationOf("west", D, E, F), A)).isEqualTo(new Answer.Created(true));
+    assertThat(ask(creationOf("east", G, H, I), C)).isEqualTo(new Answer.Created(true));
+
+    fleet.network().heal();
+    fleet.runFor(Duration.ofSeconds(30));
+
+    for (ServerId via : List.of(A, C, D, G)) {
+      assertThat(seqOf("west", via)).isZero();
+      assertThat(seqOf("east", via)).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 64})
+  void aRecoveryEndsThoughEveryServerRestartsDuringIt(int keepers) {
+    beginWithoutC(12, 6, keepers);
+    confirm(fleet.createBoard("rotterdam", D, E, F), D);
+    goOnFromC();
+    fleet.runFor(Duration.ofSeconds(2));
+
+    fleet.restart(A, B, C, D, E, F);
+
+    fleet.createBoard("hamburg", D, E, F);
+    assertThat(seqOf("rotterdam", C)).isOne();
+  }
+
   private void beginWithoutC(long seed, int servers, int keepers) {
     begin(seed, servers, keepers);
     stopC();

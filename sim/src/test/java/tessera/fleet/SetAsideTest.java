@@ -126,6 +126,32 @@ class SetAsideTest extends FleetStory {
     assertSalvaged(D, DECLARED_LOST);
   }
 
+  /** The checkers know one order for each board, so this story checks for itself. */
+  @Test
+  void whenBothSidesOfAPartitionAcceptALossOneGoesOnAndTheOtherIsSetAside() {
+    fleet = SimulatedFleet.unchecked(3, Layout.of(6));
+    fleet.foundCluster();
+    board = fleet.createBoard("north", D, E, F);
+    addBerth(D);
+    fleet.runFor(NOTICED);
+    fleet.crash(E);
+    fleet.network().partition(List.of(D));
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(List.of(D, E), "north", true), F);
+    order(new Command.AcceptLoss(status(D).silent(), "north", true), D);
+    addBerth(F);
+    addBerth(F);
+    StateHash ofF = hash;
+    addBerth(D);
+    fleet.runFor(NOTICED);
+
+    fleet.network().heal();
+    fleet.runFor(Duration.ofSeconds(30));
+
+    assertThat(board.on(F).stateHash()).isEqualTo(ofF);
+    assertSalvaged(D, DECLARED_LOST);
+  }
+
   @Test
   void aBoardThatWasGivenUpIsSetAsideByEachServerThatReturnsWithIt() {
     makeBoard(6);
