@@ -36,9 +36,11 @@ Export needs the server stopped, since it reuses the offline reader of `verify -
 ## What a review found
 
 The flag for a replica that was declared lost was read from every replica's saved state, and disk format 6 lacks it. No server could
-have started on data of `6a7a74d`. The flag is now optional (`CredentialsTest`).
+have started on data of `6a7a74d`. The flag is now optional (`CredentialsTest`). Three real servers then started on data of `6a7a74d` that had
+been through an `accept-loss`, and went through another.
 
 If both sides of a partition accepted a loss of one board, they shared an era, and one side's confirmed edits were not set aside
 (`whenBothSidesOfAPartitionAcceptALossOneGoesOnAndTheOtherIsSetAside`). The two sides now get [different eras](directory-eras.md#what-a-review-found).
 
 A server that returns to many deleted boards copies them all in one turn, and that has not been timed either.
+A replica that is erased before it has delivered its board's creation again is set aside without a name, under its group's number alone.
