@@ -44,3 +44,6 @@ If both sides of a partition accepted a loss of one board, they shared an era, a
 
 A server that returns to many deleted boards copies them all in one turn, and that has not been timed either.
 A replica that is erased before it has delivered its board's creation again is set aside without a name, under its group's number alone.
+
+That scenario first gave both commands together, and on one seed in 20 the simulator's witness, which follows one order, took one side's
+view for the loss of the other's edits. It now lets the sides go on in turn, and asserts the same. It passes on 200 seeds, and fails without the fix.

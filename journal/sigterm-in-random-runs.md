@@ -33,3 +33,4 @@ these two. That run sent 22,124 signals, of which 14,927 ended in an orderly exi
 At first the end of a run also killed every server that was still handing over, so no random run could notice a stop that never ends.
 The run now heals the fleet and requires each such server to exit by itself within 27 s, which is the sum of its own limits and a second.
 A truce in the middle of a run still kills them. A stop that needlessly waits out its 20 s passes this check, and is left to `DepartureTest`.
+A second review checked that rule: with a `Departure` that never stops, seed 3 fails on it. The 27 s count from the end of the faults, since a pause may lawfully delay a stop.

@@ -137,12 +137,15 @@ class SetAsideTest extends FleetStory {
     fleet.crash(E);
     fleet.network().partition(List.of(D));
     fleet.runFor(NOTICED);
-    order(new Command.AcceptLoss(List.of(D, E), "north", true), F);
+    // One side after the other, since the witness follows one order at a time.
     order(new Command.AcceptLoss(status(D).silent(), "north", true), D);
-    addBerth(F);
-    addBerth(F);
-    StateHash ofF = hash;
+    fleet.runFor(NOTICED);
     addBerth(D);
+    order(new Command.AcceptLoss(List.of(D, E), "north", true), F);
+    fleet.runFor(NOTICED); // An edit that F refused would be resent to D.
+    confirm(board, F);
+    confirm(board, F);
+    StateHash ofF = board.on(F).stateHash();
     fleet.runFor(NOTICED);
 
     fleet.network().heal();
