@@ -19,10 +19,41 @@ import tessera.api.Command;
 import tessera.api.Report;
 import tessera.base.ServerId;
 import tessera.sim.fleet.Layout;
+import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedFleet;
 
 /** The status of boards in trouble, and the two ways out. */
 class RescueTest extends FleetStory {
+  @Test
+  void aFounderThatNeverSyncedTheBoardHidesNoEditAndTheBoardWaitsForTheOthers() {
+    var board = confirmAnEditThatOnlyDAndFHaveSynced();
+    fleet.crash(F);
+    fleet.restart(E);
+    fleet.runFor(Duration.ofSeconds(3));
+    assertThat(status(A).troubles()).extracting(Report.Trouble::board).containsExactly("north");
+
+    fleet.crash(D);
+    fleet.restart(D, F);
+
+    confirm(board, E);
+    assertThat(board.seq()).isEqualTo(2);
+  }
+
+  @Test
+  void aFounderThatNeverSyncedTheBoardCountsAsALostDiskForProgress() {
+    var board = confirmAnEditThatOnlyDAndFHaveSynced();
+    fleet.crash(F);
+    fleet.restart(E);
+    fleet.runFor(Duration.ofSeconds(3));
+
+    // A server that answers with a copy could not be named as lost.
+    order(new Command.AcceptLoss(List.of(E, F), "north", false), A);
+    order(new Command.AcceptLoss(List.of(F), "north", true), A);
+
+    confirm(board, D);
+    assertThat(board.seq()).isEqualTo(2);
+  }
+
   @Test
   void aBoardThatWaitsForALostDiskGoesOnOnceTheOthersAreVouchedFor() {
     begin(1, 7);
@@ -246,5 +277,18 @@ class RescueTest extends FleetStory {
     assertThat(vitals.tokens()).isOne();
     assertThat(vitals.editsPerSecond()).isBetween(49L, 51L);
     assertThat(vitals.p99Micros()).isBetween(1L, 100_000L);
+  }
+
+  private SimulatedBoard confirmAnEditThatOnlyDAndFHaveSynced() {
+    begin(1, 7);
+    fleet.settle();
+    var synced = fleet.server(E).disk().image();
+    fleet.server(E).stallDisk(true);
+    var board = fleet.createBoard("north", D, E, F);
+    confirm(board, D);
+    fleet.crash(E);
+    fleet.server(E).stallDisk(false);
+    fleet.server(E).restoreDisk(synced); // A crash may also keep the write that was under way.
+    return board;
   }
 }

@@ -162,9 +162,9 @@ final class ViewChangeTest extends Story {
   @Test
   void recheckKeepsAStaleReportAndAWipedDiskFromLosingAnEdit() {
     beginWithENextInLine();
-    // E proposes view 6. Only F hears of it, reports, and loses its disk. D's links are held and
-    // not
-    // cut, so that they work at once when mended, before it is G's turn to propose.
+    // E proposes view 6. Only F hears of it, reports, and loses its disk.
+    // D's links are held and not cut, so that they work at once when mended,
+    // before it is G's turn to propose.
     for (ServerId member : List.of(F, G, H)) {
       network.hold(D, member);
       network.hold(member, D);

@@ -6,6 +6,7 @@ import static tessera.log.LogRig.bytes;
 import static tessera.log.LogRig.replay;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tessera.base.Formats;
@@ -309,6 +310,47 @@ final class RecoveryTest {
     assertThat(rig.disk.readNow(newest, 0, SEGMENT_BYTES)).containsOnly(0);
     rig.disk.stallDirectory(false);
     rig.sync();
+  }
+
+  /** The loss cannot be seen, so it must leave a state that the disk once had: an old disk. */
+  @Test
+  void aFullDiskThatLosesItsNewestSegmentIsAnOldDisk() {
+    rig.settle();
+    rig.disk.setFull(true);
+    long newest = rig.disk.segments().get(rig.disk.segments().size() - 1);
+    var written = new ArrayList<String>();
+    do {
+      written.add("record " + written.size() + ".");
+      rig.group(1).putState(bytes("state of " + written.size()));
+      appendAndSync(1, written.get(written.size() - 1));
+    } while (Position.segment(rig.find(written.get(written.size() - 1))) < newest);
+    rig.disk.lose(newest);
+
+    rig.restart();
+
+    assertThat(damaged()).isEmpty();
+    assertThat(replay(rig.group(1))).isEqualTo(written.subList(0, written.size() - 1));
+    assertThat(rig.group(1).state()).isEqualTo(bytes("state of " + (written.size() - 1)));
+  }
+
+  /** What is left is no state that the disk once had, so this loss must be seen. */
+  @Test
+  void aFullDiskNoticesTheLossOfTheSegmentThatACheckpointMovedTo() {
+    appendAndSync(1, "only in the first segment");
+    rig.settle();
+    rig.disk.setFull(true);
+    long newest = rig.disk.segments().get(rig.disk.segments().size() - 1);
+    for (int index = 2; index == 2 || Position.segment(rig.find("latest")) < newest; index++) {
+      appendAndSync(1, "latest " + index);
+    }
+    rig.group(1).checkpoint(rig.group(1).lastIndex(), bytes("moved"), List.of());
+    rig.sync();
+    rig.runUntil(() -> !rig.disk.segments().contains(0L));
+    rig.disk.lose(newest);
+
+    rig.restart();
+
+    assertThat(damaged()).containsExactly(1);
   }
 
   @Test
