@@ -67,3 +67,15 @@ In each, the system was right, and the arrangement had not reached the state tha
 | `aLocalWatcherIsToldWhenARestartedReplicaCannotCatchUp` and `aBoardThatWaitsForALostDiskGoesOn…`, 1 of 260 each; later also `aServerThatAnswersWithACopyIsNotLost` | The server crashed 3 ms after the board was made and before its first write of it was synced. It restarted with no copy. | The fleet settles before the crash. |
 | `aFoundingThatMayYetBeGivenUpIsNotListed…`, 1 of 200 | D heard of the group from a peer and was cut off before the directory told it the name, so it listed nothing. | The peers' messages to D are held until the cut. |
 | `aRestoredCopyMovesBoardsExactlyAsTheOriginal`, 99 of 200 | As many moves were under way as the pacing allows, so the review that must be applied had nothing to do. | Half of the moves are finished first. |
+
+## What an independent review found
+
+The review found no wrong answer and no new stall. It read the five fixes to the system, and agreed that each changed scenario had been wrong.
+With their rules removed from the system, the new forms of the recheck and founding scenarios failed on 20 of 20 fresh seeds.
+
+Letting the fleet settle before a crash had left one real case untested: a founder that crashes before it has synced its new board. That is within the promises, because a majority
+has synced every confirmed edit. But such a founder counts as a lost disk for progress, so if a second of three servers is gone for good, the board needs `accept-loss` and not `vouch`.
+Two scenarios in `RescueTest` now arrange this on purpose, and show that the confirmed edit is kept both when the other server returns and when its loss is accepted.
+
+A full disk can still lose its newest segment file unnoticed. What remains is a state that the disk once had, so this is the one old disk that each group tolerates, and we left it.
+If a checkpoint had moved to that file and its old segment was deleted, recovery does report damage. `RecoveryTest` has a test for each case, and [the promises](../docs/promises.md) now state both assumptions.
