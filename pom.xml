@@ -9,18 +9,21 @@
 
   <!-- Bottom up: a module depends only on those above it in this list. -->
   <modules>
-    <module>app</module>
-    <module>app-kit</module>
-    <module>example-app</module>
-    <module>berth-plan</module>
-    <module>json-doc</module>
+    <module>groups/protocol</module>
+    <module>groups/io</module>
+    <module>groups/example</module>
+    <module>apps/api</module>
+    <module>apps/testkit</module>
+    <module>apps/example</module>
+    <module>apps/berth-plan</module>
+    <module>apps/json-doc</module>
     <module>core</module>
-    <module>sim</module>
+    <module>testing/sim</module>
     <module>client</module>
     <module>server</module>
-    <module>torture</module>
+    <module>testing/torture</module>
     <module>bench</module>
-    <module>fuzz</module>
+    <module>testing/fuzz</module>
   </modules>
 
   <properties>
@@ -50,6 +53,22 @@
         <version>6.1.3</version>
         <type>pom</type>
         <scope>import</scope>
+      </dependency>
+      <dependency>
+        <groupId>tessera</groupId>
+        <artifactId>tessera-groups-protocol</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>tessera</groupId>
+        <artifactId>tessera-groups-protocol</artifactId>
+        <version>${project.version}</version>
+        <type>test-jar</type>
+      </dependency>
+      <dependency>
+        <groupId>tessera</groupId>
+        <artifactId>tessera-groups</artifactId>
+        <version>${project.version}</version>
       </dependency>
       <dependency>
         <groupId>tessera</groupId>
@@ -100,6 +119,11 @@
         <groupId>com.dynatrace.hash4j</groupId>
         <artifactId>hash4j</artifactId>
         <version>0.31.0</version>
+      </dependency>
+      <dependency>
+        <groupId>org.jctools</groupId>
+        <artifactId>jctools-core</artifactId>
+        <version>4.0.7</version>
       </dependency>
       <dependency>
         <groupId>org.slf4j</groupId>

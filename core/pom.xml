@@ -7,9 +7,19 @@
     <version>0.1.0-SNAPSHOT</version>
   </parent>
   <artifactId>tessera-core</artifactId>
-  <description>Every protocol, as deterministic state machines that do no IO.</description>
+  <description>Boards on process groups, as deterministic state machines that do no IO.</description>
 
   <dependencies>
+    <dependency>
+      <groupId>tessera</groupId>
+      <artifactId>tessera-groups-protocol</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>tessera</groupId>
+      <artifactId>tessera-groups-protocol</artifactId>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
     <dependency>
       <groupId>tessera</groupId>
       <artifactId>tessera-app</artifactId>

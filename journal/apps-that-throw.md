@@ -6,7 +6,7 @@ in use. **Commit:** `54572f3`, then `97bf9db`. **Status:** still holds.
 
 **The problem.** An edit is in every replica's log before the application sees it. An exception that escaped would
 therefore stop every one of those servers, with their other boards, and would stop them again at each restart. Before
-this change `Content` caught `RuntimeException` and kept whatever the application had half done. An ordinary exception
+this change `BoardContent` caught `RuntimeException` and kept whatever the application had half done. An ordinary exception
 leaves the same state on all replicas, but a `StackOverflowError` does not, because it strikes at a different depth in
 each JVM.
 
@@ -65,4 +65,4 @@ server that breaks it stops with one line. The price is that a board cannot take
 ## The kit
 
 It needs no model of the app: the judge of holds is the app itself, on a restored copy that has none.
-It catches all 17 bugs planted in `Purse`, and found none in the two built-in apps.
+It catches all 17 bugs planted in `BalanceApp`, and found none in the two built-in apps.

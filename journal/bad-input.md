@@ -19,7 +19,7 @@ plans were still valid throughout. The campaign makes two, which helped little: 
 
 | Where | What | Now |
 | --- | --- | --- |
-| The directory's JSON | A missing field became a null, which threw wherever it was used | `NoNulls`: only a `@Nullable` component may be absent; also for commands and reports |
+| The directory's JSON | A missing field became a null, which threw wherever it was used | `NonNullJsonModule`: only a `@Nullable` component may be absent; also for commands and reports |
 | | A negative seat number; a board on no server | Refused as it is read |
 | The log | Under a good checksum: a negative length, serial or index, a manifest longer than its batch, a batch that calls a later place synced, a gap after a checkpoint. Each threw out of an array copy or an invariant | `UnreadableLogException`. It is not called damage, or a peer would silently mend a writer's bug |
 | A board's snapshot | One client's outcomes out of order were taken, and written back differently | Malformed |
@@ -45,11 +45,11 @@ take one message, of any size.
 
 **Slow senders.** A shared budget that refuses the newest sender lets a few hundred slow ones keep
 everybody out, and a time limit alone bounds nothing. So when the budget is spent, the connection that has gone
-longest without finishing a request is closed (`SlowSenders`). An honest sender is done long before its turn.
+longest without finishing a request is closed (`SlowSenderGuard`). An honest sender is done long before its turn.
 
 **Slow readers.** What every connection is guaranteed shrinks as they grow many, and a larger message
 needs room in the shared budget. That alone would let those who never read keep the budget for good,
-so one that has read nothing for 3 s is closed while memory is tight (`SlowReader`). The price: a burst
+so one that has read nothing for 3 s is closed while memory is tight (`SlowReaderGuard`). The price: a burst
 that outgrows the budget, such as an edit of 200 KB to 15,000 watchers on a small heap, closes
 watchers who might have kept up. They come back with `after`.
 
@@ -57,7 +57,7 @@ watchers who might have kept up. They come back with `after`.
 
 - Answers over HTTP were judged by the event loop. One read barrier releases many reads in one turn, and
   each wrote the board anew before the loop saw any; the server's peers found it silent, too. Now they are
-  charged where they are made, and readers of one large state share its bytes (`LastShown`).
+  charged where they are made, and readers of one large state share its bytes (`SerializedStateCache`).
 - A closed connection was taken for freed. Netty lets go of its handlers only after the loop has read
   every other socket that is ready, and that can be thousands. Now they are removed at once.
 

@@ -13,8 +13,8 @@ Every figure here is CPU time from a virtual machine that was overloaded with ot
 25 to 150 on 32 cores). Runs that are compared ran at the same time, unless it says otherwise. No wait
 could be measured there.
 
-**A busy server keeps to a beat.** Above a threshold (`Traffic`), at first 20,000 requests and datagrams a second and now 14,000, the
-protocol's thread and the gateway's loops nap for what is left of 400 µs (`Beat`), and then poll. Nobody
+**A busy server keeps to a beat.** Above a threshold (`LoadMonitor`), at first 20,000 requests and datagrams a second and now 14,000, the
+protocol's thread and the gateway's loops nap for what is left of 400 µs (`ThreadPacer`), and then poll. Nobody
 wakes a napping thread, and each turn shares its datagrams and its sync among more edits. Below that rate
 they sleep until woken, as before. The period is reasoned, not tuned: an edit waits for about six beats.
 
@@ -31,7 +31,7 @@ built in one buffer.
 us decode them to characters and encode them again. A test compares the two on 50,000 damaged texts.
 
 **A turn's datagrams leave on another thread** if there are three or more and a core to spare
-(`Transmitter`). That needs a socket that two threads may use, so the JDK's `DatagramChannel` replaced
+(`DatagramSender`). That needs a socket that two threads may use, so the JDK's `DatagramChannel` replaced
 Netty's, at the price of `sendmmsg`. The kernel's work is per datagram either way. Timers on a quiet server
 now round up to a millisecond. The version with Netty's is the parent of the commit "Pace a busy server's
 threads".
@@ -65,7 +65,7 @@ protocol's need not wake it. That saved the protocol's thread 3%, and at 75,000 
 against 12 when woken once a turn. It went out again; commit `23c3a2d` has it.
 
 The period is now 400 µs while the protocol's thread is under 40% busy, and grows to 1 ms at 65%. Waiting events share one timer
-(`Dispatcher`), and the generator's turns are 250 µs. Nine servers, with the [worker](second-thread.md), one run of 15 s each:
+(`WriteFlusher`), and the generator's turns are 250 µs. Nine servers, with the [worker](second-thread.md), one run of 15 s each:
 
 | edits/s | | quiet boards' p50, ms | p99 | gateway, µs an edit | all threads | generator's cores |
 | --- | --- | ---: | ---: | ---: | ---: | ---: |

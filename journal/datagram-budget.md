@@ -12,7 +12,7 @@ still handled alone in an event-loop iteration, so they do not share datagrams.
 failure mode, to every edit. Waiting on every link would cost a large machine milliseconds for nothing. And batches
 do grow by themselves, but only once the core is full, and clients and heartbeats wait for the same core.
 
-**We chose a gap that comes only with need** (`Thrift`). A server that sends or receives more than its budget leaves
+**We chose a gap that comes only with need** (`DatagramPacer`). A server that sends or receives more than its budget leaves
 up to 3 ms between the datagrams of each link, and tells its peers, which do the same towards it. Heartbeats, probes and
 acks that are due go regardless. The budget is 5,000 a second on one core, and none on more; `--datagram-budget` sets it.
 Half of what a core can do, and 3 ms, are reasoned and not tuned.

@@ -12,7 +12,7 @@ but its latencies cannot be compared with any others.
 
 | found | change |
 | --- | --- |
-| A stalled disk holds no edit up, since the others make the majority. Yet in the second of its verdict the *median* edit, on any board, waited 113 ms and the slowest 725. One verdict queues 5,000 replicas on each server, and an edit's replica waited its turn behind them, once for every step of the view change. | A replica that somebody waits for is *pressed* (`Demand`), and says so in its standing. Its steps go first, and the others get 33 a turn (`Agenda`). |
+| A stalled disk holds no edit up, since the others make the majority. Yet in the second of its verdict the *median* edit, on any board, waited 113 ms and the slowest 725. One verdict queues 5,000 replicas on each server, and an edit's replica waited its turn behind them, once for every step of the view change. | A replica that somebody waits for is *pressed* (`StepPriority`), and says so in its standing. Its steps go first, and the others get 33 a turn (`StepScheduler`). |
 | A neighbour's news changes five or six times in one pause: late, suspected, alive, slow, no longer slow, steady. Each woke all 5,000. | Settled followers sleep through news of pace alone. |
 | Silence took 375 ms to notice, though a busy server's beats come every 50. | After half a second of punctual beats, 200 ms of silence is enough. Loss or a stumble ends the streak, and with it the haste. |
 | A client whose edit ended as `unknown` on a mute server was as likely to send it there again as to its other connection. | `unknown` counts against a connection, as `refused` did. |
@@ -40,7 +40,7 @@ directory's mirror. Clients are refused meanwhile and peers hold it dead, so nob
 Its first turns then took up to 160 ms of processor, and 800 ms on that machine. Every neighbour sends a standing for
 each board at once, a turn that follows a long one reads up to 16,384 datagrams, and the cipher, which led the samples,
 is not compiled yet. Its neighbours suspected it twice. A server that is absent from many groups now calls itself slow
-(`Absences`), and gets neither tokens nor forwarded work. After that each giver sends it 40 tokens a second, so that
+(`RejoinTracker`), and gets neither tokens nor forwarded work. After that each giver sends it 40 tokens a second, so that
 its clients meet cold code gradually. Both are reasoned, and not yet measured on real processes.
 
 ## Wrong guesses

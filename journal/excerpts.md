@@ -24,12 +24,12 @@ always did. By number alone, zones that start one after another would have put a
 
 Any other server has an **excerpt**: its own boards, their servers, and the keepers. It is fed entries and not
 edits, since an edit can be applied only to the whole. It asks a keeper for any other board and remembers the
-last 4,096 (`Lookups`); new boards, commands and listings are referred to one (`DirectoryRequests`). A keeper answers from
+last 4,096 (`BoardLocationCache`); new boards, commands and listings are referred to one (`DirectoryRequestHandler`). A keeper answers from
 its mirror, so the directory is still on the path of no edit. It is asked only before a 404, as before.
 
 **Absence proves nothing any more.** A whole mirror knows a group to be deleted by lacking it, and replicas are erased on
 that word. An excerpt is told of each orphan by name, and a server asks about whatever it finds on its disk that
-its excerpt lacks (`Tenants`). A server may also give up the whole while it waits for the directory, so each
+its excerpt lacks (`ReplicaLifecycle`). A server may also give up the whole while it waits for the directory, so each
 place that concludes something from a missing entry looks again first.
 
 **What we missed.** A new excerpt replaces the old, orphans and all, so a server forgets a deletion whenever it changes keepers,
@@ -37,7 +37,7 @@ and a late peer can then open the group again. Seed 5610 crashed on that. We too
 kept the new replica from reusing serials. A trace showed the same `seq` before and after. The real harm was that the empty replica
 went back into a view that named its incarnation, and was proven by that: with three such among five, a deleted board ordered new edits
 at positions that were taken. Now a server remembers for its life which groups it dissolved, and such a replica starts with a promise above
-all their views (`Tombstones`). Keeping the orphans would not do, as that table is bounded; refusing the group would turn a wrong mirror's mistake into a lasting one.
+all their views (`TombstoneStore`). Keeping the orphans would not do, as that table is bounded; refusing the group would turn a wrong mirror's mistake into a lasting one.
 
 **The price.** A server's first request for a board elsewhere takes one more round trip. One that reaches no
 keeper serves its own boards and those that it remembers, and refuses the others, `/v1/placement` and `status`; what it

@@ -8,7 +8,7 @@ counts as a miss. **Commit:** `ed3c6ee`. **Status:** still holds.
 with a verdict that does not depend on someone reading a plot.
 
 **Limits are data, and figures are code.** A named workload is a few lines: a fault, and its
-`must.…` limits. `Musts` computes every figure from the saved report alone, so it is tested on made-up
+`must.…` limits. `RequirementChecks` computes every figure from the saved report alone, so it is tested on made-up
 runs. What could not be measured is a miss.
 
 **The kernel does the harm**, so the server has no switch for it, and any past commit can be the victim.

@@ -37,8 +37,8 @@ and 12.0 and 0.70 without. The victims had 420 and 728 boards, and a smaller num
 ## Bulletins
 
 So a server now speaks for many boards at once. Standings and the messages of a view change leave their groups'
-streams for one stream a neighbour (`Bulletins`). A bulletin lists its groups by distance, and spells out each
-message, roster and incarnation once (`Glossary`), so most messages take two bytes and no frame of their own. News
+streams for one stream a neighbour (`MembershipBatcher`). A bulletin lists its groups by distance, and spells out each
+message, roster and incarnation once (`InternTable`), so most messages take two bytes and no frame of their own. News
 that nobody waits for lingers up to 40 ms while the server has a flood of it, and views are admitted 128 at a time.
 Larger bursts do less harm now, because a board that gets an edit goes first ([demand.md](demand.md)).
 

@@ -14,7 +14,7 @@ change. A rolling restart pays that once for each server, and the goal is that n
 - *Leave each view.* A flush for each of 10,000 replicas, where a silent follower needs none.
 - *A "leaving" flag of its own in heartbeats.* Every rule that would read it already reads "slow": tokens leave a slow server and do not
   come back, its edits are forwarded with a `try`, and peers take their calls and feeds away from it.
-- **Call it slow, for good.** One field in `Slowness`, and no new message. The price: peers can't tell a leaver from a server that is merely
+- **Call it slow, for good.** One field in `SlownessDetector`, and no new message. The price: peers can't tell a leaver from a server that is merely
   slow, so two that stop at once each count on the other. With all stopped together, one logged that its boards would carry on.
 
 **What it waits for** is the taker's own word that it holds the token, and a majority of others at work. The second is what makes

@@ -46,6 +46,6 @@ pauses and restarts. With the drawing of a new challenge taken out, 20 of its fi
 Sessions were never closed, at about 7 KB each, and moves to other ports give a server one with everybody in time.
 Closing one needs fresh keys, a way to tell a peer that may not be listening, and new streams; and each far move would
 then begin with a handshake. So we do not close it. After 0.4 to 0.8 s with nothing under way, a server keeps only the
-session's counters (`Dormant`), and routing and liveness drop what they had for that peer. The keys follow from the two
+session's counters (`IdleSession`), and routing and liveness drop what they had for that peer. The keys follow from the two
 incarnations, and the counters go on where they were, so no nonce is used twice and the peer need not know. What is left
 we reckon at 300 bytes a peer: a megabyte among 3,200 servers, so not quite nothing.

@@ -7,7 +7,7 @@ tombstones to recognise a forgotten edit.
 
 **Problem.** In a multi-board edit each board reserves what it needs (a *hold*) and votes, and one board (the *decider*)
 commits or aborts. Boards later forget the outcome, once a *floor* on edits' timestamps has passed it, and a late
-duplicate can arrive after all of them have forgotten. `spec/multi-board.pml` searches every order of these events for
+duplicate can arrive after all of them have forgotten. `testing/spec/multi-board.pml` searches every order of these events for
 three moves over three boards. It found no flaw in the design, and three things that the code must get right.
 
 **The floor is checked before the table of outcomes.** After a commit is forgotten, a late ask makes a

@@ -8,7 +8,7 @@ fixed the five bugs that the review found. **Commit:** `be7a80a`. **Status:** st
 The [Spin model](multi-board-model.md) of multi-board edits found no error, and the simulator's random runs passed.
 Reading the code against the design then found five bugs. Each was first reproduced by a scenario test that failed.
 
-**Half a move, from a fast clock** (`MachineTest`). "A release pins the outcome" was true of finished
+**Half a move, from a fast clock** (`StateMachineTest`). "A release pins the outcome" was true of finished
 outcomes only. A resend without `at`, stamped an hour ahead, could have its vote released while the first
 attempt's commitment was still open. That pinned nothing, so twenty minutes later the outcome was gone,
 and the resend's `Decide`, if it had lain in a queue, committed with a vote whose hold no longer existed.
@@ -21,14 +21,14 @@ once, so no other member could step in. A retry meets the same. These copies now
 128 MiB a server, which is one cut of the largest boards. At the time, while they were queued, that server's feeds and
 forwarded reads could find no room.
 
-**A hold lasted as long as one server was cut off** (`DoubtTest`). Only the voter's sequencer reminded the
+**A hold lasted as long as one server was cut off** (`InDoubtTest`). Only the voter's sequencer reminded the
 decider. If it alone could not reach the decider's servers it kept its token, and the board stayed in doubt
 though a majority could have asked. After two seconds every member now reminds.
 
-**Claims were bounded in number but not in size** (`MachineTest`). 8,192 parts of 256 KiB are 2 GiB, in every
+**Claims were bounded in number but not in size** (`StateMachineTest`). 8,192 parts of 256 KiB are 2 GiB, in every
 snapshot and in every read's `pending`; 200 made a snapshot of 52 MB. A board now votes no beyond 16 MiB.
 
-**An application could stop every restart** (`MachineTest`). One that threw half way through an edit could
+**An application could stop every restart** (`StateMachineTest`). One that threw half way through an edit could
 break a hold. Replicas that were running went on, but each that restored the snapshot failed an invariant,
 and took the server's other boards with it. Now it logs an error, and tries the part when its turn comes.
 

@@ -23,11 +23,11 @@ replicas take over, at the price of a fourth synced round in every move. Instead
 is answered as soon as every `seq` is known; recording them and releasing the receipts follow after.
 
 **Only voters have timers.** A voter repeats its vote, and later its `seq`, until it is told to commit
-or release. The decider only answers. One message, `Step.Remind`, thus covers a dead driver, a lost
+or release. The decider only answers. One message, `MultiBoardStep.Remind`, thus covers a dead driver, a lost
 commit, a lost receipt and a late duplicate. The timer runs only while a board has claims, and dates
 them all from eleven samples of the logical clock, with nothing kept per claim.
 
-**A vote names its hold.** A board's clock never gives a timestamp twice, so `Commit` and `Release`
+**A vote names its hold.** A board's clock never gives a timestamp twice, so `Commit` and `ReleaseInfo`
 carry just that number, and can't touch a later hold for the same edit.
 
 **A release pins the outcome.** A voter lets go because the decider says that the edit can't commit. That

@@ -11,12 +11,12 @@ about 20,000 edits in flight two seconds into a surge, and then views began to c
 
 ## Options
 
-- **A fixed limit on edits in flight.** Edits on sick boards would use it up. Kept only as a backstop (`Window`):
+- **A fixed limit on edits in flight.** Edits on sick boards would use it up. Kept only as a backstop (`InFlightLimiter`):
   a board counts for an eighth of it at most, and one prompt answer opens it.
 - **CoDel as published**, which acts after 100 ms. It would refuse for every pause and failover. Not built. We ask
-  that the queue stand for five intervals of 250 ms, hold 750 ms of work, and not be shrinking (`Overload`).
+  that the queue stand for five intervals of 250 ms, hold 750 ms of work, and not be shrinking (`OverloadDetector`).
 - **A queue for each subject.** Every edit of a calm server would pay for it. Not built. Subjects are counted only
-  while the queue is long (`Backlog`, `Shares`).
+  while the queue is long (`FairEditQueue`, `SubjectQuotas`).
 
 ## What the runs showed
 
@@ -27,8 +27,8 @@ The two p99 are from the surge's third second.
 | --- | --- | --- | --- | --- | --- | --- |
 | undefended | 44,700/s | 23% | 11.7 s | for ever | 9,263 | not in 10 s |
 | first version | 59,400/s | 63% | 31 ms | 1,106 ms | 0 | 1 s |
-| with `Backlog`, refusals before any bookkeeping, and a gateway beat of 10 ms | 58,800/s | 65% | 164 ms | 5,276 ms | 0 | 2 s |
-| with `Brake` | 71,900/s | 78% | 35 ms | 354 ms | 0 | 2 s |
+| with `FairEditQueue`, refusals before any bookkeeping, and a gateway beat of 10 ms | 58,800/s | 65% | 164 ms | 5,276 ms | 0 | 2 s |
+| with `FollowerThrottle` | 71,900/s | 78% | 35 ms | 354 ms | 0 | 2 s |
 | the same with a beat of 20 ms, not kept | 72,900/s | 51% | 1,024 ms | 19.8 s | 0 | 3 s |
 | as it stands: the queue must also be long | 64,700/s | 71% | 47 ms | 971 ms | 0 | 2 s |
 
@@ -37,10 +37,10 @@ and in one the warm-up was too short to find the best rate.
 
 - With 256 edits a turn, a server had 2,000 to 3,000 in flight. At 64 it has mostly some hundreds.
 - The third row ran at over 90% for two seconds. Then one server fell behind as a follower and was called slow, and the
-  others had its work too. We suspect its compiler. Hence the `Brake`; no server was slow in the seconds that we
+  others had its work too. We suspect its compiler. Hence the `FollowerThrottle`; no server was slow in the seconds that we
   looked at afterwards, but no run shows the brake to be the reason.
 - We took the first second's unfairness to be harmless. Modest planners keep their edits in order, and took four more
-  seconds to work off what it left them. Hence `Backlog`.
+  seconds to work off what it left them. Hence `FairEditQueue`.
 
 ## Not solved
 

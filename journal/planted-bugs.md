@@ -1,13 +1,13 @@
 # Testing the simulator with planted bugs
 
-**Decision:** Deliberate bugs are kept as patches in `sim/bugs`, and the random simulator must catch each one. When it
+**Decision:** Deliberate bugs are kept as patches in `testing/sim/bugs`, and the random simulator must catch each one. When it
 misses one, we add a fault or a checker that is aimed at it. **Commit:** `ebf725c`. **Status:** still holds.
 
 ## The problem
 
-A simulator that passes proves little until it is known to fail on broken code. So `sim/bugs` holds deliberate bugs as
+A simulator that passes proves little until it is known to fail on broken code. So `testing/sim/bugs` holds deliberate bugs as
 patches. When these results were taken there were sixteen in the group layer, ten in multi-board edits and six in roster
-changes; more have been added since. `sim/bugs/run` applies each patch to a copy of the tree and runs random seeds from
+changes; more have been added since. `testing/sim/bugs/run` applies each patch to a copy of the tree and runs random seeds from
 1 on, until five have failed. Using patches instead of flags keeps the bugs out of production code, and a test checks
 that the patches still apply.
 
@@ -49,7 +49,7 @@ drop an entry that it knows is safe, and so can never join the view that left it
 
 **`ignore-damage`: 0 of 1,500 seeds.** A flipped bit was counted as the group's one old disk, and a
 damaged disk that passes for intact is no worse than that. It takes a second bad disk, so five
-members. `Amnesia` has a bare majority confirm edits, spoils as many of its disks as the assumption
+members. `ForgottenAckFault` has a bare majority confirm edits, spoils as many of its disks as the assumption
 allows, and cuts off the one that remembers.
 
 **`report-before-sync` and `skip-recheck`: 0 of 3,000**, even with a first plot aimed at them. Both

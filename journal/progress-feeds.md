@@ -15,7 +15,7 @@ and their polling took 18% of the protocol thread's time.
   follower may have wedged, dropped or skipped any one of those orders, so it needs exceptions, and a new proof. Not built.
 - *Send "safe" with the next order.* It saves the message only on boards busy enough to have a next order soon, and delays
   their watchers. Not built.
-- **The same figures, many to a message** (`ProgressFeed`). Chosen: each only grows within its view, so they need no order, and
+- **The same figures, many to a message** (`ProgressBatcher`). Chosen: each only grows within its view, so they need no order, and
   the protocol is as it was. Every such message has a stream of its own, so a lost datagram still delays only the groups in it.
 
 A replica now takes a step for an acknowledgement or a sync only if that makes more safe, or shows a gap.

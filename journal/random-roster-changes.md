@@ -20,7 +20,7 @@ against what was delivered. Most of [the planted roster bugs](planted-bugs.md#ro
 takes a second or two. A build still runs 3,000 seeds: with fewer, it would miss more of the rarest planted bugs.
 
 **A loss that loses nothing.** Checkers that forgave a lost edit after `accept-loss` would forgive bugs too.
-`Catastrophe` waits until a survivor of every group has delivered all that anyone has, and then wipes a majority.
+`MajorityLossFault` waits until a survivor of every group has delivered all that anyone has, and then wipes a majority.
 
 **A name was reused ([no longer](boards-made-again.md)) only when no call or watch of the old board was open**, since the checkers know boards by
 name. Dated multi-board edits were still resent across that moment. The new board got no `atLeast` reads,
@@ -48,7 +48,7 @@ So did four of the second 15,000: three waited for a removed server to be ready,
 
 Three servers take in a fourth, which dies before it logs the view. Then one disk is lost. That is within the
 assumption, but only two of four are intact, and the board waits for ever. The first 300 seeds stuck on half
-of four several times, there because `Catastrophe` had wiped exactly half.
+of four several times, there because `MajorityLossFault` had wiped exactly half.
 
 Two of four meet every majority of three, so we let the whole roster's answer count with half of it intact. The
 seeds passed, and so did the quick searches. The deep search with three lost disks and none old broke `numbersRise`

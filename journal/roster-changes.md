@@ -47,7 +47,7 @@ spreads like any other, so it is given to one survivor and works with the direct
   from 1, and take its old ones in the log for its own. So a tombstone keeps the last number used.
 - A server that a decree wrote off may come back to find that it is wanted again. It kept its log, with
   deliveries that were no longer the group's, and could fetch nothing after them. Now whoever hears of a
-  roster without it erases itself, awaited or not, and a member's standing opens it anew (`DecreeTest`).
+  roster without it erases itself, awaited or not, and a member's standing opens it anew (`ForcedReconfigurationTest`).
 - A newcomer that is on the roster and not yet flushed looks just like a wiped member. If one of the other
   three loses its disk then, two of four are intact and the board waits for an operator, with every server
   up. The fuzzer met that once in some hundreds of runs with bad disks. It is mended for the most part: the view now

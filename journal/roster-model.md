@@ -6,7 +6,7 @@ must also be a minority of each former roster, until all of that roster's server
 
 **Problem.** Changing a roster (the servers that hold a board) by one server looks safe, because any majority of the old
 roster overlaps any majority of the new. But our quorums also allow for old and lost disks, a coordinator may be several
-rosters out of date, and a server that leaves erases its log. `spec/roster-change.pml` searches those cases together. It
+rosters out of date, and a server that leaves erases its log. `testing/spec/roster-change.pml` searches those cases together. It
 found no flaw in the protocol, but showed that the assumption about disks had to be stated more strictly.
 
 ## A minority of which roster?
@@ -32,7 +32,7 @@ Two other ways out were considered, and not searched. Asking a joint view's late
 majorities only moves the first run to the next view. Asking a coordinator for a quorum of the new
 roster too does nothing for the second run, and stops a group of three that has lost one server
 while the newcomer is still empty. So the assumption covers every roster until all its servers know
-that it is over ([spec/README.md](../spec/README.md)). By argument, not by search, a former roster
+that it is over ([testing/spec/README.md](../testing/spec/README.md)). By argument, not by search, a former roster
 is also harmless once one of its servers is gone for good: the other two rules need only that there
 is at most one old disk.
 
@@ -65,7 +65,7 @@ erased its log, and was proven by learning the joint view again. The code proves
 when it starts work in a view, and the tombstone's promise keeps it out of the old ones.
 
 **The code lets a newcomer go sooner than the first design did**, once a later view has kept the
-roster (`Succession.wasPassedOver`). The model now does that too, and it holds.
+roster (`Reconfiguration.wasPassedOver`). The model now does that too, and it holds.
 
 **A report need not be up to date with its own log.** The code learns a view's roster a step after
 logging it. As a variant, logging teaches nothing and entries are lost. But with a coordinator that gives

@@ -1,6 +1,6 @@
 # Every scenario must hold on any seed
 
-**Decision:** `sim/scenarios` runs every scenario on a range of seeds, and a scenario that fails on any of them shows a defect in the system or in its own arrangement. **Commit:** sim: run every scenario on a range of seeds. **Status:** still holds.
+**Decision:** `testing/sim/scenarios` runs every scenario on a range of seeds, and a scenario that fails on any of them shows a defect in the system or in its own arrangement. **Commit:** sim: run every scenario on a range of seeds. **Status:** still holds.
 
 ## The problem
 
@@ -75,7 +75,7 @@ With their rules removed from the system, the new forms of the recheck and found
 
 Letting the fleet settle before a crash had left one real case untested: a founder that crashes before it has synced its new board. That is within the promises, because a majority
 has synced every confirmed edit. But such a founder counts as a lost disk for progress, so if a second of three servers is gone for good, the board needs `accept-loss` and not `vouch`.
-Two scenarios in `RescueTest` now arrange this on purpose, and show that the confirmed edit is kept both when the other server returns and when its loss is accepted.
+Two scenarios in `QuorumLossRecoveryTest` now arrange this on purpose, and show that the confirmed edit is kept both when the other server returns and when its loss is accepted.
 
 A full disk can still lose its newest segment file unnoticed. What remains is a state that the disk once had, so this is the one old disk that each group tolerates, and we left it.
-If a checkpoint had moved to that file and its old segment was deleted, recovery does report damage. `RecoveryTest` has a test for each case, and [the promises](../docs/promises.md) now state both assumptions.
+If a checkpoint had moved to that file and its old segment was deleted, recovery does report damage. `LogRecoveryTest` has a test for each case, and [the promises](../docs/promises.md) now state both assumptions.

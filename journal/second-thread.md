@@ -34,7 +34,7 @@ and no small change will halve it.
 | Each turn's steps in parallel, with a barrier | A step touches the log, the timers, the links' queues and its clients. Only the application's part is free of those, and a turn has about 25 of them. | not built |
 | **Another thread applies what nobody here waits for** | Three deliveries in four are at a follower that has no client in that edit. | built |
 
-The group counts such a run as delivered, and the board lends its machine out (`Custody`, `Outing`). Whoever asks for
+The group counts such a run as delivered, and the board lends its machine out (`StateMachineLender`, `BackgroundApply`). Whoever asks for
 the machine meanwhile takes the job back, or waits for it, so nothing else in the core knows. A member with edits of its
 own under way never lends, and so adds no hop to a client's wait.
 
@@ -51,7 +51,7 @@ Nine servers on a quiet machine, one run of 15 s each, with the worker on whenev
 
 **We expected it to take 28% off the thread, and it takes 15%.** A sequencer's deliveries cost more than a follower's,
 and handing over and back touches the replica twice more. At 75,000/s it also costs 13% more CPU in all. So it works only
-while the protocol's thread is over 65% busy (`Traffic`): a calm server pays nothing, and one with a failover's backlog gains
+while the protocol's thread is over 65% busy (`LoadMonitor`): a calm server pays nothing, and one with a failover's backlog gains
 a seventh. `-Dtessera.oneThread=true` turns it off. With that and [a longer beat](beat.md), 100,000/s had a p99 of 94 ms.
 
 **This is not a server that scales with its cores.** It uses the protocol's thread, this one, one to send, one to write

@@ -36,7 +36,7 @@ Export needs the server stopped, since it reuses the offline reader of `verify -
 ## What a review found
 
 The flag for a replica that was declared lost was read from every replica's saved state, and disk format 6 lacks it. No server could
-have started on data of `6a7a74d`. The flag is now optional (`CredentialsTest`). Three real servers then started on data of `6a7a74d` that had
+have started on data of `6a7a74d`. The flag is now optional (`HardStateTest`). Three real servers then started on data of `6a7a74d` that had
 been through an `accept-loss`, and went through another.
 
 If both sides of a partition accepted a loss of one board, they shared an era, and one side's confirmed edits were not set aside

@@ -7,7 +7,7 @@ logged entries only on disk (*stows* them). Stalled boards therefore cannot make
 **The problem.** A replica kept its own messages, and its logged entries, in memory until they were delivered. A group
 that loses its majority accepts edits for the few hundred milliseconds until it notices, and it then kept them for as
 long as the fault lasted. Once they reached 48 MiB, the server's shared memory budget was exhausted and every board on
-the server refused edits. `SickGroupTest` reproduces that with eight boards and edits of 200 KB.
+the server refused edits. `GroupIsolationTest` reproduces that with eight boards and edits of 200 KB.
 
 **Options.** We built only the last.
 
@@ -18,9 +18,9 @@ the server refused edits. `SickGroupTest` reproduces that with eight boards and 
 | Take the memory back | **Chosen.** |
 
 **How.** Once a quarter of the budget is in use, a replica that is stalled, or has delivered nothing for
-1.5 s, lets go (`Standstill`). Its own messages are given up, as after a snapshot: their clients are told
+1.5 s, lets go (`StallEviction`). Its own messages are given up, as after a snapshot: their clients are told
 `unknown`, and resend. Its logged entries may have been acknowledged, so they cannot be dropped; their
-payloads are left to the log, and read back when they are safe (`Stowage`). A view change needs only the
+payloads are left to the log, and read back when they are safe (`SpilledEntries`). A view change needs only the
 place, view and sender of an entry, so none of it had to learn of this. Until a group is noticed, two
 rules protect the others: past the budget every sender's window shrinks to 16 KiB, and once it is
 overdrawn all undelivered entries are stowed, in any group.

@@ -17,11 +17,11 @@ application and release. Parsing the board's messages would have shared the core
 idea of whose turn it is.
 
 **Holds have no `seq`,** so `TrueHolds` accepts an answer that was true at any moment of the `seq`
-that it names. `held` must collide with one of those holds in a model of its own, `Reach`.
+that it names. `held` must collide with one of those holds in a model of its own, `QuorumReachability`.
 `aborted` is checked only loosely: never for one board, and never in a fleet at rest.
 
 **Odd seeds have no moves,** so that they stay as dense with other faults. Even ones have 2 to 8 boards,
-mostly on different servers, and `Interception` strikes just after a step of a move.
+mostly on different servers, and `MultiBoardStepFault` strikes just after a step of a move.
 
 **A partition's rule had to be split.** A side that has none of an edit's majorities must refuse it,
 as before. A side that has only some may already have asked a board, and so may also reject it. At

@@ -120,9 +120,9 @@ At `54f9038`, seven seeds failed, for four reasons. None lost an edit or gave a 
   (`SlowServerTest.aStrangerIsServedThoughItFirstHearsOfEachMemberThatItIsSlow`).
 - **A directory that could not be told where it was** (71349). Its only survivor was a newcomer whose
   arrival it had not yet recorded, so every mirror, the survivor's too, led to the lost servers. The way to
-  the directory now ends with its newcomers (`RescueTest.theDirectoryGoesOnFromANewcomerThatItHadNotYetRecorded`).
+  the directory now ends with its newcomers (`QuorumLossRecoveryTest.theDirectoryGoesOnFromANewcomerThatItHadNotYetRecorded`).
 - **A lost seed that had never registered** (86457) was "no such server" to `accept-loss`
-  (`RescueTest.aSeedThatIsLostBeforeItHasRegisteredCanBeGivenUp`).
+  (`QuorumLossRecoveryTest.aSeedThatIsLostBeforeItHasRegisteredCanBeGivenUp`).
 - **A checker that blamed the wrong party** (30723, 99519). A server synced a view that changes the roster,
   acknowledged it, and was given an old disk, on which it rightly erased its replica. The checker took that
   for erasing the view. It now asks which came first after the view was last synced or read back: the bad

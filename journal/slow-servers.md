@@ -16,7 +16,7 @@ bytes.
   and a slow server is still better than none for a majority. Not built.
 - **Each sender judges for itself.** The slow server then does not know, and only it can pass its tokens
   without a flush. Not built.
-- **Senders complain, and the server announces its own opinion.** Chosen (`Lag`, `Slowness`). A sender
+- **Senders complain, and the server announces its own opinion.** Chosen (`LagDetector`, `SlownessDetector`). A sender
   that finds most of its links behind complains of none, so that a bad network makes nobody slow.
 
 A slow server passes its tokens, comes last for forwarding, feeds and fetches, has no entries kept for it,
@@ -57,7 +57,7 @@ heartbeats. Rerunning at that rate would be the fair comparison, and was not don
 **Not solved.** It takes a second or more to be found slow, and an edit that the server has taken by then
 waits out its attempt. Watchers that are connected to a slow server stay there, and fall behind.
 
-**Catch-ups** now also begin evenly, at 32 MiB a second (`Permits`), so that a donor makes one snapshot at a
+**Catch-ups** now also begin evenly, at 32 MiB a second (`CatchUpLimiter`), so that a donor makes one snapshot at a
 time. That is reasoned and not measured: a simulated turn takes no time.
 
 **The spacing was retuned** after the tables were taken, when its scenario resent 205 kB. The gap now doubles

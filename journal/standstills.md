@@ -9,7 +9,7 @@ members, so the first fix below is gone. Since [slow-servers](slow-servers.md), 
 
 An adversarial review of the group layer found no way to lose an edit or to apply one twice, but it found ways for a
 board to stall for ever. Each needs a fault that *persists*. The simulator's random runs demanded progress only after
-they had ended every fault, so they could not see most of these bugs. Each became a scenario in `StandstillTest` or
+they had ended every fault, so they could not see most of these bugs. Each became a scenario in `ProgressTest` or
 `DivergedDirectoryTest` that failed before its fix.
 
 ## What was wrong, and what we chose
@@ -43,7 +43,7 @@ wrong, a replica that holds edits is no longer erased on its word.
 
 ## Sieges
 
-Faults that stay are now part of the campaign (`Siege`). One seed in six ends by dealing up to four of
+Faults that stay are now part of the campaign (`LivenessCheck`). One seed in six ends by dealing up to four of
 them under load. A board with a *hub*, a fit server with sound wires to enough fit others for a quorum
 rule, must then confirm each probe within 10 s. Our first version asked this only where the whole majority
 reached each other, and its full disks seldom ran out in time: 1,200 sieges found nothing. With hubs, and

@@ -20,7 +20,7 @@ The design lets only rechecked reporters join, against a server that promises a 
 and is then flushed into a lower view. But the coordinator fixes each incarnation when it proposes. If that
 incarnation had forgotten a promise that a rival counted, the rival's recheck came before it was born, and so
 before any report here. Our quorum lacks the straggler and the rival's includes it, so they share another
-member, which would have refused us. [The model](../spec/README.md) bears this out for three members, and
+member, which would have refused us. [The model](../testing/spec/README.md) bears this out for three members, and
 fails if a view names an incarnation that was born after the reports.
 
 The grace, its doubling and the settling time that grew with it all went.

@@ -9,7 +9,7 @@ was cut off from two of a working board's three servers, `accept-loss` said that
 all three were named. In seed 80823 the directory had moved from A, B, C to B, C, D while A was down. B and C lost their disks.
 D had not yet noticed and so reported nothing, and the directory went on from A's stale copy.
 
-Five of the six scenarios in `RescueSurveyTest` failed before the change. Seed 80823 failed at `6a7a74d`, and passed with this change alone, before the random runs were given new faults.
+Five of the six scenarios in `QuorumLossSurveyTest` failed before the change. Seed 80823 failed at `6a7a74d`, and passed with this change alone, before the random runs were given new faults.
 
 ## Options
 

@@ -61,7 +61,7 @@ Over 3,000 random seeds, whose loads are light, batches took 1.2 GB and padding 
   to move, and a full disk would have stayed full (`ReclaimingTest.smallLedgersShareSectors…`). A step now moves a sector's worth at least, and a whole batch while the disk is full.
 - **A slow creation.** Our first version stalled for good in 24 runs of three full-disk scenarios on 200 seeds. The log used up its reserve while the
   creation of a spare was under way, and learned only then that the disk was full, with nothing left for reclaiming. That race was there before, but
-  padding uses the reserve faster. The log now has no room for edits while it is more than one segment into its reserve (`Segments.isOutrun`).
+  padding uses the reserve faster. The log now has no room for edits while it is more than one segment into its reserve (`SegmentAllocator.isOutrun`).
 - **A restart** reads at most the budget, as before, but a quiet server reaches that size sooner. Its time goes mostly to records, of which
   there are then fewer, and zeros are skipped many at a time. We have not timed it.
 
@@ -82,4 +82,4 @@ It found no way to lose a confirmed edit within the limits above. This was by re
   because the following batch vouches for it. On such a file system, reboot after a failed sync.
 - A log from before this change is read as it is. If its last write had failed, the repair writes one shared sector, as the old release would have.
 - The smaller simulated sectors are fair, because the disk tears by the same size that the log aligns to.
-- Flipping only written bits left the padding untested. `RecoveryTest.aFlippedBitInThePaddingBetweenBatchesIsNoDamage` now covers it.
+- Flipping only written bits left the padding untested. `LogRecoveryTest.aFlippedBitInThePaddingBetweenBatchesIsNoDamage` now covers it.

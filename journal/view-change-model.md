@@ -5,7 +5,7 @@ no flaw, and showed why the coordinator must recheck every report before it ends
 **Status:** still holds.
 
 **Problem.** The view change's rules for restarts and bad disks had been tested only by random exploration. A run that
-breaks such a rule needs a dozen steps in one exact order, which random sampling can miss. `spec/view-change.pml`
+breaks such a rule needs a dozen steps in one exact order, which random sampling can miss. `testing/spec/view-change.pml`
 searches all orders for three members. It found no flaw in the design.
 
 ## Making it fit
@@ -26,7 +26,7 @@ clears in the reports and views that name it. An old disk is any history at all,
 
 Spin's `-DCOLLAPSE` did not help: three view changes with two edits ran out of 9 GB after 32.5 million
 states, where plain storage finished 57.1 million in 10.6 GB. That run still ended with `errors: 0`,
-which is why `spec/check` looks for "Search not completed" too.
+which is why `testing/spec/check` looks for "Search not completed" too.
 
 ## What it taught
 
@@ -44,8 +44,8 @@ Recheck stops step 3: B is no longer on promise 2.
 safe is lost. But an extra assertion in an early version, that a member never drops an entry which it
 has itself learned as delivered, failed with two view changes and no fault. A coordinator had cut,
 then learned an entry that a later view had made safe, and then went back to its own stale cut. The
-code is guarded twice: `Fetcher.reset` drops the answers of an earlier phase, and
-`Transcript.canAppend` displaces nothing safe.
+code is guarded twice: `StateTransferReceiver.reset` drops the answers of an earlier phase, and
+`GroupLog.canAppend` displaces nothing safe.
 
 **The code departs from the first design in two ways, and both hold.** A report that is not intact
 helps no quorum, but may still be the cut. And a coordinator fetches all that its donor has of the

@@ -20,11 +20,11 @@ so within a view no message is ever lost, and the group layer has no retransmiss
 pulls a message only when it has room, so reliability costs a window of memory per peer, not a queue.
 
 **A view's start and a token's pass are entries, with positions.** "The last view that it logged
-and how far it got" is then just a log's last `Point`. Promise 3 needs no code of its own: members
+and how far it got" is then just a log's last `Viewstamp`. Promise 3 needs no code of its own: members
 that deliver one order deliver the same messages between any two views. A flush, a joiner's transfer
-and a repair within a view are one mechanism, `Fetcher`, and differ only in whose order they ask for.
+and a repair within a view are one mechanism, `StateTransferReceiver`, and differ only in whose order they ask for.
 
-**Each replica publishes a `Standing`, and only its latest is ever sent.** It is state, not an
+**Each replica publishes a `MemberStatus`, and only its latest is ever sent.** It is state, not an
 event, so it needs no retry and cannot be missed. It replaces all of the exchanges above. What is
 left of the view change is four messages: propose, report, recheck, still wedged.
 

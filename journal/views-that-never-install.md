@@ -22,8 +22,8 @@ wakes, so `aReplicaThatCaughtUpWithAMemberOfAnEarlierViewCatchesUpAgain` takes t
 | option | the original scenario | stale donor | slow flush |
 | --- | ---: | ---: | ---: |
 | No change | 4 of 100 fail | 100 of 100 fail | 100 of 100 fail |
-| Catch up again when a member works in a later view (`Seeking`) | 0 of 100 | 0 of 100 | 100 of 100 |
-| Admit joiners before the view is installed (`Working`) | 0 of 100 | 100 of 100 | 0 of 100 |
+| Catch up again when a member works in a later view (`SeekingPhase`) | 0 of 100 | 0 of 100 | 100 of 100 |
+| Admit joiners before the view is installed (`WorkingPhase`) | 0 of 100 | 100 of 100 | 0 of 100 |
 | Both | 0 of 500 | 0 of 500 | 0 of 500 |
 
 We chose both, and neither adds a timer. Either one ends the deadlock, but each mends a fault of its own.
@@ -52,7 +52,7 @@ harder forms of each, which passed with no change to the system.
 - **Two replicas disagree, and the third needs a snapshot.** The third may also have an empty disk and be out of the view,
   the sequencer may be the wrong one, and another board may have lapped both logs (`DivergenceTest`).
 - **A bare majority of five includes a full disk.** The board goes on when the other two return, whether the full disk
-  was in the view or had yet to flush into it (`StandstillTest`).
+  was in the view or had yet to flush into it (`ProgressTest`).
 
 ## What is left
 
@@ -67,6 +67,6 @@ restarted the flush of a slow member that the view needed. In `aLeaverThatAsksTo
 the view was still not installed after a minute, with every server up. Now only a joiner that is on both rosters is admitted early.
 
 The review found no fault of safety. The early change is an ordinary one: its reports are judged by the installed roster, and it
-carries on a change of roster that it finds at the cut. In `spec/roster-change.pml` a coordinator may start at any moment, so the
+carries on a change of roster that it finds at the cut. In `testing/spec/roster-change.pml` a coordinator may start at any moment, so the
 model covers this. The model checks no liveness, and could not have shown the stall. The bit flip within the edit's record
 is stricter than the random one, because the edit is now unreadable under every seed.

@@ -48,7 +48,7 @@ All from the simulator; the cost on real servers has not been measured. With the
 back to back, and 5 when they came 100 ms apart.
 
 Tampering used to be kept apart from crashes and lost disks, which could have spread it. It now mixes
-with all the usual faults, in about one seed of eleven, and a plot (`Tampering.contagion`) aims at the
+with all the usual faults, in about one seed of eleven, and a plot (`StateCorruptionFault.contagion`) aims at the
 window. `WrongStatesLose` fails a run in which a wrong state is logged or restored, or a right one
 outvoted. Seeds 1 to 5,000 passed, with 427 replicas outvoted. Two planted bugs show its teeth:
 

@@ -42,7 +42,7 @@ That is not safe in every case, because format 6 does not say which times it has
 nine minutes, an edit that it forgot then is applied again if it is resent in the six minutes around its own `at`. An
 edit that it called `expired` under five minutes ago is judged afresh. We accepted both, since the board is otherwise lost for as long as the jump was.
 
-**What else reads a wall clock.** In the core, only heartbeats, `FloorClock` and the `at` of the directory's edits do. Incarnations,
+**What else reads a wall clock.** In the core, only heartbeats, `MajorityClock` and the `at` of the directory's edits do. Incarnations,
 handshakes, group tombstones and reshaping do not. `restore` takes its first `seq` from the operator's clock; [backup.md](../docs/backup.md) says what follows.
 Both client libraries kept the offset that they had last heard, and could stamp edits too far ahead for as long as a connection lasted. They now ask for the
 time again after such an answer, and send an edit that had no effect under a new name.

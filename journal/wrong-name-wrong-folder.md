@@ -11,7 +11,7 @@ already done the harm.
 
 **A second server of one name.** Reading the handshake showed that its first greeting would begin a
 session at each seed and retire the running server there for good, before it could see any directory.
-So the links decide (`Rivals`): a new incarnation at a new address waits up to a second while the
+So the links decide (`DuplicateNameDetector`): a new incarnation at a new address waits up to a second while the
 incumbent is asked whether it still runs, and is turned away if it does. A restart at the same
 address does not wait. A server that has no session with the incumbent cannot know, and admits the
 newcomer.

@@ -12,6 +12,10 @@
   <dependencies>
     <dependency>
       <groupId>tessera</groupId>
+      <artifactId>tessera-groups</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>tessera</groupId>
       <artifactId>tessera-core</artifactId>
     </dependency>
     <dependency>
@@ -49,7 +53,6 @@
     <dependency>
       <groupId>org.jctools</groupId>
       <artifactId>jctools-core</artifactId>
-      <version>4.0.7</version>
     </dependency>
     <dependency>
       <groupId>com.nimbusds</groupId>

@@ -25,12 +25,14 @@ import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tessera.group.replica.ReplicaManager;
 
 /** One simulator seed replays exactly only for as long as these rules hold. */
 class ArchitectureTest {
   private static final JavaClasses CORE =
       new ClassFileImporter()
           .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+          .withImportOption(location -> !location.contains("-tests.jar"))
           .importPackages("tessera");
 
   private static final ArchRule NO_CLOCKS =
@@ -123,9 +125,9 @@ class ArchitectureTest {
     "directory, base group app api",
     "presence,  base runtime link api",
     "routing,   base runtime link liveness group api board",
-    "cluster,   base runtime link liveness log group app api board directory routing",
-    "fleet,     base runtime liveness group guard app api board directory routing cluster",
-    "backup,    base runtime log group guard app api board directory routing cluster fleet",
+    "discovery, base runtime link liveness log group app api board directory routing",
+    "control,   base runtime liveness group guard app api board directory routing discovery",
+    "backup,    base runtime log group guard app api board directory routing discovery control",
   })
   void aLayerUsesOnlyWhatIsListedForIt(String layer, String allowed) {
     String[] packages =
@@ -140,6 +142,44 @@ class ArchitectureTest {
             resideInAnyPackage("tessera..")
                 .and(describe("are not in " + allowed, resideInAnyPackage(packages).negate())))
         .check(CORE);
+  }
+
+  @Test
+  void eachGroupPackageUsesOnlyThoseBelowIt() {
+    assertLayered(
+        "tessera.group.", "api message schedule store peer state order membership replica");
+  }
+
+  @Test
+  void eachBoardPackageUsesOnlyThoseBelowIt() {
+    assertLayered("tessera.board.", "machine history multiboard");
+  }
+
+  @Test
+  void theGroupLayerIsUsedOnlyThroughItsApiAndItsEntryPoints() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("tessera.group..")
+        .should()
+        .dependOnClassesThat(
+            resideInAnyPackage("tessera.group.*")
+                .and(resideInAnyPackage("tessera.group.api").negate())
+                .and(belongToAnyOf(ReplicaManager.class).negate()))
+        .check(CORE);
+  }
+
+  private static void assertLayered(String prefix, String bottomUp) {
+    String[] packages =
+        Arrays.stream(bottomUp.split(" ")).map(prefix::concat).toArray(String[]::new);
+    for (int i = 0; i < packages.length - 1; i++) {
+      noClasses()
+          .that()
+          .resideInAPackage(packages[i])
+          .should()
+          .dependOnClassesThat(
+              resideInAnyPackage(Arrays.copyOfRange(packages, i + 1, packages.length)))
+          .check(CORE);
+    }
   }
 
   @Test

@@ -19,13 +19,13 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import tessera.bench.report.Ladder;
-import tessera.bench.report.Musts;
+import tessera.bench.report.RateSteps;
 import tessera.bench.report.Report;
+import tessera.bench.report.RequirementChecks;
 import tessera.bench.rig.Launcher;
 import tessera.bench.rig.LocalCluster;
-import tessera.bench.rig.Sink;
-import tessera.bench.workload.Harm;
+import tessera.bench.rig.NullServer;
+import tessera.bench.workload.FaultKind;
 import tessera.bench.workload.Workload;
 import tessera.client.TesseraException;
 
@@ -113,7 +113,7 @@ public final class Bench implements Callable<Integer> {
     }
     try (var cluster = new LocalCluster(options.clusterSettings(workload, out))) {
       System.err.println("Starting " + workload.count("servers") + " servers");
-      if (workload.harm() == Harm.STALL) {
+      if (workload.harm() == FaultKind.STALL) {
         cluster.giveOwnDisk(requireNonNull(options.victim));
       }
       return new Run(name, options, workload, cluster.urls(), cluster.found(), cluster).call();
@@ -130,7 +130,7 @@ public final class Bench implements Callable<Integer> {
     for (Path dir : dirs) {
       runs.put(dir.getFileName().toString(), Report.read(dir.resolve("report.json")));
     }
-    Files.writeString(out, Ladder.plot(runs));
+    Files.writeString(out, RateSteps.plot(runs));
   }
 
   @Command(name = "merge", description = "Merges the reports of a run's load machines.")
@@ -150,7 +150,7 @@ public final class Bench implements Callable<Integer> {
       @Option(names = "--url", required = true, description = "Where to listen.") URI url,
       @Option(names = "--threads", defaultValue = "8") int threads)
       throws InterruptedException {
-    Sink.serve(url, threads);
+    NullServer.serve(url, threads);
   }
 
   private int publish(Report report, Path out) throws IOException {
@@ -160,6 +160,8 @@ public final class Bench implements Callable<Integer> {
     if (report.tally().wrongAnswers() > 0) {
       return WRONG;
     }
-    return Musts.of(report).stream().allMatch(Musts.Finding::held) ? 0 : MISSED;
+    return RequirementChecks.of(report).stream().allMatch(RequirementChecks.Finding::held)
+        ? 0
+        : MISSED;
   }
 }

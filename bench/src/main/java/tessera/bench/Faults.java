@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
 import tessera.bench.report.Fault;
 import tessera.bench.report.Observed.Aftermath;
 import tessera.bench.report.Series;
+import tessera.bench.rig.FaultInjector;
 import tessera.bench.rig.LocalCluster;
-import tessera.bench.rig.Spells;
-import tessera.bench.workload.Harm;
+import tessera.bench.workload.FaultKind;
 import tessera.bench.workload.Workload;
 
 /** Harms local servers at the seconds planned, on a thread of its own, and undoes the harm. */
@@ -26,7 +26,7 @@ final class Faults {
   private final Workload workload;
   private final LocalCluster cluster;
   private final Series series;
-  private final @Nullable Victim victim;
+  private final @Nullable FaultedServer victim;
   private final long zeroNanos;
 
   /** {@code zeroNanos} is when the warm-up ends. */
@@ -35,7 +35,7 @@ final class Faults {
       Workload workload,
       LocalCluster cluster,
       Series series,
-      @Nullable Victim victim,
+      @Nullable FaultedServer victim,
       long zeroNanos) {
     this.plan = plan;
     this.workload = workload;
@@ -48,8 +48,8 @@ final class Faults {
   /** The second of the options' faults takes the second victim: the first has lost its tokens. */
   static List<Fault> plan(Options options, Workload workload, List<String> victims) {
     var plan = new ArrayList<Fault>();
-    Harm harm = workload.harm();
-    for (int i = 0; harm != Harm.NONE && i < workload.count("faultTimes"); i++) {
+    FaultKind harm = workload.harm();
+    for (int i = 0; harm != FaultKind.NONE && i < workload.count("faultTimes"); i++) {
       int at = workload.count("faultAt") + i * workload.count("faultEvery");
       String server =
           switch (harm) {
@@ -60,17 +60,17 @@ final class Faults {
       plan.add(new Fault(server, harm, at, workload.count("faultFor")));
     }
     if (options.killAt != null) {
-      plan.add(new Fault(victims.get(0), Harm.KILL, options.killAt, options.faultSeconds));
+      plan.add(new Fault(victims.get(0), FaultKind.KILL, options.killAt, options.faultSeconds));
     }
     if (options.pauseAt != null) {
       String victim = victims.get(Math.min(plan.size(), victims.size() - 1));
-      plan.add(new Fault(victim, Harm.PAUSE, options.pauseAt, options.faultSeconds));
+      plan.add(new Fault(victim, FaultKind.PAUSE, options.pauseAt, options.faultSeconds));
     }
     if (options.addAt != null) {
-      plan.add(new Fault(ONE_PER_ZONE, Harm.ADD, options.addAt, options.faultSeconds));
+      plan.add(new Fault(ONE_PER_ZONE, FaultKind.ADD, options.addAt, options.faultSeconds));
     }
     if (options.drainAt != null) {
-      plan.add(new Fault(ONE_PER_ZONE, Harm.DRAIN, options.drainAt, options.faultSeconds));
+      plan.add(new Fault(ONE_PER_ZONE, FaultKind.DRAIN, options.drainAt, options.faultSeconds));
     }
     plan.sort(Comparator.comparingInt(Fault::atSecond));
     return plan;
@@ -129,7 +129,7 @@ final class Faults {
       case NONE, CROWD, SURGE -> () -> {}; // These are part of the load.
       case KILL, WIPE -> {
         cluster.kill(name);
-        if (fault.harm() == Harm.WIPE) {
+        if (fault.harm() == FaultKind.WIPE) {
           cluster.wipe(name);
         }
         yield () -> cluster.start(name);
@@ -152,13 +152,15 @@ final class Faults {
         }
         yield () -> {};
       }
-      case PAUSE -> Spells.pause(cluster.pid(name));
+      case PAUSE -> FaultInjector.pause(cluster.pid(name));
       case STALL -> cluster.stallDisk(name);
-      case MUTE -> Spells.mute(cluster.url(name));
-      case DEAFEN -> Spells.deafen(cluster.url(name));
-      case LOSE -> Spells.lose(cluster.urls(), 100 * share);
-      case SLOW -> Spells.limitCpu(cluster.pid(name), share * calmRate(name, "cpu_seconds_total"));
-      case NARROW -> Spells.narrow(cluster.url(name), Math.round(share * calmBytesReceived()));
+      case MUTE -> FaultInjector.mute(cluster.url(name));
+      case DEAFEN -> FaultInjector.deafen(cluster.url(name));
+      case LOSE -> FaultInjector.lose(cluster.urls(), 100 * share);
+      case SLOW ->
+          FaultInjector.limitCpu(cluster.pid(name), share * calmRate(name, "cpu_seconds_total"));
+      case NARROW ->
+          FaultInjector.narrow(cluster.url(name), Math.round(share * calmBytesReceived()));
     };
   }
 

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import tessera.bench.rig.Launcher;
 import tessera.bench.rig.LocalCluster;
-import tessera.bench.workload.Harm;
+import tessera.bench.workload.FaultKind;
 import tessera.bench.workload.Workload;
 
 /** The command line of a run. */
@@ -170,7 +170,7 @@ final class Options {
     }
     Workload loaded = Workload.load(workload, settings);
     validate(loaded);
-    if (loaded.harm() == Harm.STALL && victim == null) {
+    if (loaded.harm() == FaultKind.STALL && victim == null) {
       victim = "s" + loaded.count("servers"); // Its disk is made before any board is placed.
     }
     return loaded;
@@ -196,12 +196,14 @@ final class Options {
     require(scale > 0 && size > 0, "--scale and --size must be above 0");
     require(threads == null || threads >= 1, "--threads must be 1 or more");
     boolean meddles =
-        workload.harm() != Harm.NONE || workload.count("rest") + workload.count("coresEach") > 0;
+        workload.harm() != FaultKind.NONE
+            || workload.count("rest") + workload.count("coresEach") > 0;
     require(urls.isEmpty() || !(meddles || profiled != null), "that needs a local cluster");
     List<Integer> faultsAt =
         Stream.of(killAt, pauseAt, addAt, drainAt).filter(Objects::nonNull).sorted().toList();
     require(
-        workload.harm() == Harm.NONE || faultsAt.isEmpty(), "this workload has a fault of its own");
+        workload.harm() == FaultKind.NONE || faultsAt.isEmpty(),
+        "this workload has a fault of its own");
     require(
         workload.count("servers") * workload.count("coresEach") < LocalCluster.CORES,
         "the servers would leave no core to the generator");

@@ -15,16 +15,16 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import tessera.bench.load.Head;
+import tessera.bench.load.BoardVersion;
 import tessera.bench.load.Load;
 import tessera.bench.report.Fault;
-import tessera.bench.report.Floor;
+import tessera.bench.report.LatencyFloor;
 import tessera.bench.report.Observed;
 import tessera.bench.report.Observed.Aftermath;
 import tessera.bench.report.Report;
+import tessera.bench.report.RunCounts;
 import tessera.bench.report.Series;
 import tessera.bench.report.Setup;
-import tessera.bench.report.Tally;
 import tessera.bench.report.Usage;
 import tessera.bench.rig.Admin;
 import tessera.bench.rig.FloorProbe;
@@ -32,9 +32,9 @@ import tessera.bench.rig.Gauges;
 import tessera.bench.rig.LocalCluster;
 import tessera.bench.rig.Replica;
 import tessera.bench.workload.BoardPlan;
-import tessera.bench.workload.Harm;
+import tessera.bench.workload.FaultKind;
 import tessera.bench.workload.Layout;
-import tessera.bench.workload.Pace;
+import tessera.bench.workload.RateSchedule;
 import tessera.bench.workload.Surge;
 import tessera.bench.workload.Workload;
 import tessera.client.TesseraClient;
@@ -57,7 +57,7 @@ final class Run {
   private final String token;
   private final @Nullable LocalCluster cluster;
   private final Admin admin;
-  private final Tally extras = new Tally();
+  private final RunCounts extras = new RunCounts();
   private Map<String, URI> servers = Map.of();
   private int seconds;
 
@@ -87,7 +87,7 @@ final class Run {
         throw new IllegalArgumentException(server + " is none of " + servers.keySet());
       }
     }
-    Floor floor =
+    LatencyFloor floor =
         cluster != null
             ? FloorProbe.local(cluster.home())
             : FloorProbe.remote(options.data, seeds.get(0));
@@ -95,15 +95,15 @@ final class Run {
         Layout.draw(workload, name, options.size, options.scale, servers.size())
             .split(options.parts)
             .get(options.part - 1);
-    Pace pace = Pace.of(workload);
+    RateSchedule pace = RateSchedule.of(workload);
     List<Layout> shares = share(layout, pace);
-    List<Layout> crowd = workload.harm() == Harm.CROWD ? crowd() : List.of();
-    List<Layout> greedy = workload.harm() == Harm.SURGE ? greedy() : List.of();
+    List<Layout> crowd = workload.harm() == FaultKind.CROWD ? crowd() : List.of();
+    List<Layout> greedy = workload.harm() == FaultKind.SURGE ? greedy() : List.of();
     var surge = new Surge(workload, layout.rate());
     int threads = shares.size() + crowd.size() + greedy.size();
     try (var load = new Load(workload, seeds, token, threads)) {
       load.add(shares, pace);
-      load.add(crowd, Pace.ofCrowd(workload));
+      load.add(crowd, RateSchedule.ofCrowd(workload));
       if (cluster != null && !greedy.isEmpty()) {
         load.addGreedy(greedy, surge.pace(), cluster.tokenOf("greedy"));
         for (int i = 1; i < MODEST_SUBJECTS; i++) {
@@ -121,10 +121,10 @@ final class Run {
       Instant started = awaitStart();
       Observed observed = offer(load, faults, surge);
       check(load);
-      extras.count(Tally.Count.BOARDS, load.boards());
-      extras.count(Tally.Count.CONNECTIONS, load.connections());
-      extras.count(Tally.Count.WATCHES, load.watches());
-      extras.count(Tally.Count.GENERATOR_THREADS, threads);
+      extras.count(RunCounts.Count.BOARDS, load.boards());
+      extras.count(RunCounts.Count.CONNECTIONS, load.connections());
+      extras.count(RunCounts.Count.WATCHES, load.watches());
+      extras.count(RunCounts.Count.GENERATOR_THREADS, threads);
       return new Report(
           setup(started),
           (createdNanos - startNanos) / 1e9,
@@ -137,7 +137,7 @@ final class Run {
   }
 
   /** With two ports for each thread if possible, since a move stays among one thread's boards. */
-  private List<Layout> share(Layout layout, Pace pace) {
+  private List<Layout> share(Layout layout, RateSchedule pace) {
     double rate = Math.rint(layout.rate() * pace.highestFactor());
     int usual = Math.min((int) Math.ceil(rate / EDITS_PER_THREAD), LocalCluster.CORES / 2);
     int threads = options.threads != null ? options.threads : usual;
@@ -174,17 +174,17 @@ final class Run {
             .map(sequencerOf)
             .distinct()
             .toList();
-    if (workload.harm() == Harm.SURGE) {
+    if (workload.harm() == FaultKind.SURGE) {
       load.markBystanders(Set.copyOf(layout.boards())::contains);
       return Faults.plan(options, workload, victims);
     }
-    if (workload.harm() == Harm.CROWD) {
+    if (workload.harm() == FaultKind.CROWD) {
       load.markBystanders(board -> !board.busy());
       return Faults.plan(options, workload, List.of(crowdedServer()));
     }
     List<Fault> plan =
         Faults.plan(options, workload, options.victim != null ? List.of(options.victim) : victims);
-    if (!plan.isEmpty() && workload.harm() != Harm.LOSE) {
+    if (!plan.isEmpty() && workload.harm() != FaultKind.LOSE) {
       load.markBystanders(board -> !sequencerOf.apply(board).equals(plan.get(0).server()));
     }
     return plan;
@@ -230,7 +230,9 @@ final class Run {
       awaitSecond(zeroNanos, second, "warm-up", load);
       surge.onSecond(load.progress().applied());
     }
-    var stretch = new Stretch(load, admin, options.part == 1 ? servers : Map.of(), cluster, series);
+    var stretch =
+        new ResourceMeasurement(
+            load, admin, options.part == 1 ? servers : Map.of(), cluster, series);
     for (int second = 1; second <= seconds; second++) {
       awaitSecond(zeroNanos, second, "of " + seconds, load);
       surge.onSecond(load.progress().applied());
@@ -282,10 +284,10 @@ final class Run {
     if (cluster == null) {
       return CompletableFuture.completedFuture(null);
     }
-    Victim victim = null;
+    FaultedServer victim = null;
     if (workload.harm().hasVictim()) {
       String server = plan.get(0).server();
-      victim = new Victim(server, cluster.url(server), admin, load);
+      victim = new FaultedServer(server, cluster.url(server), admin, load);
     }
     return new Faults(plan, workload, cluster, series, victim, zeroNanos).start();
   }
@@ -304,23 +306,23 @@ final class Run {
       }
       cluster.stopped().forEach(server -> extras.addWrong(server + " has crashed; see its log"));
     }
-    Map<String, Head> heads = load.checkFinalStates();
-    extras.count(Tally.Count.BOARDS_CHECKED, heads.size());
+    Map<String, BoardVersion> heads = load.checkFinalStates();
+    extras.count(RunCounts.Count.BOARDS_CHECKED, heads.size());
     all.entrySet().parallelStream()
         .forEach(one -> checkReplicas(one.getKey(), one.getValue(), heads));
   }
 
-  private void checkReplicas(String server, URI url, Map<String, Head> heads) {
+  private void checkReplicas(String server, URI url, Map<String, BoardVersion> heads) {
     Map<String, Replica> replicas = Replica.allOn(admin, url);
     synchronized (extras) {
       replicas.forEach(
           (board, replica) -> {
-            var own = new Head(replica.seq(), replica.hash());
+            var own = new BoardVersion(replica.seq(), replica.hash());
             var head = heads.get(board);
             if (head != null && !head.admits(own)) {
               extras.addWrong(board + ": it ends at " + head + ", but on " + server + " at " + own);
             }
-            extras.count(Tally.Count.REPLICAS_CHECKED, own.equals(head) ? 1 : 0);
+            extras.count(RunCounts.Count.REPLICAS_CHECKED, own.equals(head) ? 1 : 0);
           });
     }
   }

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.bench.report.Kind;
 import tessera.bench.report.Report;
-import tessera.bench.report.Tally;
+import tessera.bench.report.RunCounts;
 import tessera.bench.rig.Launcher;
 import tessera.bench.rig.LocalCluster;
 
@@ -85,11 +85,11 @@ final class SmokeTest {
   }
 
   private static void assertSound(Report report) {
-    Tally tally = report.tally();
+    RunCounts tally = report.tally();
     assertThat(tally.wrongAnswers()).isZero();
     assertThat(tally.unanswered()).isZero();
-    assertThat(tally.count(Tally.Count.BOARDS_CHECKED)).isEqualTo(24);
-    assertThat(tally.count(Tally.Count.REPLICAS_CHECKED)).isPositive();
+    assertThat(tally.count(RunCounts.Count.BOARDS_CHECKED)).isEqualTo(24);
+    assertThat(tally.count(RunCounts.Count.REPLICAS_CHECKED)).isPositive();
     for (Kind kind : Kind.values()) {
       assertThat(tally.waits(kind).count()).as(kind.name()).isPositive();
       assertThat(tally.waits(kind).unanswered()).as(kind.name()).isZero();

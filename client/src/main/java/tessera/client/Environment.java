@@ -11,7 +11,7 @@ interface Environment {
 
   RandomGenerator random();
 
-  /** Opens a WebSocket, and says hello on it under {@link Link#HELLO_REF}. */
+  /** Opens a WebSocket, and says hello on it under {@link ServerLink#HELLO_REF}. */
   Connection connect(URI server, Listener listener);
 
   /** The way to one server. */
@@ -30,7 +30,7 @@ interface Environment {
 
   /** What comes back from it. */
   interface Listener {
-    void onMessage(Message message);
+    void onMessage(ServerMessage message);
 
     void onClosed(String why);
   }

@@ -77,7 +77,7 @@ final class JsonReader {
   /** A string that is probably one of the API's own. */
   String word() {
     int from = skipString();
-    String known = Vocabulary.find(bytes, from, at - 1);
+    String known = InternedStrings.find(bytes, from, at - 1);
     return known != null ? known : decode(from, at - 1);
   }
 

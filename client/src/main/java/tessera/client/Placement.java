@@ -13,7 +13,7 @@ import java.util.Map;
  * @param rosters each board that the token may read, with its likely sequencer first
  */
 public record Placement(Map<String, URI> servers, Map<String, List<String>> rosters) {
-  static Placement of(Message cluster, Message placement) {
+  static Placement of(ServerMessage cluster, ServerMessage placement) {
     var servers = new LinkedHashMap<String, URI>();
     cluster.parts.forEach(server -> servers.put(server.name, URI.create(server.url)));
     var rosters = new LinkedHashMap<String, List<String>>();

@@ -8,11 +8,11 @@ import java.util.stream.Collectors;
 
 /** Reads, history, and the other requests that need no name. */
 final class Queries {
-  private final Links links;
+  private final ConnectionPool pool;
   private final SeenSeqs seen;
 
-  Queries(Links links, SeenSeqs seen) {
-    this.links = links;
+  Queries(ConnectionPool pool, SeenSeqs seen) {
+    this.pool = pool;
     this.seen = seen;
   }
 
@@ -28,9 +28,14 @@ final class Queries {
 
   private CompletableFuture<Event.Snapshot> read(String board, String condition) {
     String fields =
-        ",\"timeoutMs\":" + Errand.ATTEMPT_MILLIS + ",\"board\":\"" + board + '"' + condition;
+        ",\"timeoutMs\":"
+            + RetryingRequest.ATTEMPT_MILLIS
+            + ",\"board\":\""
+            + board
+            + '"'
+            + condition;
     return Query.ask(
-            links, board, (to, ref) -> to.send("{\"type\":\"read\",\"ref\":" + ref + fields + '}'))
+            pool, board, (to, ref) -> to.send("{\"type\":\"read\",\"ref\":" + ref + fields + '}'))
         .thenApply(this::snapshot);
   }
 
@@ -46,7 +51,7 @@ final class Queries {
   CompletableFuture<List<Event.Applied>> history(String board, long after, int limit) {
     String path = "/v1/boards/" + board + "/history?after=" + after + "&limit=" + limit;
     return http(board, "GET", path, "")
-        .thenApply(page -> page.parts.stream().map(Message::toApplied).toList());
+        .thenApply(page -> page.parts.stream().map(ServerMessage::toApplied).toList());
   }
 
   CompletableFuture<Void> createBoard(String board, BoardSpec spec) {
@@ -55,20 +60,21 @@ final class Queries {
 
   /** Asks where everything is, and tells the fleet. */
   CompletableFuture<Placement> survey() {
-    return http(Fleet.ANY_BOARD, "GET", "/v1/cluster", "")
-        .thenCombine(http(Fleet.ANY_BOARD, "GET", "/v1/placement", ""), Placement::of)
+    return http(RoutingTable.ANY_BOARD, "GET", "/v1/cluster", "")
+        .thenCombine(http(RoutingTable.ANY_BOARD, "GET", "/v1/placement", ""), Placement::of)
         .thenApply(
             placement -> {
-              links.fleet.learn(placement);
+              pool.routingTable.learn(placement);
               return placement;
             });
   }
 
-  private CompletableFuture<Message> http(String board, String method, String path, String body) {
-    return Query.ask(links, board, (to, ref) -> to.http(ref, method, path, body));
+  private CompletableFuture<ServerMessage> http(
+      String board, String method, String path, String body) {
+    return Query.ask(pool, board, (to, ref) -> to.http(ref, method, path, body));
   }
 
-  private Event.Snapshot snapshot(Message message) {
+  private Event.Snapshot snapshot(ServerMessage message) {
     seen.raise(message.board, message.seq);
     return message.toSnapshot();
   }

@@ -3,22 +3,23 @@ package tessera.client;
 import java.util.concurrent.CompletableFuture;
 
 /** A request that is harmless to repeat. */
-final class Query extends Errand {
+final class Query extends RetryingRequest {
   /** Puts the request on a connection. */
   interface Question {
     void ask(Environment.Connection connection, long ref);
   }
 
   private final Question question;
-  private final CompletableFuture<Message> result = new CompletableFuture<>();
+  private final CompletableFuture<ServerMessage> result = new CompletableFuture<>();
 
-  private Query(Links links, String board, Question question) {
-    super(links, board);
+  private Query(ConnectionPool pool, String board, Question question) {
+    super(pool, board);
     this.question = question;
   }
 
-  static CompletableFuture<Message> ask(Links links, String board, Question question) {
-    var query = new Query(links, board, question);
+  static CompletableFuture<ServerMessage> ask(
+      ConnectionPool pool, String board, Question question) {
+    var query = new Query(pool, board, question);
     query.send();
     return query.result;
   }
@@ -29,7 +30,7 @@ final class Query extends Errand {
   }
 
   @Override
-  void onOutcome(Link link, Message answer) {
+  void onOutcome(ServerLink link, ServerMessage answer) {
     if (answer.status.equals("invalid")) {
       giveUp(answer.reason, answer.message);
     } else {
@@ -38,7 +39,7 @@ final class Query extends Errand {
   }
 
   @Override
-  boolean persists(Link link, Message setback) {
+  boolean persists(ServerLink link, ServerMessage setback) {
     return hasPatience();
   }
 

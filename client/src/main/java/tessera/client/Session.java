@@ -33,20 +33,20 @@ public final class Session implements AutoCloseable {
   private static final Outcome.Failed CLOSED = new Outcome.Failed("closed", "the client is closed");
 
   private final Owner owner;
-  private final Links links;
+  private final ConnectionPool pool;
   private final Consumer<Session> onClose;
   private final SeenSeqs seen = new SeenSeqs();
   private final Queries queries;
-  private final Edits edits;
+  private final EditQueue edits;
   private final Map<String, Subscription> watches = new HashMap<>();
   private final AtomicInteger open = new AtomicInteger();
 
-  Session(String id, Owner owner, Links links, Consumer<Session> onClose) {
+  Session(String id, Owner owner, ConnectionPool pool, Consumer<Session> onClose) {
     this.owner = owner;
-    this.links = links;
+    this.pool = pool;
     this.onClose = onClose;
-    this.queries = new Queries(links, seen);
-    this.edits = new Edits(id, links, queries, seen);
+    this.queries = new Queries(pool, seen);
+    this.edits = new EditQueue(id, pool, queries, seen);
   }
 
   /** The {@code client} that this session's edits bear. */
@@ -146,14 +146,14 @@ public final class Session implements AutoCloseable {
    * for good once it keeps refusing.
    */
   public void stayWith(String server) {
-    owner.run(() -> links.stayWith(server));
+    owner.run(() -> pool.stayWith(server));
   }
 
   /** Ends everything that is open. An edit that is on its way ends as {@link Outcome.Unknown}. */
   @Override
   public void close() {
     onClose.accept(this);
-    owner.run(links::close);
+    owner.run(pool::close);
   }
 
   private Watch subscribe(String board, long after, Consumer<Event> listener) {
@@ -164,7 +164,7 @@ public final class Session implements AutoCloseable {
           watches.remove(board, started.get());
         };
     var subscription =
-        new Subscription(links, queries, seen, Json.boardId(board), after, listener, onEnd);
+        new Subscription(pool, queries, seen, Json.boardId(board), after, listener, onEnd);
     admit(
         () -> {
           started.set(subscription);
@@ -215,7 +215,7 @@ public final class Session implements AutoCloseable {
   @SuppressWarnings("FutureReturnValueIgnored") // Without a survey, servers forward.
   private void start(Runnable task) {
     task.run();
-    if (!links.isClosed() && links.fleet.claimSurvey(links.environment.nanos())) {
+    if (!pool.isClosed() && pool.routingTable.claimSurvey(pool.environment.nanos())) {
       queries.survey();
     }
   }

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** A WebSocket to one server, and HTTP to the same server for what the WebSocket lacks. */
 @SuppressWarnings("FutureReturnValueIgnored") // Whatever fails closes the channel.
 final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
-    implements Environment.Connection, Frames.Reader {
+    implements Environment.Connection, WebSocketFrames.Reader {
   private static final int FIRST_BUFFER_BYTES = 512;
   private static final Duration HTTP_TIMEOUT = Duration.ofSeconds(6);
 
@@ -30,7 +30,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
   private final URI server;
   private final Environment.Listener listener;
   private final Channel channel;
-  private final Frames frames = new Frames(this);
+  private final WebSocketFrames frames = new WebSocketFrames(this);
 
   /** What was sent in this turn of the loop. It leaves in one write at the turn's end. */
   private @Nullable ByteBuf unwritten;
@@ -67,7 +67,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
 
   @Override
   public void send(String json) {
-    send(Frames.TEXT, json.getBytes(UTF_8));
+    send(WebSocketFrames.TEXT, json.getBytes(UTF_8));
   }
 
   private void send(int opcode, byte[] payload) {
@@ -77,7 +77,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
       buffer = channel.alloc().directBuffer(FIRST_BUFFER_BYTES);
       unwritten = buffer;
     }
-    Frames.write(buffer, opcode, payload);
+    WebSocketFrames.write(buffer, opcode, payload);
   }
 
   private void write() {
@@ -102,7 +102,8 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
         .sendAsync(request, HttpResponse.BodyHandlers.ofString())
         .thenApply(SocketConnection::answerIn)
         .exceptionally(
-            failure -> Message.local("unknown", Link.UNREACHABLE, server + ": " + failure))
+            failure ->
+                ServerMessage.local("unknown", ServerLink.UNREACHABLE, server + ": " + failure))
         .thenAccept(
             answer -> {
               answer.type = "answer";
@@ -111,13 +112,14 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
             });
   }
 
-  private static Message answerIn(HttpResponse<String> response) {
-    var answers = new ArrayList<Message>();
-    Message.parse(response.body(), answers::add);
-    Message answer = answers.get(0);
+  private static ServerMessage answerIn(HttpResponse<String> response) {
+    var answers = new ArrayList<ServerMessage>();
+    ServerMessage.parse(response.body(), answers::add);
+    ServerMessage answer = answers.get(0);
     boolean fromProxy = response.statusCode() >= 300 && answer.reason.isEmpty();
     return fromProxy
-        ? Message.local("unknown", Link.UNREACHABLE, "HTTP status " + response.statusCode())
+        ? ServerMessage.local(
+            "unknown", ServerLink.UNREACHABLE, "HTTP status " + response.statusCode())
         : answer;
   }
 
@@ -148,17 +150,17 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
   @Override
   public void hello() {
     String token = Json.quoted(environment.transport().token().get());
-    send("{\"type\":\"hello\",\"ref\":" + Link.HELLO_REF + ",\"token\":" + token + '}');
+    send("{\"type\":\"hello\",\"ref\":" + ServerLink.HELLO_REF + ",\"token\":" + token + '}');
   }
 
   @Override
   public void onText(byte[] bytes, int from, int to) {
-    Message.parse(bytes, from, to, listener::onMessage);
+    ServerMessage.parse(bytes, from, to, listener::onMessage);
   }
 
   @Override
   public void onPing(byte[] payload) {
-    send(Frames.PONG, payload);
+    send(WebSocketFrames.PONG, payload);
   }
 
   @Override

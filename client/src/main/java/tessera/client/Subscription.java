@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
  * what follows the last {@code seq} that it passed on. So a change of server leaves no gap and no
  * repeat, whatever the old one goes on sending.
  */
-final class Subscription extends Errand implements Link.Feed {
+final class Subscription extends RetryingRequest implements ServerLink.Feed {
   static final long FROM_SNAPSHOT = -1;
 
   private static final String NO_SUCH_BOARD = "no_such_board";
@@ -28,7 +28,7 @@ final class Subscription extends Errand implements Link.Feed {
   private final SeenSeqs seen;
   private final Consumer<Event> listener;
   private final Runnable onEnd;
-  private @Nullable Link link;
+  private @Nullable ServerLink link;
   private long seq;
   private long view;
   private String toldPending = NO_HOLDS;
@@ -37,14 +37,14 @@ final class Subscription extends Errand implements Link.Feed {
   private boolean ended;
 
   Subscription(
-      Links links,
+      ConnectionPool pool,
       Queries queries,
       SeenSeqs seen,
       String board,
       long after,
       Consumer<Event> listener,
       Runnable onEnd) {
-    super(links, board);
+    super(pool, board);
     this.queries = queries;
     this.seen = seen;
     this.seq = after;
@@ -61,7 +61,7 @@ final class Subscription extends Errand implements Link.Feed {
   }
 
   @Override
-  void sendOn(Link next) {
+  void sendOn(ServerLink next) {
     if (!ended) {
       leave();
       link = next;
@@ -77,7 +77,7 @@ final class Subscription extends Errand implements Link.Feed {
   }
 
   @Override
-  void onOutcome(Link from, Message answer) {
+  void onOutcome(ServerLink from, ServerMessage answer) {
     if (answer.status.equals("invalid")) {
       giveUp(answer.reason, answer.message);
     } else {
@@ -91,9 +91,9 @@ final class Subscription extends Errand implements Link.Feed {
   }
 
   @Override
-  boolean persists(Link from, Message setback) {
+  boolean persists(ServerLink from, ServerMessage setback) {
     leave();
-    if (setbacks() >= SETBACKS_BEFORE_STALL && !links.isClosed()) {
+    if (setbacks() >= SETBACKS_BEFORE_STALL && !pool.isClosed()) {
       stall(setback.reason);
     }
     return true;
@@ -111,12 +111,12 @@ final class Subscription extends Errand implements Link.Feed {
   }
 
   @Override
-  public void onLost(Link from, Message why) {
+  public void onLost(ServerLink from, ServerMessage why) {
     onAnswer(from, why);
   }
 
   @Override
-  public void onEvent(Message event) {
+  public void onEvent(ServerMessage event) {
     switch (event.type) {
       case "edit" -> advance(event.seq, event.toApplied());
       case "snapshot" -> {
@@ -171,7 +171,7 @@ final class Subscription extends Errand implements Link.Feed {
    */
   @SuppressWarnings("FutureReturnValueIgnored")
   private void probe() {
-    probing = stalled && !ended && !links.isClosed();
+    probing = stalled && !ended && !pool.isClosed();
     if (probing) {
       queries
           .read(board)
@@ -181,7 +181,7 @@ final class Subscription extends Errand implements Link.Feed {
                   send();
                   revive();
                 }
-                links.environment.schedule(PROBE_GAP_MILLIS, this::probe);
+                pool.environment.schedule(PROBE_GAP_MILLIS, this::probe);
               });
     }
   }

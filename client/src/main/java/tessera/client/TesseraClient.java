@@ -81,7 +81,7 @@ public final class TesseraClient implements AutoCloseable {
     }
   }
 
-  private final Fleet fleet;
+  private final RoutingTable routingTable;
   private final Counters counters = new Counters();
   private final Duration patience;
   private final EventLoopGroup loops;
@@ -92,7 +92,7 @@ public final class TesseraClient implements AutoCloseable {
   private final Set<Session> sessions = ConcurrentHashMap.newKeySet();
 
   private TesseraClient(Builder settings) {
-    this.fleet = new Fleet(settings.seeds, System.nanoTime());
+    this.routingTable = new RoutingTable(settings.seeds, System.nanoTime());
     this.patience = settings.patience;
     this.ownsLoops = settings.loops == null;
     this.loops =
@@ -138,7 +138,7 @@ public final class TesseraClient implements AutoCloseable {
         new Session(
             Base64.getUrlEncoder().encodeToString(id),
             environment,
-            new Links(environment, fleet, counters, patience, maxConnections),
+            new ConnectionPool(environment, routingTable, counters, patience, maxConnections),
             sessions::remove);
     sessions.add(session);
     return session;
@@ -146,7 +146,7 @@ public final class TesseraClient implements AutoCloseable {
 
   /** Where a board's next edit would go: to its sequencer, as far as answers have told. */
   public URI route(String board) {
-    return fleet.serverFor(board, System.nanoTime()).url();
+    return routingTable.serverFor(board, System.nanoTime()).url();
   }
 
   public Counters counters() {

@@ -8,16 +8,16 @@ import org.junit.jupiter.api.Test;
 final class LeavingTest {
   private static final String LEAVING = "'type':'leaving'";
 
-  private final World world = new World();
+  private final ScriptedEnvironment world = new ScriptedEnvironment();
 
   @Test
   void whatIsUnderWayIsAnsweredThereAndTheRestGoesElsewhere() {
     var first = world.session.read("east");
-    World.Request underWay = world.next();
+    ScriptedEnvironment.Request underWay = world.next();
 
     underWay.socket().say(LEAVING);
     var second = world.session.read("east");
-    World.Request next = world.next();
+    ScriptedEnvironment.Request next = world.next();
     underWay.answer("'board':'east','seq':1,'try':'s1'");
     next.answer("'board':'east','seq':1");
 
@@ -30,33 +30,33 @@ final class LeavingTest {
   @Test
   void aWatchMovesAtOnce() {
     world.session.watch("east", 4, event -> {});
-    World.Request watch = world.next();
+    ScriptedEnvironment.Request watch = world.next();
     watch.answer("'status':'ok'");
     long before = world.millis;
 
     watch.socket().say(LEAVING);
 
-    World.Request moved = world.next();
+    ScriptedEnvironment.Request moved = world.next();
     assertThat(moved.server()).isEqualTo("s2");
     assertThat(moved.number("after")).isEqualTo(4);
-    assertThat(world.millis - before).isLessThan(Link.TICK_MILLIS);
+    assertThat(world.millis - before).isLessThan(ServerLink.TICK_MILLIS);
   }
 
   @Test
   void itsBoardsReturnOnlyWhenAnAnswerNamesIt() {
-    World.Request before = nextRead();
+    ScriptedEnvironment.Request before = nextRead();
     before.answer("'board':'east','seq':1");
     before.socket().say(LEAVING);
     world.pass(60_000);
 
-    World.Request after = nextRead();
+    ScriptedEnvironment.Request after = nextRead();
     after.answer("'board':'east','seq':1,'try':'s1'");
 
     assertThat(after.server()).isEqualTo("s2");
     assertThat(nextRead().server()).isEqualTo("s1");
   }
 
-  private World.Request nextRead() {
+  private ScriptedEnvironment.Request nextRead() {
     var unused = world.session.read("east");
     return world.next();
   }

@@ -7,7 +7,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 final class RenewalTest {
-  private final World world = new World();
+  private final ScriptedEnvironment world = new ScriptedEnvironment();
 
   @BeforeEach
   void grantAMinute() {
@@ -22,7 +22,7 @@ final class RenewalTest {
     assertThat(world.requests).isEmpty();
 
     world.next().answer(grantedUntil(60_000));
-    World.Request again = world.next();
+    ScriptedEnvironment.Request again = world.next();
     assertThat(again.is("hello")).isTrue();
     assertThat(world.millis).isBetween(52_000L, 53_000L);
     again.answer(grantedUntil(600_000));
@@ -39,7 +39,7 @@ final class RenewalTest {
     world.pass(50_000);
 
     CompletableFuture<Outcome> second = world.session.edit(Edit.on("east", "[]"));
-    World.Request renewal = world.next();
+    ScriptedEnvironment.Request renewal = world.next();
     assertThat(renewal.is("hello")).isTrue();
     renewal.fail("invalid", "unauthorized");
     world.next().confirm("east", 2);
@@ -49,6 +49,6 @@ final class RenewalTest {
   }
 
   private static String grantedUntil(long millis) {
-    return "'status':'ok','expiresAt':" + (World.SERVER_EPOCH_MILLIS + millis);
+    return "'status':'ok','expiresAt':" + (ScriptedEnvironment.SERVER_EPOCH_MILLIS + millis);
   }
 }

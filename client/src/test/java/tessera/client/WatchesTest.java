@@ -7,19 +7,19 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class WatchesTest {
-  private final World world = new World();
+  private final ScriptedEnvironment world = new ScriptedEnvironment();
   private final List<String> told = new ArrayList<>();
   private final Watch watch = world.session.watch("east", this::onEvent);
 
   @Test
   void aWatchResumesElsewhereAndIgnoresTheServerThatWakes() {
-    World.Socket old = accept();
+    ScriptedEnvironment.Socket old = accept();
     old.say("'type':'snapshot','board':'east','seq':4");
     old.say("'type':'edit','board':'east','seq':5");
     old.say("'type':'view','board':'east','seq':5,'view':2");
     old.server.paused = true;
 
-    World.Request resumed = world.next();
+    ScriptedEnvironment.Request resumed = world.next();
     resumed.answer("'status':'ok'");
     old.say("'type':'edit','board':'east','seq':6");
     resumed.socket().say("'type':'view','board':'east','seq':5,'view':2");
@@ -33,7 +33,7 @@ final class WatchesTest {
 
   @Test
   void aHoldThatEndsBetweenTwoServersIsNotShownForEver() {
-    World.Socket old = accept();
+    ScriptedEnvironment.Socket old = accept();
     old.say("'type':'snapshot','board':'east','seq':4,'pending':[{'n':1}]");
     old.server.paused = true;
 
@@ -49,7 +49,7 @@ final class WatchesTest {
     world.next().fail("refused", "no_majority");
     world.next().answer("'board':'east','seq':9");
 
-    World.Request moved = world.next();
+    ScriptedEnvironment.Request moved = world.next();
     assertThat(moved.is("watch")).isTrue();
     assertThat(moved.server()).isEqualTo("s2");
     assertThat(told).containsExactly("Stalled", "Live");
@@ -59,12 +59,12 @@ final class WatchesTest {
   void aWatchOutlastsAnOutageOfEveryServerAndTellsOfIt() {
     accept().say("'type':'snapshot','board':'east','seq':4");
 
-    world.servers.forEach(World.FakeServer::kill);
-    world.pass(10 * World.PATIENCE.toMillis());
+    world.servers.forEach(ScriptedEnvironment.FakeServer::kill);
+    world.pass(10 * ScriptedEnvironment.PATIENCE.toMillis());
     assertThat(told).containsExactly("Snapshot", "Stalled");
     world.server("s3").down = false;
 
-    World.Request request = world.next();
+    ScriptedEnvironment.Request request = world.next();
     while (!request.is("watch")) {
       request = world.next();
     }
@@ -73,7 +73,7 @@ final class WatchesTest {
 
   @Test
   void eventsOfAnEarlierWatchDoNotReachALaterOne() {
-    World.Socket socket = accept();
+    ScriptedEnvironment.Socket socket = accept();
 
     world.session.watch("east", 1, this::onEvent);
     socket.say("'type':'edit','board':'east','seq':8");
@@ -84,7 +84,7 @@ final class WatchesTest {
 
   @Test
   void noEventFollowsClosing() {
-    World.Socket socket = accept();
+    ScriptedEnvironment.Socket socket = accept();
 
     watch.close();
     socket.say("'type':'edit','board':'east','seq':1");
@@ -104,22 +104,22 @@ final class WatchesTest {
 
   @Test
   void aDeletedBoardEndsItsWatchAndWhatWasSeenOfIt() {
-    World.Socket socket = accept();
+    ScriptedEnvironment.Socket socket = accept();
     socket.say("'type':'snapshot','board':'east','seq':4");
 
     socket.say("'type':'ended','board':'east'");
     var unused = world.session.readAtLeast("east", 0);
 
     assertThat(told).containsExactly("Snapshot", "Ended");
-    World.Request request = world.next();
+    ScriptedEnvironment.Request request = world.next();
     while (!request.is("read")) {
       request = world.next();
     }
     assertThat(request.number("atLeast")).isZero();
   }
 
-  private World.Socket accept() {
-    World.Request request = world.next();
+  private ScriptedEnvironment.Socket accept() {
+    ScriptedEnvironment.Request request = world.next();
     request.answer("'status':'ok'");
     return request.socket();
   }

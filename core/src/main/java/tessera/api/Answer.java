@@ -86,7 +86,7 @@ public sealed interface Answer
   /** Several boards as one cut, in the order asked. */
   record Cut(List<Event.Snapshot> boards) implements Answer {}
 
-  /** A board's yes to a {@link Step.Ask} or a {@link Step.Fence}. */
+  /** A board's yes to a {@link MultiBoardStep.Ask} or a {@link MultiBoardStep.Fence}. */
   record Voted(long timestamp) implements Answer {}
 
   /** What a decider tells a voter: to commit at a timestamp, or one of the two constants. */
@@ -112,7 +112,7 @@ public sealed interface Answer
   record Watching() implements Answer {}
 
   /** Where a board stands for a default read, and what it has judged so far. */
-  record Marked(long seq, StateHash hash, Judged judged) implements Answer {}
+  record Marked(long seq, StateHash hash, DedupWatermarks judged) implements Answer {}
 
   /**
    * Some of the directory's boards, by name.

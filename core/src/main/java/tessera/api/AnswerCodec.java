@@ -92,7 +92,8 @@ public final class AnswerCodec {
       case CUT -> new Answer.Cut(in.list(EventCodec::readSnapshot));
       case VOTED -> new Answer.Voted(in.number());
       case VERDICT -> new Answer.Verdict(in.number());
-      case MARKED -> new Answer.Marked(in.number(), EventCodec.readHash(in), Judged.read(in));
+      case MARKED ->
+          new Answer.Marked(in.number(), EventCodec.readHash(in), DedupWatermarks.read(in));
       case LISTING ->
           new Answer.Listing(
               in.list(AnswerCodec::readListed), in.list(ServerId::read), in.list(Decoder::string));

@@ -5,7 +5,6 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonValue;
 import org.jspecify.annotations.Nullable;
 import tessera.base.MalformedException;
-import tessera.base.NoNulls;
 import tessera.base.ServerId;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
@@ -23,7 +22,7 @@ public final class FleetJson {
 
   private static final JsonMapper MAPPER =
       JsonMapper.builder()
-          .addModule(NoNulls.module())
+          .addModule(NonNullJsonModule.module())
           .addMixIn(ServerId.class, AsName.class)
           .changeDefaultVisibility(
               checker -> checker.withIsGetterVisibility(JsonAutoDetect.Visibility.NONE))

@@ -12,7 +12,7 @@ public record Presence(String board, String subject, String client, byte @Nullab
   public static final int MAX_DATA_BYTES = 1_024;
 
   /** One connection's place on a board. */
-  public interface Seat {
+  public interface Participant {
     /** Passes it on to the board's other seats, on every server, or drops it. */
     void announce(Presence presence);
 

@@ -15,8 +15,8 @@ public sealed interface Request
         Request.FoundCluster,
         Request.Referral,
         Command,
-        Step,
-        Archival {
+        MultiBoardStep,
+        BackupRequest {
   /** One board's share of an edit. */
   record Part(String board, byte[] opsJson) {}
 
@@ -80,7 +80,7 @@ public sealed interface Request
   /** Between servers: serve this for a server that lacks the whole directory, and in this time. */
   record Referral(Request request, long timeoutMillis) implements Request {
     public boolean isQuestion() {
-      return request instanceof Command.Inquiry || request instanceof Archival.ListBoards;
+      return request instanceof Command.Inquiry || request instanceof BackupRequest.ListBoards;
     }
   }
 }

@@ -48,9 +48,9 @@ public final class RequestCodec {
       out.choice(Kind.COMMAND).bytes(FleetJson.write(command));
     } else if (request instanceof Request.Referral referral) {
       write(referral.request(), out.choice(Kind.REFERRAL).number(referral.timeoutMillis()));
-    } else if (request instanceof Step step) {
+    } else if (request instanceof MultiBoardStep step) {
       step.write(out.choice(Kind.STEP));
-    } else if (request instanceof Archival archival) {
+    } else if (request instanceof BackupRequest archival) {
       archival.write(out.choice(Kind.ARCHIVAL));
     } else {
       invariant(request instanceof Request.FoundCluster, "every request has an encoding");
@@ -85,8 +85,8 @@ public final class RequestCodec {
               in.bytes());
       case FOUND_CLUSTER -> new Request.FoundCluster();
       case READ_CUT -> new Request.ReadCut(in.list(Decoder::string));
-      case ARCHIVAL -> Archival.read(in);
-      case STEP -> Step.read(in);
+      case ARCHIVAL -> BackupRequest.read(in);
+      case STEP -> MultiBoardStep.read(in);
       case COMMAND -> FleetJson.readCommand(in.bytes());
       case REFERRAL -> readReferral(in);
     };

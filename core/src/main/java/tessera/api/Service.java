@@ -54,7 +54,7 @@ public interface Service {
   /**
    * Takes part in a board's presence. The listener hears the other seats, and must not call back.
    */
-  Presence.Seat join(String board, Consumer<Presence> listener);
+  Presence.Participant join(String board, Consumer<Presence> listener);
 
   ServerId name();
 

@@ -15,8 +15,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import tessera.api.Answer;
-import tessera.api.Archival;
-import tessera.backup.Track.Move;
+import tessera.api.BackupRequest;
+import tessera.backup.BoardBackup.Move;
 
 /**
  * Takes one cut of all boards, in which every multi-board edit, or <em>move</em>, is whole or
@@ -43,11 +43,11 @@ public final class Backup {
 
   private static final int MAX_EDITS_PER_READ = 1_024;
 
-  private final Cluster cluster;
+  private final ClusterClient cluster;
   private final ToIntFunction<byte[]> archive;
   private final int width;
-  private final Consumer<Manifest> done;
-  private final TreeMap<String, Track> tracks = new TreeMap<>();
+  private final Consumer<BackupManifest> done;
+  private final TreeMap<String, BoardBackup> tracks = new TreeMap<>();
 
   /** By board, the moves inside the cut that have yet to be looked for there. */
   private TreeMap<String, List<Move>> sought = new TreeMap<>();
@@ -64,7 +64,10 @@ public final class Backup {
    * @param width how many boards are asked at a time
    */
   public Backup(
-      Cluster cluster, ToIntFunction<byte[]> archive, int width, Consumer<Manifest> done) {
+      ClusterClient cluster,
+      ToIntFunction<byte[]> archive,
+      int width,
+      Consumer<BackupManifest> done) {
     this.cluster = cluster;
     this.archive = archive;
     this.width = width;
@@ -75,7 +78,7 @@ public final class Backup {
     // Only to learn which are busy.
     list(
         () ->
-            Wave.run(
+            BoundedTaskRunner.run(
                 tracks.values(),
                 width,
                 (track, next) -> mark(track, next, next),
@@ -94,14 +97,14 @@ public final class Backup {
   }
 
   private void list(Runnable then) {
-    Listings.gather(
+    BoardLister.gather(
         cluster,
         listing -> {
           var known = new TreeMap<>(tracks);
           tracks.clear();
           for (Answer.Listing.Entry board : listing.boards()) {
-            Track track = known.get(board.spec().name());
-            tracks.put(board.spec().name(), track != null ? track : new Track(board.spec()));
+            BoardBackup track = known.get(board.spec().name());
+            tracks.put(board.spec().name(), track != null ? track : new BoardBackup(board.spec()));
           }
           then.run();
         });
@@ -109,20 +112,20 @@ public final class Backup {
 
   /** The busiest come last, since all edits after a copy have to be read too. */
   private void copyTheRest(boolean readsAll, Runnable then) {
-    Wave.run(
+    BoundedTaskRunner.run(
         tracks.values().stream()
             .filter(track -> !track.isCopied())
-            .sorted(Comparator.comparingLong(Track::markSeq))
+            .sorted(Comparator.comparingLong(BoardBackup::markSeq))
             .toList(),
         width,
         (track, next) ->
             ask(
                 track,
-                new Archival.Copy(track.name()),
+                new BackupRequest.Copy(track.name()),
                 Answer.Found.class,
                 next,
                 found -> {
-                  int record = archive.applyAsInt(Records.ofCopy(found.snapshot()));
+                  int record = archive.applyAsInt(ArchiveRecords.ofCopy(found.snapshot()));
                   track.onCopied(found.snapshot(), record, readsAll);
                   next.run();
                 }),
@@ -137,12 +140,12 @@ public final class Backup {
 
   /** Were they marked for the search only later, all that they did until then would be read. */
   private void markTheBusyAgain() {
-    tracks.values().forEach(Track::aimAtMark);
-    List<Track> busy = tracks.values().stream().filter(Track::hasEditsToRead).toList();
+    tracks.values().forEach(BoardBackup::aimAtMark);
+    List<BoardBackup> busy = tracks.values().stream().filter(BoardBackup::hasEditsToRead).toList();
     forEach(busy, (track, next) -> mark(track, next, next), () -> readAll(Set.copyOf(busy)));
   }
 
-  private void readAll(Set<Track> markedAgain) {
+  private void readAll(Set<BoardBackup> markedAgain) {
     forEach(
         tracks.values(),
         (track, next) -> read(track, track.aimSeq(), () -> false, next, next),
@@ -152,17 +155,18 @@ public final class Backup {
         });
   }
 
-  private void forEach(Collection<Track> some, BiConsumer<Track, Runnable> task, Runnable then) {
-    Wave.run(some, width, task, () -> unlessUpset(then));
+  private void forEach(
+      Collection<BoardBackup> some, BiConsumer<BoardBackup, Runnable> task, Runnable then) {
+    BoundedTaskRunner.run(some, width, task, () -> unlessUpset(then));
   }
 
   /**
    * Only a mark that was asked for after a move was shown tells where that move is not. The given
    * boards have one.
    */
-  private void close(Set<Track> markedSince) {
+  private void close(Set<BoardBackup> markedSince) {
     if (sought.isEmpty() && upset.isEmpty()) {
-      done.accept(new Manifest(tracks.values().stream().map(Track::toEntry).toList()));
+      done.accept(new BackupManifest(tracks.values().stream().map(BoardBackup::toEntry).toList()));
       return;
     }
 
@@ -170,15 +174,16 @@ public final class Backup {
     sought = new TreeMap<>();
     unlessUpset(
         () ->
-            Wave.run(
+            BoundedTaskRunner.run(
                 shown.entrySet(),
                 width,
                 (moves, next) -> seek(moves, markedSince, next),
                 () -> close(Set.of())));
   }
 
-  private void seek(Map.Entry<String, List<Move>> moves, Set<Track> markedSince, Runnable next) {
-    Track track = tracks.get(moves.getKey());
+  private void seek(
+      Map.Entry<String, List<Move>> moves, Set<BoardBackup> markedSince, Runnable next) {
+    BoardBackup track = tracks.get(moves.getKey());
     if (track == null || !upset.isEmpty()) {
       next.run();
       return;
@@ -206,7 +211,7 @@ public final class Backup {
     while (!entered.isEmpty()) {
       Move move = entered.remove();
       for (String board : move.boards()) {
-        Track track = tracks.get(board);
+        BoardBackup track = tracks.get(board);
         if (track == null) {
           upset = "an edit named board " + board + ", which was made or deleted meanwhile";
         } else if (track.hasRead(move)) {
@@ -218,10 +223,10 @@ public final class Backup {
     }
   }
 
-  private void mark(Track track, Runnable failed, Runnable then) {
+  private void mark(BoardBackup track, Runnable failed, Runnable then) {
     ask(
         track,
-        new Archival.Mark(track.name()),
+        new BackupRequest.Mark(track.name()),
         Answer.Marked.class,
         failed,
         mark -> {
@@ -236,7 +241,7 @@ public final class Backup {
 
   /** Reads the history up to a marked {@code seq}, or until it has enough. */
   private void read(
-      Track track, long seq, BooleanSupplier hasEnough, Runnable failed, Runnable then) {
+      BoardBackup track, long seq, BooleanSupplier hasEnough, Runnable failed, Runnable then) {
     int count = (int) Math.min(MAX_EDITS_PER_READ, seq - track.readSeq());
     if (count <= 0 || hasEnough.getAsBoolean()) {
       then.run();
@@ -244,17 +249,17 @@ public final class Backup {
     }
     ask(
         track,
-        new Archival.Tail(track.name(), track.readSeq(), count),
+        new BackupRequest.Tail(track.name(), track.readSeq(), count),
         Answer.Edits.class,
         failed,
         page -> {
-          track.onRead(page.events(), archive.applyAsInt(Records.ofPage(page.events())));
+          track.onRead(page.events(), archive.applyAsInt(ArchiveRecords.ofPage(page.events())));
           read(track, seq, hasEnough, failed, then);
         });
   }
 
   private <T extends Answer> void ask(
-      Track track, Archival request, Class<T> kind, Runnable failed, Consumer<T> then) {
+      BoardBackup track, BackupRequest request, Class<T> kind, Runnable failed, Consumer<T> then) {
     cluster.ask(
         request,
         answer -> {
@@ -273,7 +278,7 @@ public final class Backup {
         });
   }
 
-  private void copyAgain(Track track, String why) {
+  private void copyAgain(BoardBackup track, String why) {
     tracks.put(track.name(), track.afresh());
     upset = why;
   }

@@ -9,14 +9,14 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import tessera.api.Answer;
-import tessera.api.Archival;
+import tessera.api.BackupRequest;
 import tessera.api.BoardSpec;
-import tessera.api.Image;
+import tessera.api.RestoreImage;
 import tessera.base.ServerId;
-import tessera.board.Cargo;
+import tessera.board.RestoreUpload;
 
 /**
- * Fills an empty cluster from an {@link Archive}: it <b>loads</b> every board, and only then
+ * Fills an empty cluster from an {@link BackupArchive}: it <b>loads</b> every board, and only then
  * <b>opens</b> any. A board that is not open refuses everything, so wherever a restore is
  * interrupted, no client sees half a move, and none edits what the restore would overwrite.
  *
@@ -35,8 +35,8 @@ public final class Restore {
    */
   public record Summary(int boards, int shrunk, int unpinned) {}
 
-  private final Cluster cluster;
-  private final Archive archive;
+  private final ClusterClient cluster;
+  private final BackupArchive archive;
   private final long origin;
   private final OptionalLong firstSeq;
   private final int width;
@@ -55,8 +55,8 @@ public final class Restore {
    * @param width how many boards are asked at a time
    */
   public Restore(
-      Cluster cluster,
-      Archive archive,
+      ClusterClient cluster,
+      BackupArchive archive,
       long archiveId,
       OptionalLong firstSeq,
       int width,
@@ -82,9 +82,9 @@ public final class Restore {
   }
 
   /** Rebuilds every board once, so that a flaw is found before any cluster is touched. */
-  public static void rehearse(Archive archive) {
-    for (Manifest.Entry board : archive.manifest().boards()) {
-      if (archive.imageOf(board).toBytes().length > Cargo.MAX_BYTES) {
+  public static void rehearse(BackupArchive archive) {
+    for (BackupManifest.Entry board : archive.manifest().boards()) {
+      if (archive.imageOf(board).toBytes().length > RestoreUpload.MAX_BYTES) {
         throw new BackupException("board " + board.spec().name() + " is too large to be restored");
       }
     }
@@ -97,7 +97,7 @@ public final class Restore {
           "the backup comes from the future; is this machine's clock right? If it is, an earlier"
               + " restore ran on a clock that was ahead: use --keep-seqs");
     }
-    Listings.gather(cluster, this::inspect);
+    BoardLister.gather(cluster, this::inspect);
   }
 
   /** Writes nothing until it is sure that the cluster is empty, or was begun by this restore. */
@@ -109,22 +109,22 @@ public final class Restore {
     if (begun.isEmpty() && !entered.isEmpty()) {
       throw new BackupException("the cluster has other boards; restore into a new one");
     }
-    boards().forEach(board -> Registrar.requireApp(board.spec().app(), listing.apps()));
-    Wave.run(
+    boards().forEach(board -> BackupRequestHandler.requireApp(board.spec().app(), listing.apps()));
+    BoundedTaskRunner.run(
         begun,
         width,
         (board, next) -> send(board, new byte[0], 0, next),
-        () -> Wave.run(boards(), width, this::enter, this::openAll));
+        () -> BoundedTaskRunner.run(boards(), width, this::enter, this::openAll));
   }
 
-  private void enter(Manifest.Entry board, Runnable next) {
+  private void enter(BackupManifest.Entry board, Runnable next) {
     BoardSpec spec = fit(board.spec());
     if (entered.contains(spec.name())) {
       load(board, next);
       return;
     }
     cluster.ask(
-        new Archival.Enter(spec, origin),
+        new BackupRequest.Enter(spec, origin),
         answer -> {
           expect(Answer.Created.class, answer, "board " + spec.name());
           load(board, next);
@@ -141,16 +141,16 @@ public final class Restore {
         spec.name(), spec.app(), replicas, spec.affinity(), pinned, spec.initDigest());
   }
 
-  private void load(Manifest.Entry board, Runnable next) {
-    Image cut = archive.imageOf(board);
-    var image = new Image(firstSeq.orElse(cut.seq()), cut.hash(), cut.state(), cut.judged());
+  private void load(BackupManifest.Entry board, Runnable next) {
+    RestoreImage cut = archive.imageOf(board);
+    var image = new RestoreImage(firstSeq.orElse(cut.seq()), cut.hash(), cut.state(), cut.judged());
     send(board.spec().name(), image.toBytes(), 0, next);
   }
 
   private void send(String board, byte[] image, int offset, Runnable next) {
     byte[] piece = Arrays.copyOfRange(image, offset, Math.min(image.length, offset + PIECE_BYTES));
     cluster.ask(
-        new Archival.Load(board, origin, offset, piece),
+        new BackupRequest.Load(board, origin, offset, piece),
         answer -> {
           long loaded =
               answer instanceof Answer.Created
@@ -165,12 +165,12 @@ public final class Restore {
   }
 
   private void openAll() {
-    Wave.run(
+    BoundedTaskRunner.run(
         boards(),
         width,
         (board, next) ->
             cluster.ask(
-                new Archival.Open(board.spec().name(), origin),
+                new BackupRequest.Open(board.spec().name(), origin),
                 answer -> {
                   expect(Answer.Created.class, answer, "board " + board.spec().name());
                   next.run();
@@ -178,7 +178,7 @@ public final class Restore {
         () -> done.accept(new Summary(boards().size(), shrunk, unpinned)));
   }
 
-  private List<Manifest.Entry> boards() {
+  private List<BackupManifest.Entry> boards() {
     return archive.manifest().boards();
   }
 }

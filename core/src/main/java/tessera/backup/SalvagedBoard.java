@@ -13,10 +13,12 @@ public final class SalvagedBoard {
   private SalvagedBoard() {}
 
   /** Gives the backup's one record to {@code append}, which returns its number. */
-  public static Manifest backUp(Salvage.Result board, ToIntFunction<byte[]> append) {
+  public static BackupManifest backUp(Salvage.Result board, ToIntFunction<byte[]> append) {
     var spec = new BoardSpec(board.snapshot().board(), board.app(), REPLICAS, "", List.of(), "");
-    int record = append.applyAsInt(Records.ofCopy(board.snapshot()));
-    return new Manifest(
-        List.of(new Manifest.Entry(spec, board.snapshot().seq(), board.judged(), List.of(record))));
+    int record = append.applyAsInt(ArchiveRecords.ofCopy(board.snapshot()));
+    return new BackupManifest(
+        List.of(
+            new BackupManifest.Entry(
+                spec, board.snapshot().seq(), board.judged(), List.of(record))));
   }
 }

@@ -5,21 +5,33 @@ import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import tessera.api.Answer;
-import tessera.api.Archival;
+import tessera.api.BackupRequest;
 import tessera.api.Event;
+import tessera.api.MultiBoardStep;
 import tessera.api.Request;
 import tessera.api.Service;
-import tessera.api.Step;
 import tessera.app.State;
 import tessera.app.StateHash;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.base.Formats;
 import tessera.base.Member;
-import tessera.group.Application;
-import tessera.group.EraAware;
-import tessera.group.Group;
-import tessera.group.View;
+import tessera.board.history.BoardWatchers;
+import tessera.board.history.EditHistory;
+import tessera.board.history.WatchedBoard;
+import tessera.board.machine.BoardContent;
+import tessera.board.machine.BoardMessage;
+import tessera.board.machine.BoardRefusals;
+import tessera.board.machine.BoardStateMachine;
+import tessera.board.machine.PreparedEdit;
+import tessera.board.multiboard.CommitParticipant;
+import tessera.board.multiboard.InDoubtResolver;
+import tessera.board.multiboard.ParticipatingBoard;
+import tessera.board.multiboard.PendingRequests;
+import tessera.group.api.Application;
+import tessera.group.api.EraAware;
+import tessera.group.api.Group;
+import tessera.group.api.View;
 import tessera.guard.AppFailure;
 
 /**
@@ -30,74 +42,80 @@ import tessera.guard.AppFailure;
  * "refused". One that is stalled still serves what may be old: {@code atLeast} reads, history,
  * watchers, and the outcomes that it remembers.
  */
-public final class Board implements Application {
+public final class Board implements Application, WatchedBoard, ParticipatingBoard {
 
   private final Group group;
-  private final Shared shared;
+  private final BoardResources resources;
   private final Consumer<Board> listener;
-  private final History history;
-  private final Tickets tickets;
-  private final Reads reads;
-  private final Steps steps;
+  private final EditHistory history;
+  private final PendingRequests pendingRequests;
+  private final ReadHandler reads;
+  private final CommitParticipant participant;
 
-  private final Edits edits;
-  private final Vigil vigil;
-  private final Watchers watchers;
+  private final EditHandler edits;
+  private final InDoubtResolver inDoubtResolver;
+  private final BoardWatchers watchers;
 
-  private final Custody custody;
-  private final Recorder recorder;
+  private final StateMachineLender lender;
+  private final ChangePublisher publisher;
 
-  private final Genesis genesis;
+  private final BoardInitializer initializer;
   private boolean sealing;
   private boolean closed;
 
-  Board(Group group, Shared shared, Consumer<Board> listener) {
+  Board(Group group, BoardResources resources, Consumer<Board> listener) {
     this.group = group;
-    this.shared = shared;
+    this.resources = resources;
     this.listener = listener;
-    this.custody = new Custody(shared, this::onClaimsChanged);
-    this.history = new History(group, shared.log(), shared.counters(), custody::atHome);
-    this.tickets = new Tickets(group);
-    this.reads = new Reads(this, history, shared.counters());
-    this.steps = new Steps(this, tickets, reads, shared.apps());
+    this.lender = new StateMachineLender(resources, this::onClaimsChanged);
+    this.history = new EditHistory(group, resources.log(), resources.counters(), lender::atHome);
+    this.pendingRequests = new PendingRequests(group);
+    this.reads = new ReadHandler(this, history, resources.counters());
+    this.participant = new CommitParticipant(this, pendingRequests, resources.apps());
 
-    this.edits = new Edits(this, tickets, steps, shared);
-    this.vigil = new Vigil(this, steps, shared);
-    this.watchers = new Watchers(this, history, shared.clock(), shared.counters());
-    this.recorder = new Recorder(custody, history, watchers, shared.counters());
-    this.genesis = new Genesis(custody, recorder, history, steps, shared, this::onBegun);
+    this.edits = new EditHandler(this, pendingRequests, participant, resources);
+    this.inDoubtResolver =
+        new InDoubtResolver(
+            this, participant, resources.stepSender(), resources.counters(), resources.clock());
+    this.watchers = new BoardWatchers(this, history, resources.clock(), resources.counters());
+    this.publisher = new ChangePublisher(lender, history, watchers, resources.counters());
+    this.initializer =
+        new BoardInitializer(lender, publisher, history, participant, resources, this::onBegun);
   }
 
+  @Override
   public Group group() {
     return group;
   }
 
   public boolean isCreated() {
-    return !custody.isEmpty();
+    return !lender.isEmpty();
   }
 
   /** Whether its first message has made it, or has it await a restore. */
   public boolean isBegun() {
-    return genesis.isBegun();
+    return initializer.isBegun();
   }
 
   /** Empty until the board is created. */
   @Override
   public String name() {
-    return custody.name();
+    return lender.name();
   }
 
   /** Empty until the board is created. */
+  @Override
   public String app() {
-    return custody.app();
+    return lender.app();
   }
 
+  @Override
   public long seq() {
-    return custody.isEmpty() ? 0 : machine().content().seq();
+    return lender.isEmpty() ? 0 : machine().content().seq();
   }
 
   public StateHash hash() {
-    return custody.isEmpty() ? StateHash.ZERO : machine().content().state().hash();
+    return lender.isEmpty() ? StateHash.ZERO : machine().content().state().hash();
   }
 
   /** The state of a created board, to be looked at only. A restore replaces the object. */
@@ -106,27 +124,29 @@ public final class Board implements Application {
   }
 
   /** The multi-board edits that hold something here, oldest first. */
+  @Override
   public List<Event.Held> pending() {
-    return custody.isEmpty() || machine().claims().isEmpty()
+    return lender.isEmpty() || machine().timestampQueue().isEmpty()
         ? List.of()
-        : machine().claims().pending().map(Claim::toHeld).toList();
+        : machine().timestampQueue().pending().map(PreparedEdit::toHeld).toList();
   }
 
   /** Whether it has voted for a multi-board edit, and has long been waiting for the outcome. */
+  @Override
   public boolean isInDoubt() {
-    custody.recall();
-    return vigil.isInDoubt();
+    lender.recall();
+    return inDoubtResolver.isInDoubt();
   }
 
   /** The boards whose word it is in doubt for want of, or itself if its own app is the cause. */
   public List<String> doubts() {
-    return isInDoubt() ? vigil.doubts() : List.of();
+    return isInDoubt() ? inDoubtResolver.doubts() : List.of();
   }
 
   /** Multicasts the board's first message, unless it is created or one is on its way. */
   public void create(String name, String app, byte[] initJson) {
     if (!closed) {
-      genesis.create(new Message.Create(name, app, initJson), group);
+      initializer.create(new BoardMessage.Create(name, app, initJson), group);
     }
   }
 
@@ -134,7 +154,7 @@ public final class Board implements Application {
   public void seal() {
     if (!isSealed() && !sealing) {
       sealing = true;
-      steps.multicast(new Message.Seal(), unused -> sealing = false);
+      participant.multicast(new BoardMessage.Seal(), unused -> sealing = false);
     }
   }
 
@@ -156,9 +176,9 @@ public final class Board implements Application {
   }
 
   /** Takes another board's step in a multi-board edit or read. */
-  public void step(Step step, Consumer<Answer> answer) {
+  public void step(MultiBoardStep step, Consumer<Answer> answer) {
     if (canAnswer()) {
-      steps.serve(step, answer);
+      participant.serve(step, answer);
     } else {
       answer.accept(refusal());
     }
@@ -173,14 +193,14 @@ public final class Board implements Application {
   }
 
   /** Takes a backup's read, or a step of the restore that makes this board. */
-  public void archive(Archival request, Consumer<Answer> answer) {
-    if (request instanceof Archival.Export export) {
-      Exports.serve(this, reads, export, answer);
-    } else if (request instanceof Archival.Import step
+  public void archive(BackupRequest request, Consumer<Answer> answer) {
+    if (request instanceof BackupRequest.Export export) {
+      BackupReader.serve(this, reads, export, answer);
+    } else if (request instanceof BackupRequest.Import step
         && isBegun()
         && isWorking()
-        && tickets.hasRoom()) {
-      genesis.load(step, tickets, answer);
+        && pendingRequests.hasRoom()) {
+      initializer.load(step, pendingRequests, answer);
     } else {
       answer.accept(refusal());
     }
@@ -201,49 +221,49 @@ public final class Board implements Application {
    * included, so whoever splices two streams drops a view that it has seen.
    */
   public Service.Watch watch(OptionalLong after, Consumer<Event> events) {
-    custody.recall();
+    lender.recall();
     return watchers.add(after, events);
   }
 
   /** Tells every present watcher that its stream has ended. */
   public void endWatches() {
-    custody.recall();
+    lender.recall();
     watchers.close();
   }
 
   @Override
   public void onMessage(long position, byte[] bytes, long ticket) {
-    Message message = Message.read(bytes);
-    if (message instanceof Message.Create create) {
-      genesis.onCreate(create);
-    } else if (message instanceof Message.Imported imported) {
-      Answer answer = genesis.onImport(imported.request());
+    BoardMessage message = BoardMessage.read(bytes);
+    if (message instanceof BoardMessage.Create create) {
+      initializer.onCreate(create);
+    } else if (message instanceof BoardMessage.Imported imported) {
+      Answer answer = initializer.onImport(imported.request());
       if (ticket != NO_TICKET) {
-        tickets.onDelivered(ticket, answer);
+        pendingRequests.onDelivered(ticket, answer);
       }
     } else if (isCreated()) {
-      Answer answer = custody.deliver(message, position);
-      if (!(message instanceof Message.Edit) || vigil.isInDoubt()) {
+      Answer answer = lender.deliver(message, position);
+      if (!(message instanceof BoardMessage.Edit) || inDoubtResolver.isInDoubt()) {
         onClaimsChanged();
       }
       if (ticket != NO_TICKET) {
         edits.recordTick();
-        tickets.onDelivered(ticket, answer);
+        pendingRequests.onDelivered(ticket, answer);
       }
     }
   }
 
   @Override
   public boolean canWorkAside() {
-    return custody.canSendOut();
+    return lender.canSendOut();
   }
 
   @Override
   public int onMessagesAside(List<Delivered> run, LongConsumer done) {
-    custody.recall();
+    lender.recall();
     boolean hasSteps = false;
     for (Delivered next : run) {
-      switch (Message.kindOf(next.message())) {
+      switch (BoardMessage.kindOf(next.message())) {
         case EDIT -> {}
         case DECIDE, STEP -> hasSteps = true;
         default -> {
@@ -252,16 +272,16 @@ public final class Board implements Application {
       }
     }
     // These must see the state as each message leaves it.
-    if (!watchers.areLive() || (hasSteps && steps.awaitsTurns())) {
+    if (!watchers.areLive() || (hasSteps && participant.awaitsTurns())) {
       return 0;
     }
-    custody.sendOut(run, hasSteps, done);
+    lender.sendOut(run, hasSteps, done);
     return run.size();
   }
 
   /** Whether another thread has been given messages, and their effects are yet to show. */
   public boolean isWorkingAside() {
-    return custody.isOut();
+    return lender.isOut();
   }
 
   private void onBegun() {
@@ -271,7 +291,7 @@ public final class Board implements Application {
 
   @Override
   public void onView(long position, View installed) {
-    recorder.onView(installed.number());
+    publisher.onView(installed.number());
     if (isCreated()) {
       if (machine().content().enterEraOf(installed.roster())) {
         history.erase();
@@ -286,13 +306,13 @@ public final class Board implements Application {
 
   @Override
   public byte[] snapshot() {
-    custody.recall();
-    var out = new Encoder().number(Formats.DISK_WRITTEN).number(recorder.view()).flag(isCreated());
+    lender.recall();
+    var out = new Encoder().number(Formats.DISK_WRITTEN).number(publisher.view()).flag(isCreated());
     if (isCreated()) {
       machine().write(out);
     }
     history.write(out);
-    genesis.write(out);
+    initializer.write(out);
     return out.toBytes();
   }
 
@@ -301,14 +321,15 @@ public final class Board implements Application {
     var in = new Decoder(snapshot);
     long format = readFormat(in);
     boolean hadPast = isCreated();
-    recorder.onView(in.number());
-    custody.keep(
+    publisher.onView(in.number());
+    lender.keep(
         in.flag()
-            ? Machine.read(Content.read(in, shared.apps(), recorder), in, format, steps::onTurn)
+            ? BoardStateMachine.read(
+                BoardContent.read(in, resources.apps(), publisher), in, format, participant::onTurn)
             : null);
     edits.onStateReplaced();
     history.restore(in);
-    genesis.restore(in);
+    initializer.restore(in);
     if (hadPast) {
       // The notes lead to messages that the group has dropped, and may tell of a diverged past.
       history.erase();
@@ -316,15 +337,15 @@ public final class Board implements Application {
       history.onStarted();
     }
     watchers.onStateReplaced();
-    steps.abandon("this replica fell behind its group");
+    participant.abandon("this replica fell behind its group");
     if (canTakeEdits()) {
-      tickets.onRestored(machine());
+      pendingRequests.onRestored(machine());
     } else {
-      tickets.abandon("this replica fell behind its group");
+      pendingRequests.abandon("this replica fell behind its group");
     }
     if (isCreated()) {
 
-      shared.counters().holdsRestored().add(machine().claims().pending().count());
+      resources.counters().holdsRestored().add(machine().timestampQueue().pending().count());
       onClaimsChanged();
     }
     listener.accept(this);
@@ -332,13 +353,13 @@ public final class Board implements Application {
 
   @Override
   public void onGivenUp() {
-    genesis.onGivenUp();
+    initializer.onGivenUp();
     abandon("the board stood still while the edit was under way");
   }
 
   @Override
   public long digest() {
-    return Content.digest(seq(), hash());
+    return BoardContent.digest(seq(), hash());
   }
 
   @Override
@@ -347,9 +368,9 @@ public final class Board implements Application {
     readFormat(in);
     in.number(); // The view.
     if (!in.flag()) {
-      return Content.digest(0, StateHash.ZERO);
+      return BoardContent.digest(0, StateHash.ZERO);
     }
-    return Content.read(in, shared.apps(), recorder).digest();
+    return BoardContent.read(in, resources.apps(), publisher).digest();
   }
 
   static long readFormat(Decoder in) {
@@ -368,19 +389,20 @@ public final class Board implements Application {
   }
 
   void close() {
-    custody.close();
+    lender.close();
     closed = true;
     watchers.close();
     history.erase();
-    vigil.close();
+    inDoubtResolver.close();
     abandon("this replica was dissolved while the edit was under way");
     reads.close();
   }
 
   /** Whether what this replica has applied may be shown, though it may be old. */
-  boolean canAnswer() {
-    custody.recall();
-    if (closed || custody.isEmpty()) {
+  @Override
+  public boolean canAnswer() {
+    lender.recall();
+    if (closed || lender.isEmpty()) {
       return false;
     }
     Group.Status status = group.status();
@@ -399,25 +421,29 @@ public final class Board implements Application {
     return !closed && group.status() == Group.Status.MEMBER;
   }
 
-  boolean isStalled() {
+  @Override
+  public boolean isStalled() {
     return group.status() == Group.Status.STALLED;
   }
 
   /** A sealed board serves no reads: its deletion may have been reported by now. */
   public boolean isSealed() {
-    return isCreated() && machine().claims().isSealed();
+    return isCreated() && machine().timestampQueue().isSealed();
   }
 
   Answer refusal() {
-    return closed ? Refusals.closed() : isSealed() ? Refusals.sealed() : Refusals.unfit(group);
+    return closed
+        ? BoardRefusals.closed()
+        : isSealed() ? BoardRefusals.sealed() : BoardRefusals.unfit(group);
   }
 
   /** The board as it stands, unless its app fails to write it. */
-  Answer show() {
+  @Override
+  public Answer show() {
     try {
-      byte[] json = shared.lastShown().jsonOf(machine().content());
+      byte[] json = resources.stateCache().jsonOf(machine().content());
       return new Answer.Found(
-          new Event.Snapshot(name(), seq(), hash(), recorder.view(), json, pending()));
+          new Event.Snapshot(name(), seq(), hash(), publisher.view(), json, pending()));
     } catch (AppFailure failure) {
       machine().content().onFailure(failure, hash());
       return new Answer.Invalid(
@@ -427,37 +453,45 @@ public final class Board implements Application {
   }
 
   int rememberedEntries() {
-    return isCreated() ? machine().outcomes().entries() : 0;
+    return isCreated() ? machine().dedupTable().entries() : 0;
   }
 
   int openMultiBoardEntries() {
-    return custody.isEmpty() ? 0 : machine().claims().size() + machine().decisions().size();
+    return lender.isEmpty() ? 0 : machine().timestampQueue().size() + machine().decisions().size();
   }
 
-  boolean canTakeEdits() {
+  @Override
+  public boolean canTakeEdits() {
     return canAnswer() && !isStalled();
   }
 
-  Machine machine() {
-    return custody.machine();
+  @Override
+  public BoardStateMachine machine() {
+    return lender.machine();
   }
 
   /** Time has passed with claims open, or just after the last one ended. */
-  void onVigil(boolean isLingering) {
+  @Override
+  public void onHoldsChecked(boolean isLingering) {
     reads.reconsider();
-    watchers.onVigil(isLingering);
+    watchers.onHoldsChecked(isLingering);
+  }
+
+  @Override
+  public void whenCurrent(Consumer<Answer> answer, Consumer<Consumer<Answer>> action) {
+    reads.whenCurrent(answer, action);
   }
 
   private void onClaimsChanged() {
-    custody.countOpen(openMultiBoardEntries());
-    vigil.onClaimsChanged();
+    lender.countOpen(openMultiBoardEntries());
+    inDoubtResolver.onClaimsChanged();
     reads.reconsider();
   }
 
   private void abandon(String why) {
-    custody.recall();
-    tickets.abandon(why);
-    steps.abandon(why);
+    lender.recall();
+    pendingRequests.abandon(why);
+    participant.abandon(why);
     reads.reconsider();
   }
 }

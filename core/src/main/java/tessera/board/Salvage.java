@@ -5,24 +5,31 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import tessera.api.Archival;
+import tessera.api.BackupRequest;
+import tessera.api.DedupWatermarks;
 import tessera.api.Event;
-import tessera.api.Judged;
 import tessera.app.App;
 import tessera.base.Decoder;
-import tessera.group.Application;
-import tessera.group.SetAsideCopy;
+import tessera.board.history.EditHistory;
+import tessera.board.machine.AppRegistry;
+import tessera.board.machine.BoardContent;
+import tessera.board.machine.BoardMessage;
+import tessera.board.machine.BoardStateMachine;
+import tessera.board.machine.DedupTable;
+import tessera.board.machine.EditPart;
+import tessera.group.api.Application;
+import tessera.group.api.SetAsideCopy;
 import tessera.log.Log;
 
 /** Rebuilds a board from a copy that was set aside. It runs in the operator's command. */
 public final class Salvage {
   /** The board as the whole copy leaves it. Multi-board edits that were only held are left out. */
-  public record Result(String app, Event.Snapshot snapshot, Judged judged) {}
+  public record Result(String app, Event.Snapshot snapshot, DedupWatermarks judged) {}
 
-  private static final Content.Observer UNOBSERVED =
-      new Content.Observer() {
+  private static final BoardContent.Observer UNOBSERVED =
+      new BoardContent.Observer() {
         @Override
-        public void onApplied(Content content, Part part) {}
+        public void onApplied(BoardContent content, EditPart part) {}
 
         @Override
         public void onAppFailed(boolean stateChanged) {}
@@ -34,18 +41,18 @@ public final class Salvage {
         public void onPartStuck() {}
       };
 
-  private final Apps apps;
-  private @Nullable Machine machine;
-  private @Nullable Cargo cargo;
+  private final AppRegistry apps;
+  private @Nullable BoardStateMachine machine;
+  private @Nullable RestoreUpload upload;
 
   private Salvage(List<App> apps) {
-    this.apps = new Apps(apps);
+    this.apps = new AppRegistry(apps);
   }
 
   /**
    * Gives nothing if the copy ends before the board was made.
    *
-   * @throws MissingAppException if the board's app is not among these
+   * @throws tessera.board.machine.MissingAppException if the board's app is not among these
    */
   public static Optional<Result> of(SetAsideCopy copy, Log log, List<App> apps) {
     var salvage = new Salvage(apps);
@@ -59,48 +66,50 @@ public final class Salvage {
     long format = Board.readFormat(in);
     in.number(); // The view.
     if (in.flag()) {
-      machine = Machine.read(Content.read(in, apps, UNOBSERVED), in, format, unused -> {});
+      machine =
+          BoardStateMachine.read(BoardContent.read(in, apps, UNOBSERVED), in, format, unused -> {});
     } else {
-      History.skip(in);
-      cargo = in.remaining() > 0 ? Cargo.read(in) : null;
+      EditHistory.skip(in);
+      upload = in.remaining() > 0 ? RestoreUpload.read(in) : null;
     }
   }
 
   private void deliver(Application.Delivered delivered) {
-    Message message = Message.read(delivered.message());
-    if (message instanceof Message.Create create) {
+    BoardMessage message = BoardMessage.read(delivered.message());
+    if (message instanceof BoardMessage.Create create) {
       onCreate(create);
-    } else if (message instanceof Message.Imported imported) {
+    } else if (message instanceof BoardMessage.Imported imported) {
       onImport(imported.request());
     } else if (machine != null) {
       machine.deliver(message, delivered.position());
     }
   }
 
-  private void onCreate(Message.Create create) {
-    if (machine == null && cargo == null) {
-      cargo = Cargo.awaitedBy(create);
-      if (cargo == null) {
+  private void onCreate(BoardMessage.Create create) {
+    if (machine == null && upload == null) {
+      upload = RestoreUpload.awaitedBy(create);
+      if (upload == null) {
         App app = apps.named(create.app());
-        var content = new Content(create.name(), app, app.create(create.initJson()), 0, UNOBSERVED);
-        machine = new Machine(content, new Outcomes(), unused -> {});
+        var content =
+            new BoardContent(create.name(), app, app.create(create.initJson()), 0, UNOBSERVED);
+        machine = new BoardStateMachine(content, new DedupTable(), unused -> {});
       }
     }
   }
 
-  private void onImport(Archival.Import step) {
-    if (Cargo.settled(cargo, machine != null, step) != null) {
+  private void onImport(BackupRequest.Import step) {
+    if (RestoreUpload.settled(upload, machine != null, step) != null) {
       return;
     }
-    if (step instanceof Archival.Load load) {
-      requireNonNull(cargo).load(load);
+    if (step instanceof BackupRequest.Load load) {
+      requireNonNull(upload).load(load);
     } else {
-      machine = requireNonNull(cargo).open(apps, UNOBSERVED, unused -> {});
+      machine = requireNonNull(upload).open(apps, UNOBSERVED, unused -> {});
     }
   }
 
-  private static Result resultOf(Machine machine) {
-    Content content = machine.content();
+  private static Result resultOf(BoardStateMachine machine) {
+    BoardContent content = machine.content();
     return new Result(
         content.app().name(),
         new Event.Snapshot(
@@ -110,6 +119,6 @@ public final class Salvage {
             0,
             content.state().toJson(),
             List.of()),
-        machine.outcomes().judged(machine.decisions().all()));
+        machine.dedupTable().judged(machine.decisions().all()));
   }
 }

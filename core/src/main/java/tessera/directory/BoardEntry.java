@@ -5,8 +5,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Member;
 import tessera.base.ServerId;
-import tessera.group.GroupId;
-import tessera.group.Roster;
+import tessera.group.api.GroupId;
+import tessera.group.api.Roster;
 
 /**
  * A board, and the group that holds it.

@@ -8,11 +8,12 @@ import org.jspecify.annotations.Nullable;
 import tessera.app.Rejection;
 import tessera.base.Member;
 import tessera.base.ServerId;
-import tessera.group.GroupId;
-import tessera.group.Roster;
+import tessera.group.api.GroupId;
+import tessera.group.api.Roster;
 
 /** How the directory's boards may change. A rule that objects has changed nothing. */
-record BoardRules(Directory directory, Loads loads, Placement placement, Reshaping reshaping) {
+record BoardRules(
+    Directory directory, LoadIndex loads, Placement placement, RebalancePlanner planner) {
   static final int MAX_BOARDS = 500_000;
 
   /** Boards and graves together. It bounds the graves, of which none may ever be dropped. */
@@ -21,35 +22,35 @@ record BoardRules(Directory directory, Loads loads, Placement placement, Reshapi
   /** Bounds the {@code init}s that wait here for their boards to be founded. */
   static final int MAX_FOUNDING_CHARS = 16 << 20;
 
-  Optional<Rejection> apply(Change change) {
+  Optional<Rejection> apply(DirectoryChange change) {
     if (directory.isRecovering()
-        && (change instanceof Change.CreateBoard
-            || change instanceof Change.Resize
-            || change instanceof Change.Delete)) {
-      return Objection.BUSY.because("the directory is recovering the boards that it lost");
-    } else if (change instanceof Change.CreateBoard create) {
+        && (change instanceof DirectoryChange.CreateBoard
+            || change instanceof DirectoryChange.Resize
+            || change instanceof DirectoryChange.Delete)) {
+      return ChangeRejection.BUSY.because("the directory is recovering the boards that it lost");
+    } else if (change instanceof DirectoryChange.CreateBoard create) {
       return create(create);
-    } else if (change instanceof Change.Refound refound) {
+    } else if (change instanceof DirectoryChange.Refound refound) {
       return refound(refound);
-    } else if (change instanceof Change.MarkFounded mark) {
+    } else if (change instanceof DirectoryChange.MarkFounded mark) {
       return markFounded(mark);
-    } else if (change instanceof Change.Resize resize) {
+    } else if (change instanceof DirectoryChange.Resize resize) {
       return resize(resize);
-    } else if (change instanceof Change.Delete delete) {
+    } else if (change instanceof DirectoryChange.Delete delete) {
       return delete(delete);
-    } else if (change instanceof Change.Forget forget) {
+    } else if (change instanceof DirectoryChange.Forget forget) {
       return forget(forget);
-    } else if (change instanceof Change.Abandon abandon) {
+    } else if (change instanceof DirectoryChange.Abandon abandon) {
       return abandon(abandon);
-    } else if (change instanceof Change.Report report) {
+    } else if (change instanceof DirectoryChange.Report report) {
       return report(report);
     }
-    return review((Change.Review) change);
+    return review((DirectoryChange.Review) change);
   }
 
   Optional<String> obstacleTo(BoardSettings settings) {
     for (ServerId server : settings.pinned()) {
-      Seat seat = directory.seat(server);
+      FleetPosition seat = directory.seat(server);
       if (seat == null) {
         return Optional.of("no server named " + server + " has joined the cluster");
       } else if (!seat.isActive()) {
@@ -67,47 +68,48 @@ record BoardRules(Directory directory, Loads loads, Placement placement, Reshapi
   }
 
   /** During a recovery a board's size and servers may be out of date, so it stays where it is. */
-  @Nullable List<ServerId> targetFor(BoardEntry board, Mandate mandate) {
+  @Nullable List<ServerId> targetFor(BoardEntry board, RebalanceScope mandate) {
     return directory.isRecovering() && !board.isDirectory()
         ? null
-        : reshaping.targetFor(board, mandate);
+        : planner.targetFor(board, mandate);
   }
 
-  private Optional<Rejection> create(Change.CreateBoard create) {
+  private Optional<Rejection> create(DirectoryChange.CreateBoard create) {
     BoardEntry old = directory.board(create.board());
     if (old != null && old.isClosing()) {
-      return Objection.BUSY.because("a board of that name is being deleted");
+      return ChangeRejection.BUSY.because("a board of that name is being deleted");
     } else if (old != null) {
       return old.fits(create.settings())
-          ? Objection.STALE.because("the board exists")
-          : Objection.CONFLICT.because("the board exists with other settings");
+          ? ChangeRejection.STALE.because("the board exists")
+          : ChangeRejection.CONFLICT.because("the board exists with other settings");
     }
     if (directory.graves().contains(create.board())) {
-      return Objection.RETIRED.because("a board of that name was deleted");
+      return ChangeRejection.RETIRED.because("a board of that name was deleted");
     }
     if (directory.boards().size() + directory.graves().size() >= MAX_NAMES) {
-      return Objection.FULL.because("a cluster makes at most " + MAX_NAMES + " boards in its life");
+      return ChangeRejection.FULL.because(
+          "a cluster makes at most " + MAX_NAMES + " boards in its life");
     }
     if (directory.boards().size() >= MAX_BOARDS) {
-      return Objection.FULL.because("a cluster has at most " + MAX_BOARDS + " boards");
+      return ChangeRejection.FULL.because("a cluster has at most " + MAX_BOARDS + " boards");
     }
     if (directory.foundingChars() + create.initJson().length() > MAX_FOUNDING_CHARS) {
-      return Objection.BUSY.because("too many boards are being founded");
+      return ChangeRejection.BUSY.because("too many boards are being founded");
     }
     return place(create.board(), create.settings(), create.initJson(), create.down());
   }
 
-  private Optional<Rejection> refound(Change.Refound refound) {
+  private Optional<Rejection> refound(DirectoryChange.Refound refound) {
     BoardEntry old = directory.boardOf(refound.group());
     return old == null || old.founding() == null
-        ? Objection.STALE.because("that founding is over")
+        ? ChangeRejection.STALE.because("that founding is over")
         : place(old.name(), old.settings(), old.founding().initJson(), refound.down());
   }
 
-  private Optional<Rejection> markFounded(Change.MarkFounded mark) {
+  private Optional<Rejection> markFounded(DirectoryChange.MarkFounded mark) {
     BoardEntry old = directory.boardOf(mark.group());
     if (old == null || old.founding() == null) {
-      return Objection.STALE.because("that founding is over");
+      return ChangeRejection.STALE.because("that founding is over");
     }
     return put(old.founded());
   }
@@ -116,15 +118,15 @@ record BoardRules(Directory directory, Loads loads, Placement placement, Reshapi
       String name, BoardSettings settings, String initJson, List<ServerId> down) {
     Optional<String> obstacle = obstacleTo(settings);
     if (obstacle.isPresent()) {
-      return Objection.UNPLACEABLE.because(obstacle.get());
+      return ChangeRejection.UNPLACEABLE.because(obstacle.get());
     }
     if (!directory.era().mayIssue(directory.nextGroup())) {
-      return Objection.FULL.because("the cluster has used up its group numbers");
+      return ChangeRejection.FULL.because("the cluster has used up its group numbers");
     }
     Roster roster = placement.choose(settings, down);
-    List<Seat> seats =
+    List<FleetPosition> seats =
         roster.servers().stream().map(id -> requireNonNull(directory.seat(id))).toList();
-    List<Seat> up =
+    List<FleetPosition> up =
         seats.stream().filter(seat -> !seat.isDown() && !down.contains(seat.id())).toList();
     List<Member> founders =
         (up.size() >= roster.majority() ? up : seats)
@@ -135,78 +137,78 @@ record BoardRules(Directory directory, Loads loads, Placement placement, Reshapi
         new BoardEntry(name, settings, group, roster, roster.size(), List.of(), founding, false));
   }
 
-  private Optional<Rejection> resize(Change.Resize resize) {
+  private Optional<Rejection> resize(DirectoryChange.Resize resize) {
     BoardEntry old = directory.board(resize.board());
     if (old == null || old.isClosing()) {
-      return Objection.NO_SUCH_BOARD.because("there is no board " + resize.board());
+      return ChangeRejection.NO_SUCH_BOARD.because("there is no board " + resize.board());
     } else if (old.founding() != null) {
-      return Objection.BUSY.because("board " + old.name() + " is being founded");
+      return ChangeRejection.BUSY.because("board " + old.name() + " is being founded");
     } else if (old.replicas() == resize.replicas()) {
-      return Objection.STALE.because("that was asked before");
+      return ChangeRejection.STALE.because("that was asked before");
     }
-    var census = new Census(directory, resize.down());
-    int available = census.available().size();
+    var liveServers = new LiveServers(directory, resize.down());
+    int available = liveServers.available().size();
     if (resize.replicas() > old.replicas() && available < resize.replicas()) {
-      return Objection.UNPLACEABLE.because(
+      return ChangeRejection.UNPLACEABLE.because(
           resize.replicas() + " replicas need as many servers, and " + available + " are up");
     }
-    return census.objectionToChanging(old).or(() -> put(old.resized(resize.replicas())));
+    return liveServers.objectionToChanging(old).or(() -> put(old.resized(resize.replicas())));
   }
 
-  private Optional<Rejection> delete(Change.Delete delete) {
+  private Optional<Rejection> delete(DirectoryChange.Delete delete) {
     BoardEntry old = directory.board(delete.board());
     if (old == null || old.isDirectory()) {
-      return Objection.NO_SUCH_BOARD.because("there is no board " + delete.board());
+      return ChangeRejection.NO_SUCH_BOARD.because("there is no board " + delete.board());
     } else if (old.isClosing()) {
-      return Objection.STALE.because("that was asked before");
+      return ChangeRejection.STALE.because("that was asked before");
     } else if (old.founding() != null) {
       directory.remove(old); // It never took an edit, so there is nothing to close.
       return Optional.empty();
     }
-    return new Census(directory, delete.down())
+    return new LiveServers(directory, delete.down())
         .objectionToChanging(old)
         .or(() -> put(old.closing()));
   }
 
-  private Optional<Rejection> forget(Change.Forget forget) {
+  private Optional<Rejection> forget(DirectoryChange.Forget forget) {
     BoardEntry old = directory.boardOf(forget.group());
     if (old == null || !old.isClosing()) {
-      return Objection.STALE.because("that board is not being deleted");
+      return ChangeRejection.STALE.because("that board is not being deleted");
     }
     return bury(old);
   }
 
-  private Optional<Rejection> abandon(Change.Abandon abandon) {
+  private Optional<Rejection> abandon(DirectoryChange.Abandon abandon) {
     BoardEntry old = directory.boardOf(abandon.group());
     if (old == null) {
-      return Objection.STALE.because("that board is gone");
+      return ChangeRejection.STALE.because("that board is gone");
     }
     return !old.isDirectory() && abandon.without().containsAll(old.involved())
         ? bury(old)
-        : Objection.CONFLICT.because(
-            Census.nameOf(old) + " may have a copy on one of " + old.involved());
+        : ChangeRejection.CONFLICT.because(
+            LiveServers.nameOf(old) + " may have a copy on one of " + old.involved());
   }
 
   private Optional<Rejection> bury(BoardEntry board) {
     directory.remove(board);
-    directory.graves().add(new Grave(board.name(), board.group()));
+    directory.graves().add(new DeletedBoard(board.name(), board.group()));
     return Optional.empty();
   }
 
   /** A group's installed rosters form one chain, so the higher epoch is always the later. */
-  private Optional<Rejection> report(Change.Report report) {
+  private Optional<Rejection> report(DirectoryChange.Report report) {
     boolean isNews = false;
-    for (Change.Report.Installed installed : report.rosters()) {
+    for (DirectoryChange.Report.Installed installed : report.rosters()) {
       BoardEntry old = directory.boardOf(installed.group());
       if (old != null && installed.roster().epoch() > old.roster().epoch()) {
         directory.put(old.at(installed.roster()));
         isNews = true;
       }
     }
-    return isNews ? Optional.empty() : Objection.STALE.because("those rosters are known");
+    return isNews ? Optional.empty() : ChangeRejection.STALE.because("those rosters are known");
   }
 
-  private Optional<Rejection> review(Change.Review review) {
+  private Optional<Rejection> review(DirectoryChange.Review review) {
     boolean isNews = false;
     for (GroupId group : review.groups()) {
       BoardEntry old = directory.boardOf(group);
@@ -216,7 +218,9 @@ record BoardRules(Directory directory, Loads loads, Placement placement, Reshapi
         isNews = true;
       }
     }
-    return isNews ? Optional.empty() : Objection.STALE.because("none of them should move now");
+    return isNews
+        ? Optional.empty()
+        : ChangeRejection.STALE.because("none of them should move now");
   }
 
   private Optional<Rejection> put(BoardEntry board) {

@@ -18,16 +18,16 @@ import tessera.app.Rejection;
 import tessera.app.State;
 import tessera.app.StateHash;
 import tessera.base.ServerId;
-import tessera.group.EraAware;
-import tessera.group.GroupId;
-import tessera.group.Roster;
+import tessera.group.api.EraAware;
+import tessera.group.api.GroupId;
+import tessera.group.api.Roster;
 
 /**
  * The directory's state: its tables, their hash, and what is derived from them. {@link ServerRules}
  * and {@link BoardRules} say how they may change.
  *
- * <p>A copy that is not {@link #isWhole} has only what its {@link Excerpt}s gave it. It answers
- * truly about those entries, and nothing may be concluded from what it lacks.
+ * <p>A copy that is not {@link #isWhole} has only what its {@link DirectoryExcerpt}s gave it. It
+ * answers truly about those entries, and nothing may be concluded from what it lacks.
  */
 public final class Directory implements State, EraAware {
 
@@ -39,11 +39,15 @@ public final class Directory implements State, EraAware {
   record Header(
       long cluster, int nextGroup, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Era era) {}
 
-  record Document(Header header, List<Seat> seats, List<BoardEntry> boards, List<Grave> graves) {}
+  record Document(
+      Header header,
+      List<FleetPosition> seats,
+      List<BoardEntry> boards,
+      List<DeletedBoard> graves) {}
 
   /** Hears of each entry as it is written, which may be in the middle of a change. */
   interface Observer {
-    default void onSeat(Seat seat) {}
+    default void onSeat(FleetPosition seat) {}
 
     default void onBoard(@Nullable BoardEntry before, @Nullable BoardEntry after) {}
   }
@@ -52,12 +56,12 @@ public final class Directory implements State, EraAware {
   private static final int MAX_ORPHANS = 16_384;
 
   private Header header = new Header(0, DirectoryApp.GROUP.number(), null);
-  private final TreeMap<ServerId, Seat> seats = new TreeMap<>();
+  private final TreeMap<ServerId, FleetPosition> seats = new TreeMap<>();
   private final TreeMap<String, BoardEntry> boards = new TreeMap<>();
-  private final Graveyard graves = new Graveyard();
+  private final DeletedBoards graves = new DeletedBoards();
 
   /** Null in a whole copy. The latest orphans that an excerpt was told of. */
-  private final @Nullable Map<GroupId, Excerpt.Orphan> orphans;
+  private final @Nullable Map<GroupId, DirectoryExcerpt.Orphan> orphans;
 
   // All that follows is derived from the above.
   private final TreeMap<String, Integer> boardsByApp = new TreeMap<>();
@@ -65,14 +69,14 @@ public final class Directory implements State, EraAware {
 
   private final Map<String, BoardEntry> boardsByName = new HashMap<>();
 
-  private final Map<Integer, Seat> seatsByNumber = new HashMap<>();
+  private final Map<Integer, FleetPosition> seatsByNumber = new HashMap<>();
   private final BitSet numbersTaken = new BitSet();
 
   private final Map<GroupId, BoardEntry> boardsByGroup = new HashMap<>();
 
-  private final Loads loads = new Loads();
+  private final LoadIndex loads = new LoadIndex();
   private final Placement placement = new Placement(loads);
-  private final Reshaping reshaping = new Reshaping(loads, placement);
+  private final RebalancePlanner planner = new RebalancePlanner(loads, placement);
   private StateHash entriesHash = StateHash.ZERO;
   private long foundingChars;
   private Observer observer = new Observer() {};
@@ -81,13 +85,13 @@ public final class Directory implements State, EraAware {
     this.orphans = null;
   }
 
-  Directory(Excerpt first) {
+  Directory(DirectoryExcerpt first) {
     this.orphans = new LinkedHashMap<>();
     first.addTo(this);
   }
 
   static Directory fromJson(byte[] json) {
-    Document document = Json.read(json, Document.class);
+    Document document = DirectoryJson.read(json, Document.class);
     var directory = new Directory();
     directory.header = document.header();
     document.seats().forEach(directory::put);
@@ -116,22 +120,22 @@ public final class Directory implements State, EraAware {
     return own == null ? new Roster(List.of()) : own.roster();
   }
 
-  public @Nullable Seat seat(ServerId id) {
+  public @Nullable FleetPosition seat(ServerId id) {
     return seats.get(id);
   }
 
-  public @Nullable Seat seatNumbered(int number) {
+  public @Nullable FleetPosition seatNumbered(int number) {
     return seatsByNumber.get(number);
   }
 
   /** Every server on record by name, the removed ones too. */
-  public Collection<Seat> seats() {
+  public Collection<FleetPosition> seats() {
     return Collections.unmodifiableCollection(seats.values());
   }
 
   /** How many rosters a server is on. */
   public int replicasOn(ServerId server) {
-    Loads.Load load = loads.of(server);
+    LoadIndex.Load load = loads.of(server);
     return load.replicas - load.arriving + load.departing;
   }
 
@@ -145,8 +149,9 @@ public final class Directory implements State, EraAware {
    * switch than so many dead machines, and rebuilding it all would bury the rest.
    */
   public boolean hasOutage() {
-    List<Seat> holders = seats().stream().filter(seat -> replicasOn(seat.id()) > 0).toList();
-    long down = holders.stream().filter(Seat::isDown).count();
+    List<FleetPosition> holders =
+        seats().stream().filter(seat -> replicasOn(seat.id()) > 0).toList();
+    long down = holders.stream().filter(FleetPosition::isDown).count();
     return down > 1 && down * 4 > holders.size();
   }
 
@@ -212,17 +217,19 @@ public final class Directory implements State, EraAware {
   public boolean wasDeleted(GroupId group) {
     return orphans == null
         ? graves.contains(group)
-        : new Excerpt.Orphan(group, true).equals(orphans.get(group));
+        : new DirectoryExcerpt.Orphan(group, true).equals(orphans.get(group));
   }
 
-  /** Whether a {@link Change.Review} under this mandate would change the board's target. */
-  public boolean wantsReview(BoardEntry board, Mandate mandate) {
+  /**
+   * Whether a {@link DirectoryChange.Review} under this mandate would change the board's target.
+   */
+  public boolean wantsReview(BoardEntry board, RebalanceScope mandate) {
     return boardRules().targetFor(board, mandate) != null;
   }
 
   /** The board's roster one step nearer to its target, or null if it is there. */
   public @Nullable Roster nextRoster(BoardEntry board) {
-    return reshaping.nextRoster(board);
+    return planner.nextRoster(board);
   }
 
   /** Says why the servers on record cannot hold such a board, if they cannot. */
@@ -232,23 +239,23 @@ public final class Directory implements State, EraAware {
 
   @Override
   public Optional<Rejection> apply(byte[] opsJson, long seq) {
-    return apply(Change.fromJson(opsJson));
+    return apply(DirectoryChange.fromJson(opsJson));
   }
 
-  Optional<Rejection> apply(Change change) {
-    if (change instanceof Change.FoundCluster found) {
+  Optional<Rejection> apply(DirectoryChange change) {
+    if (change instanceof DirectoryChange.FoundCluster found) {
       return foundCluster(found);
     } else if (cluster() == 0) {
-      return Objection.UNFOUNDED.because("the cluster is not founded: run tessera init");
-    } else if (change instanceof Change.Register register) {
+      return ChangeRejection.UNFOUNDED.because("the cluster is not founded: run tessera init");
+    } else if (change instanceof DirectoryChange.Register register) {
       return new ServerRules(this, loads).register(register);
-    } else if (change instanceof Change.Assign assign) {
+    } else if (change instanceof DirectoryChange.Assign assign) {
       return new ServerRules(this, loads).assign(assign);
-    } else if (change instanceof Change.Testify testify) {
+    } else if (change instanceof DirectoryChange.Testify testify) {
       return new ServerRules(this, loads).testify(testify);
-    } else if (change instanceof Change.Adopt adopt) {
+    } else if (change instanceof DirectoryChange.Adopt adopt) {
       return recoveryRules().adopt(adopt);
-    } else if (change instanceof Change.EndRecovery end) {
+    } else if (change instanceof DirectoryChange.EndRecovery end) {
       return recoveryRules().endRecovery(end);
     }
     return boardRules().apply(change);
@@ -262,12 +269,12 @@ public final class Directory implements State, EraAware {
 
   @Override
   public StateHash hash() {
-    return entriesHash.plus(graves.hash()).plus(Json.hash(header));
+    return entriesHash.plus(graves.hash()).plus(DirectoryJson.hash(header));
   }
 
   @Override
   public byte[] toJson() {
-    return Json.write(
+    return DirectoryJson.write(
         new Document(header, List.copyOf(seats()), List.copyOf(boards()), graves.all()));
   }
 
@@ -284,19 +291,19 @@ public final class Directory implements State, EraAware {
   }
 
   /** An excerpt knows no deleted board's name. */
-  List<Grave> knownGraves() {
+  List<DeletedBoard> knownGraves() {
     return orphans == null
         ? graves.all()
         : orphans.values().stream()
-            .filter(Excerpt.Orphan::wasDeleted)
-            .map(orphan -> new Grave("", orphan.group()))
+            .filter(DirectoryExcerpt.Orphan::wasDeleted)
+            .map(orphan -> new DeletedBoard("", orphan.group()))
             .toList();
   }
 
   /** All of a copy that is not whole. */
-  Excerpt toExcerpt() {
-    List<Excerpt.Orphan> told = List.copyOf(requireNonNull(orphans).values());
-    return new Excerpt(header, apps(), List.copyOf(seats()), told, List.copyOf(boards()));
+  DirectoryExcerpt toExcerpt() {
+    List<DirectoryExcerpt.Orphan> told = List.copyOf(requireNonNull(orphans).values());
+    return new DirectoryExcerpt(header, apps(), List.copyOf(seats()), told, List.copyOf(boards()));
   }
 
   void adopt(Header latest, List<String> apps) {
@@ -304,7 +311,7 @@ public final class Directory implements State, EraAware {
     appsElsewhere = apps;
   }
 
-  void disown(Excerpt.Orphan orphan) {
+  void disown(DirectoryExcerpt.Orphan orphan) {
     BoardEntry board = boardOf(orphan.group());
     if (board != null) {
       remove(board);
@@ -332,17 +339,17 @@ public final class Directory implements State, EraAware {
     return foundingChars;
   }
 
-  Graveyard graves() {
+  DeletedBoards graves() {
     return graves;
   }
 
-  void put(Seat seat) {
-    Seat old = seats.put(seat.id(), seat);
+  void put(FleetPosition seat) {
+    FleetPosition old = seats.put(seat.id(), seat);
     // An excerpt may tell of a number's next owner before it tells of the last.
     if (old != null && seatsByNumber.remove(old.number(), old)) {
       numbersTaken.clear(old.number());
     }
-    if (seat.number() != Seat.NONE) {
+    if (seat.number() != FleetPosition.NONE) {
       seatsByNumber.put(seat.number(), seat);
       numbersTaken.set(seat.number());
     }
@@ -352,7 +359,7 @@ public final class Directory implements State, EraAware {
   }
 
   /** Drops a server that is removed and holds nothing. */
-  void remove(Seat seat) {
+  void remove(FleetPosition seat) {
     rehash(seats.remove(seat.id()), null);
   }
 
@@ -364,9 +371,9 @@ public final class Directory implements State, EraAware {
     replace(boards.remove(board.name()), null);
   }
 
-  private Optional<Rejection> foundCluster(Change.FoundCluster found) {
+  private Optional<Rejection> foundCluster(DirectoryChange.FoundCluster found) {
     if (cluster() != 0) {
-      return Objection.STALE.because("the cluster is founded");
+      return ChangeRejection.STALE.because("the cluster is founded");
     }
     header = new Header(found.cluster(), nextGroup(), null);
     int size = found.seeds().size();
@@ -378,7 +385,7 @@ public final class Directory implements State, EraAware {
   }
 
   private BoardRules boardRules() {
-    return new BoardRules(this, loads, placement, reshaping);
+    return new BoardRules(this, loads, placement, planner);
   }
 
   private RecoveryRules recoveryRules() {
@@ -413,7 +420,7 @@ public final class Directory implements State, EraAware {
 
   private void rehash(@Nullable Object old, @Nullable Object entry) {
     if (isWhole()) {
-      entriesHash = entriesHash.minus(Json.hash(old)).plus(Json.hash(entry));
+      entriesHash = entriesHash.minus(DirectoryJson.hash(old)).plus(DirectoryJson.hash(entry));
     }
   }
 }

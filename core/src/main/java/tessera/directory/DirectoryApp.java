@@ -2,7 +2,7 @@ package tessera.directory;
 
 import tessera.app.App;
 import tessera.app.State;
-import tessera.group.GroupId;
+import tessera.group.api.GroupId;
 
 /** The directory as an application. */
 public final class DirectoryApp implements App {
@@ -28,6 +28,6 @@ public final class DirectoryApp implements App {
 
   @Override
   public void validate(byte[] opsJson) {
-    Change.fromJson(opsJson);
+    DirectoryChange.fromJson(opsJson);
   }
 }

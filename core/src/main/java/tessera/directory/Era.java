@@ -2,7 +2,7 @@ package tessera.directory;
 
 import java.util.ArrayList;
 import java.util.List;
-import tessera.group.GroupId;
+import tessera.group.api.GroupId;
 
 /**
  * The time since the directory last lost edits by {@code accept-loss}. Each era has its own range

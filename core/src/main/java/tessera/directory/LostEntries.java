@@ -17,11 +17,11 @@ public final class LostEntries {
 
   private final Set<ServerEntry> servers = new LinkedHashSet<>();
   private final Set<BoardEntry> boards = new LinkedHashSet<>();
-  private final Set<Grave> graves = new LinkedHashSet<>();
+  private final Set<DeletedBoard> graves = new LinkedHashSet<>();
 
   public void addAll(Directory former) {
     former.seats().stream()
-        .filter(seat -> seat.duty() != Seat.Duty.REMOVED)
+        .filter(seat -> seat.duty() != FleetPosition.Duty.REMOVED)
         .forEach(seat -> servers.add(seat.server()));
     boards.addAll(former.boards());
     graves.addAll(former.knownGraves());
@@ -32,15 +32,15 @@ public final class LostEntries {
   }
 
   /** Some of what would be news to the directory, if it is as this copy shows it. */
-  public Change.Adopt nextOffer(Directory copy) {
-    return new Change.Adopt(
+  public DirectoryChange.Adopt nextOffer(Directory copy) {
+    return new DirectoryChange.Adopt(
         first(servers, server -> copy.seat(server.id()) == null),
         first(boards, board -> RecoveryRules.merge(copy, board) != null),
         first(graves, grave -> !copy.wasDeleted(grave.group())));
   }
 
   /** The directory has judged the offer. */
-  public void remove(Change.Adopt offer) {
+  public void remove(DirectoryChange.Adopt offer) {
     offer.servers().forEach(servers::remove);
     offer.boards().forEach(boards::remove);
     offer.graves().forEach(graves::remove);

@@ -11,9 +11,9 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.base.ServerId;
-import tessera.directory.Loads.Cell;
-import tessera.directory.Loads.Load;
-import tessera.group.Roster;
+import tessera.directory.LoadIndex.Cell;
+import tessera.directory.LoadIndex.Load;
+import tessera.group.api.Roster;
 
 /**
  * Chooses a new board's roster: in its affinity's cell or else the lightest, on servers that are
@@ -36,12 +36,12 @@ final class Placement {
 
   private static final int AFFINITY_REPLICAS = 20;
 
-  private final Loads loads;
+  private final LoadIndex loads;
 
   /** Each affinity's boards by group number. The latest says where the affinity is at home. */
   private final Map<String, TreeMap<Integer, BoardEntry>> byAffinity = new HashMap<>();
 
-  Placement(Loads loads) {
+  Placement(LoadIndex loads) {
     this.loads = loads;
   }
 
@@ -69,15 +69,16 @@ final class Placement {
     }
     Predicate<Load> isUp = load -> !load.isDown && !down.contains(load.id);
     List<Cell> cells = cellsFor(settings.affinity());
-    Draft best = null;
+    RosterBuilder best = null;
     for (Cell cell : cells) {
-      Draft draft =
-          new Draft(List.of(), List.of(), EASY_NEIGHBOURS).fill(settings.replicas(), cell, isUp);
-      if (draft.size() == settings.replicas() && draft.isWithinLimit()) {
-        best = draft;
+      RosterBuilder builder =
+          new RosterBuilder(List.of(), List.of(), EASY_NEIGHBOURS)
+              .fill(settings.replicas(), cell, isUp);
+      if (builder.size() == settings.replicas() && builder.isWithinLimit()) {
+        best = builder;
         break;
-      } else if (best == null || draft.size() > best.size()) {
-        best = draft.size() == settings.replicas() ? draft : fillUp(draft, settings, cell);
+      } else if (best == null || builder.size() > best.size()) {
+        best = builder.size() == settings.replicas() ? builder : fillUp(builder, settings, cell);
       }
     }
     return new Roster(
@@ -89,8 +90,8 @@ final class Placement {
             .toList());
   }
 
-  private static Draft fillUp(Draft draft, BoardSettings settings, Cell cell) {
-    return draft.fill(settings.replicas(), cell, unused -> true);
+  private static RosterBuilder fillUp(RosterBuilder builder, BoardSettings settings, Cell cell) {
+    return builder.fill(settings.replicas(), cell, unused -> true);
   }
 
   /** The cells worth trying for a board, the best first. */

@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tessera.app.Rejection;
-import tessera.group.GroupId;
-import tessera.group.Roster;
+import tessera.group.api.GroupId;
+import tessera.group.api.Roster;
 
 /** How the directory goes on after it has lost edits, and takes back what the servers remember. */
 record RecoveryRules(Directory directory, ServerRules servers) {
@@ -29,20 +29,20 @@ record RecoveryRules(Directory directory, ServerRules servers) {
     directory.setEra(era.succeededBy(own.era(), keptSeq, completeBelow));
   }
 
-  Optional<Rejection> endRecovery(Change.EndRecovery end) {
+  Optional<Rejection> endRecovery(DirectoryChange.EndRecovery end) {
     if (!directory.isRecovering() || directory.era().number() != end.era()) {
-      return Objection.STALE.because("that recovery is over");
+      return ChangeRejection.STALE.because("that recovery is over");
     }
     directory.setEra(directory.era().recovered());
     return Optional.empty();
   }
 
-  Optional<Rejection> adopt(Change.Adopt adopt) {
+  Optional<Rejection> adopt(DirectoryChange.Adopt adopt) {
     boolean isNews = false;
     for (ServerEntry server : adopt.servers()) {
-      isNews |= servers.register(new Change.Register(server, 0)).isEmpty();
+      isNews |= servers.register(new DirectoryChange.Register(server, 0)).isEmpty();
     }
-    for (Grave grave : adopt.graves()) {
+    for (DeletedBoard grave : adopt.graves()) {
       isNews |= bury(grave);
     }
     for (BoardEntry offered : adopt.boards()) {
@@ -53,7 +53,7 @@ record RecoveryRules(Directory directory, ServerRules servers) {
         isNews = true;
       }
     }
-    return isNews ? Optional.empty() : Objection.STALE.because("all that is known");
+    return isNews ? Optional.empty() : ChangeRejection.STALE.because("all that is known");
   }
 
   /** The entry that this copy should have, given the offer; or null if the offer is no news. */
@@ -73,7 +73,8 @@ record RecoveryRules(Directory directory, ServerRules servers) {
         copy.isRecovering()
             && offered.settings().isKnown()
             && (!copy.isWhole()
-                || offered.replicas() <= copy.seats().stream().filter(Seat::isActive).count())
+                || offered.replicas()
+                    <= copy.seats().stream().filter(FleetPosition::isActive).count())
             && offered.roster().epoch() >= known.roster().epoch();
     var merged =
         new BoardEntry(
@@ -93,7 +94,7 @@ record RecoveryRules(Directory directory, ServerRules servers) {
     return merged.equals(known) ? null : merged;
   }
 
-  private boolean bury(Grave grave) {
+  private boolean bury(DeletedBoard grave) {
     GroupId group = grave.group();
     if (group.equals(DirectoryApp.GROUP)
         || !directory.isOfEarlierEra(group)
@@ -105,7 +106,7 @@ record RecoveryRules(Directory directory, ServerRules servers) {
       directory.remove(known);
     }
     String name = known != null ? known.name() : freeName(grave.name(), group);
-    directory.graves().add(new Grave(name, group));
+    directory.graves().add(new DeletedBoard(name, group));
     return true;
   }
 

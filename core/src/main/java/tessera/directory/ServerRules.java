@@ -6,65 +6,74 @@ import tessera.app.Rejection;
 import tessera.base.ServerId;
 
 /** How the directory's servers may change. A rule that objects has changed nothing. */
-record ServerRules(Directory directory, Loads loads) {
+record ServerRules(Directory directory, LoadIndex loads) {
   static final int MAX_SERVERS = 4096;
 
-  Optional<Rejection> register(Change.Register register) {
+  Optional<Rejection> register(DirectoryChange.Register register) {
     ServerEntry server = register.server();
-    Seat old = directory.seat(server.id());
+    FleetPosition old = directory.seat(server.id());
     if (register.replaces() != (old == null ? 0 : old.server().member().incarnation())) {
-      return Objection.STALE.because("another incarnation has registered since");
+      return ChangeRejection.STALE.because("another incarnation has registered since");
     }
     if (old != null) {
-      directory.put(new Seat(server, old.number(), old.cell(), old.duty(), false));
+      directory.put(new FleetPosition(server, old.number(), old.cell(), old.duty(), false));
     } else if (directory.seats().size() < MAX_SERVERS || forgetOneRemoved()) {
-      seating().join(new Seat(server, directory.freeNumber(), Seat.NONE, Seat.Duty.ACTIVE, false));
+      cellAssignment()
+          .join(
+              new FleetPosition(
+                  server,
+                  directory.freeNumber(),
+                  FleetPosition.NONE,
+                  FleetPosition.Duty.ACTIVE,
+                  false));
     } else {
-      return Objection.FULL.because("a cluster has at most " + MAX_SERVERS + " servers");
+      return ChangeRejection.FULL.because("a cluster has at most " + MAX_SERVERS + " servers");
     }
     return Optional.empty();
   }
 
-  Optional<Rejection> testify(Change.Testify testify) {
-    Seat seat = directory.seat(testify.member().server());
+  Optional<Rejection> testify(DirectoryChange.Testify testify) {
+    FleetPosition seat = directory.seat(testify.member().server());
     if (seat == null
         || !seat.server().member().equals(testify.member())
         || seat.isDown() == testify.isDown()) {
-      return Objection.STALE.because("that is known, or the server has restarted");
+      return ChangeRejection.STALE.because("that is known, or the server has restarted");
     }
     directory.put(seat.withDown(testify.isDown()));
     return Optional.empty();
   }
 
-  Optional<Rejection> assign(Change.Assign assign) {
-    Seat old = directory.seat(assign.server());
+  Optional<Rejection> assign(DirectoryChange.Assign assign) {
+    FleetPosition old = directory.seat(assign.server());
     if (old == null) {
-      return Objection.NO_SUCH_SERVER.because("there is no server " + assign.server());
+      return ChangeRejection.NO_SUCH_SERVER.because("there is no server " + assign.server());
     }
     if (old.duty() == assign.duty()) {
-      return Objection.STALE.because("that was asked before");
+      return ChangeRejection.STALE.because("that was asked before");
     }
     Optional<Rejection> objection = old.isActive() ? objectionToEmptying(assign) : Optional.empty();
     if (objection.isEmpty()) {
       int number =
-          assign.duty() == Seat.Duty.REMOVED
-              ? Seat.NONE
-              : old.number() == Seat.NONE ? directory.freeNumber() : old.number();
-      var seat = new Seat(old.server(), number, Seat.NONE, assign.duty(), old.isDown());
+          assign.duty() == FleetPosition.Duty.REMOVED
+              ? FleetPosition.NONE
+              : old.number() == FleetPosition.NONE ? directory.freeNumber() : old.number();
+      var seat =
+          new FleetPosition(old.server(), number, FleetPosition.NONE, assign.duty(), old.isDown());
       if (seat.isActive()) {
-        seating().join(seat);
+        cellAssignment().join(seat);
       } else {
-        seating().leave(seat);
+        cellAssignment().leave(seat);
       }
     }
     return objection;
   }
 
   /** Each of the server's boards needs a majority to change by, and a server to change to. */
-  private Optional<Rejection> objectionToEmptying(Change.Assign assign) {
+  private Optional<Rejection> objectionToEmptying(DirectoryChange.Assign assign) {
     ServerId leaver = assign.server();
-    var census = new Census(directory, assign.down());
-    List<ServerId> others = census.available().stream().filter(id -> !id.equals(leaver)).toList();
+    var liveServers = new LiveServers(directory, assign.down());
+    List<ServerId> others =
+        liveServers.available().stream().filter(id -> !id.equals(leaver)).toList();
     for (BoardEntry board : directory.boards()) {
       if (!board.involved().contains(leaver)) {
         // It may be growing or being moved off another server, and so count on this one.
@@ -73,7 +82,7 @@ record ServerRules(Directory directory, Loads loads) {
         }
         continue;
       }
-      Optional<Rejection> stalled = census.objectionToChanging(board);
+      Optional<Rejection> stalled = liveServers.objectionToChanging(board);
       if (stalled.isPresent()) {
         return stalled;
       }
@@ -95,8 +104,8 @@ record ServerRules(Directory directory, Loads loads) {
   }
 
   private static Optional<Rejection> tooFewFor(BoardEntry board, ServerId leaver) {
-    return Objection.UNPLACEABLE.because(
-        Census.nameOf(board)
+    return ChangeRejection.UNPLACEABLE.because(
+        LiveServers.nameOf(board)
             + " needs "
             + board.replicas()
             + " servers, and none is free to take the place of "
@@ -105,16 +114,18 @@ record ServerRules(Directory directory, Loads loads) {
   }
 
   private boolean forgetOneRemoved() {
-    Optional<Seat> removed =
+    Optional<FleetPosition> removed =
         directory.seats().stream()
             .filter(
-                seat -> seat.duty() == Seat.Duty.REMOVED && directory.neighboursOf(seat.id()) == 0)
+                seat ->
+                    seat.duty() == FleetPosition.Duty.REMOVED
+                        && directory.neighboursOf(seat.id()) == 0)
             .findFirst();
     removed.ifPresent(directory::remove);
     return removed.isPresent();
   }
 
-  private Seating seating() {
-    return new Seating(directory, loads);
+  private CellAssignment cellAssignment() {
+    return new CellAssignment(directory, loads);
   }
 }

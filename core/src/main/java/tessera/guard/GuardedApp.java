@@ -33,9 +33,9 @@ public final class GuardedApp implements App {
 
   @Override
   public State create(byte[] initJson) {
-    Recipe recipe = onInput(() -> Recipe.of(app.create(initJson)));
+    ReplayLog replayLog = onInput(() -> ReplayLog.of(app.create(initJson)));
     try {
-      return new GuardedState(app, recipe, recipe.make(app));
+      return new GuardedState(app, replayLog, replayLog.make(app));
     } catch (Throwable thrown) {
       throw new AppFailure(thrown);
     }
@@ -44,13 +44,13 @@ public final class GuardedApp implements App {
   /** Takes a {@link GuardedState#snapshot}, and never fails. */
   @Override
   public State restore(byte[] snapshot) {
-    return GuardedState.restore(app, Recipe.read(snapshot));
+    return GuardedState.restore(app, ReplayLog.read(snapshot));
   }
 
   /** Takes a {@link State#toJson}, as a backup keeps it. */
   public State restoreJson(byte[] stateJson) {
     State state = onInput(() -> app.restore(stateJson));
-    return new GuardedState(app, onInput(() -> Recipe.of(state)), state);
+    return new GuardedState(app, onInput(() -> ReplayLog.of(state)), state);
   }
 
   @Override

@@ -24,7 +24,7 @@ public final class GuardedState implements State {
 
   private final App app;
   private final Set<GuardedHold> holds = new LinkedHashSet<>();
-  private Recipe recipe;
+  private ReplayLog replayLog;
 
   /** Null if even the recipe has failed, which takes an app that is not deterministic. */
   private @Nullable State state;
@@ -32,21 +32,21 @@ public final class GuardedState implements State {
   /** Kept until the next edit, or every read would cost a recovery. */
   private @Nullable AppFailure writeFailure;
 
-  GuardedState(App app, Recipe recipe, @Nullable State state) {
+  GuardedState(App app, ReplayLog replayLog, @Nullable State state) {
     this.app = app;
-    this.recipe = recipe;
+    this.replayLog = replayLog;
     this.state = state;
   }
 
-  static GuardedState restore(App app, Recipe recipe) {
-    var restored = new GuardedState(app, recipe, null);
+  static GuardedState restore(App app, ReplayLog replayLog) {
+    var restored = new GuardedState(app, replayLog, null);
     restored.remake();
     return restored;
   }
 
   /** What {@link GuardedApp#restore} takes. It runs none of the app's code, and so cannot fail. */
   public byte[] snapshot() {
-    return recipe.toBytes();
+    return replayLog.toBytes();
   }
 
   @Override
@@ -54,12 +54,12 @@ public final class GuardedState implements State {
     try {
       Optional<Rejection> rejection = state().apply(opsJson, seq);
       if (rejection.isPresent()) {
-        Contract.check(rejection.get());
+        AppResultValidator.check(rejection.get());
         requireUnchanged();
-      } else if (recipe.isLong()) {
+      } else if (replayLog.isLong()) {
         rebase();
       } else {
-        onApplied(new Recipe.Step(opsJson, seq, false));
+        onApplied(new ReplayLog.Step(opsJson, seq, false));
       }
       return rejection;
     } catch (Throwable thrown) {
@@ -70,11 +70,11 @@ public final class GuardedState implements State {
   @Override
   public HoldAttempt hold(byte[] opsJson) {
     try {
-      Contract.require(!recipe.isOverlong(), "a state can be written and restored");
+      AppResultValidator.require(!replayLog.isOverlong(), "a state can be written and restored");
       HoldAttempt attempt = requireNonNull(state().hold(opsJson));
       requireUnchanged();
       if (attempt instanceof Rejection rejection) {
-        Contract.check(rejection);
+        AppResultValidator.check(rejection);
         return rejection;
       }
       var hold = new GuardedHold(opsJson, (Hold) attempt);
@@ -87,14 +87,14 @@ public final class GuardedState implements State {
 
   @Override
   public StateHash hash() {
-    return state == null ? LOST : recipe.hash();
+    return state == null ? LOST : replayLog.hash();
   }
 
   @Override
   public byte[] toJson() {
     if (writeFailure == null) {
       try {
-        return Contract.jsonOf(state());
+        return AppResultValidator.jsonOf(state());
       } catch (Throwable thrown) {
         writeFailure = undo(thrown);
       }
@@ -107,11 +107,12 @@ public final class GuardedState implements State {
   }
 
   private void requireUnchanged() {
-    Contract.require(recipe.hash().equals(state().hash()), "only an applied edit changes a state");
+    AppResultValidator.require(
+        replayLog.hash().equals(state().hash()), "only an applied edit changes a state");
   }
 
-  private void onApplied(Recipe.Step step) {
-    recipe.add(step, state().hash());
+  private void onApplied(ReplayLog.Step step) {
+    replayLog.add(step, state().hash());
     writeFailure = null;
   }
 
@@ -120,15 +121,15 @@ public final class GuardedState implements State {
    * has not worked, and a replica that restarts is no different from one that did not.
    */
   private void rebase() {
-    Recipe next = Recipe.of(state());
+    ReplayLog next = ReplayLog.of(state());
     state = withHolds(next.make(app), null);
-    recipe = next;
+    replayLog = next;
     writeFailure = null;
   }
 
   /** A held part is past rejecting. If its state has no recipe, the old one must grow. */
   private void shortenRecipe() {
-    if (recipe.isLong()) {
+    if (replayLog.isLong()) {
       try {
         rebase();
       } catch (Throwable thrown) {
@@ -146,7 +147,7 @@ public final class GuardedState implements State {
 
   private void remake() {
     try {
-      state = withHolds(recipe.make(app), null);
+      state = withHolds(replayLog.make(app), null);
     } catch (Throwable thrown) {
       state = null;
       LOG.error("an app is not deterministic, and a board's state is lost here", thrown);
@@ -185,7 +186,7 @@ public final class GuardedState implements State {
     private boolean applyHeld(Hold granted, long seq) {
       try {
         granted.apply(seq);
-        onApplied(new Recipe.Step(opsJson, seq, true));
+        onApplied(new ReplayLog.Step(opsJson, seq, true));
         return true;
       } catch (Throwable thrown) {
         LOG.warn("app {} broke a hold, so its part is tried as an edit", app.name(), thrown);
@@ -196,9 +197,9 @@ public final class GuardedState implements State {
     /** The contract gives both ways one effect. The state is made anew, and without this hold. */
     private void applyAsAnEdit(long seq) {
       try {
-        state = withHolds(recipe.make(app), this);
-        Contract.require(state.apply(opsJson, seq).isEmpty(), "a held part applies");
-        onApplied(new Recipe.Step(opsJson, seq, false));
+        state = withHolds(replayLog.make(app), this);
+        AppResultValidator.require(state.apply(opsJson, seq).isEmpty(), "a held part applies");
+        onApplied(new ReplayLog.Step(opsJson, seq, false));
       } catch (Throwable thrown) {
         throw undo(thrown);
       }

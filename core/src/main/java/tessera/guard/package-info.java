@@ -2,7 +2,7 @@
  * Runs an application that may fail. Whatever it throws, and whatever it had changed by then, the
  * caller gets an {@link tessera.guard.AppFailure} and finds the state as it was.
  *
- * <p>Nothing is copied before an edit. A state is instead kept as a {@link tessera.guard.Recipe}
+ * <p>Nothing is copied before an edit. A state is instead kept as a {@link tessera.guard.ReplayLog}
  * too, from which it is made again after a failure. The recipe is replicated state and changes only
  * in the group's order, so every replica fails and recovers alike.
  *

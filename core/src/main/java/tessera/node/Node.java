@@ -12,73 +12,69 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Event;
+import tessera.api.MultiBoardStep;
 import tessera.api.Request;
 import tessera.api.Service;
-import tessera.api.Step;
 import tessera.app.App;
-import tessera.backup.Registrar;
-import tessera.base.Address;
+import tessera.backup.BackupRequestHandler;
 import tessera.base.Member;
 import tessera.base.Metrics;
 import tessera.base.ServerId;
-import tessera.board.Apps;
-import tessera.board.Boards;
-import tessera.board.Courier;
-import tessera.cluster.AddressBook;
-import tessera.cluster.ClusterCreation;
-import tessera.cluster.DirectoryClient;
-import tessera.cluster.Downstream;
-import tessera.cluster.Enrolment;
-import tessera.cluster.Excerpts;
-import tessera.cluster.Founder;
-import tessera.cluster.Identity;
-import tessera.cluster.MirrorStore;
-import tessera.cluster.Referrals;
-import tessera.cluster.Seeds;
-import tessera.cluster.Upstream;
-import tessera.directory.Assignments;
+import tessera.board.BoardTable;
+import tessera.board.machine.AppRegistry;
+import tessera.board.multiboard.StepSender;
+import tessera.control.AppVersions;
+import tessera.control.BoardBootstrap;
+import tessera.control.CommandHandler;
+import tessera.control.CreateBoardHandler;
+import tessera.control.DirectoryRecovery;
+import tessera.control.DownReporter;
+import tessera.control.FleetSurvey;
+import tessera.control.LatencyHistogram;
+import tessera.control.LocalStatusReporter;
+import tessera.control.Rebalancer;
+import tessera.control.ReplicaLifecycle;
+import tessera.control.RosterReconciler;
 import tessera.directory.BoardEntry;
 import tessera.directory.DirectoryApp;
-import tessera.directory.Mirror;
+import tessera.directory.DirectoryMirror;
+import tessera.directory.LocalAssignments;
 import tessera.directory.ServerEntry;
-import tessera.fleet.AppVersions;
-import tessera.fleet.BoardCreations;
-import tessera.fleet.Checkup;
-import tessera.fleet.Commands;
-import tessera.fleet.DirectoryRecovery;
-import tessera.fleet.Foundings;
-import tessera.fleet.Pulse;
-import tessera.fleet.Reviewer;
-import tessera.fleet.Sentry;
-import tessera.fleet.Steward;
-import tessera.fleet.Surveys;
-import tessera.fleet.Tenants;
-import tessera.group.GroupId;
-import tessera.group.Groups;
-import tessera.group.Host;
+import tessera.discovery.AddressDistributor;
+import tessera.discovery.BoardLocationCache;
+import tessera.discovery.BoardResolver;
+import tessera.discovery.ClusterBootstrap;
+import tessera.discovery.DirectoryClient;
+import tessera.discovery.DirectoryForwarder;
+import tessera.discovery.ExcerptPublisher;
+import tessera.discovery.MirrorPublisher;
+import tessera.discovery.MirrorStore;
+import tessera.discovery.MirrorSubscriber;
+import tessera.discovery.SeedBootstrap;
+import tessera.discovery.SeedList;
+import tessera.discovery.ServerRegistration;
+import tessera.group.GroupNode;
+import tessera.group.ServerIdentity;
+import tessera.group.api.ApplicationFactory;
+import tessera.group.api.GroupId;
+import tessera.group.replica.ReplicaManager;
 import tessera.link.DatagramLinks;
-import tessera.liveness.DiskHealth;
 import tessera.liveness.FailureDetector;
 import tessera.log.SegmentedLog;
-import tessera.presence.Rooms;
-import tessera.routing.Concierge;
-import tessera.routing.Deadlines;
-import tessera.routing.Neighbours;
+import tessera.presence.PresenceRelay;
+import tessera.routing.MonitoredServers;
 import tessera.routing.Router;
+import tessera.routing.ServerRequestHandler;
+import tessera.routing.TimeoutQueue;
 import tessera.runtime.Clock;
-import tessera.runtime.Disk;
-import tessera.runtime.Network;
 import tessera.runtime.Workers;
 
 /**
- * One life of one server. The real runtime and the simulator drive it alike, in turns: {@link
- * #advance}, then any datagrams, disk callbacks and calls to the {@link #service}, then {@link
- * #endTurn}. All that a turn produces shares its datagrams and its sync.
+ * One Tessera server process: boards, routing and the directory, built on a {@link GroupNode}. The
+ * real event loop and the simulator drive that node alike, and call the {@link #service} within its
+ * turns.
  */
 public final class Node {
-  /** Flushing one layer may give another work. After so many rounds the next turn goes on. */
-  private static final int MAX_FLUSH_ROUNDS = 8;
-
   /** The gauges that add up to all the memory held for resending. */
   private static final List<String> UNSTABLE =
       List.of(
@@ -87,130 +83,160 @@ public final class Node {
           "routing_queued_bytes",
           "routing_outsize_bytes");
 
-  private final Clock clock = new Clock();
-  private final Metrics metrics = new Metrics();
-  private final Consumer<String> fatal;
+  private final GroupNode stack;
+  private final Clock clock;
+  private final Metrics metrics;
+
   private final Member self;
-  private final SegmentedLog log;
+
   private final DatagramLinks links;
-  private final Groups groups;
-  private final Mirror mirror;
-  private final Founder founder;
-  private final Downstream downstream;
-  private final Excerpts excerpts;
-  private final Commands commands;
-  private final DirectoryRequests directoryRequests;
-  private final Courier courier;
+
+  private final DirectoryMirror mirror;
+  private final SeedBootstrap seedBootstrap;
+  private final MirrorPublisher mirrorPublisher;
+  private final ExcerptPublisher excerptPublisher;
+  private final CommandHandler commands;
+  private final DirectoryRequestHandler directoryRequests;
+  private final StepSender stepSender;
   private final Service service;
-  private final Departure departure;
+  private final GracefulShutdown gracefulShutdown;
   private final FailureDetector liveness;
-  private boolean stopped;
+
+  /** Recovers this server's boards from the stack's log. */
+  public Node(NodeConfig config, GroupNode stack, Workers workers) {
+    this(config, stack, workers, UnaryOperator.identity());
+  }
 
   /**
-   * Recovers from the disk, as a new incarnation.
-   *
-   * @param fatal ends the server with one clear line. If it returns, the node does nothing more
+   * Does the same with a decorator of the applications, through which every delivery can be seen.
    */
   public Node(
       NodeConfig config,
-      Network network,
-      Disk disk,
+      GroupNode stack,
       Workers workers,
-      RandomGenerator random,
-      long wallMillis,
-      Consumer<String> fatal) {
-    this(config, network, disk, workers, random, wallMillis, fatal, UnaryOperator.identity());
-  }
-
-  /** As above, with a decorator of the groups' host, through which every delivery can be seen. */
-  public Node(
-      NodeConfig config,
-      Network network,
-      Disk disk,
-      Workers workers,
-      RandomGenerator random,
-      long wallMillis,
-      Consumer<String> fatal,
-      UnaryOperator<Host> decorator) {
+      UnaryOperator<ApplicationFactory> decorator) {
+    this.stack = stack;
+    this.self = stack.self();
+    this.clock = stack.clock();
+    this.metrics = stack.metrics();
+    this.links = stack.links();
+    this.liveness = stack.liveness();
     ServerId name = config.name();
-    clock.advance(0, wallMillis);
-    this.fatal = fatal;
-    this.self = new Member(name, nonZero(random));
-    this.log = SegmentedLog.recover(disk, config.log(), clock, random, metrics);
-    var identity = new Identity(log, name);
-    if (!identity.owner().equals(name)) {
-      stop("the data folder belongs to server " + identity.owner() + ", not to " + name);
-    }
-
-    this.links =
-        new DatagramLinks(
-            self, config.advertised(), config.secret(), network, clock, random, metrics);
+    SegmentedLog log = stack.log();
+    ServerIdentity identity = stack.identity();
+    ReplicaManager groups = stack.groups();
+    RandomGenerator random = stack.random();
     links.setBudget(config.datagramBudget());
-    this.liveness = new FailureDetector(name, links, healthOf(log), clock, random, metrics);
-    this.groups = new Groups(self, links, liveness, log, config.groups(), clock, random, metrics);
     List<App> apps = Stream.concat(config.apps().stream(), Stream.of(new DirectoryApp())).toList();
-    var boards = new Boards(apps, log, liveness, this::sendStep, workers, clock, metrics);
+    var boards = new BoardTable(apps, log, liveness, this::sendStep, workers, clock, metrics);
 
-    var deadlines = new Deadlines(clock);
-    var neighbours = new Neighbours(liveness, clock);
-    this.mirror = new Mirror(config.fleet().keepers());
-    var versions = new AppVersions(config.apps(), mirror, this::stop);
+    var deadlines = new TimeoutQueue(clock);
+    var monitoredServers = new MonitoredServers(liveness, clock);
+    this.mirror = new DirectoryMirror(config.fleet().keepers());
+    var versions = new AppVersions(config.apps(), mirror, stack::stop);
     var entry = new ServerEntry(self, config.advertised(), config.zone(), versions.loaded());
-    var seeds = new Seeds(entry, config.seeds(), links);
+    var seeds = new SeedList(entry, config.seeds(), links);
     var router =
         new Router(
-            name, links, liveness, neighbours, boards, new FrontDesk(), clock, deadlines, metrics);
+            name,
+            links,
+            liveness,
+            monitoredServers,
+            boards,
+            new PeerRequestHandler(),
+            clock,
+            deadlines,
+            metrics);
 
-    var upstream = new Upstream(name, seeds, router, mirror, clock, metrics);
+    var mirrorSubscriber = new MirrorSubscriber(name, seeds, router, mirror, clock, metrics);
     var directory =
-        new DirectoryClient(self, upstream, router, mirror, liveness, deadlines, clock, metrics);
+        new DirectoryClient(
+            self, mirrorSubscriber, router, mirror, liveness, deadlines, clock, metrics);
 
-    var enrolment =
-        new Enrolment(entry, identity, seeds, links, mirror, directory, clock, this::stop);
-    this.founder = new Founder(name, identity, seeds, groups, boards);
-    this.downstream = new Downstream(mirror, clock, metrics);
-    this.excerpts = new Excerpts(mirror, clock, metrics);
-    var referrals = new Referrals(upstream, router, clock, metrics);
-    var addresses = new AddressBook(mirror, links);
+    var registration =
+        new ServerRegistration(
+            entry, identity, seeds, links, mirror, directory, clock, stack::stop);
+    this.seedBootstrap = new SeedBootstrap(name, identity, seeds, groups, boards);
+    this.mirrorPublisher = new MirrorPublisher(mirror, clock, metrics);
+    this.excerptPublisher = new ExcerptPublisher(mirror, clock, metrics);
+    var directoryForwarder = new DirectoryForwarder(mirrorSubscriber, router, clock, metrics);
+    var addresses = new AddressDistributor(mirror, links);
 
-    var sentry = new Sentry(self, mirror, directory, liveness, clock, random);
-    var foundings =
-        new Foundings(self, mirror, directory, groups, boards, neighbours, sentry, clock, metrics);
-    var steward = new Steward(name, mirror, directory, boards, clock);
-    var tenants = new Tenants(name, mirror, referrals, groups, boards, steward, clock);
-    var pulse = new Pulse(clock);
-    var assignments = new Assignments(name, mirror);
-    var checkup =
-        new Checkup(name, assignments, mirror, groups, boards, log::afterSync, pulse, metrics);
-    var surveys = new Surveys(name, checkup, router, addresses, deadlines);
-    this.commands = new Commands(name, mirror, directory, sentry, surveys, checkup, deadlines);
-    mirror.addListener(new Reviewer(config.fleet(), mirror, directory, boards, clock));
+    var downReporter = new DownReporter(self, mirror, directory, liveness, clock, random);
+    var boardBootstrap =
+        new BoardBootstrap(
+            self,
+            mirror,
+            directory,
+            groups,
+            boards,
+            monitoredServers,
+            downReporter,
+            clock,
+            metrics);
+    var reconciler = new RosterReconciler(name, mirror, directory, boards, clock);
+    var lifecycle =
+        new ReplicaLifecycle(name, mirror, directoryForwarder, groups, boards, reconciler, clock);
+    var latencies = new LatencyHistogram(clock);
+    var assignments = new LocalAssignments(name, mirror);
+    var statusReporter =
+        new LocalStatusReporter(
+            name, assignments, mirror, groups, boards, log::afterSync, latencies, metrics);
+    var fleetSurvey = new FleetSurvey(name, statusReporter, router, addresses, deadlines);
+    this.commands =
+        new CommandHandler(
+            name, mirror, directory, downReporter, fleetSurvey, statusReporter, deadlines);
+    mirror.addListener(new Rebalancer(config.fleet(), mirror, directory, boards, clock));
 
     mirror.addListener(new DirectoryRecovery(mirror, directory, boards, clock));
-    var lookups = new Lookups(referrals, addresses, clock);
-    var resolver = new Resolver(mirror, directory, lookups, boards, router, clock);
+    var locations = new BoardLocationCache(directoryForwarder, addresses, clock);
+    var resolver = new BoardResolver(mirror, directory, locations, boards, router, clock);
     var creations =
-        new BoardCreations(
-            config.apps(), versions, mirror, directory, router, foundings, sentry, deadlines);
+        new CreateBoardHandler(
+            config.apps(),
+            versions,
+            mirror,
+            directory,
+            router,
+            boardBootstrap,
+            downReporter,
+            deadlines);
     var inspector =
-        new Inspector(
-            name, enrolment, mirror, assignments, boards, resolver, router, neighbours, clock);
-    var registrar = new Registrar(config.apps(), mirror, directory, sentry::serversDown);
+        new ClusterInspector(
+            name,
+            registration,
+            mirror,
+            assignments,
+            boards,
+            resolver,
+            router,
+            monitoredServers,
+            clock);
+    var backupHandler =
+        new BackupRequestHandler(config.apps(), mirror, directory, downReporter::serversDown);
     this.directoryRequests =
-        new DirectoryRequests(
-            mirror, referrals, creations, commands, registrar, resolver, inspector, excerpts,
+        new DirectoryRequestHandler(
+            mirror,
+            directoryForwarder,
+            creations,
+            commands,
+            backupHandler,
+            resolver,
+            inspector,
+            excerptPublisher,
             addresses);
-    this.courier = new Couriers(resolver, clock);
+    this.stepSender = new StepRouter(resolver, clock);
     this.service =
         new NodeService(
             name,
             resolver,
             router,
-            new MultiBoardRequests(self, resolver, courier, new Apps(apps), deadlines),
+            new MultiBoardRequestHandler(
+                self, resolver, stepSender, new AppRegistry(apps), deadlines),
             boards,
             directoryRequests,
             (deadlineNanos, answer) ->
-                new ClusterCreation(
+                new ClusterBootstrap(
                         seeds,
                         mirror,
                         directory,
@@ -220,18 +246,19 @@ public final class Node {
                         deadlineNanos,
                         answer)
                     .step(),
-            new Listings(mirror, inspector, referrals, clock),
-            pulse,
+            new FleetLister(mirror, inspector, directoryForwarder, clock),
+            latencies,
             inspector,
-            new Rooms(name, links, resolver::rosterOf, neighbours::mayBeUp, clock, metrics),
+            new PresenceRelay(
+                name, links, resolver::rosterOf, monitoredServers::mayBeUp, clock, metrics),
             deadlines);
 
-    this.departure = new Departure(liveness, groups, clock);
+    this.gracefulShutdown = new GracefulShutdown(liveness, groups, clock);
     metrics.gauge("ready", "1 once it has joined and caught up.", () -> service.isReady() ? 1 : 0);
     metrics.gauge("unstable_bytes", "All memory held for resending", this::unstableBytes);
-    if (!stopped) {
+    if (!stack.isStopped()) {
       new MirrorStore(mirror, log, clock).recover();
-      groups.start(decorator.apply(tenants));
+      groups.start(decorator.apply(lifecycle));
     }
   }
 
@@ -240,12 +267,17 @@ public final class Node {
     return self;
   }
 
+  /** Returns the protocol stack, which the event loop drives. */
+  public GroupNode stack() {
+    return stack;
+  }
+
   public Service service() {
     return service;
   }
 
-  public Departure departure() {
-    return departure;
+  public GracefulShutdown gracefulShutdown() {
+    return gracefulShutdown;
   }
 
   public boolean isOutrunningANeighbour() {
@@ -261,50 +293,9 @@ public final class Node {
     links.useSecrets(secrets);
   }
 
-  /** Starts a turn. */
-  public void advance(long nanosSinceStart, long wallMillis) {
-    clock.advance(nanosSinceStart, wallMillis);
-  }
-
-  public void onDatagram(Address from, byte[] datagram) {
-    if (!stopped) {
-      links.onDatagram(from, datagram);
-    }
-  }
-
-  /**
-   * Runs the timers that are due, and sends and writes what the turn has produced.
-   *
-   * @return when the node wants its next turn, which may be now, or {@link Clock#NEVER}
-   */
-  public long endTurn() {
-    if (!stopped) {
-      clock.runDueTimers();
-    }
-    for (int round = 0; !stopped && round < MAX_FLUSH_ROUNDS; round++) {
-      boolean hasKeptUp = groups.flush();
-      log.flush();
-      links.flush();
-      if (!hasKeptUp) {
-        break;
-      }
-      if (!groups.wantsFlush() && !log.wantsFlush() && !links.wantsFlush()) {
-        return clock.nextDueNanos();
-      }
-    }
-    return stopped ? Clock.NEVER : clock.nanos();
-  }
-
   /** The boards come before the router that serves from them, and send through it. */
-  private void sendStep(Step step, long timeoutNanos, Consumer<Answer> answer) {
-    courier.send(step, timeoutNanos, answer);
-  }
-
-  private void stop(String why) {
-    if (!stopped) {
-      stopped = true;
-      fatal.accept(why);
-    }
+  private void sendStep(MultiBoardStep step, long timeoutNanos, Consumer<Answer> answer) {
+    stepSender.send(step, timeoutNanos, answer);
   }
 
   private long unstableBytes() {
@@ -319,7 +310,7 @@ public final class Node {
   }
 
   /** The router comes before the parts that serve its peers, as they send through it. */
-  private final class FrontDesk implements Concierge {
+  private final class PeerRequestHandler implements ServerRequestHandler {
     @Override
     public void serve(Request request, Consumer<Answer> answer) {
       if (request instanceof Command command) {
@@ -328,7 +319,7 @@ public final class Node {
         long deadlineNanos = clock.nanos() + MILLISECONDS.toNanos(referral.timeoutMillis());
         directoryRequests.serve(referral.request(), deadlineNanos, answer);
       } else if (request instanceof Request.FoundCluster) {
-        answer.accept(founder.tryFounding());
+        answer.accept(seedBootstrap.tryFounding());
       }
     }
 
@@ -340,27 +331,13 @@ public final class Node {
 
     @Override
     public Service.@Nullable Watch relay(OptionalLong after, Consumer<Event> events) {
-      return downstream.follow(after, events);
+      return mirrorPublisher.follow(after, events);
     }
 
     @Override
     public Service.@Nullable Watch excerpt(
         ServerId peer, OptionalLong after, Consumer<Event> events) {
-      return excerpts.follow(peer, after, events);
+      return excerptPublisher.follow(peer, after, events);
     }
-  }
-
-  private static DiskHealth healthOf(SegmentedLog log) {
-    return new DiskHealth() {
-      @Override
-      public long pendingForNanos() {
-        return log.pendingForNanos();
-      }
-
-      @Override
-      public boolean hasRoom() {
-        return log.hasRoom();
-      }
-    };
   }
 }

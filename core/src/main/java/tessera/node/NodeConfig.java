@@ -4,8 +4,9 @@ import java.util.List;
 import tessera.app.App;
 import tessera.base.Address;
 import tessera.base.ServerId;
-import tessera.fleet.FleetSettings;
-import tessera.group.GroupSettings;
+import tessera.control.FleetSettings;
+import tessera.group.GroupNodeConfig;
+import tessera.group.api.GroupSettings;
 import tessera.log.LogSettings;
 
 /**
@@ -51,6 +52,11 @@ public record NodeConfig(
       GroupSettings groups) {
     this(
         name, advertised, zone, seeds, secret, apps, log, groups, FleetSettings.DEFAULT, NO_BUDGET);
+  }
+
+  /** Returns the settings that the group layer needs. */
+  public GroupNodeConfig forGroupNode() {
+    return new GroupNodeConfig(name, advertised, secret, log, groups);
   }
 
   public NodeConfig with(FleetSettings other) {

@@ -8,23 +8,23 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import tessera.api.Answer;
-import tessera.api.Archival;
+import tessera.api.BackupRequest;
 import tessera.api.Event;
 import tessera.api.Presence;
 import tessera.api.Reply;
 import tessera.api.Request;
 import tessera.api.Service;
 import tessera.base.ServerId;
-import tessera.board.Boards;
-import tessera.cluster.ClusterCreation;
-import tessera.fleet.Pulse;
-import tessera.presence.Rooms;
-import tessera.routing.Deadlines;
+import tessera.board.BoardTable;
+import tessera.control.LatencyHistogram;
+import tessera.discovery.BoardResolver;
+import tessera.presence.PresenceRelay;
 import tessera.routing.Router;
+import tessera.routing.TimeoutQueue;
 
 /** The {@link Service} of one node: it hands each request to the part that sees it through. */
 final class NodeService implements Service {
-  /** Starts a {@link ClusterCreation}. */
+  /** Starts a {@link tessera.discovery.ClusterBootstrap}. */
   interface ClusterCreator {
     void submit(long deadlineNanos, Consumer<Answer> answer);
   }
@@ -33,31 +33,31 @@ final class NodeService implements Service {
   private static final long MAX_TIMEOUT_MILLIS = 3_600_000;
 
   private final ServerId self;
-  private final Resolver resolver;
+  private final BoardResolver resolver;
   private final Router router;
-  private final MultiBoardRequests multiBoard;
-  private final Boards boards;
-  private final DirectoryRequests directoryRequests;
+  private final MultiBoardRequestHandler multiBoard;
+  private final BoardTable boards;
+  private final DirectoryRequestHandler directoryRequests;
   private final ClusterCreator clusterCreator;
-  private final Listings listings;
-  private final Pulse pulse;
-  private final Inspector inspector;
-  private final Rooms rooms;
-  private final Deadlines deadlines;
+  private final FleetLister fleetLister;
+  private final LatencyHistogram latencies;
+  private final ClusterInspector inspector;
+  private final PresenceRelay presenceRelay;
+  private final TimeoutQueue deadlines;
 
   NodeService(
       ServerId self,
-      Resolver resolver,
+      BoardResolver resolver,
       Router router,
-      MultiBoardRequests multiBoard,
-      Boards boards,
-      DirectoryRequests directoryRequests,
+      MultiBoardRequestHandler multiBoard,
+      BoardTable boards,
+      DirectoryRequestHandler directoryRequests,
       ClusterCreator clusterCreator,
-      Listings listings,
-      Pulse pulse,
-      Inspector inspector,
-      Rooms rooms,
-      Deadlines deadlines) {
+      FleetLister fleetLister,
+      LatencyHistogram latencies,
+      ClusterInspector inspector,
+      PresenceRelay presenceRelay,
+      TimeoutQueue deadlines) {
     this.self = self;
     this.resolver = resolver;
     this.router = router;
@@ -65,10 +65,10 @@ final class NodeService implements Service {
     this.boards = boards;
     this.directoryRequests = directoryRequests;
     this.clusterCreator = clusterCreator;
-    this.listings = listings;
-    this.pulse = pulse;
+    this.fleetLister = fleetLister;
+    this.latencies = latencies;
     this.inspector = inspector;
-    this.rooms = rooms;
+    this.presenceRelay = presenceRelay;
     this.deadlines = deadlines;
   }
 
@@ -77,14 +77,14 @@ final class NodeService implements Service {
     long deadlineNanos = deadlineAfter(timeoutMillis);
     if (request instanceof Request.Edit edit) {
       if (edit.parts().size() > 1) {
-        multiBoard.edit(edit, deadlineNanos, pulse.timing(reply));
+        multiBoard.edit(edit, deadlineNanos, latencies.timing(reply));
       } else {
-        resolver.submit(edit.parts().get(0).board(), edit, deadlineNanos, pulse.timing(reply));
+        resolver.submit(edit.parts().get(0).board(), edit, deadlineNanos, latencies.timing(reply));
       }
       return;
     }
     Consumer<Answer> answer = given -> reply.accept(new Reply(given, null));
-    if (DirectoryRequests.includes(request)) {
+    if (DirectoryRequestHandler.includes(request)) {
       directoryRequests.submit(request, deadlineNanos, answer);
     } else if (request instanceof Request.FoundCluster) {
       clusterCreator.submit(deadlineNanos, answer);
@@ -101,7 +101,7 @@ final class NodeService implements Service {
       return read.board();
     } else if (request instanceof Request.History history) {
       return history.board();
-    } else if (request instanceof Archival archival) {
+    } else if (request instanceof BackupRequest archival) {
       return archival.board();
     }
     return ((Request.Barrier) request).board();
@@ -137,8 +137,8 @@ final class NodeService implements Service {
   }
 
   @Override
-  public Presence.Seat join(String board, Consumer<Presence> listener) {
-    return rooms.join(board, listener);
+  public Presence.Participant join(String board, Consumer<Presence> listener) {
+    return presenceRelay.join(board, listener);
   }
 
   @Override
@@ -153,13 +153,13 @@ final class NodeService implements Service {
 
   @Override
   public void servers(Consumer<List<ServerInfo>> found, Consumer<Answer> failed) {
-    listings.servers(found, failed);
+    fleetLister.servers(found, failed);
   }
 
   @Override
   public void placement(
       Consumer<Iterator<Map<String, List<ServerId>>>> found, Consumer<Answer> failed) {
-    listings.placement(found, failed);
+    fleetLister.placement(found, failed);
   }
 
   @Override

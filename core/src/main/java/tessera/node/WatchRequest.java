@@ -11,12 +11,13 @@ import tessera.api.Reply;
 import tessera.api.Service;
 import tessera.base.ServerId;
 import tessera.board.Board;
-import tessera.board.Boards;
-import tessera.group.Group;
-import tessera.routing.Deadlines;
-import tessera.routing.Refusals;
+import tessera.board.BoardTable;
+import tessera.discovery.BoardResolver;
+import tessera.group.api.Group;
 import tessera.routing.Route;
 import tessera.routing.Router;
+import tessera.routing.RoutingRefusals;
+import tessera.routing.TimeoutQueue;
 
 /** A client's watch, which can be cancelled also while its board is still being looked for. */
 final class WatchRequest implements Service.Watch {
@@ -45,7 +46,7 @@ final class WatchRequest implements Service.Watch {
   }
 
   /** Draws on whichever member can serve. */
-  void beginAnywhere(Route route, Router router, Resolver resolver) {
+  void beginAnywhere(Route route, Router router, BoardResolver resolver) {
     Consumer<Answer> first =
         given -> {
           if (given instanceof Answer.Refused refused) {
@@ -73,10 +74,14 @@ final class WatchRequest implements Service.Watch {
    * So the answer waits until the replica has caught up, or the mirror has (promise 6).
    */
   void beginLocally(
-      Route first, ServerId self, Resolver resolver, Boards boards, Deadlines deadlines) {
+      Route first,
+      ServerId self,
+      BoardResolver resolver,
+      BoardTable boards,
+      TimeoutQueue deadlines) {
     Route route = resolver.latest(first);
     if (route == null) {
-      answer(Resolver.noSuchBoard(first.board()));
+      answer(BoardResolver.noSuchBoard(first.board()));
       return;
     }
     Board replica = boards.get(route.group());
@@ -98,11 +103,11 @@ final class WatchRequest implements Service.Watch {
       levelMirror(resolver);
       deadlines.after(POLL_NANOS, () -> beginLocally(route, self, resolver, boards, deadlines));
     } else {
-      answer(Refusals.catchingUp(self + " has yet to catch up with " + route.board()));
+      answer(RoutingRefusals.catchingUp(self + " has yet to catch up with " + route.board()));
     }
   }
 
-  private void levelMirror(Resolver resolver) {
+  private void levelMirror(BoardResolver resolver) {
     if (!isLevelling) {
       isLevelling = true;
       resolver.catchUp(deadlineNanos, () -> isMirrorLevel = true, () -> isLevelling = false);
@@ -113,7 +118,7 @@ final class WatchRequest implements Service.Watch {
    * A replica is silent until it has caught up, and may not even know its name. If that lasts, as
    * it does on a minority side, the watcher must not take it for a quiet board.
    */
-  private void mindCatchingUp(String name, Board replica, Deadlines deadlines) {
+  private void mindCatchingUp(String name, Board replica, TimeoutQueue deadlines) {
     Group.Status status = replica.group().status();
     if (cancelled) {
       return;

@@ -10,33 +10,33 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.Event;
 import tessera.api.Service;
 import tessera.board.Board;
-import tessera.group.GroupId;
+import tessera.group.api.GroupId;
 
 /**
  * Feeds from this server's own replicas. A replica that must catch up merely falls silent; here its
  * feeds are closed, so that their watchers move to another member.
  */
 final class LocalFeeds {
-  private final Replicas replicas;
+  private final LocalReplicaHandler replicas;
   private final Map<GroupId, Set<Tap>> taps = new HashMap<>();
 
-  LocalFeeds(Replicas replicas) {
+  LocalFeeds(LocalReplicaHandler replicas) {
     this.replicas = replicas;
   }
 
   /** Opens the feed within this call, or returns null if there is no replica fit to show. */
-  Service.@Nullable Watch open(GroupId group, OptionalLong after, Feed feed) {
+  Service.@Nullable Watch open(GroupId group, OptionalLong after, EventFeed feed) {
     Board board = replicas.watchable(group);
     if (board == null) {
       return null;
     }
     var tap = new Tap(group, feed, board.watch(after, event -> pass(event, group, feed)));
     taps.computeIfAbsent(group, unused -> new LinkedHashSet<>()).add(tap);
-    feed.onOpened(Replicas.isStalled(board));
+    feed.onOpened(LocalReplicaHandler.isStalled(board));
     return tap;
   }
 
-  private void pass(Event event, GroupId group, Feed feed) {
+  private void pass(Event event, GroupId group, EventFeed feed) {
     if (event instanceof Event.Ended) {
       closeUnlessWatchable(group);
     } else {
@@ -62,10 +62,10 @@ final class LocalFeeds {
 
   private final class Tap implements Service.Watch {
     private final GroupId group;
-    private final Feed feed;
+    private final EventFeed feed;
     private final Service.Watch watch;
 
-    Tap(GroupId group, Feed feed, Service.Watch watch) {
+    Tap(GroupId group, EventFeed feed, Service.Watch watch) {
       this.group = group;
       this.feed = feed;
       this.watch = watch;

@@ -13,7 +13,7 @@ import tessera.base.Decoder;
 import tessera.base.Member;
 import tessera.base.Metrics;
 import tessera.base.ServerId;
-import tessera.board.Boards;
+import tessera.board.BoardTable;
 import tessera.link.Links;
 import tessera.liveness.Liveness;
 import tessera.liveness.Liveness.Verdict;
@@ -22,36 +22,38 @@ import tessera.runtime.Clock;
 /** Takes requests and watches for boards whose route is known, and dispatches peers' messages. */
 public final class Router {
   private final Liveness liveness;
-  private final Neighbours neighbours;
-  private final Lanes lanes;
-  private final Calls calls;
+  private final MonitoredServers monitoredServers;
+  private final RpcStreams rpcStreams;
+  private final OutstandingCalls calls;
   private final RemoteFeeds remoteFeeds;
-  private final Responder responder;
-  private final Errands errands;
-  private final Subscriptions subscriptions;
+  private final RpcServer rpcServer;
+  private final RequestForwarder forwarder;
+  private final WatchSubscriptions subscriptions;
 
   public Router(
       ServerId self,
       Links links,
       Liveness liveness,
-      Neighbours neighbours,
-      Boards boards,
-      Concierge concierge,
+      MonitoredServers monitoredServers,
+      BoardTable boards,
+      ServerRequestHandler serverHandler,
       Clock clock,
-      Deadlines deadlines,
+      TimeoutQueue deadlines,
       Metrics metrics) {
-    var replicas = new Replicas(self, boards, concierge);
+    var replicas = new LocalReplicaHandler(self, boards, serverHandler);
     var localFeeds = new LocalFeeds(replicas);
     this.liveness = liveness;
-    this.neighbours = neighbours;
-    this.lanes = new Lanes(links, metrics);
-    this.calls = new Calls(lanes, liveness, metrics);
-    this.remoteFeeds = new RemoteFeeds(lanes, liveness);
-    this.responder =
-        new Responder(links, lanes, liveness, replicas, localFeeds, concierge, clock, metrics);
-    this.errands = new Errands(self, replicas, calls, neighbours, clock, deadlines, metrics);
+    this.monitoredServers = monitoredServers;
+    this.rpcStreams = new RpcStreams(links, metrics);
+    this.calls = new OutstandingCalls(rpcStreams, liveness, metrics);
+    this.remoteFeeds = new RemoteFeeds(rpcStreams, liveness);
+    this.rpcServer =
+        new RpcServer(
+            links, rpcStreams, liveness, replicas, localFeeds, serverHandler, clock, metrics);
+    this.forwarder =
+        new RequestForwarder(self, replicas, calls, monitoredServers, clock, deadlines, metrics);
     this.subscriptions =
-        new Subscriptions(self, localFeeds, remoteFeeds, neighbours, deadlines, metrics);
+        new WatchSubscriptions(self, localFeeds, remoteFeeds, monitoredServers, deadlines, metrics);
     links.register(Links.Protocol.ROUTING, new Dispatcher());
     liveness.addListener(this::onVerdict);
     boards.addListener(localFeeds::onBoardChanged);
@@ -59,7 +61,7 @@ public final class Router {
 
   /** Replies exactly once, by the deadline, and perhaps within this call. */
   public void submit(Route route, Request request, long deadlineNanos, Consumer<Reply> reply) {
-    errands.submit(route, request, deadlineNanos, reply);
+    forwarder.submit(route, request, deadlineNanos, reply);
   }
 
   /**
@@ -83,26 +85,26 @@ public final class Router {
       return null;
     }
     return route.roster().servers().stream()
-        .filter(server -> neighbours.isAlive(server) && !neighbours.isSlow(server))
+        .filter(server -> monitoredServers.isAlive(server) && !monitoredServers.isSlow(server))
         .findFirst()
         .orElse(null);
   }
 
   /** Who held the board's token when this server last forwarded to it, or else its home. */
   public ServerId likelySequencer(Route route) {
-    return route.roster().server(errands.likelySequencerRank(route));
+    return route.roster().server(forwarder.likelySequencerRank(route));
   }
 
   private void onVerdict(ServerId peer) {
-    if (neighbours.isDown(peer)) {
+    if (monitoredServers.isDown(peer)) {
       boolean gone = liveness.verdict(peer) == Verdict.GONE;
       calls.onLost(peer);
       remoteFeeds.onLost(peer);
       if (gone) {
-        lanes.forEach(peer, Lane::shed);
-        responder.onGone(peer);
+        rpcStreams.forEach(peer, RpcStream::shed);
+        rpcServer.onGone(peer);
       }
-    } else if (neighbours.isSlow(peer)) {
+    } else if (monitoredServers.isSlow(peer)) {
       calls.onLost(peer);
       remoteFeeds.onLost(peer);
     }
@@ -111,37 +113,37 @@ public final class Router {
   private final class Dispatcher implements Links.Receiver {
     @Override
     public void onSession(Member peer) {
-      lanes.forEach(peer.server(), Lane::reset);
-      responder.onRestarted(peer.server());
+      rpcStreams.forEach(peer.server(), RpcStream::reset);
+      rpcServer.onRestarted(peer.server());
       calls.onLost(peer.server());
       remoteFeeds.onLost(peer.server());
     }
 
     @Override
     public void onDormant(ServerId peer) {
-      lanes.forgetIfIdle(peer);
+      rpcStreams.forgetIfIdle(peer);
       calls.forgetIfIdle(peer);
       remoteFeeds.forgetIfIdle(peer);
-      responder.forgetIfIdle(peer);
+      rpcServer.forgetIfIdle(peer);
     }
 
     @Override
     public void onMessage(Member from, int stream, Decoder frame) {
       ServerId peer = from.server();
-      Message message = lanes.onFrame(peer, stream, frame.rest());
-      if (message instanceof Message.Ask ask) {
-        responder.onAsk(from, ask);
-      } else if (message instanceof Message.Tell tell) {
+      RpcMessage message = rpcStreams.onFrame(peer, stream, frame.rest());
+      if (message instanceof RpcMessage.Call ask) {
+        rpcServer.onAsk(from, ask);
+      } else if (message instanceof RpcMessage.Response tell) {
         calls.onTell(peer, tell);
-      } else if (message instanceof Message.Publish publish) {
+      } else if (message instanceof RpcMessage.Publish publish) {
         remoteFeeds.onPublish(peer, publish);
-      } else if (message instanceof Message.Subscribe subscribe) {
-        responder.onSubscribe(peer, subscribe);
-      } else if (message instanceof Message.Unsubscribe unsubscribe) {
-        responder.onUnsubscribe(peer, unsubscribe);
-      } else if (message instanceof Message.Opened opened) {
+      } else if (message instanceof RpcMessage.Subscribe subscribe) {
+        rpcServer.onSubscribe(peer, subscribe);
+      } else if (message instanceof RpcMessage.Unsubscribe unsubscribe) {
+        rpcServer.onUnsubscribe(peer, unsubscribe);
+      } else if (message instanceof RpcMessage.Opened opened) {
         remoteFeeds.onOpened(peer, opened);
-      } else if (message instanceof Message.Closed closed) {
+      } else if (message instanceof RpcMessage.Closed closed) {
         remoteFeeds.onClosed(peer, closed);
       }
     }

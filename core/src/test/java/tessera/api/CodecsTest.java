@@ -62,13 +62,13 @@ class CodecsTest {
             new Request.History("north", 4, 100),
             new Request.CreateBoard("north", "berth-plan", 5, "rotterdam", SERVERS, JSON),
             new Request.FoundCluster(),
-            new Archival.ListBoards("north"),
-            new Archival.Copy("north"),
-            new Archival.Mark("north"),
-            new Archival.Tail("north", 40, 2),
-            new Archival.Enter(SPEC, -5),
-            new Archival.Load("north", -5, 7, JSON),
-            new Archival.Open("north", -5),
+            new BackupRequest.ListBoards("north"),
+            new BackupRequest.Copy("north"),
+            new BackupRequest.Mark("north"),
+            new BackupRequest.Tail("north", 40, 2),
+            new BackupRequest.Enter(SPEC, -5),
+            new BackupRequest.Load("north", -5, 7, JSON),
+            new BackupRequest.Open("north", -5),
             new Command.Status(),
             new Command.ListBoards(),
             new Command.Describe("north"),
@@ -87,11 +87,11 @@ class CodecsTest {
             new Command.ListRosters("north"),
             new Command.Rescue(List.of(new Command.Rescue.Order(4, 2, SOME))),
             new Request.ReadCut(List.of("north", "south")),
-            new Step.Ask("south", ID, 1_799, List.of("north", "south"), 4, JSON),
-            new Step.Fence("south", ID),
-            new Step.Commit("south", 5, 8),
-            new Step.Release("south", 5),
-            new Step.Remind("north", ID, 1_799, "south", 5, 7, 4)));
+            new MultiBoardStep.Ask("south", ID, 1_799, List.of("north", "south"), 4, JSON),
+            new MultiBoardStep.Fence("south", ID),
+            new MultiBoardStep.Commit("south", 5, 8),
+            new MultiBoardStep.Release("south", 5),
+            new MultiBoardStep.Remind("north", ID, 1_799, "south", 5, 7, 4)));
   }
 
   @Test
@@ -114,10 +114,10 @@ class CodecsTest {
             new Answer.Marked(
                 7,
                 HASH,
-                new Judged(
+                new DedupWatermarks(
                     1,
-                    List.of(new Judged.Client("c", 4, 5)),
-                    List.of(new Judged.Tombstone(7, 8, 9, 10)))),
+                    List.of(new DedupWatermarks.Client("c", 4, 5)),
+                    List.of(new DedupWatermarks.Tombstone(7, 8, 9, 10)))),
             new Answer.Listing(
                 List.of(new Answer.Listing.Entry(SPEC, SOME)), SERVERS, List.of("json")),
             new Answer.Cut(List.of(SNAPSHOT)),

@@ -11,7 +11,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import tessera.api.Request;
-import tessera.group.Group.Status;
+import tessera.board.machine.BoardMessage;
+import tessera.board.multiboard.PendingRequests;
+import tessera.group.api.Group.Status;
 
 class BoardTest {
   private static final Request READ = new Request.Read("north", OptionalLong.empty());
@@ -34,7 +36,7 @@ class BoardTest {
   void onlyTheFirstCreationCounts() {
     replica.applyEdits(1, "5");
 
-    replica.deliver(new Message.Create("south", "tally", "9".getBytes(UTF_8)).toBytes(), 0);
+    replica.deliver(new BoardMessage.Create("south", "tally", "9".getBytes(UTF_8)).toBytes(), 0);
 
     assertThat(replica.board.name()).isEqualTo("north");
     assertThat(replica.tally()).isEqualTo(5);
@@ -67,10 +69,10 @@ class BoardTest {
 
   @Test
   void editsAndReadsThatWaitAreBounded() {
-    for (int n = 1; n <= Tickets.MAX_IN_FLIGHT; n++) {
+    for (int n = 1; n <= PendingRequests.MAX_IN_FLIGHT; n++) {
       assertThat(replica.submit(replica.edit(n, "1"))).isEmpty();
     }
-    for (int i = 0; i < Reads.MAX_WAITING; i++) {
+    for (int i = 0; i < ReadHandler.MAX_WAITING; i++) {
       assertThat(replica.submit(READ)).isEmpty();
     }
 

@@ -17,7 +17,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import tessera.api.Answer;
 import tessera.api.Request;
-import tessera.group.Application;
+import tessera.group.api.Application;
 
 class ExactlyOnceTest {
   private final ScriptedReplica replica = ScriptedReplica.created();

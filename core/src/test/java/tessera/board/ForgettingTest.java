@@ -14,6 +14,8 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import tessera.api.Answer;
 import tessera.api.Request;
+import tessera.board.machine.ForgottenEdits;
+import tessera.board.machine.IntervalSet;
 
 /** What a board does about edits whose outcomes it has dropped, while its wall clocks jump. */
 class ForgettingTest {

@@ -9,7 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import tessera.api.Request;
 import tessera.base.Encoder;
-import tessera.group.Application;
+import tessera.group.api.Application;
 
 /**
  * A board that was written in disk format 6. Ines added 1. Omar added 10 while the clocks were 30
@@ -59,7 +59,7 @@ class Format6Test {
 
   private static byte[] outcomesOf(ScriptedReplica holder) {
     var out = new Encoder();
-    holder.board.machine().outcomes().write(out);
+    holder.board.machine().dedupTable().write(out);
     return out.toBytes();
   }
 

@@ -10,10 +10,12 @@ import org.junit.jupiter.api.Test;
 import tessera.api.Answer;
 import tessera.api.Event;
 import tessera.api.Request;
-import tessera.group.Group.Status;
+import tessera.board.history.EditHistory;
+import tessera.board.history.HistoryPageReader;
+import tessera.group.api.Group.Status;
 
 class HistoryTest {
-  private static final int SHEET = History.NOTES_PER_SHEET;
+  private static final int SHEET = EditHistory.NOTES_PER_SHEET;
 
   private final ScriptedReplica replica = ScriptedReplica.created();
 
@@ -38,7 +40,7 @@ class HistoryTest {
   @Test
   void aPageIsBoundedByItsLimitByItsBytesAndInItsReadsAtOnce() {
     replica.applyEdits(300, "1");
-    replica.applyEdits(10, "1" + " ".repeat(HistoryPage.MAX_BYTES / 4));
+    replica.applyEdits(10, "1" + " ".repeat(HistoryPageReader.MAX_BYTES / 4));
 
     var answers = replica.submit(new Request.History("north", 20, 200));
     int mostReads = 0;
@@ -48,7 +50,7 @@ class HistoryTest {
     }
 
     assertThat(brief(answers)).containsExactly("edits 21 to 220");
-    assertThat(mostReads).isEqualTo(HistoryPage.MAX_READS_IN_FLIGHT);
+    assertThat(mostReads).isEqualTo(HistoryPageReader.MAX_READS_IN_FLIGHT);
     assertThat(history(300)).isEqualTo("edits 301 to 304");
     assertThat(history(310)).isEqualTo("no edits");
   }

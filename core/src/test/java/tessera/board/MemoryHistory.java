@@ -24,7 +24,7 @@ final class MemoryHistory implements Log, Ledger {
   }
 
   @Override
-  public Ledger ledger(Shelf shelf, int number) {
+  public Ledger ledger(Namespace namespace, int number) {
     return this;
   }
 
@@ -78,7 +78,7 @@ final class MemoryHistory implements Log, Ledger {
   }
 
   @Override
-  public List<Integer> ledgers(Shelf shelf) {
+  public List<Integer> ledgers(Namespace namespace) {
     throw new UnsupportedOperationException();
   }
 

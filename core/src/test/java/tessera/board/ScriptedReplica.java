@@ -14,17 +14,17 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Event;
+import tessera.api.MultiBoardStep;
 import tessera.api.Request;
-import tessera.api.Step;
 import tessera.base.Member;
 import tessera.base.Metrics;
 import tessera.base.ServerId;
-import tessera.group.Application;
-import tessera.group.Configuration;
-import tessera.group.Group;
-import tessera.group.GroupId;
-import tessera.group.Roster;
-import tessera.group.View;
+import tessera.group.api.Application;
+import tessera.group.api.Configuration;
+import tessera.group.api.Group;
+import tessera.group.api.GroupId;
+import tessera.group.api.Roster;
+import tessera.group.api.View;
 import tessera.runtime.Clock;
 
 /** A board on a group that a test plays by hand: nothing is delivered or read until it says so. */
@@ -46,7 +46,7 @@ final class ScriptedReplica implements Group {
   final ArrayDeque<Sent> undelivered = new ArrayDeque<>();
   final ArrayDeque<Barrier> barriers = new ArrayDeque<>();
   final TreeMap<Long, byte[]> logged = new TreeMap<>();
-  Boards boards;
+  BoardTable boards;
   Board board;
   boolean hasRoom = true;
 
@@ -74,7 +74,7 @@ final class ScriptedReplica implements Group {
   /** Starts a blank board on the same disk. */
   void restart() {
     boards =
-        new Boards(
+        new BoardTable(
             List.of(new TallyApp()),
             notes,
             clocks,
@@ -181,7 +181,7 @@ final class ScriptedReplica implements Group {
     var answers = new ArrayList<Answer>();
     if (request instanceof Request.Edit edit) {
       board.edit(edit, answers::add);
-    } else if (request instanceof Step step) {
+    } else if (request instanceof MultiBoardStep step) {
       board.step(step, answers::add);
     } else if (request instanceof Request.Read read) {
       board.read(read, answers::add);

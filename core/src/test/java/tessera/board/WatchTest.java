@@ -11,9 +11,11 @@ import org.junit.jupiter.api.Test;
 import tessera.api.Answer;
 import tessera.api.EditId;
 import tessera.api.Event;
+import tessera.api.MultiBoardStep;
 import tessera.api.Service;
-import tessera.api.Step;
-import tessera.group.Group.Status;
+import tessera.board.history.BoardWatcher;
+import tessera.board.history.HistoryPageReader;
+import tessera.group.api.Group.Status;
 
 class WatchTest {
   private final ScriptedReplica replica = ScriptedReplica.created();
@@ -33,12 +35,12 @@ class WatchTest {
 
   @Test
   void aWatcherCatchesUpWithABoardThatMovesOnDuringEveryRead() {
-    replica.applyEdits(HistoryPage.MAX_EDITS + 100, "1");
+    replica.applyEdits(HistoryPageReader.MAX_EDITS + 100, "1");
     var seen = replica.watch(OptionalLong.of(10));
     replica.clock.runDueTimers();
 
     for (int reads = 0; !replica.diskReads.isEmpty(); reads++) {
-      assertThat(reads).isLessThan(2 * HistoryPage.MAX_EDITS);
+      assertThat(reads).isLessThan(2 * HistoryPageReader.MAX_EDITS);
       replica.diskReads.remove().run();
       replica.applyEdits(1, "1");
     }
@@ -83,7 +85,7 @@ class WatchTest {
     var seen = replica.watch(OptionalLong.of(0));
     replica.clock.runDueTimers();
 
-    replica.applyEdits(33, "1" + " ".repeat(Watcher.MAX_BACKLOG_BYTES / 32));
+    replica.applyEdits(33, "1" + " ".repeat(BoardWatcher.MAX_BACKLOG_BYTES / 32));
     replica.settle();
 
     assertThat(seen).containsExactly("snapshot 33", "edit 34");
@@ -155,14 +157,14 @@ class WatchTest {
     var seen = replica.watch(OptionalLong.of(0));
     String board = replica.board.name();
     var ask =
-        new Step.Ask(
+        new MultiBoardStep.Ask(
             board, new EditId("s", "c", 1), 1, List.of("decider", board), 1, new byte[] {'1'});
     long vote = ((Answer.Voted) replica.ask(ask)).timestamp();
     for (int tick = 0; tick < 5; tick++) {
       replica.pass(Duration.ofMillis(200));
       replica.settle();
     }
-    replica.submit(new Step.Release(board, vote));
+    replica.submit(new MultiBoardStep.Release(board, vote));
 
     replica.become(Status.DIVERGED);
     replica.deliverAll();

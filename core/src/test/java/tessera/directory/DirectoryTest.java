@@ -18,29 +18,29 @@ import tessera.app.StateHash;
 import tessera.base.Address;
 import tessera.base.Member;
 import tessera.base.ServerId;
-import tessera.group.GroupId;
-import tessera.group.Roster;
+import tessera.group.api.GroupId;
+import tessera.group.api.Roster;
 
 class DirectoryTest {
   private final Directory directory = new Directory();
-  private final Mirror mirror = new Mirror(64);
+  private final DirectoryMirror mirror = new DirectoryMirror(64);
   private long seq;
 
   @Test
   void theClusterIsFoundedOnce() {
-    assertThat(apply(new Change.Register(server(1, 11), 0))).isEqualTo("UNFOUNDED");
+    assertThat(apply(new DirectoryChange.Register(server(1, 11), 0))).isEqualTo("UNFOUNDED");
     startFleet(3);
 
-    assertThat(apply(new Change.FoundCluster(99, new Roster(ids(1))))).isEqualTo("STALE");
+    assertThat(apply(new DirectoryChange.FoundCluster(99, new Roster(ids(1))))).isEqualTo("STALE");
     assertThat(directory.cluster()).isEqualTo(7);
   }
 
   @Test
   void aDeadIncarnationsLateRegistrationIsRejected() {
     startFleet(3);
-    apply(new Change.Register(server(1, 13), 1));
+    apply(new DirectoryChange.Register(server(1, 13), 1));
 
-    assertThat(apply(new Change.Register(server(1, 12), 1))).isEqualTo("STALE");
+    assertThat(apply(new DirectoryChange.Register(server(1, 12), 1))).isEqualTo("STALE");
     assertThat(requireNonNull(directory.seat(new ServerId("s1"))).server())
         .isEqualTo(server(1, 13));
   }
@@ -49,7 +49,7 @@ class DirectoryTest {
   void aBoardIsMadeOnceAndRemembersItsInitAfterDroppingIt() {
     startFleet(3);
     apply(create("north", 3, "{\"a\":1}"));
-    apply(new Change.MarkFounded("north", board("north").group()));
+    apply(new DirectoryChange.MarkFounded("north", board("north").group()));
 
     assertThat(new String(directory.toJson(), UTF_8)).doesNotContain("initJson");
     assertThat(apply(create("north", 3, "{\"a\":1}"))).isEqualTo("STALE");
@@ -62,9 +62,9 @@ class DirectoryTest {
     for (int i = 0; i < 70_000; i++) {
       directory.apply(create("b" + i, 3, "{}"));
       GroupId group = board("b" + i).group();
-      directory.apply(new Change.MarkFounded("b" + i, group));
-      directory.apply(new Change.Delete("b" + i, List.of()));
-      directory.apply(new Change.Forget(group));
+      directory.apply(new DirectoryChange.MarkFounded("b" + i, group));
+      directory.apply(new DirectoryChange.Delete("b" + i, List.of()));
+      directory.apply(new DirectoryChange.Forget(group));
     }
 
     assertThat(Directory.fromJson(directory.toJson()).apply(create("b0", 3, "{}")))
@@ -77,10 +77,10 @@ class DirectoryTest {
     startFleet(3);
     apply(create("north", 3, "{}"));
     GroupId group = board("north").group();
-    apply(new Change.MarkFounded("north", group));
+    apply(new DirectoryChange.MarkFounded("north", group));
 
-    assertThat(apply(new Change.Abandon(group, ids(1, 2, 4)))).isEqualTo("CONFLICT");
-    apply(new Change.Abandon(group, ids(1, 2, 3)));
+    assertThat(apply(new DirectoryChange.Abandon(group, ids(1, 2, 4)))).isEqualTo("CONFLICT");
+    apply(new DirectoryChange.Abandon(group, ids(1, 2, 3)));
     assertThat(apply(create("north", 3, "{}"))).isEqualTo("RETIRED");
   }
 
@@ -90,11 +90,11 @@ class DirectoryTest {
     apply(create("north", 3, "{}"));
     GroupId first = board("north").group();
 
-    apply(new Change.Refound("north", first, List.of()));
+    apply(new DirectoryChange.Refound("north", first, List.of()));
     GroupId second = board("north").group();
-    assertThat(apply(new Change.MarkFounded("north", first))).isEqualTo("STALE");
-    assertThat(apply(new Change.MarkFounded("north", second))).isEqualTo("applied");
-    assertThat(apply(new Change.Refound("north", second, List.of()))).isEqualTo("STALE");
+    assertThat(apply(new DirectoryChange.MarkFounded("north", first))).isEqualTo("STALE");
+    assertThat(apply(new DirectoryChange.MarkFounded("north", second))).isEqualTo("applied");
+    assertThat(apply(new DirectoryChange.Refound("north", second, List.of()))).isEqualTo("STALE");
 
     assertThat(directory.isOrphan(first)).isTrue();
     assertThat(directory.isOrphan(second)).isFalse();
@@ -108,15 +108,15 @@ class DirectoryTest {
     var pinned = new BoardSettings("app", 3, "", ids(1, 2, 8), "");
 
     assertThat(apply(create("north", 5, "{}"))).isEqualTo("UNPLACEABLE");
-    assertThat(apply(new Change.CreateBoard("north", pinned, "{}", List.of())))
+    assertThat(apply(new DirectoryChange.CreateBoard("north", pinned, "{}", List.of())))
         .isEqualTo("UNPLACEABLE");
   }
 
   @Test
   void aServerThatIsDownIsPlacedOnlyIfNeededAndNeverFounds() {
     startFleet(4);
-    apply(new Change.CreateBoard("three", settings(3, "{}"), "{}", ids(1)));
-    apply(new Change.CreateBoard("four", settings(4, "{}"), "{}", ids(1)));
+    apply(new DirectoryChange.CreateBoard("three", settings(3, "{}"), "{}", ids(1)));
+    apply(new DirectoryChange.CreateBoard("four", settings(4, "{}"), "{}", ids(1)));
 
     assertThat(board("three").roster().servers()).containsExactlyInAnyOrderElementsOf(ids(2, 3, 4));
     assertThat(board("four").roster().server(3)).isEqualTo(new ServerId("s1"));
@@ -164,8 +164,8 @@ class DirectoryTest {
       apply(create("b" + i, 3, "{\"name\":\"Ægir\"}"));
       apply(
           i % 3 == 0
-              ? new Change.Refound("b" + i, board("b" + i).group(), ids(2))
-              : new Change.MarkFounded("b" + i, board("b" + i).group()));
+              ? new DirectoryChange.Refound("b" + i, board("b" + i).group(), ids(2))
+              : new DirectoryChange.MarkFounded("b" + i, board("b" + i).group()));
       // From here on the mirror is a restored copy, and it checks its hash at each edit.
       mirror.onEvent(
           new Event.Snapshot(
@@ -182,7 +182,7 @@ class DirectoryTest {
     apply(create("known", 3, "{}"));
     var announced = new ArrayList<String>();
     mirror.addListener(
-        new Mirror.Listener() {
+        new DirectoryMirror.Listener() {
           @Override
           public void onBoardChanged(BoardEntry board) {
             announced.add(board.name());
@@ -198,13 +198,13 @@ class DirectoryTest {
   }
 
   private void startFleet(int servers) {
-    apply(new Change.FoundCluster(7, new Roster(ids(1, 2, 3))));
+    apply(new DirectoryChange.FoundCluster(7, new Roster(ids(1, 2, 3))));
     for (int i = 1; i <= servers; i++) {
-      apply(new Change.Register(server(i, i), 0));
+      apply(new DirectoryChange.Register(server(i, i), 0));
     }
   }
 
-  private String apply(Change change) {
+  private String apply(DirectoryChange change) {
     StateHash before = directory.hash();
     Optional<Rejection> rejection = directory.apply(change.toJson(), seq + 1);
     assertThat(directory.hash().equals(before)).isEqualTo(rejection.isPresent());
@@ -228,8 +228,8 @@ class DirectoryTest {
     return requireNonNull(directory.board(name));
   }
 
-  private static Change create(String name, int replicas, String init) {
-    return new Change.CreateBoard(name, settings(replicas, init), init, List.of());
+  private static DirectoryChange create(String name, int replicas, String init) {
+    return new DirectoryChange.CreateBoard(name, settings(replicas, init), init, List.of());
   }
 
   private static BoardSettings settings(int replicas, String init) {

@@ -20,7 +20,7 @@ class PlacementTest {
   @ParameterizedTest
   @CsvSource({"9, 25", "50, 25", "200, 25", "800, 25", "3200, 6"})
   void boardsAreSpreadOverZonesAndServersWithFewNeighbours(int servers, int boardsEach) {
-    var fleet = new PaperFleet(servers);
+    var fleet = new ModelFleet(servers);
     fleet.growTo(servers);
     fleet.makeBoards(servers * boardsEach, 0);
 
@@ -33,7 +33,7 @@ class PlacementTest {
   @Test
   void aNewFleetMovesNoBoardOnlyBecauseItsZonesDifferByOne() {
     for (int seed = 0; seed < 100; seed++) {
-      var fleet = new PaperFleet(seed);
+      var fleet = new ModelFleet(seed);
       fleet.growTo(30);
       for (int boards = 0; boards < 60; boards++) {
         fleet.makeBoards(1, 0);
@@ -45,7 +45,7 @@ class PlacementTest {
   @ParameterizedTest
   @ValueSource(ints = {9, 50, 200, 800, 3200})
   void everyCellGetsEveryZoneEvenIfTheyJoinOneZoneAfterAnother(int servers) {
-    var fleet = new PaperFleet(servers);
+    var fleet = new ModelFleet(servers);
     fleet.growTo(servers, index -> "z" + index * 3 / servers);
     fleet.makeBoards(servers, 0);
     fleet.settle();
@@ -56,7 +56,7 @@ class PlacementTest {
   @ParameterizedTest
   @CsvSource({"50, 500", "200, 300", "800, 200", "3200, 100"})
   void boardsSpreadOntoServersThatJoinAllAtOnce(int servers, int boards) {
-    var fleet = new PaperFleet(servers);
+    var fleet = new ModelFleet(servers);
     fleet.growTo(9);
     fleet.makeBoards(boards, 0);
 
@@ -70,7 +70,7 @@ class PlacementTest {
   @ParameterizedTest
   @CsvSource({"50, 1, 20", "200, 3, 5", "800, 79, 1"})
   void aFleetStaysSoundWhileItGrowsAndMakesBoards(int servers, int perStep, int boardsEach) {
-    var fleet = new PaperFleet(servers);
+    var fleet = new ModelFleet(servers);
     fleet.growTo(9);
     while (fleet.servers.size() < servers) {
       fleet.growTo(Math.min(servers, fleet.servers.size() + perStep));
@@ -85,15 +85,15 @@ class PlacementTest {
 
   @Property(tries = 4, shrinking = ShrinkingMode.OFF)
   void aFleetStaysSoundThroughJoinsDrainsAndDeaths(@ForAll long seed) {
-    var fleet = new PaperFleet(seed);
+    var fleet = new ModelFleet(seed);
     fleet.growTo(30 + fleet.random.nextInt(120));
     fleet.makeBoards(fleet.servers.size() * 4, fleet.random.nextInt(20));
     for (int i = 0; i < 40; i++) {
       ServerId server = fleet.servers.get(fleet.random.nextInt(fleet.servers.size()));
       switch (fleet.random.nextInt(8)) {
         case 0, 1 -> fleet.growTo(fleet.servers.size() + 3 * fleet.random.nextInt(4));
-        case 2, 3 -> fleet.assign(server, Seat.Duty.DRAINED);
-        case 4 -> fleet.assign(server, Seat.Duty.ACTIVE);
+        case 2, 3 -> fleet.assign(server, FleetPosition.Duty.DRAINED);
+        case 4 -> fleet.assign(server, FleetPosition.Duty.ACTIVE);
         case 5 -> fleet.makeBoards(20, 5);
         default -> {
           fleet.kill(server);
@@ -109,12 +109,12 @@ class PlacementTest {
 
   @Test
   void aFleetThatIsDrainedToATenthMergesItsCells() {
-    var fleet = new PaperFleet(1);
+    var fleet = new ModelFleet(1);
     fleet.growTo(210);
     fleet.makeBoards(200, 0);
 
     for (ServerId server : fleet.servers.subList(0, 189)) {
-      assertThat(fleet.assign(server, Seat.Duty.REMOVED)).isEmpty();
+      assertThat(fleet.assign(server, FleetPosition.Duty.REMOVED)).isEmpty();
       fleet.step();
     }
     fleet.settle();
@@ -125,7 +125,7 @@ class PlacementTest {
 
   @Test
   void mostPortsHaveAllTheirBoardsInOneCell() {
-    var fleet = new PaperFleet(1);
+    var fleet = new ModelFleet(1);
     fleet.growTo(800);
     fleet.makeBoards(20_000, 200);
 
@@ -144,9 +144,9 @@ class PlacementTest {
     assertThat(fleet.step()).isFalse();
   }
 
-  private static void assertSound(PaperFleet fleet) {
+  private static void assertSound(ModelFleet fleet) {
     assertThat(fleet.mostNeighbours).isLessThanOrEqualTo(48);
-    assertThat(fleet.mostArriving).isLessThanOrEqualTo(Reshaping.MAX_ARRIVING);
+    assertThat(fleet.mostArriving).isLessThanOrEqualTo(RebalancePlanner.MAX_ARRIVING);
     for (BoardEntry board : fleet.directory.boards()) {
       assertThat(board.roster().servers())
           .hasSize(board.replicas())
@@ -155,7 +155,7 @@ class PlacementTest {
     }
   }
 
-  private static void assertEven(PaperFleet fleet) {
+  private static void assertEven(ModelFleet fleet) {
     IntSummaryStatistics loads = fleet.loads();
     assertThat((double) loads.getMax()).isLessThanOrEqualTo(loads.getAverage() * 1.2 + 4);
     assertThat((double) loads.getMin()).isGreaterThanOrEqualTo(loads.getAverage() * 0.8 - 4);

@@ -12,8 +12,8 @@ import tessera.app.Rejection;
 import tessera.base.Address;
 import tessera.base.Member;
 import tessera.base.ServerId;
-import tessera.group.GroupId;
-import tessera.group.Roster;
+import tessera.group.api.GroupId;
+import tessera.group.api.Roster;
 
 class RecoveryRulesTest {
   private static final List<ServerId> SERVERS =
@@ -25,9 +25,11 @@ class RecoveryRulesTest {
 
   @BeforeEach
   void foundCluster() {
-    apply(new Change.FoundCluster(7, new Roster(SERVERS)));
+    apply(new DirectoryChange.FoundCluster(7, new Roster(SERVERS)));
     for (ServerId id : SERVERS) {
-      apply(new Change.Register(new ServerEntry(new Member(id, 1), new Address("h", 1), ""), 0));
+      apply(
+          new DirectoryChange.Register(
+              new ServerEntry(new Member(id, 1), new Address("h", 1), ""), 0));
     }
   }
 
@@ -40,8 +42,8 @@ class RecoveryRulesTest {
   @Test
   void onlyAGroupThatWasGivenUpBeforeTheLossIsAnOrphan() {
     GroupId givenUp = begin("north");
-    apply(new Change.Refound("north", givenUp, List.of()));
-    apply(new Change.MarkFounded("north", groupOf("north")));
+    apply(new DirectoryChange.Refound("north", givenUp, List.of()));
+    apply(new DirectoryChange.MarkFounded("north", groupOf("north")));
 
     loseEdits(1);
     loseEdits(3);
@@ -68,7 +70,9 @@ class RecoveryRulesTest {
     loseEdits(1);
 
     assertThat(apply(offer("north"))).isEmpty();
-    apply(new Change.Adopt(List.of(), List.of(), List.of(new Grave("north", FORGOTTEN))));
+    apply(
+        new DirectoryChange.Adopt(
+            List.of(), List.of(), List.of(new DeletedBoard("north", FORGOTTEN))));
 
     assertThat(apply(offer("north"))).isEqualTo("STALE");
     assertThat(directory.board("north")).isNull();
@@ -80,7 +84,9 @@ class RecoveryRulesTest {
     loseEdits(1);
     GroupId group = begin("north");
 
-    apply(new Change.Adopt(List.of(), List.of(), List.of(new Grave("north", FORGOTTEN))));
+    apply(
+        new DirectoryChange.Adopt(
+            List.of(), List.of(), List.of(new DeletedBoard("north", FORGOTTEN))));
 
     assertThat(groupOf("north")).isEqualTo(group);
     assertThat(directory.graves().contains("north")).isFalse();
@@ -105,22 +111,23 @@ class RecoveryRulesTest {
   void noBoardIsMadeOnceTheErasAreUsedUp() {
     loseEdits(Era.EXHAUSTED + 1);
 
-    assertThat(apply(new Change.CreateBoard("north", SETTINGS, "{}", List.of()))).isEqualTo("FULL");
+    assertThat(apply(new DirectoryChange.CreateBoard("north", SETTINGS, "{}", List.of())))
+        .isEqualTo("FULL");
   }
 
   private void loseEdits(int era) {
     assertThat(directory.enterEraOf(new Roster((long) era << 20, SERVERS, false), 0)).isTrue();
-    assertThat(apply(new Change.EndRecovery(era))).isEmpty();
+    assertThat(apply(new DirectoryChange.EndRecovery(era))).isEmpty();
   }
 
-  private static Change offer(String name) {
+  private static DirectoryChange offer(String name) {
     var board =
         new BoardEntry(name, SETTINGS, FORGOTTEN, new Roster(SERVERS), 3, List.of(), null, false);
-    return new Change.Adopt(List.of(), List.of(board), List.of());
+    return new DirectoryChange.Adopt(List.of(), List.of(board), List.of());
   }
 
   private GroupId begin(String name) {
-    assertThat(apply(new Change.CreateBoard(name, SETTINGS, "{}", List.of()))).isEmpty();
+    assertThat(apply(new DirectoryChange.CreateBoard(name, SETTINGS, "{}", List.of()))).isEmpty();
     return groupOf(name);
   }
 
@@ -128,7 +135,7 @@ class RecoveryRulesTest {
     return requireNonNull(directory.board(name)).group();
   }
 
-  private String apply(Change change) {
+  private String apply(DirectoryChange change) {
     return directory.apply(change.toJson(), 0).map(Rejection::reason).orElse("");
   }
 }

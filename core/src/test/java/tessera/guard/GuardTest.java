@@ -2,8 +2,8 @@ package tessera.guard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static tessera.guard.Saboteur.json;
-import static tessera.guard.Saboteur.wordIn;
+import static tessera.guard.FaultyApp.json;
+import static tessera.guard.FaultyApp.wordIn;
 
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
@@ -13,7 +13,7 @@ import tessera.app.Hold;
 import tessera.app.State;
 
 class GuardTest {
-  private final Saboteur saboteur = new Saboteur();
+  private final FaultyApp saboteur = new FaultyApp();
   private final GuardedApp app = new GuardedApp(saboteur, "1");
   private final GuardedState state = (GuardedState) app.create(json("first"));
 
@@ -106,7 +106,7 @@ class GuardTest {
       restarted = (GuardedState) app.restore(restarted.snapshot());
       applied = applies(state, failure, ++seq);
       assertThat(applies(restarted, failure, seq)).isEqualTo(applied);
-      assertThat(state.snapshot().length).isLessThan(Recipe.MIN_STEP_BYTES);
+      assertThat(state.snapshot().length).isLessThan(ReplayLog.MIN_STEP_BYTES);
     }
     assertThat(applies(state, "mended", seq)).isTrue();
   }

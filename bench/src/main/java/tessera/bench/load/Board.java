@@ -14,8 +14,8 @@ final class Board {
   private static final String CALLS = "\"calls\":";
 
   final BoardPlan plan;
-  final Quay quay;
-  final Ledger ledger;
+  final BoardModel quay;
+  final OrderChecker ledger;
   final List<Session> crew = new ArrayList<>();
 
   /** Edits that are under way, or whose outcome will never be known. */
@@ -24,10 +24,10 @@ final class Board {
   /** Whether the workload's fault should leave it alone. */
   boolean bystander;
 
-  Board(BoardPlan plan, Operations operations, Ledger.Judge judge) {
+  Board(BoardPlan plan, Operations operations, OrderChecker.Judge judge) {
     this.plan = plan;
-    this.quay = new Quay(plan.calls(), operations);
-    this.ledger = new Ledger(plan.id(), judge);
+    this.quay = new BoardModel(plan.calls(), operations);
+    this.ledger = new OrderChecker(plan.id(), judge);
   }
 
   String id() {

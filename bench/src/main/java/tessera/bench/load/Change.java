@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 
-/** One operation that is under way, and what to do to the {@link Quay} on either outcome. */
+/** One operation that is under way, and what to do to the {@link BoardModel} on either outcome. */
 record Change(String op, LongConsumer onApplied, Runnable onNotApplied) {
   /** Several operations of one edit, in this order. */
   static Change all(List<Change> changes) {

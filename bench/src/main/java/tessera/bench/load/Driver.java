@@ -13,7 +13,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import tessera.bench.report.Kind;
 import tessera.bench.workload.Layout;
-import tessera.bench.workload.Pace;
+import tessera.bench.workload.RateSchedule;
 import tessera.bench.workload.Workload;
 import tessera.client.Edit;
 import tessera.client.Outcome;
@@ -47,11 +47,11 @@ final class Driver {
 
   final EventLoop loop;
   final List<Board> boards;
-  final Mix mix;
-  final Meter meter;
+  final OperationMix mix;
+  final LatencyRecorder meter;
 
   private final RandomGenerator random = new SplittableRandom();
-  private final Pace pace;
+  private final RateSchedule pace;
   private final boolean pipelined;
   private long startNanos;
   private long endNanos;
@@ -60,14 +60,15 @@ final class Driver {
   private int underWay;
   private boolean offering;
 
-  Driver(EventLoop loop, Layout share, Pace pace, Workload workload, Meter meter) {
+  Driver(
+      EventLoop loop, Layout share, RateSchedule pace, Workload workload, LatencyRecorder meter) {
     var operations = new Operations(workload.count("noteBytes"), random);
     this.pace = pace;
     this.pipelined = workload.count("pipelined") > 0;
     this.loop = loop;
     this.meter = meter;
     this.boards = share.boards().stream().map(plan -> new Board(plan, operations, meter)).toList();
-    this.mix = new Mix(boards, workload, random);
+    this.mix = new OperationMix(boards, workload, random);
   }
 
   void start(long startNanos) {
@@ -153,7 +154,7 @@ final class Driver {
 
   private void offer(long due, long nowNanos) {
     Board board = mix.nextBoard();
-    List<Mix.Part> parts = mix.nextEdit(board);
+    List<OperationMix.Part> parts = mix.nextEdit(board);
     Kind kind = parts.size() > 1 ? Kind.MOVES : board.plan.busy() ? Kind.BUSY : Kind.QUIET;
     meter.onDue(kind, onBystanders(parts), due, nowNanos);
     if (underWay < MAX_UNDER_WAY) {
@@ -164,7 +165,7 @@ final class Driver {
     }
   }
 
-  private static boolean onBystanders(List<Mix.Part> parts) {
+  private static boolean onBystanders(List<OperationMix.Part> parts) {
     return parts.get(0).board().bystander && parts.get(parts.size() - 1).board().bystander;
   }
 
@@ -172,11 +173,11 @@ final class Driver {
   private final class Flight {
     private final Kind kind;
     private final long due;
-    private final List<Mix.Part> parts;
+    private final List<OperationMix.Part> parts;
     private final long[] afterSeqs;
     private final Session planner;
 
-    Flight(Kind kind, long due, List<Mix.Part> parts) {
+    Flight(Kind kind, long due, List<OperationMix.Part> parts) {
       this.kind = kind;
       this.due = due;
       this.parts = parts;
@@ -212,7 +213,7 @@ final class Driver {
         if (failed.reason().equals("overloaded")) {
           meter.onOverloaded(due, System.nanoTime());
         }
-        for (Mix.Part part : parts) {
+        for (OperationMix.Part part : parts) {
           part.change().onNotApplied().run();
           part.board().unsettled--;
         }

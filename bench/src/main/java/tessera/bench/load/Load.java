@@ -27,10 +27,10 @@ import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import tessera.bench.report.Tally;
+import tessera.bench.report.RunCounts;
 import tessera.bench.workload.BoardPlan;
 import tessera.bench.workload.Layout;
-import tessera.bench.workload.Pace;
+import tessera.bench.workload.RateSchedule;
 import tessera.bench.workload.Workload;
 import tessera.client.BoardSpec;
 import tessera.client.Counters;
@@ -61,7 +61,7 @@ public final class Load implements AutoCloseable {
   /** A board, its driver, and a session on that driver's loop for setting up and checking. */
   private record Site(Board board, Driver driver, Session clerk) {}
 
-  private record Seat(Crews.Planner planner, Driver driver) {}
+  private record Seat(ClientAssignment.Planner planner, Driver driver) {}
 
   private final Workload workload;
   private final EventLoopGroup loops;
@@ -152,21 +152,26 @@ public final class Load implements AutoCloseable {
   }
 
   /** A subject whose planners wait for no answer before they send more, and resend no refusal. */
-  public void addGreedy(List<Layout> shares, Pace pace, String token) {
+  public void addGreedy(List<Layout> shares, RateSchedule pace, String token) {
     TesseraClient greedy = open(TesseraClient.builder(urls, () -> token).patience(Duration.ZERO));
     add(shares, pace, List.of(greedy), workload.with("pipelined", "1"));
   }
 
   /** Takes one share for each thread. */
-  public void add(List<Layout> shares, Pace pace) {
+  public void add(List<Layout> shares, RateSchedule pace) {
     add(shares, pace, modest, workload);
   }
 
-  private void add(List<Layout> shares, Pace pace, List<TesseraClient> whose, Workload workload) {
+  private void add(
+      List<Layout> shares, RateSchedule pace, List<TesseraClient> whose, Workload workload) {
     for (Layout share : shares) {
       var driver =
           new Driver(
-              loops.next(), share, pace, workload, new Meter(workload, progress.newSource()));
+              loops.next(),
+              share,
+              pace,
+              workload,
+              new LatencyRecorder(workload, progress.newSource()));
       Session clerk = client.openSession(driver.loop, CLERK_CONNECTIONS);
       drivers.put(driver, share);
       subjects.put(driver, whose);
@@ -206,10 +211,10 @@ public final class Load implements AutoCloseable {
         .thenAccept(
             outcome -> {
               if (!(outcome instanceof Outcome.Confirmed first)
-                  || first.seq(id) != Ledger.FIRST_SEQ) {
+                  || first.seq(id) != OrderChecker.FIRST_SEQ) {
                 throw new IllegalStateException("is " + id + " new? Its first edit was " + outcome);
               }
-              bookings.onApplied().accept(Ledger.FIRST_SEQ);
+              bookings.onApplied().accept(OrderChecker.FIRST_SEQ);
             });
   }
 
@@ -223,7 +228,8 @@ public final class Load implements AutoCloseable {
           int most = isCrowd(share.boards().get(0)) ? CLERK_CONNECTIONS : PLANNER_CONNECTIONS;
           Iterator<TesseraClient> inTurn =
               Stream.generate(() -> subjects.get(driver)).flatMap(List::stream).iterator();
-          var crews = new Crews(workload, () -> inTurn.next().openSession(driver.loop, most));
+          var crews =
+              new ClientAssignment(workload, () -> inTurn.next().openSession(driver.loop, most));
           on(driver, () -> crews.assign(driver.boards, share.connections(), rosterOf))
               .join()
               .forEach(planner -> seats.add(new Seat(planner, driver)));
@@ -238,18 +244,19 @@ public final class Load implements AutoCloseable {
     placement();
   }
 
-  private static CompletableFuture<?> connect(Crews.Planner planner) {
+  private static CompletableFuture<?> connect(ClientAssignment.Planner planner) {
     for (Board board : planner.watched()) {
       planner
           .session()
-          .watch(board.id(), Ledger.FIRST_SEQ, board.ledger.newWatcher(System::nanoTime));
+          .watch(board.id(), OrderChecker.FIRST_SEQ, board.ledger.newWatcher(System::nanoTime));
     }
     return tryOut(planner, CONNECT_ATTEMPTS);
   }
 
   /** A greedy planner's client does not try again by itself. */
-  private static CompletableFuture<Event.Snapshot> tryOut(Crews.Planner planner, int attempts) {
-    var read = planner.session().readAtLeast(planner.home().id(), Ledger.FIRST_SEQ);
+  private static CompletableFuture<Event.Snapshot> tryOut(
+      ClientAssignment.Planner planner, int attempts) {
+    var read = planner.session().readAtLeast(planner.home().id(), OrderChecker.FIRST_SEQ);
     return attempts == 1
         ? read
         : read.exceptionallyComposeAsync(
@@ -293,8 +300,8 @@ public final class Load implements AutoCloseable {
    *
    * @return the seq and hash of each that could be read
    */
-  public Map<String, Head> checkFinalStates() throws InterruptedException {
-    var heads = new ConcurrentHashMap<String, Head>();
+  public Map<String, BoardVersion> checkFinalStates() throws InterruptedException {
+    var heads = new ConcurrentHashMap<String, BoardVersion>();
     try {
       Batch.run(
           "Checking final states",
@@ -308,7 +315,7 @@ public final class Load implements AutoCloseable {
     return heads;
   }
 
-  private static CompletableFuture<?> checkFinal(Site site, Map<String, Head> heads) {
+  private static CompletableFuture<?> checkFinal(Site site, Map<String, BoardVersion> heads) {
     Board board = site.board();
     if (board.unsettled > 0) {
       return CompletableFuture.completedFuture(board);
@@ -319,7 +326,7 @@ public final class Load implements AutoCloseable {
             (read, failure) -> {
               if (failure == null) {
                 board.checkFinal(read);
-                heads.put(board.id(), new Head(read.seq(), read.hash()));
+                heads.put(board.id(), new BoardVersion(read.seq(), read.hash()));
               } else if (failure.getCause() instanceof TesseraException answer
                   && answer.reason().equals("no_such_board")) {
                 board.ledger.wrong("it has vanished");
@@ -328,8 +335,8 @@ public final class Load implements AutoCloseable {
   }
 
   /** Only after {@link #stop}. */
-  public Tally tally() {
-    var total = new Tally();
+  public RunCounts tally() {
+    var total = new RunCounts();
     drivers.keySet().forEach(driver -> on(driver, () -> total.add(driver.meter.tally())).join());
     return total;
   }

@@ -21,7 +21,7 @@ final class Costs {
     Double cpuMicros = report.serverCpuMicrosPerEdit();
     double applied = report.appliedPerSecond();
     int seconds = report.setup().seconds("seconds");
-    long threads = report.tally().count(Tally.Count.GENERATOR_THREADS);
+    long threads = report.tally().count(RunCounts.Count.GENERATOR_THREADS);
     if (usage != null && cpuMicros != null) {
       ToDoubleFunction<String> rate =
           name -> usage.perSecond().getOrDefault("tessera_" + name + "_total", 0.0);
@@ -46,7 +46,7 @@ final class Costs {
               processes == null ? "" : format(", %,d resident", processes.residentBytes() >> 20)));
     }
     if (usage != null && processes != null) {
-      Waits pauses = processes.pauses();
+      LatencyHistogram pauses = processes.pauses();
       costs.put(
           "GC pauses",
           format(
@@ -59,9 +59,12 @@ final class Costs {
         "generator",
         format(
             "%.1f cores, %d threads, starved %.0f%%%s",
-            report.tally().count(Tally.Count.GENERATOR_CPU_MILLIS) / 1e3 / seconds,
+            report.tally().count(RunCounts.Count.GENERATOR_CPU_MILLIS) / 1e3 / seconds,
             threads,
-            report.tally().count(Tally.Count.GENERATOR_STARVED_MILLIS) / 10.0 / seconds / threads,
+            report.tally().count(RunCounts.Count.GENERATOR_STARVED_MILLIS)
+                / 10.0
+                / seconds
+                / threads,
             processes == null ? "" : format("; machine %.1f busy", processes.busyCores())));
     return costs;
   }

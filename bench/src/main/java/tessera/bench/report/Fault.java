@@ -1,9 +1,9 @@
 package tessera.bench.report;
 
-import tessera.bench.workload.Harm;
+import tessera.bench.workload.FaultKind;
 
 /** What was done to a server, in seconds from the end of the warm-up. */
-public record Fault(String server, Harm harm, int atSecond, int forSeconds) {
+public record Fault(String server, FaultKind harm, int atSecond, int forSeconds) {
   public int endSecond() {
     return atSecond + forSeconds;
   }

@@ -28,7 +28,7 @@ final class Page {
   private Page() {}
 
   static String of(Report report) throws IOException {
-    Tally tally = report.tally();
+    RunCounts tally = report.tally();
     String mood = tally.wrongAnswers() > 0 ? "wrong" : tally.unanswered() > 0 ? "unanswered" : "";
     return """
         <!doctype html>
@@ -81,7 +81,7 @@ final class Page {
   private static String percentiles(Report report) {
     double[] xs =
         IntStream.rangeClosed(6, 20 * NINES).mapToDouble(i -> Math.pow(10, i / 20.0)).toArray();
-    var all = new LinkedHashMap<String, Waits>();
+    var all = new LinkedHashMap<String, LatencyHistogram>();
     Stream.of(Kind.values()).forEach(kind -> all.put(kind.title, report.tally().waits(kind)));
     all.put("floor", report.floor().edit());
     var lines = new ArrayList<Plot.Line>();

@@ -11,7 +11,7 @@ import java.util.Map;
  * @param busyCores the whole machine's, whoever used them
  */
 public record Processes(
-    long residentBytes, Map<String, Cores> threads, Waits pauses, double busyCores) {
+    long residentBytes, Map<String, Cores> threads, LatencyHistogram pauses, double busyCores) {
   /** CPU seconds, or CPU seconds a second. */
   public record Cores(double user, double system) {
     public Cores plus(Cores other) {

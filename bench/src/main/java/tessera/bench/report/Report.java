@@ -24,8 +24,8 @@ public record Report(
     double firstCallsSeconds,
     @Nullable Usage idle,
     Observed observed,
-    Floor floor,
-    Tally tally) {
+    LatencyFloor floor,
+    RunCounts tally) {
   private static final JsonMapper JSON =
       JsonMapper.builder().enable(SerializationFeature.INDENT_OUTPUT).build();
 
@@ -39,7 +39,7 @@ public record Report(
     Setup one = first.setup;
     List<Integer> covered =
         parts.stream().flatMap(part -> part.setup.parts().stream()).sorted().toList();
-    var tally = new Tally();
+    var tally = new RunCounts();
     for (Report part : parts) {
       Setup other = part.setup;
       if (!other.run().equals(one.run())
@@ -87,7 +87,7 @@ public record Report(
   }
 
   public String brief() {
-    return Brief.of(this);
+    return SummaryReport.of(this);
   }
 
   public List<Fault> faults() {

@@ -4,27 +4,27 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 
 /** One second of a run: the waits of the edits that were due in it, and how many were applied. */
 public final class Second {
-  @JsonProperty private Waits waits = Waits.coarse();
-  @JsonProperty private Waits bystanders = Waits.coarse();
-  @JsonProperty private Waits lateness = Waits.coarse();
-  @JsonProperty private Waits refusals = Waits.coarse();
+  @JsonProperty private LatencyHistogram waits = LatencyHistogram.coarse();
+  @JsonProperty private LatencyHistogram bystanders = LatencyHistogram.coarse();
+  @JsonProperty private LatencyHistogram lateness = LatencyHistogram.coarse();
+  @JsonProperty private LatencyHistogram refusals = LatencyHistogram.coarse();
   @JsonProperty private long applied;
 
-  public Waits waits() {
+  public LatencyHistogram waits() {
     return waits;
   }
 
   /** Those of the waits that were on boards which the workload's fault should not touch. */
-  public Waits bystanders() {
+  public LatencyHistogram bystanders() {
     return bystanders;
   }
 
-  public Waits lateness() {
+  public LatencyHistogram lateness() {
     return lateness;
   }
 
   /** Until the answer, for those edits that were given up as {@code overloaded}. */
-  public Waits refusals() {
+  public LatencyHistogram refusals() {
     return refusals;
   }
 

@@ -33,13 +33,13 @@ final class Text {
 
   static String summary(Report report) {
     Setup setup = report.setup();
-    Tally tally = report.tally();
+    RunCounts tally = report.tally();
     return format(
         "%d servers, %,d boards, %,d connections, %,d watches; %d s after %d s of warm-up",
         setup.servers(),
-        tally.count(Tally.Count.BOARDS),
-        tally.count(Tally.Count.CONNECTIONS),
-        tally.count(Tally.Count.WATCHES),
+        tally.count(RunCounts.Count.BOARDS),
+        tally.count(RunCounts.Count.CONNECTIONS),
+        tally.count(RunCounts.Count.WATCHES),
         setup.seconds("seconds"),
         setup.seconds("warmup"));
   }
@@ -56,7 +56,7 @@ final class Text {
   }
 
   static Map<String, String> facts(Report report) {
-    Tally tally = report.tally();
+    RunCounts tally = report.tally();
     Setup setup = report.setup();
     var facts = new LinkedHashMap<String, String>();
     facts.put(
@@ -79,9 +79,9 @@ final class Text {
         "setbacks",
         format(
             "%,d resends, %,d retries after held or aborted, %,d further connections%s",
-            tally.count(Tally.Count.RESENDS),
-            tally.count(Tally.Count.RETRIES),
-            tally.count(Tally.Count.EXTRA_CONNECTIONS),
+            tally.count(RunCounts.Count.RESENDS),
+            tally.count(RunCounts.Count.RETRIES),
+            tally.count(RunCounts.Count.EXTRA_CONNECTIONS),
             tally.givenUp().isEmpty() ? "" : "; given up: " + tally.givenUp()));
     facts.put(
         "set-up",
@@ -105,7 +105,7 @@ final class Text {
   }
 
   static String verdict(Report report) {
-    Tally tally = report.tally();
+    RunCounts tally = report.tally();
     if (tally.wrongAnswers() > 0) {
       return format("WRONG: %,d checks failed.", tally.wrongAnswers());
     }
@@ -114,18 +114,18 @@ final class Text {
         tally.unanswered() == 0
             ? ""
             : format(", but %,d edits were NEVER CONFIRMED", tally.unanswered()),
-        tally.count(Tally.Count.BOARDS_CHECKED),
-        tally.count(Tally.Count.BOARDS),
-        tally.count(Tally.Count.REPLICAS_CHECKED));
+        tally.count(RunCounts.Count.BOARDS_CHECKED),
+        tally.count(RunCounts.Count.BOARDS),
+        tally.count(RunCounts.Count.REPLICAS_CHECKED));
   }
 
   /** The rungs of a ladder, and what must hold. */
   static List<String> findings(Report report) {
     return Stream.of(
-            Ladder.rungs(report).stream().map(Ladder.Rung::line),
-            Musts.calmLine(report).stream(),
-            Musts.surgeLine(report).stream(),
-            Musts.of(report).stream().map(Musts.Finding::line))
+            RateSteps.rungs(report).stream().map(RateSteps.Rung::line),
+            RequirementChecks.calmLine(report).stream(),
+            RequirementChecks.surgeLine(report).stream(),
+            RequirementChecks.of(report).stream().map(RequirementChecks.Finding::line))
         .flatMap(lines -> lines)
         .toList();
   }
@@ -136,7 +136,7 @@ final class Text {
         usage.cores(), usage.servers(), usage.liveBytes() >> 20);
   }
 
-  private static List<String> row(String title, Waits waits) {
+  private static List<String> row(String title, LatencyHistogram waits) {
     return List.of(
         title,
         millis(waits.millisAt(50)),

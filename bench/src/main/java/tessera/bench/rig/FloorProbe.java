@@ -14,8 +14,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import tessera.bench.report.Floor;
-import tessera.bench.report.Waits;
+import tessera.bench.report.LatencyFloor;
+import tessera.bench.report.LatencyHistogram;
 
 /**
  * Measures the least that a durable, replicated edit could cost here: two round trips and a sync.
@@ -34,7 +34,7 @@ public final class FloorProbe {
   private FloorProbe() {}
 
   /** With a datagram's round trip over loopback. */
-  public static Floor local(Path dir) throws IOException {
+  public static LatencyFloor local(Path dir) throws IOException {
     var loopback = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     try (var near = new DatagramSocket(loopback);
         var far = new DatagramSocket(loopback)) {
@@ -52,7 +52,7 @@ public final class FloorProbe {
   }
 
   /** With a TCP handshake for the round trip to a server. The sync is still this machine's. */
-  public static Floor remote(Path dir, URI server) throws IOException {
+  public static LatencyFloor remote(Path dir, URI server) throws IOException {
     var address = new InetSocketAddress(server.getHost(), server.getPort());
     return measure(
         dir,
@@ -63,8 +63,9 @@ public final class FloorProbe {
         });
   }
 
-  private static Floor measure(Path dir, Step roundTrip) throws IOException {
-    var floor = new Floor(new Waits(), new Waits(), new Waits());
+  private static LatencyFloor measure(Path dir, Step roundTrip) throws IOException {
+    var floor =
+        new LatencyFloor(new LatencyHistogram(), new LatencyHistogram(), new LatencyHistogram());
     Path path = Files.createTempFile(Files.createDirectories(dir), "floor", null);
     try (var file =
         FileChannel.open(path, StandardOpenOption.WRITE, StandardOpenOption.DELETE_ON_CLOSE)) {
@@ -91,7 +92,7 @@ public final class FloorProbe {
     return floor;
   }
 
-  private static long time(Step step, Waits waits) throws IOException {
+  private static long time(Step step, LatencyHistogram waits) throws IOException {
     long startNanos = System.nanoTime();
     step.run();
     long nanos = System.nanoTime() - startNanos;

@@ -61,8 +61,8 @@ public final class LocalCluster implements AutoCloseable {
           Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()));
 
   private final Map<String, Process> processes = new ConcurrentHashMap<>();
-  private final Map<String, Spell> disks = new ConcurrentHashMap<>();
-  private final List<Spell> stalls = new CopyOnWriteArrayList<>();
+  private final Map<String, InjectedFault> disks = new ConcurrentHashMap<>();
+  private final List<InjectedFault> stalls = new CopyOnWriteArrayList<>();
   private String token = "";
 
   /** Below those that the kernel hands out, so that a killed server's is free when it returns. */
@@ -257,11 +257,11 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Before it is first started, if its disk is to be stalled. */
   public void giveOwnDisk(String name) throws IOException {
-    disks.put(name, Spells.mount(diskOf(name)));
+    disks.put(name, FaultInjector.mount(diskOf(name)));
   }
 
-  public Spell stallDisk(String name) throws IOException {
-    Spell stall = Spells.freeze(diskOf(name));
+  public InjectedFault stallDisk(String name) throws IOException {
+    InjectedFault stall = FaultInjector.freeze(diskOf(name));
     stalls.add(stall);
     return stall;
   }
@@ -289,12 +289,12 @@ public final class LocalCluster implements AutoCloseable {
   public synchronized void close() {
     try {
       // A process that waits for a frozen disk can't even be killed.
-      for (Spell stall : stalls) {
+      for (InjectedFault stall : stalls) {
         stall.close();
       }
       processes.values().forEach(Process::destroyForcibly);
       processes.values().forEach(process -> process.onExit().join());
-      for (Spell disk : disks.values()) {
+      for (InjectedFault disk : disks.values()) {
         disk.close();
       }
       delete(home);

@@ -11,9 +11,9 @@ import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import tessera.bench.report.LatencyHistogram;
 import tessera.bench.report.Processes;
 import tessera.bench.report.Processes.Cores;
-import tessera.bench.report.Waits;
 
 /** Local servers from outside, by {@code /proc} and their JVMs' logs. Without those it sees 0. */
 public final class ProcessMeter {
@@ -88,8 +88,8 @@ public final class ProcessMeter {
         .orElse(0);
   }
 
-  private Waits pauses() {
-    var pauses = new Waits();
+  private LatencyHistogram pauses() {
+    var pauses = new LatencyHistogram();
     list(cluster.logs()).stream()
         .filter(file -> file.toString().endsWith(PAUSES_SUFFIX))
         .flatMap(file -> lines(file).stream())

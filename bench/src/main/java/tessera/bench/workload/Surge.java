@@ -36,7 +36,7 @@ public final class Surge {
     int warmup = workload.count("warmup");
     this.usualRate = usualRate;
     this.times = workload.number("surgeTimes");
-    this.rampSeconds = Pace.of(workload).rampSeconds();
+    this.rampSeconds = RateSchedule.of(workload).rampSeconds();
     this.settlingSecond = warmup - SETTLING_SECONDS;
     this.fromSecond = warmup + workload.count("faultAt");
     this.toSecond = fromSecond + workload.count("faultFor");
@@ -53,8 +53,8 @@ public final class Surge {
         / BEST_SECONDS;
   }
 
-  public Pace pace() {
-    return new Pace(second -> isSilent(second) ? 0 : factor, 1, 0);
+  public RateSchedule pace() {
+    return new RateSchedule(second -> isSilent(second) ? 0 : factor, 1, 0);
   }
 
   /** A driver steps over silence until it ends, so it ends with the run. */

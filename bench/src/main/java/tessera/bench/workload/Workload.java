@@ -34,13 +34,14 @@ public final class Workload {
     String base = changes.remove("extends");
     if (base != null) {
       settings.putAll(load(base, Map.of()).settings);
-      settings.keySet().removeIf(key -> key.startsWith(Must.PREFIX));
+      settings.keySet().removeIf(key -> key.startsWith(Requirement.PREFIX));
     }
     changes.putIfAbsent("name", source);
     changes.putAll(overrides);
     changes.forEach(
         (key, value) -> {
-          boolean must = Arrays.stream(Must.values()).map(Must::setting).anyMatch(key::equals);
+          boolean must =
+              Arrays.stream(Requirement.values()).map(Requirement::setting).anyMatch(key::equals);
           if (settings.put(key, value.strip()) == null && !must) {
             throw new IllegalArgumentException("a workload has no setting '" + key + "'");
           }
@@ -72,8 +73,8 @@ public final class Workload {
     return (int) number(key);
   }
 
-  public Harm harm() {
-    return Harm.valueOf(requireNonNull(settings.get("fault")).toUpperCase(Locale.ROOT));
+  public FaultKind harm() {
+    return FaultKind.valueOf(requireNonNull(settings.get("fault")).toUpperCase(Locale.ROOT));
   }
 
   /** The rates of the rungs, if there are any. */
@@ -101,7 +102,8 @@ public final class Workload {
             case "ladder" ->
                 require(value.matches("([1-9]\\d* *)*"), "a ladder is a list of rates");
             case "fault" -> {
-              List<String> known = Arrays.stream(Harm.values()).map(Harm::setting).toList();
+              List<String> known =
+                  Arrays.stream(FaultKind.values()).map(FaultKind::setting).toList();
               require(known.contains(value), "a fault is one of " + known);
             }
             case "replicas" ->
@@ -135,7 +137,7 @@ public final class Workload {
     require(count("rest") <= count("warmup"), "the rest is part of the warm-up");
     int lastFault = count("faultAt") + (count("faultTimes") - 1) * count("faultEvery");
     require(
-        harm() == Harm.NONE || lastFault + count("faultFor") <= count("seconds"),
+        harm() == FaultKind.NONE || lastFault + count("faultFor") <= count("seconds"),
         "the faults must end within the run's seconds");
     require(number("strayPercent") <= 100, "strayPercent is up to 100");
     require(count("noteBytes") <= 4_096, "a note takes up to 4,096 bytes");

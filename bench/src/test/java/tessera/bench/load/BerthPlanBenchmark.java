@@ -56,14 +56,14 @@ public class BerthPlanBenchmark {
 
   /** Boards, and fresh edits for them in every iteration, of which it reports the memory. */
   public abstract static class Server {
-    Tape tape;
+    RecordedEdits tape;
     State[] plans;
     private long allocatedBefore;
     private long usedBefore;
     private long pausedBefore;
     private int parts;
 
-    void open(Tape boards) {
+    void open(RecordedEdits boards) {
       tape = boards;
       long used = usedAfterFullCollection();
       plans = new State[tape.boards()];
@@ -118,7 +118,7 @@ public class BerthPlanBenchmark {
   public static class Peak extends Server {
     @Setup
     public void open() {
-      open(new Tape(BOARDS, 50, 200));
+      open(new RecordedEdits(BOARDS, 50, 200));
     }
 
     @Override
@@ -140,7 +140,7 @@ public class BerthPlanBenchmark {
   public static class Full extends Server {
     @Setup
     public void open() {
-      open(new Tape(1, FULL_BOARD_CALLS, FULL_BOARD_CALLS));
+      open(new RecordedEdits(1, FULL_BOARD_CALLS, FULL_BOARD_CALLS));
     }
 
     @Override
@@ -157,7 +157,7 @@ public class BerthPlanBenchmark {
     @Setup
     public void open() {
       var peak = new Peak();
-      peak.open(new Tape(SNAPSHOTS, 50, 200));
+      peak.open(new RecordedEdits(SNAPSHOTS, 50, 200));
       plans = List.of(peak.plans);
       json = plans.stream().map(State::toJson).toList();
     }

@@ -13,13 +13,13 @@ import tessera.bench.workload.BoardPlan;
 import tessera.client.Event;
 
 /** Each check is shown to pass an honest story, and to catch a doctored one. */
-final class ChecksTest implements Ledger.Judge {
+final class ChecksTest implements OrderChecker.Judge {
   private final List<String> wrong = new ArrayList<>();
   private final List<Long> watcherWaits = new ArrayList<>();
   private final Operations operations = new Operations(8, new SplittableRandom(1));
   private final Board board =
       new Board(new BoardPlan("b", "p", 3, 2, 1, false, 0, List.of()), operations, this);
-  private final Ledger ledger = board.ledger;
+  private final OrderChecker ledger = board.ledger;
   private long nowNanos;
   private final Consumer<Event> ana = ledger.newWatcher(() -> nowNanos);
   private final Consumer<Event> ben = ledger.newWatcher(() -> nowNanos);
@@ -127,10 +127,10 @@ final class ChecksTest implements Ledger.Judge {
 
   @Test
   void aReplicaMayLagButNotDifferOrRunAhead() {
-    var head = new Head(5, "h");
+    var head = new BoardVersion(5, "h");
 
-    assertThat(List.of(new Head(4, "x"), new Head(5, "h"))).allMatch(head::admits);
-    assertThat(List.of(new Head(5, "x"), new Head(6, "h"))).noneMatch(head::admits);
+    assertThat(List.of(new BoardVersion(4, "x"), new BoardVersion(5, "h"))).allMatch(head::admits);
+    assertThat(List.of(new BoardVersion(5, "x"), new BoardVersion(6, "h"))).noneMatch(head::admits);
   }
 
   private static Event.Snapshot stateWith(String call) {

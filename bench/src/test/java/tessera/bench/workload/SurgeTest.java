@@ -21,7 +21,7 @@ final class SurgeTest {
 
     var offered = new double[warmup + workload.count("seconds")];
     for (int second = 0; second < offered.length; second++) {
-      double ramp = Math.min(1, (double) second / Pace.of(workload).rampSeconds());
+      double ramp = Math.min(1, (double) second / RateSchedule.of(workload).rampSeconds());
       offered[second] = USUAL * (ramp + surge.pace().factorAt().applyAsDouble(second));
       surge.onSecond(Math.round(Math.min(CAPACITY, offered[second])));
     }

@@ -33,7 +33,7 @@ final class WorkloadTest {
             Map.of("ladder", "75000 300000", "rungSeconds", "2", "warmup", "3", "rest", "1"));
 
     assertThat(workload.count("seconds")).isEqualTo(4);
-    assertThat(IntStream.range(0, 7).mapToDouble(Pace.of(workload).factorAt()))
+    assertThat(IntStream.range(0, 7).mapToDouble(RateSchedule.of(workload).factorAt()))
         .containsExactly(0.5, 0.5, 0.0, 0.5, 0.5, 2.0, 2.0);
   }
 

@@ -16,9 +16,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import tessera.app.App;
-import tessera.backup.Archive;
+import tessera.backup.BackupArchive;
 import tessera.backup.BackupException;
-import tessera.backup.Manifest;
+import tessera.backup.BackupManifest;
 import tessera.base.Formats;
 import tessera.base.MalformedException;
 
@@ -39,7 +39,7 @@ public final class BackupFile implements Closeable {
   private final FileChannel channel;
   private final List<Span> records = new ArrayList<>();
   private final long id;
-  private final Manifest manifest;
+  private final BackupManifest manifest;
 
   private BackupFile(Path path, FileChannel channel) throws IOException {
     this.path = path;
@@ -64,7 +64,7 @@ public final class BackupFile implements Closeable {
     }
     this.id = ByteBuffer.wrap(digest).getLong();
     index(end);
-    this.manifest = Manifest.fromBytes(record(records.size() - 1));
+    this.manifest = BackupManifest.fromBytes(record(records.size() - 1));
   }
 
   /**
@@ -99,8 +99,8 @@ public final class BackupFile implements Closeable {
   }
 
   /** Good until this is closed. */
-  public Archive archive(List<App> apps) {
-    return new Archive(manifest, this::record, apps);
+  public BackupArchive archive(List<App> apps) {
+    return new BackupArchive(manifest, this::record, apps);
   }
 
   @Override

@@ -15,7 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
-import tessera.backup.Manifest;
+import tessera.backup.BackupManifest;
 import tessera.base.Formats;
 
 /**
@@ -55,7 +55,7 @@ public final class BackupWriter implements Closeable {
   }
 
   /** Completes the draft on the disk, and reads it back. */
-  public BackupFile finish(Manifest manifest) throws IOException {
+  public BackupFile finish(BackupManifest manifest) throws IOException {
     append(manifest.toBytes());
     out.flush();
     out.write(digest.digest());

@@ -3,11 +3,11 @@ package tessera.server.backup;
 import java.util.List;
 import java.util.SplittableRandom;
 import tessera.base.Metrics;
-import tessera.cluster.MirrorStore;
+import tessera.control.FleetSettings;
 import tessera.directory.BoardEntry;
-import tessera.directory.Mirror;
-import tessera.fleet.FleetSettings;
-import tessera.group.GroupId;
+import tessera.directory.DirectoryMirror;
+import tessera.discovery.MirrorStore;
+import tessera.group.api.GroupId;
 import tessera.log.Log;
 import tessera.log.LogSettings;
 import tessera.log.SegmentedLog;
@@ -29,16 +29,16 @@ public record DiskAudit(
     var clock = new Clock();
     Log log =
         SegmentedLog.recover(disk, LogSettings.DEFAULT, clock, new SplittableRandom(), metrics);
-    var mirror = new Mirror(FleetSettings.DEFAULT.keepers());
+    var mirror = new DirectoryMirror(FleetSettings.DEFAULT.keepers());
     new MirrorStore(mirror, log, clock).recover();
-    List<Integer> groups = log.ledgers(Log.Shelf.GROUP);
+    List<Integer> groups = log.ledgers(Log.Namespace.GROUP);
     return new DiskAudit(
         disk.segments().size(),
         groups.size(),
         metrics.counter("log_torn_tails_total", "").value() > 0,
         metrics.counter("log_flaws_total", "").value(),
         groups.stream()
-            .filter(group -> log.ledger(Log.Shelf.GROUP, group).wasDamaged())
+            .filter(group -> log.ledger(Log.Namespace.GROUP, group).wasDamaged())
             .map(group -> nameOf(group, mirror))
             .toList());
   }
@@ -47,7 +47,7 @@ public record DiskAudit(
     return flaws == 0 && damaged.isEmpty();
   }
 
-  private static String nameOf(int group, Mirror mirror) {
+  private static String nameOf(int group, DirectoryMirror mirror) {
     BoardEntry board = mirror.directory().boardOf(new GroupId(group));
     return board == null ? "group " + group : board.name();
   }

@@ -22,8 +22,8 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import tessera.api.Answer;
 import tessera.api.AnswerCodec;
-import tessera.api.Archival;
-import tessera.backup.Cluster;
+import tessera.api.BackupRequest;
+import tessera.backup.ClusterClient;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.base.MalformedException;
@@ -34,7 +34,7 @@ import tessera.base.ServerId;
  * server carries the whole backup, and on to others if that fails. Answers are given on the thread
  * that calls {@link #await}.
  */
-public final class HttpCluster implements Cluster, AutoCloseable {
+public final class HttpCluster implements ClusterClient, AutoCloseable {
   private static final String PATH = "/v1/archival?timeoutMs=3000";
   private static final int CONNECT_MILLIS = 2_000;
   private static final int READ_MILLIS = 5_000;
@@ -81,7 +81,7 @@ public final class HttpCluster implements Cluster, AutoCloseable {
   }
 
   @Override
-  public void ask(Archival request, Consumer<Answer> answer) {
+  public void ask(BackupRequest request, Consumer<Answer> answer) {
     List<URI> choices = choicesFor(request);
     callers.execute(
         () -> {
@@ -105,10 +105,10 @@ public final class HttpCluster implements Cluster, AutoCloseable {
    * Followers come first, as they have less to do. The copy comes from another than the rest, so
    * that two replicas agree on what is kept.
    */
-  private List<URI> choicesFor(Archival request) {
+  private List<URI> choicesFor(BackupRequest request) {
     List<ServerId> roster = rosters.get(request.board());
     var servers = new ArrayList<>(roster != null ? roster : urls.keySet());
-    int first = request instanceof Archival.Copy ? 1 : 2;
+    int first = request instanceof BackupRequest.Copy ? 1 : 2;
     Collections.rotate(servers, roster != null ? first : request.board().hashCode());
     var choices =
         new ArrayList<>(servers.stream().map(urls::get).filter(Objects::nonNull).toList());
@@ -116,7 +116,7 @@ public final class HttpCluster implements Cluster, AutoCloseable {
     return choices;
   }
 
-  private Answer insist(Archival request, List<URI> choices) {
+  private Answer insist(BackupRequest request, List<URI> choices) {
     var body = new Encoder();
     request.write(body);
     long deadlineNanos = System.nanoTime() + patience.toNanos();

@@ -19,7 +19,7 @@ import tools.jackson.databind.json.JsonMapper;
 /**
  * Sends the commands' own requests, all of which are safe to repeat, until they have an outcome.
  */
-final class AdminClient {
+public final class AdminClient {
   private static final int ATTEMPT_MILLIS = 10_000;
   private static final int RETRY_AFTER_MILLIS = 100;
 
@@ -28,14 +28,14 @@ final class AdminClient {
   private final Instant deadline;
   private final Consumer<String> onWait;
 
-  record Response(int status, JsonNode body) {
+  public record Response(int status, JsonNode body) {
     String message() {
       return body.path("message").asString("HTTP status " + status);
     }
   }
 
   /** Tells {@code onWait} why, each time that it must try again. */
-  AdminClient(URI url, String token, Duration patience, Consumer<String> onWait) {
+  public AdminClient(URI url, String token, Duration patience, Consumer<String> onWait) {
     this.url = url;
     this.token = token;
     this.deadline = Instant.now().plus(patience);
@@ -43,7 +43,7 @@ final class AdminClient {
   }
 
   /** Returns a success, or throws. */
-  Response send(String method, String path, String body) throws InterruptedException {
+  public Response send(String method, String path, String body) throws InterruptedException {
     while (true) {
       String obstacle;
       try {

@@ -23,7 +23,7 @@ final class ArchiveOptions {
       description = "How long to wait for a board that does not answer; 120.")
   int waitSeconds = 120;
 
-  static Map<ServerId, URI> urlsOf(Remote remote) throws InterruptedException {
+  static Map<ServerId, URI> urlsOf(RemoteOptions remote) throws InterruptedException {
     var urls = new TreeMap<ServerId, URI>();
     for (JsonNode server : remote.get("/v1/cluster").path("servers")) {
       urls.put(new ServerId(server.path("name").asString()), remote.urlOf(server));
@@ -35,7 +35,7 @@ final class ArchiveOptions {
     return Duration.ofSeconds(Math.max(0, waitSeconds));
   }
 
-  HttpCluster connect(Remote remote) throws InterruptedException {
+  HttpCluster connect(RemoteOptions remote) throws InterruptedException {
     if (width < 1 || width > MAX_WIDTH) {
       throw new StartupException("--parallel must be from 1 to " + MAX_WIDTH);
     }

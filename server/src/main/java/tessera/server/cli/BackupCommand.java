@@ -12,11 +12,11 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tessera.app.App;
-import tessera.backup.Archive;
 import tessera.backup.Backup;
+import tessera.backup.BackupArchive;
 import tessera.backup.BackupException;
-import tessera.backup.Manifest;
-import tessera.server.apps.Catalogue;
+import tessera.backup.BackupManifest;
+import tessera.server.apps.AppLoader;
 import tessera.server.backup.BackupFile;
 import tessera.server.backup.BackupWriter;
 import tessera.server.backup.HttpCluster;
@@ -26,12 +26,13 @@ import tessera.server.runtime.StartupException;
     name = "backup",
     description = "Copies all boards into one file, as one cut, while edits go on.",
     sortOptions = false)
-@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+@SuppressWarnings("NullAway.Init")
+public // picocli sets the fields.
 final class BackupCommand implements Callable<Integer> {
   @Parameters(paramLabel = "FILE", description = "Replaced only once the new backup is whole.")
   Path file;
 
-  @Mixin Remote remote;
+  @Mixin RemoteOptions remote;
   @Mixin ArchiveOptions options;
 
   @Option(
@@ -42,13 +43,13 @@ final class BackupCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
-    List<App> apps = Catalogue.with(appJars);
+    List<App> apps = AppLoader.with(appJars);
     if (Files.isDirectory(file)) {
       throw new StartupException(file + " is a folder; name the file to write");
     }
     try (HttpCluster cluster = options.connect(remote);
         var writer = new BackupWriter(file)) {
-      Manifest manifest =
+      BackupManifest manifest =
           cluster.await(done -> new Backup(cluster, writer::append, options.width, done).start());
       int unchecked;
       try (BackupFile written = writer.finish(manifest)) {
@@ -65,16 +66,19 @@ final class BackupCommand implements Callable<Integer> {
   }
 
   /** Gives the number of boards whose app is not at hand. */
-  private static int rebuildAllKnown(Archive archive) {
-    List<Manifest.Entry> all = archive.manifest().boards();
-    List<Manifest.Entry> known = all.stream().filter(archive::hasAppOf).toList();
+  private static int rebuildAllKnown(BackupArchive archive) {
+    List<BackupManifest.Entry> all = archive.manifest().boards();
+    List<BackupManifest.Entry> known = all.stream().filter(archive::hasAppOf).toList();
     known.forEach(archive::imageOf);
     return all.size() - known.size();
   }
 
   private void report(int boards, int unchecked, long bytes) {
     remote.say(
-        Remote.object().put("boards", boards).put("unchecked", unchecked).put("bytes", bytes),
+        RemoteOptions.object()
+            .put("boards", boards)
+            .put("unchecked", unchecked)
+            .put("bytes", bytes),
         "Backed up %d boards to %s, in %,d bytes.".formatted(boards, file, bytes)
             + (unchecked == 0
                 ? " Each was rebuilt from the file, and has its hash."

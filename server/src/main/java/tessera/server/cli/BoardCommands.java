@@ -14,7 +14,7 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 @Command(name = "board", description = "Makes, shows, resizes, deletes and rescues boards.")
-final class BoardCommands {
+public final class BoardCommands {
   private static final String CONFIRM = "Does it. Without this, it only says what it would do.";
   private static final String ONLY = "Only this board, or .directory; otherwise all that wait.";
   private static final int MAX_BOARDS_NAMED = 20;
@@ -47,9 +47,9 @@ final class BoardCommands {
               defaultValue = "{}",
               description = "What it starts with.")
           String init,
-      @Mixin Remote remote)
+      @Mixin RemoteOptions remote)
       throws InterruptedException {
-    ObjectNode body = Remote.object().put("app", app).put("replicas", replicas);
+    ObjectNode body = RemoteOptions.object().put("app", app).put("replicas", replicas);
     body.put("affinity", affinity).putPOJO("servers", servers);
     try {
       body.set("init", JsonMapper.shared().readTree(init));
@@ -61,11 +61,11 @@ final class BoardCommands {
   }
 
   @Command(description = "Lists the boards.")
-  void list(@Mixin Remote remote) throws InterruptedException {
+  void list(@Mixin RemoteOptions remote) throws InterruptedException {
     remote.show(
         remote.get("/v1/boards"),
         answer -> {
-          var table = new Table("BOARD", "APP", "STATE", "REPLICAS", "ROSTER", "AFFINITY");
+          var table = new TextTable("BOARD", "APP", "STATE", "REPLICAS", "ROSTER", "AFFINITY");
           for (JsonNode board : answer.path("boards")) {
             table.addFields(board, "board", "app", "state", "size", "roster", "affinity");
           }
@@ -74,7 +74,7 @@ final class BoardCommands {
   }
 
   @Command(description = "Shows a board's view, and how far each replica has come.")
-  void show(@Parameters(paramLabel = "BOARD") String board, @Mixin Remote remote)
+  void show(@Parameters(paramLabel = "BOARD") String board, @Mixin RemoteOptions remote)
       throws InterruptedException {
     remote.show(remote.get(pathOf(board) + "/replicas"), BoardCommands::printReplicas);
   }
@@ -84,9 +84,9 @@ final class BoardCommands {
       @Parameters(paramLabel = "BOARD") String board,
       @Option(names = "--after", paramLabel = "SEQ", description = "Starts after that edit.")
           @Nullable Long after,
-      @Mixin Remote remote)
+      @Mixin RemoteOptions remote)
       throws InterruptedException {
-    new BoardWatch(remote, Remote.name(board), after).run();
+    new BoardWatch(remote, RemoteOptions.name(board), after).run();
   }
 
   @Command(description = "Gives a board another number of replicas, while it is in use.")
@@ -97,9 +97,9 @@ final class BoardCommands {
       @Option(names = "--replicas", paramLabel = "N", description = "The same, by name.")
           @Nullable Integer named,
       @Option(names = "--detach", description = "Does not wait until it is done.") boolean detach,
-      @Mixin Remote remote)
+      @Mixin RemoteOptions remote)
       throws InterruptedException {
-    ObjectNode body = Remote.object().put("replicas", count != null ? count : named);
+    ObjectNode body = RemoteOptions.object().put("replicas", count != null ? count : named);
     JsonNode answer = remote.send("POST", pathOf(board) + "/resize", body);
     if (!detach) {
       remote.follow(pathOf(board) + "/replicas", BoardCommands::leftToResize);
@@ -110,9 +110,10 @@ final class BoardCommands {
 
   @Command(
       description = "Deletes a board and its history. `tessera salvage` can export it for 7 days.")
-  void delete(@Parameters(paramLabel = "BOARD") String board, @Mixin Remote remote)
+  void delete(@Parameters(paramLabel = "BOARD") String board, @Mixin RemoteOptions remote)
       throws InterruptedException {
-    remote.say(remote.send("DELETE", pathOf(board), Remote.object()), board + " is deleted.");
+    remote.say(
+        remote.send("DELETE", pathOf(board), RemoteOptions.object()), board + " is deleted.");
   }
 
   @Command(
@@ -129,7 +130,7 @@ final class BoardCommands {
               description = "Whose disk.")
           String server,
       @Option(names = "--yes", description = CONFIRM) boolean yes,
-      @Mixin Remote remote)
+      @Mixin RemoteOptions remote)
       throws InterruptedException {
     return rescue("/v1/vouch", board, List.of(server), yes, remote);
   }
@@ -150,16 +151,16 @@ final class BoardCommands {
               description = "Whose disks are gone.")
           List<String> lost,
       @Option(names = "--yes", description = CONFIRM) boolean yes,
-      @Mixin Remote remote)
+      @Mixin RemoteOptions remote)
       throws InterruptedException {
     return rescue("/v1/accept-loss", board, lost, yes, remote);
   }
 
   /** Fails unless it was confirmed, so that no script takes the warning for the deed. */
   private static int rescue(
-      String path, @Nullable String board, List<String> servers, boolean yes, Remote remote)
+      String path, @Nullable String board, List<String> servers, boolean yes, RemoteOptions remote)
       throws InterruptedException {
-    ObjectNode body = Remote.object().put("board", board).put("confirm", yes);
+    ObjectNode body = RemoteOptions.object().put("board", board).put("confirm", yes);
     JsonNode answer = remote.send("POST", path, body.putPOJO("servers", servers));
     List<String> boards = answer.path("boards").valueStream().map(JsonNode::asString).toList();
     int unnamed = Math.max(0, boards.size() - MAX_BOARDS_NAMED);
@@ -179,7 +180,7 @@ final class BoardCommands {
     JsonNode entry = board.path("entry");
     boolean isDone =
         entry.path("roster").size() == entry.path("size").asInt() && entry.path("target").isEmpty();
-    return isDone ? Optional.empty() : Optional.of("on " + Table.text(entry.path("roster")));
+    return isDone ? Optional.empty() : Optional.of("on " + TextTable.text(entry.path("roster")));
   }
 
   private static void printReplicas(JsonNode board) {
@@ -190,11 +191,11 @@ final class BoardCommands {
         entry.path("app").asString(),
         entry.path("state").asString(),
         entry.path("size").asInt(),
-        Table.text(entry.path("roster")),
-        entry.path("target").isEmpty() ? "" : ", bound for " + Table.text(entry.path("target")),
+        TextTable.text(entry.path("roster")),
+        entry.path("target").isEmpty() ? "" : ", bound for " + TextTable.text(entry.path("target")),
         board.path("view").asLong(),
-        Table.text(board.path("sequencer")));
-    var table = new Table("SERVER", "STATUS", "VIEW", "SEQ", "HASH", "WAITING FOR");
+        TextTable.text(board.path("sequencer")));
+    var table = new TextTable("SERVER", "STATUS", "VIEW", "SEQ", "HASH", "WAITING FOR");
     for (JsonNode replica : board.path("replicas")) {
       table.addFields(replica, "server", "status", "view", "seq", "hash", "waitingFor");
     }
@@ -203,6 +204,6 @@ final class BoardCommands {
   }
 
   private static String pathOf(String board) {
-    return "/v1/boards/" + Remote.name(board);
+    return "/v1/boards/" + RemoteOptions.name(board);
   }
 }

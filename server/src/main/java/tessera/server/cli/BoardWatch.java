@@ -18,7 +18,7 @@ import tools.jackson.databind.json.JsonMapper;
 final class BoardWatch implements WebSocket.Listener {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
 
-  private final Remote remote;
+  private final RemoteOptions remote;
   private final String board;
   private final @Nullable Long after;
   private final StringBuilder frame = new StringBuilder();
@@ -26,7 +26,7 @@ final class BoardWatch implements WebSocket.Listener {
   /** Why the watch failed, or nothing if it came to its end. */
   private final CompletableFuture<Optional<String>> end = new CompletableFuture<>();
 
-  BoardWatch(Remote remote, String board, @Nullable Long after) {
+  BoardWatch(RemoteOptions remote, String board, @Nullable Long after) {
     this.remote = remote;
     this.board = board;
     this.after = after;
@@ -35,9 +35,13 @@ final class BoardWatch implements WebSocket.Listener {
   void run() throws InterruptedException {
     URI uri = URI.create(remote.url().resolve("/v1/ws").toString().replaceFirst("^http", "ws"));
     JsonNode hello =
-        Remote.object().put("type", "hello").put("ref", 1).put("token", remote.token());
+        RemoteOptions.object().put("type", "hello").put("ref", 1).put("token", remote.token());
     JsonNode watch =
-        Remote.object().put("type", "watch").put("ref", 2).put("board", board).put("after", after);
+        RemoteOptions.object()
+            .put("type", "watch")
+            .put("ref", 2)
+            .put("board", board)
+            .put("after", after);
     try {
       HttpClient.newBuilder()
           .proxy(HttpClient.Builder.NO_PROXY)
@@ -96,7 +100,7 @@ final class BoardWatch implements WebSocket.Listener {
         switch (type) {
           case "snapshot" -> event.path("state").toString();
           case "edit" -> event.path("subject").asString() + " " + event.path("ops");
-          case "view" -> event.path("view") + " " + Table.text(event.path("members"));
+          case "view" -> event.path("view") + " " + TextTable.text(event.path("members"));
           case "pending" -> event.path("pending").size() + " multi-board edits";
           case "ended" -> "the board has been deleted";
           default -> event.path("reason").asString("");

@@ -20,7 +20,7 @@ import tessera.runtime.Network;
  * <p>Only a server that was started with the file's name has this in its path, and nothing that
  * arrives over a network can put it there.
  */
-final class DevPartition implements Network {
+public final class DevPartition implements Network {
   private static final long POLL_MILLIS = 50;
 
   private final Network real;
@@ -38,7 +38,7 @@ final class DevPartition implements Network {
         .scheduleWithFixedDelay(this::reread, POLL_MILLIS, POLL_MILLIS, TimeUnit.MILLISECONDS);
   }
 
-  static void write(Path file, Collection<Integer> farSide) throws IOException {
+  public static void write(Path file, Collection<Integer> farSide) throws IOException {
     Path draft = Path.of(file + ".new");
     Files.write(draft, farSide.stream().map(String::valueOf).toList());
     Files.move(draft, file, ATOMIC_MOVE);

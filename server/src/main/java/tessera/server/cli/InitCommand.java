@@ -13,7 +13,8 @@ import tessera.server.runtime.StartupException;
     name = "init",
     description = "Founds the cluster on its seeds, unless it is founded.",
     sortOptions = false)
-@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+@SuppressWarnings("NullAway.Init")
+public // picocli sets the fields.
 final class InitCommand implements Callable<Integer> {
   private static final Duration REMIND_EVERY = Duration.ofSeconds(5);
 

@@ -51,4 +51,9 @@ public final class Logging extends ContextAwareBase implements Configurator {
   static void finish() {
     ((LoggerContext) LoggerFactory.getILoggerFactory()).stop();
   }
+
+  /** Prints the one line with which a command fails. */
+  public static void printError(String line) {
+    System.err.println("tessera: " + line);
+  }
 }

@@ -11,10 +11,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import tessera.backup.Archive;
+import tessera.backup.BackupArchive;
 import tessera.backup.BackupException;
 import tessera.backup.Restore;
-import tessera.server.apps.Catalogue;
+import tessera.server.apps.AppLoader;
 import tessera.server.backup.BackupFile;
 import tessera.server.backup.HttpCluster;
 import tessera.server.runtime.StartupException;
@@ -23,7 +23,8 @@ import tessera.server.runtime.StartupException;
     name = "restore",
     description = "Founds a new cluster from a backup. If it is interrupted, run it again.",
     sortOptions = false)
-@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+@SuppressWarnings("NullAway.Init")
+public // picocli sets the fields.
 final class RestoreCommand implements Callable<Integer> {
   private static final int FEWEST_SERVERS = 3;
   private static final long STEADY_MILLIS = 2_000;
@@ -31,7 +32,7 @@ final class RestoreCommand implements Callable<Integer> {
   @Parameters(paramLabel = "FILE", description = "What `tessera backup` wrote.")
   Path file;
 
-  @Mixin Remote remote;
+  @Mixin RemoteOptions remote;
   @Mixin ArchiveOptions options;
 
   @Option(
@@ -52,7 +53,7 @@ final class RestoreCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     var admin = new AdminClient(remote.url(), remote.token(), options.patience(), obstacle -> {});
     try (BackupFile backup = BackupFile.open(file)) {
-      Archive archive = backup.archive(Catalogue.with(appJars));
+      BackupArchive archive = backup.archive(AppLoader.with(appJars));
       Restore.rehearse(archive);
       admin.send("POST", "/v1/init", "");
       awaitServers();
@@ -65,7 +66,7 @@ final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  private Restore.Summary restore(Archive archive, long id) throws InterruptedException {
+  private Restore.Summary restore(BackupArchive archive, long id) throws InterruptedException {
     OptionalLong firstSeq =
         keepsSeqs
             ? OptionalLong.empty()
@@ -106,7 +107,7 @@ final class RestoreCommand implements Callable<Integer> {
       lines.add("Restart the old cluster's clients: the seqs that they know may be given again.");
     }
     remote.say(
-        Remote.object()
+        RemoteOptions.object()
             .put("boards", summary.boards())
             .put("shrunk", summary.shrunk())
             .put("unpinned", summary.unpinned()),

@@ -21,19 +21,19 @@ import tessera.backup.BackupException;
 import tessera.backup.Restore;
 import tessera.backup.SalvagedBoard;
 import tessera.base.Metrics;
-import tessera.board.MissingAppException;
 import tessera.board.Salvage;
+import tessera.board.machine.MissingAppException;
 import tessera.directory.DirectoryApp;
-import tessera.group.SetAsideCopy;
+import tessera.group.api.SetAsideCopy;
+import tessera.io.ReadOnlyDisk;
 import tessera.log.Log;
 import tessera.log.LogSettings;
 import tessera.log.SegmentedLog;
 import tessera.log.UnreadableLogException;
 import tessera.runtime.Clock;
-import tessera.server.apps.Catalogue;
+import tessera.server.apps.AppLoader;
 import tessera.server.backup.BackupFile;
 import tessera.server.backup.BackupWriter;
-import tessera.server.io.ReadOnlyDisk;
 import tessera.server.runtime.DataFolder;
 import tessera.server.runtime.StartupException;
 
@@ -41,7 +41,8 @@ import tessera.server.runtime.StartupException;
     name = "salvage",
     description = "Lists the erased replicas that a stopped server has set aside, or exports one.",
     sortOptions = false)
-@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+@SuppressWarnings("NullAway.Init")
+public // picocli sets the fields.
 final class SalvageCommand implements Callable<Integer> {
   @Option(
       names = "--data",
@@ -98,7 +99,7 @@ final class SalvageCommand implements Callable<Integer> {
   }
 
   private static void list(Log log) {
-    var table = new Table("COPY", "BOARD", "CAUSE", "SET ASIDE", "BYTES");
+    var table = new TextTable("COPY", "BOARD", "CAUSE", "SET ASIDE", "BYTES");
     for (SetAsideCopy copy : SetAsideCopy.allIn(log)) {
       table.add(
           copy.number(),
@@ -116,7 +117,7 @@ final class SalvageCommand implements Callable<Integer> {
             .filter(each -> each.number() == wanted)
             .findAny()
             .orElseThrow(() -> new StartupException(data + " has no copy " + wanted));
-    List<App> apps = new ArrayList<>(Catalogue.with(appJars));
+    List<App> apps = new ArrayList<>(AppLoader.with(appJars));
     apps.add(new DirectoryApp());
     Salvage.Result board =
         Salvage.of(copy, log, apps)

@@ -15,7 +15,8 @@ import tessera.server.auth.Secrets;
 import tessera.server.runtime.StartupException;
 
 /** The option that names the cluster's secret. */
-@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+@SuppressWarnings("NullAway.Init")
+public // picocli sets the fields.
 final class SecretFile {
   private static final int MAX_BYTES = 1 << 20;
   private static final String RECIPE = "`head -c 32 /dev/urandom > FILE` makes one";
@@ -58,7 +59,7 @@ final class SecretFile {
     }
   }
 
-  static Secret read(Path path) {
+  public static Secret read(Path path) {
     byte[] bytes;
     try (InputStream in = Files.newInputStream(path)) {
       bytes = in.readNBytes(MAX_BYTES + 1);

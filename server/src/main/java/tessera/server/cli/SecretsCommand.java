@@ -19,11 +19,12 @@ import tools.jackson.databind.node.ObjectNode;
     name = "secrets",
     description = "Shows which secrets each server holds; exits 0 if all hold the same.",
     sortOptions = false)
-@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+@SuppressWarnings("NullAway.Init")
+public // picocli sets the fields.
 final class SecretsCommand implements Callable<Integer> {
   private static final int MAX_ASKED_AT_ONCE = 32;
 
-  @Mixin Remote remote;
+  @Mixin RemoteOptions remote;
 
   @Override
   public Integer call() throws InterruptedException, ExecutionException {
@@ -32,7 +33,7 @@ final class SecretsCommand implements Callable<Integer> {
     for (JsonNode server : remote.get("/v1/cluster").path("servers")) {
       questions.add(() -> ask(server, token));
     }
-    ObjectNode report = Remote.object();
+    ObjectNode report = RemoteOptions.object();
     var servers = report.putArray("servers");
     ExecutorService askers = Executors.newFixedThreadPool(MAX_ASKED_AT_ONCE);
     for (Future<ObjectNode> answer : askers.invokeAll(questions)) {
@@ -47,7 +48,7 @@ final class SecretsCommand implements Callable<Integer> {
   }
 
   private ObjectNode ask(JsonNode server, String token) throws InterruptedException {
-    ObjectNode row = Remote.object().put("name", server.path("name").asString());
+    ObjectNode row = RemoteOptions.object().put("name", server.path("name").asString());
     try {
       JsonNode held =
           new AdminClient(remote.urlOf(server), token, Duration.ZERO, obstacle -> {})
@@ -60,7 +61,7 @@ final class SecretsCommand implements Callable<Integer> {
   }
 
   private static void print(JsonNode report) {
-    var table = new Table("SERVER", "SIGNS WITH", "ACCEPTS", "TROUBLE");
+    var table = new TextTable("SERVER", "SIGNS WITH", "ACCEPTS", "TROUBLE");
     report
         .path("servers")
         .forEach(row -> table.addFields(row, "name", "signs", "accepts", "trouble"));

@@ -18,8 +18,8 @@ import tessera.server.auth.Issuer;
 import tessera.server.auth.PublicKeys;
 import tessera.server.auth.Secrets;
 import tessera.server.auth.Tokens;
-import tessera.server.gateway.Perimeter;
-import tessera.server.gateway.Tls;
+import tessera.server.gateway.connection.SecurityConfig;
+import tessera.server.gateway.connection.Tls;
 import tessera.server.runtime.StartupException;
 
 /** The options that decide which clients a server lets in, and how. SECURITY.md explains them. */
@@ -65,7 +65,7 @@ final class SecurityOptions {
 
   private record Pem(String chain, String key) {}
 
-  Perimeter perimeter(InetSocketAddress listen, Secrets secrets) {
+  SecurityConfig perimeter(InetSocketAddress listen, Secrets secrets) {
     Tls tls = tls();
     if (tls == null && !allowPlaintext && !listen.getAddress().isLoopbackAddress()) {
       throw new StartupException(
@@ -77,7 +77,7 @@ final class SecurityOptions {
         throw new StartupException("--allow-origin takes * or SCHEME://HOST[:PORT], with no path");
       }
     }
-    return new Perimeter(tokens(secrets), tls, origins);
+    return new SecurityConfig(tokens(secrets), tls, origins);
   }
 
   private Tokens tokens(Secrets secrets) {
@@ -108,7 +108,8 @@ final class SecurityOptions {
     Pem first = read(chainFile, keyFile);
     try {
       var tls = new Tls(first.chain(), first.key());
-      Rereader.follow("certificate", first, () -> read(chainFile, keyFile), pem -> renew(tls, pem));
+      FileWatcher.follow(
+          "certificate", first, () -> read(chainFile, keyFile), pem -> renew(tls, pem));
       return tls;
     } catch (SSLException e) {
       throw unusable(e);

@@ -7,12 +7,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.SplittableRandom;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -23,28 +21,31 @@ import picocli.CommandLine.Option;
 import tessera.base.Address;
 import tessera.base.ServerId;
 import tessera.base.UnknownFormatException;
-import tessera.board.MissingAppException;
-import tessera.fleet.FleetSettings;
-import tessera.group.GroupSettings;
+import tessera.board.machine.MissingAppException;
+import tessera.control.FleetSettings;
+import tessera.group.GroupNode;
+import tessera.group.api.GroupSettings;
+import tessera.io.GroupServer;
 import tessera.log.LogSettings;
 import tessera.log.UnreadableLogException;
 import tessera.node.Node;
 import tessera.node.NodeConfig;
-import tessera.server.apps.Catalogue;
+import tessera.runtime.Network;
+import tessera.server.apps.AppLoader;
 import tessera.server.auth.Secret;
 import tessera.server.auth.Secrets;
 import tessera.server.gateway.Gateway;
-import tessera.server.gateway.Names;
-import tessera.server.gateway.Page;
-import tessera.server.gateway.Perimeter;
-import tessera.server.io.FileDisk;
+import tessera.server.gateway.connection.SecurityConfig;
+import tessera.server.gateway.http.StaticFiles;
+import tessera.server.gateway.json.NameSyntax;
 import tessera.server.runtime.DataFolder;
+import tessera.server.runtime.NettyTransport;
 import tessera.server.runtime.ProtocolThread;
 import tessera.server.runtime.StartupException;
 
 /**
  * Puts one server together. Whatever was confirmed is already on disk, so even an {@link
- * OrderlyStop} ends as a crash does, and recovery is the only way to start.
+ * ShutdownHook} ends as a crash does, and recovery is the only way to start.
  */
 @Command(
     name = "server",
@@ -55,7 +56,8 @@ import tessera.server.runtime.StartupException;
       "the --config file, as in `secret-file = FILE`. A flag beats a variable, which",
       "beats the file. A list takes commas."
     })
-@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+@SuppressWarnings("NullAway.Init")
+public // picocli sets the fields.
 final class ServerCommand implements Runnable {
   private static final long PARENT_POLL_MILLIS = 250;
   private static final int MAX_SEEDS = 9;
@@ -63,8 +65,11 @@ final class ServerCommand implements Runnable {
   private static final long MAX_NOTICE_SECONDS = 60;
   private static final int MAX_GATEWAY_THREADS = 256;
 
-  /** {@link Settings} has read it by now. */
-  @Option(names = Settings.FILE_OPTION, paramLabel = "FILE", description = "A file of options.")
+  /** {@link OptionDefaults} has read it by now. */
+  @Option(
+      names = OptionDefaults.FILE_OPTION,
+      paramLabel = "FILE",
+      description = "A file of options.")
   @Nullable Path config;
 
   @Option(names = "--name", required = true, description = "Its name, for good.")
@@ -149,24 +154,26 @@ final class ServerCommand implements Runnable {
   public void run() {
     InetSocketAddress address = checkFlags();
     Secrets secrets = secretFile.readAll();
-    Perimeter perimeter = security.perimeter(address, secrets);
-    Page page = PageFolder.read(seeds.stream().map(perimeter::urlOf).toList(), devControls);
+    SecurityConfig securityConfig = security.perimeter(address, secrets);
+    StaticFiles page =
+        PageFolder.read(seeds.stream().map(securityConfig::urlOf).toList(), devControls);
     Thread.setDefaultUncaughtExceptionHandler((thread, bug) -> crash(bug));
     if (parentPid != null) {
       exitWith(parentPid);
     }
     try (var folder = DataFolder.lock(data)) {
-      var protocol = new ProtocolThread(address);
+      GroupServer groupServer = bind(address);
+      var protocol = new ProtocolThread(groupServer);
       // Clients are told "catching up" from here on, however long recovery takes.
-      try (var gateway = new Gateway(address, gatewayThreads, perimeter, protocol, page)) {
+      try (var gateway = new Gateway(address, gatewayThreads, securityConfig, protocol, page)) {
         folder.claim(new ServerId(name), secrets);
-        Node node = recover(secrets.current(), protocol);
-        new Rotation(new ServerId(name), folder, perimeter.tokens(), node, protocol)
+        Node node = recover(secrets.current(), groupServer, protocol);
+        new SecretRotation(new ServerId(name), folder, securityConfig.tokens(), node, protocol)
             .follow(secretFile);
-        new Bulletin(node.metrics()).publishOn(protocol::execute);
+        new StatusChangeLogger(node.metrics()).publishOn(protocol::execute);
         try (var unused =
-            new OrderlyStop(
-                node.departure(), protocol, gateway, Duration.ofSeconds(noticeSeconds))) {
+            new ShutdownHook(
+                node.gracefulShutdown(), protocol, gateway, Duration.ofSeconds(noticeSeconds))) {
           protocol.run(node);
         }
       }
@@ -183,7 +190,7 @@ final class ServerCommand implements Runnable {
 
   private InetSocketAddress checkFlags() {
     var address = new InetSocketAddress(listen.host(), listen.port());
-    require(Names.isValid(name), "--name must match " + Names.PATTERN);
+    require(NameSyntax.isValid(name), "--name must match " + NameSyntax.PATTERN);
     require(!address.isUnresolved(), "cannot resolve the host in --listen " + listen);
     require(
         advertise != null || !address.getAddress().isAnyLocalAddress(),
@@ -205,7 +212,16 @@ final class ServerCommand implements Runnable {
     return address;
   }
 
-  private Node recover(Secret secret, ProtocolThread protocol) throws IOException {
+  private static GroupServer bind(InetSocketAddress address) {
+    try {
+      return new GroupServer(address);
+    } catch (IOException e) {
+      throw NettyTransport.cannotListen("UDP", address, e);
+    }
+  }
+
+  private Node recover(Secret secret, GroupServer groupServer, ProtocolThread protocol)
+      throws IOException {
     var config =
         new NodeConfig(
             new ServerId(name),
@@ -213,24 +229,20 @@ final class ServerCommand implements Runnable {
             zone,
             seeds,
             secret.bytes(),
-            Catalogue.with(appJars),
+            AppLoader.with(appJars),
             LogSettings.DEFAULT,
             GroupSettings.DEFAULT,
             new FleetSettings(
                 SECONDS.toNanos(replaceAfterSeconds), SECONDS.toNanos(spreadAfterSeconds)),
             datagramBudget);
-    var node =
-        new Node(
-            config,
-            devPartition == null
-                ? protocol.network()
-                : new DevPartition(protocol.network(), devPartition, listen.port()),
-            FileDisk.open(data, protocol::execute, ServerCommand::halt),
-            protocol.workers(),
-            new SplittableRandom(new SecureRandom().nextLong()),
-            System.currentTimeMillis(),
-            ServerCommand::halt);
-    LoggerFactory.getLogger("Server").info(Release.describe());
+    Network network =
+        devPartition == null
+            ? groupServer.network()
+            : new DevPartition(groupServer.network(), devPartition, listen.port());
+    GroupNode stack =
+        groupServer.recover(config.forGroupNode(), data, network, ServerCommand::halt);
+    var node = new Node(config, stack, protocol.workers());
+    LoggerFactory.getLogger("Server").info(ReleaseInfo.describe());
     LoggerFactory.getLogger("Server")
         .info("{} serves {} from {}, as process {}", name, listen, data, ProcessHandle.current());
     return node;
@@ -262,7 +274,7 @@ final class ServerCommand implements Runnable {
   private static void halt(String line) {
     try {
       Logging.finish();
-      Main.complain(line);
+      Logging.printError(line);
     } finally {
       Runtime.getRuntime().halt(1);
     }

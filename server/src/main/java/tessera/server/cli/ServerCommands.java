@@ -11,15 +11,15 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** {@code server} with a verb. Without one it is {@link ServerCommand}, which runs a server. */
 @Command(name = "server", description = "Manages the fleet's servers.")
-final class ServerCommands {
+public final class ServerCommands {
   private static final String DETACH = "Returns at once, and does not wait until it is empty.";
 
-  static boolean isMeantBy(String[] args) {
+  public static boolean isMeantBy(String[] args) {
     return args.length > 1 && args[0].equals("server") && !args[1].startsWith("-");
   }
 
   @Command(description = "Lists the servers.")
-  void list(@Mixin Remote remote) throws InterruptedException {
+  void list(@Mixin RemoteOptions remote) throws InterruptedException {
     var status = (ObjectNode) remote.get("/v1/status");
     remote.show(status.retain("status", "servers"), StatusCommand::printServers);
   }
@@ -28,13 +28,13 @@ final class ServerCommands {
   void drain(
       @Parameters(paramLabel = "SERVER") String server,
       @Option(names = "--detach", description = DETACH) boolean detach,
-      @Mixin Remote remote)
+      @Mixin RemoteOptions remote)
       throws InterruptedException {
     empty(server, "drain", detach, remote);
   }
 
   @Command(description = "Lets a drained or removed server hold boards again.")
-  void undrain(@Parameters(paramLabel = "SERVER") String server, @Mixin Remote remote)
+  void undrain(@Parameters(paramLabel = "SERVER") String server, @Mixin RemoteOptions remote)
       throws InterruptedException {
     JsonNode answer = order(server, "undrain", remote);
     remote.say(answer, answer.path("message").asString() + ".");
@@ -44,12 +44,12 @@ final class ServerCommands {
   void remove(
       @Parameters(paramLabel = "SERVER") String server,
       @Option(names = "--detach", description = DETACH) boolean detach,
-      @Mixin Remote remote)
+      @Mixin RemoteOptions remote)
       throws InterruptedException {
     empty(server, "remove", detach, remote);
   }
 
-  private static void empty(String server, String verb, boolean detach, Remote remote)
+  private static void empty(String server, String verb, boolean detach, RemoteOptions remote)
       throws InterruptedException {
     JsonNode answer = order(server, verb, remote);
     if (detach) {
@@ -75,8 +75,9 @@ final class ServerCommands {
     return Optional.empty();
   }
 
-  private static JsonNode order(String server, String verb, Remote remote)
+  private static JsonNode order(String server, String verb, RemoteOptions remote)
       throws InterruptedException {
-    return remote.send("POST", "/v1/servers/" + Remote.name(server) + "/" + verb, Remote.object());
+    return remote.send(
+        "POST", "/v1/servers/" + RemoteOptions.name(server) + "/" + verb, RemoteOptions.object());
   }
 }

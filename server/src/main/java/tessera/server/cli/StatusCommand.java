@@ -10,8 +10,8 @@ import tools.jackson.databind.JsonNode;
     name = "status",
     description = "Shows the servers, the boards in trouble, and the changes under way.",
     sortOptions = false)
-final class StatusCommand implements Callable<Integer> {
-  @Mixin Remote remote = new Remote();
+public final class StatusCommand implements Callable<Integer> {
+  @Mixin RemoteOptions remote = new RemoteOptions();
 
   @Override
   public Integer call() throws InterruptedException {
@@ -21,7 +21,7 @@ final class StatusCommand implements Callable<Integer> {
 
   static void printServers(JsonNode status) {
     var table =
-        new Table(
+        new TextTable(
             "SERVER",
             "ADDRESS",
             "ZONE",
@@ -57,12 +57,12 @@ final class StatusCommand implements Callable<Integer> {
         servers - status.path("silent").size(),
         servers,
         status.path("boards").asInt(),
-        Table.text(status.path("directory")));
+        TextTable.text(status.path("directory")));
     printServers(status);
     System.out.println();
     printTroubles(status.path("troubles"));
     if (!status.path("changes").isEmpty()) {
-      var changes = new Table("CHANGE", "OF", "REPLICAS LEFT");
+      var changes = new TextTable("CHANGE", "OF", "REPLICAS LEFT");
       status
           .path("changes")
           .forEach(it -> changes.addFields(it, "kind", "subject", "replicasLeft"));
@@ -84,7 +84,7 @@ final class StatusCommand implements Callable<Integer> {
       System.out.println("Every board has a majority, and none is in doubt.");
       return;
     }
-    var table = new Table("BOARD", "PROBLEM", "ROSTER", "WAITING FOR");
+    var table = new TextTable("BOARD", "PROBLEM", "ROSTER", "WAITING FOR");
     troubles.forEach(it -> table.addFields(it, "board", "problem", "roster", "waitingFor"));
     table.print();
     System.out.println(

@@ -14,7 +14,8 @@ import tessera.server.auth.Tokens;
 import tessera.server.runtime.StartupException;
 
 @Command(name = "token", description = "Prints a token for a client.", sortOptions = false)
-@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+@SuppressWarnings("NullAway.Init")
+public // picocli sets the fields.
 final class TokenCommand implements Runnable {
   private static final long MAX_TTL_SECONDS = Duration.ofDays(36_500).toSeconds();
 
@@ -48,7 +49,7 @@ final class TokenCommand implements Runnable {
     System.out.println(new Tokens(secretFile.read()).issue(rights));
   }
 
-  static String adminToken(Secret secret, String subject, Duration ttl) {
+  public static String adminToken(Secret secret, String subject, Duration ttl) {
     long expiresAtMillis = System.currentTimeMillis() + ttl.toMillis();
     return new Tokens(secret)
         .issue(new Rights(subject, true, List.of(), List.of(), expiresAtMillis));

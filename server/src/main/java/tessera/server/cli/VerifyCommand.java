@@ -12,16 +12,16 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import tessera.backup.Archive;
+import tessera.backup.BackupArchive;
 import tessera.backup.BackupException;
 import tessera.backup.Restore;
+import tessera.io.ReadOnlyDisk;
 import tessera.log.UnreadableLogException;
-import tessera.server.apps.Catalogue;
+import tessera.server.apps.AppLoader;
 import tessera.server.backup.BackupFile;
 import tessera.server.backup.DiskAudit;
 import tessera.server.backup.ReplicaAudit.Finding;
 import tessera.server.backup.ReplicaAudit.Verdict;
-import tessera.server.io.ReadOnlyDisk;
 import tessera.server.runtime.DataFolder;
 import tessera.server.runtime.StartupException;
 import tools.jackson.databind.node.ObjectNode;
@@ -31,13 +31,14 @@ import tools.jackson.databind.node.ObjectNode;
     description = "Compares all replicas' hashes, or checks a stopped server's disk or a backup.",
     footer = "Exits with 0 if all is well, 1 if not, and 3 if some replicas could not be compared.",
     sortOptions = false)
-@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+@SuppressWarnings("NullAway.Init")
+public // picocli sets the fields.
 final class VerifyCommand implements Callable<Integer> {
   private static final int FLAWED = 1;
   private static final int INCOMPLETE = 3;
   private static final int MAX_BOARDS_NAMED = 20;
 
-  @Mixin Remote remote;
+  @Mixin RemoteOptions remote;
 
   @Option(names = "--data", paramLabel = "DIR", description = "A stopped server's data folder.")
   @Nullable Path data;
@@ -64,11 +65,11 @@ final class VerifyCommand implements Callable<Integer> {
 
   private int backup(Path path) throws IOException {
     try (BackupFile file = BackupFile.open(path)) {
-      Archive archive = file.archive(Catalogue.with(appJars));
+      BackupArchive archive = file.archive(AppLoader.with(appJars));
       Restore.rehearse(archive);
       int boards = archive.manifest().boards().size();
       remote.say(
-          Remote.object().put("boards", boards),
+          RemoteOptions.object().put("boards", boards),
           path + " is whole, and each of its " + boards + " boards has its hash.");
       return 0;
     }
@@ -82,7 +83,8 @@ final class VerifyCommand implements Callable<Integer> {
     try (DataFolder unused = DataFolder.lock(path)) {
       audit = DiskAudit.of(new ReadOnlyDisk(path));
     }
-    ObjectNode json = Remote.object().put("sound", audit.isSound()).put("flaws", audit.flaws());
+    ObjectNode json =
+        RemoteOptions.object().put("sound", audit.isSound()).put("flaws", audit.flaws());
     audit.damaged().forEach(json.putArray("damaged")::add);
     remote.say(json, path + describe(audit));
     return audit.isSound() ? 0 : FLAWED;
@@ -102,8 +104,8 @@ final class VerifyCommand implements Callable<Integer> {
   }
 
   private int cluster() throws InterruptedException {
-    Map<String, Finding> findings = new Inspection(remote).run();
-    ObjectNode json = Remote.object().put("boards", findings.size());
+    Map<String, Finding> findings = new ReplicaVerifier(remote).run();
+    ObjectNode json = RemoteOptions.object().put("boards", findings.size());
     List<String> differing = describe(findings, Verdict.DIFFERS, json.putObject("differing"));
     List<String> incomplete = describe(findings, Verdict.INCOMPLETE, json.putObject("incomplete"));
     var lines = new ArrayList<String>();

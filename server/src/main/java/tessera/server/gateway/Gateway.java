@@ -19,8 +19,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import tessera.api.Service;
 import tessera.api.StallDetector;
+import tessera.server.gateway.connection.GatewayResources;
+import tessera.server.gateway.connection.SecurityConfig;
+import tessera.server.gateway.connection.StallTicker;
+import tessera.server.gateway.http.OriginPolicy;
+import tessera.server.gateway.http.StaticFiles;
+import tessera.server.gateway.websocket.WebSocketConnection;
+import tessera.server.runtime.NettyTransport;
 import tessera.server.runtime.ServiceThread;
-import tessera.server.runtime.Transport;
 
 /** Listens for clients. */
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing is to be done about a failed close.
@@ -32,11 +38,11 @@ public final class Gateway implements AutoCloseable {
       Math.min(
           StallDetector.MAX_WAIT_MILLIS, Long.getLong("tessera.maxWaitMillis", Long.MAX_VALUE));
 
-  private final Shared shared;
-  private final Map<EventLoop, Reception> receptions = new ConcurrentHashMap<>();
-  private final Page page;
-  private final Perimeter perimeter;
-  private final Origins origins;
+  private final GatewayResources resources;
+  private final Map<EventLoop, ConnectionInitializer> initializers = new ConcurrentHashMap<>();
+  private final StaticFiles page;
+  private final SecurityConfig securityConfig;
+  private final OriginPolicy origins;
   private final ServiceThread thread;
   private final EventLoopGroup loops;
   private final StallTicker ticker;
@@ -45,24 +51,25 @@ public final class Gateway implements AutoCloseable {
   public Gateway(
       InetSocketAddress address,
       int threads,
-      Perimeter perimeter,
+      SecurityConfig securityConfig,
       ServiceThread thread,
-      Page page) {
-    this.shared = new Shared(threads);
+      StaticFiles page) {
+    this.resources = new GatewayResources(threads);
     this.page = page;
-    this.perimeter = perimeter;
-    this.origins = new Origins(perimeter.origins(), address.getAddress().isLoopbackAddress());
+    this.securityConfig = securityConfig;
+    this.origins =
+        new OriginPolicy(securityConfig.origins(), address.getAddress().isLoopbackAddress());
     this.thread = thread;
-    Rehearsal.run(perimeter.tokens());
-    perimeter.tokens().addListener(this::onKeysChanged);
+    Warmup.run(securityConfig.tokens());
+    securityConfig.tokens().addListener(this::onKeysChanged);
     loops =
         new MultiThreadIoEventLoopGroup(
             threads,
             new DefaultThreadFactory("gateway", true),
-            Transport.ioHandlers(thread::beatNanos));
+            NettyTransport.ioHandlers(thread::beatNanos));
     ticker = new StallTicker(MAX_WAIT_MILLIS, loops);
     ticker.start();
-    ChannelFactory<ServerChannel> listeners = Transport::listener;
+    ChannelFactory<ServerChannel> listeners = NettyTransport::listener;
     ChannelFuture bind =
         new ServerBootstrap()
             .group(loops)
@@ -82,10 +89,10 @@ public final class Gateway implements AutoCloseable {
             .bind(address)
             .awaitUninterruptibly();
     if (!bind.isSuccess()) {
-      throw Transport.cannotListen("TCP", address, bind.cause());
+      throw NettyTransport.cannotListen("TCP", address, bind.cause());
     }
     listener = bind.channel();
-    thread.execute(() -> shared.report(thread.metrics()));
+    thread.execute(() -> resources.report(thread.metrics()));
     loops.scheduleWithFixedDelay(this::learnOrigins, 1, ORIGINS_SECONDS, TimeUnit.SECONDS);
   }
 
@@ -97,11 +104,11 @@ public final class Gateway implements AutoCloseable {
 
   private void onServers(List<Service.ServerInfo> servers) {
     loops.execute(
-        () -> origins.onServers(servers.stream().map(it -> perimeter.urlOf(it.address()))));
+        () -> origins.onServers(servers.stream().map(it -> securityConfig.urlOf(it.address()))));
   }
 
   private void onKeysChanged() {
-    shared.channels.forEach(
+    resources.channels.forEach(
         it -> it.pipeline().fireUserEventTriggered(WebSocketConnection.KEYS_CHANGED));
   }
 
@@ -110,28 +117,34 @@ public final class Gateway implements AutoCloseable {
   }
 
   private void accept(Channel channel) {
-    channel.closeFuture().addListener(closed -> shared.connections.decrementAndGet());
-    if (shared.connections.incrementAndGet() > Shared.MAX_CONNECTIONS) {
-      shared.overloads.increment();
+    channel.closeFuture().addListener(closed -> resources.connections.decrementAndGet());
+    if (resources.connections.incrementAndGet() > GatewayResources.MAX_CONNECTIONS) {
+      resources.overloads.increment();
       channel.close();
       return;
     }
-    if (perimeter.tls() != null) {
-      perimeter.tls().protect(channel);
+    if (securityConfig.tls() != null) {
+      securityConfig.tls().protect(channel);
     }
-    receptions
+    initializers
         .computeIfAbsent(
             channel.eventLoop(),
             loop ->
-                new Reception(
-                    loop, perimeter, origins, page, thread, shared, ticker.detectorOf(loop)))
+                new ConnectionInitializer(
+                    loop,
+                    securityConfig,
+                    origins,
+                    page,
+                    thread,
+                    resources,
+                    ticker.detectorOf(loop)))
         .admit(channel);
-    shared.farewell.admit(channel);
+    resources.drainer.admit(channel);
   }
 
   /** Asks clients to go elsewhere, serves them for that long yet, and then closes on the rest. */
   public void seeClientsOff(Duration notice) throws InterruptedException {
-    shared.farewell.bid(notice, listener, loops, thread, shared.inFlight);
+    resources.drainer.bid(notice, listener, loops, thread, resources.inFlight);
   }
 
   @Override

@@ -16,10 +16,10 @@ public interface ServiceThread {
   /** Runs a client's call in a coming turn, or returns false if too many are waiting. */
   boolean offer(Consumer<Service> call);
 
-  /** The same for the call that submits an edit, which waits in the {@link #intake}. */
+  /** The same for the call that submits an edit, which waits in the {@link #admissionQueue}. */
   boolean offer(Request.Edit edit, Consumer<Service> call);
 
-  Intake intake();
+  AdmissionQueue admissionQueue();
 
   /** Runs a task in a coming turn, ahead of clients' calls. Its callers bound their own number. */
   void execute(Runnable task);

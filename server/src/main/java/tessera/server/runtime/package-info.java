@@ -1,6 +1,6 @@
 /**
- * The real world for one {@code Node}: a thread that takes turns, a UDP socket, and a locked data
- * folder. The simulator stands in for exactly this.
+ * Connects a {@code Node} to the event loop of the group library: the queue in which edits wait to
+ * be admitted, the pacing of threads under load, and the lock on the data folder.
  */
 @NullMarked
 package tessera.server.runtime;

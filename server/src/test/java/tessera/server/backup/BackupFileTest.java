@@ -13,14 +13,14 @@ import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.api.BoardSpec;
+import tessera.api.DedupWatermarks;
 import tessera.api.Event;
-import tessera.api.Judged;
 import tessera.app.App;
 import tessera.app.StateHash;
-import tessera.backup.Archive;
+import tessera.backup.ArchiveRecords;
+import tessera.backup.BackupArchive;
 import tessera.backup.BackupException;
-import tessera.backup.Manifest;
-import tessera.backup.Records;
+import tessera.backup.BackupManifest;
 import tessera.backup.Restore;
 import tessera.base.ServerId;
 import tessera.guard.GuardedApp;
@@ -34,7 +34,7 @@ class BackupFileTest {
   @Test
   void aBoardOfAUsersAppComesBackOnlyWithThatApp(@TempDir Path dir) throws IOException {
     try (BackupFile file = BackupFile.open(write(dir, HASH))) {
-      Archive archive = file.archive(List.of(APP));
+      BackupArchive archive = file.archive(List.of(APP));
       byte[] saved = archive.imageOf(archive.manifest().boards().get(0)).state();
 
       assertThat(APP.restore(saved).toJson()).isEqualTo(STATE);
@@ -82,14 +82,18 @@ class BackupFileTest {
   @Test
   void theFormatStaysAsItIs(@TempDir Path dir) throws IOException {
     var hash = new StateHash(1, 2);
-    byte[] copy = Records.ofCopy(new Event.Snapshot("a", 3, hash, 4, STATE, List.of()));
+    byte[] copy = ArchiveRecords.ofCopy(new Event.Snapshot("a", 3, hash, 4, STATE, List.of()));
     byte[] page =
-        Records.ofPage(List.of(new Event.Edit("a", 4, hash, 4, "s", "c", 5, STATE, List.of("b"))));
+        ArchiveRecords.ofPage(
+            List.of(new Event.Edit("a", 4, hash, 4, "s", "c", 5, STATE, List.of("b"))));
     var spec = new BoardSpec("a", "json", 3, "oslo", List.of(new ServerId("s1")), "0f");
-    var judged = new Judged(6, List.of(new Judged.Client("1:sc", 5, 7)), List.of());
+    var judged =
+        new DedupWatermarks(6, List.of(new DedupWatermarks.Client("1:sc", 5, 7)), List.of());
     try (var writer = new BackupWriter(dir.resolve("backup"))) {
       List<Integer> records = List.of(writer.append(copy), writer.append(page));
-      writer.finish(new Manifest(List.of(new Manifest.Entry(spec, 4, judged, records)))).close();
+      writer
+          .finish(new BackupManifest(List.of(new BackupManifest.Entry(spec, 4, judged, records))))
+          .close();
       writer.publish();
     }
 
@@ -102,14 +106,14 @@ class BackupFileTest {
   }
 
   private static Path write(Path dir, StateHash hash) throws IOException {
-    byte[] copy = Records.ofCopy(new Event.Snapshot("doc", 7, hash, 1, STATE, List.of()));
+    byte[] copy = ArchiveRecords.ofCopy(new Event.Snapshot("doc", 7, hash, 1, STATE, List.of()));
     var spec = new BoardSpec("doc", APP.name(), 3, "", List.of(), "");
     Path path = dir.resolve("backup");
     try (var writer = new BackupWriter(path)) {
       var entry =
-          new Manifest.Entry(
-              spec, 7, new Judged(0, List.of(), List.of()), List.of(writer.append(copy)));
-      writer.finish(new Manifest(List.of(entry))).close();
+          new BackupManifest.Entry(
+              spec, 7, new DedupWatermarks(0, List.of(), List.of()), List.of(writer.append(copy)));
+      writer.finish(new BackupManifest(List.of(entry))).close();
       writer.publish();
     }
     return path;

@@ -27,19 +27,19 @@ final class SecretFileTest {
   @Test
   void aFileThatIsMissingOrHalfWrittenChangesNothing() throws IOException {
     List<Secrets> used = new ArrayList<>();
-    var rereader = new Rereader<>("secrets", file.readAll(), file::readAll, used::add);
+    var fileWatcher = new FileWatcher<>("secrets", file.readAll(), file::readAll, used::add);
     Path aside = next.resolveSibling("aside");
 
     Files.move(file.path, aside);
-    rereader.run();
+    fileWatcher.run();
     Files.move(aside, file.path);
     Files.writeString(next, "b".repeat(16));
-    rereader.run();
+    fileWatcher.run();
     assertThat(used).isEmpty();
 
     Files.writeString(next, "b".repeat(32));
-    rereader.run();
-    rereader.run();
+    fileWatcher.run();
+    fileWatcher.run();
     assertThat(used).containsExactly(Secrets.of(file.read(), SecretFile.read(next)));
   }
 

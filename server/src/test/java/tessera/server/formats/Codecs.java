@@ -8,6 +8,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.RecordComponent;
+import java.net.URL;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,6 +18,7 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tessera.base.Encoder;
+import tessera.node.Node;
 
 /** Finds the core's formats by itself, so that a new one cannot be forgotten. */
 final class Codecs {
@@ -28,8 +30,12 @@ final class Codecs {
   Codecs() {
     JavaClasses core =
         new ClassFileImporter()
-            .importUrl(Encoder.class.getProtectionDomain().getCodeSource().getLocation());
+            .importUrls(List.of(locationOf(Encoder.class), locationOf(Node.class)));
     classes = core.stream().sorted(Comparator.comparing(JavaClass::getName)).toList();
+  }
+
+  private static URL locationOf(Class<?> type) {
+    return type.getProtectionDomain().getCodeSource().getLocation();
   }
 
   List<Sample> samples() throws ReflectiveOperationException {
@@ -52,7 +58,7 @@ final class Codecs {
 
   private Optional<byte[]> encodeSpecimenOf(Class<?> type) throws ReflectiveOperationException {
     Optional<Method> writer = writerOf(type);
-    Optional<Object> specimen = writer.isEmpty() ? Optional.empty() : Specimens.of(type);
+    Optional<Object> specimen = writer.isEmpty() ? Optional.empty() : SampleValues.of(type);
     if (specimen.isEmpty()) {
       return Optional.empty();
     }

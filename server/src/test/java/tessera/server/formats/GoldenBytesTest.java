@@ -61,7 +61,8 @@ final class GoldenBytesTest {
 
   @Test
   void aChangedEntryNeedsTheDiskVersionToo() {
-    List<String> changed = with(NOW, "both group.Entry$TokenPass ", "both group.Entry 0x00");
+    List<String> changed =
+        with(NOW, "both group.message.LogEntry$TokenPass ", "both group.message.LogEntry 0x00");
     String raised = "wire " + Formats.WIRE.oldest() + " " + (Formats.WIRE.newest() + 1);
 
     assertThat(complaints(NOW, with(changed, NOW.get(0), raised))).isNotEmpty();

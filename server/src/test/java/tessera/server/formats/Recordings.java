@@ -45,12 +45,12 @@ final class Recordings {
   /** One frame of each kind, and the next batch with their manifest. */
   private byte[] log() {
     var log = SegmentedLog.recover(new Tape(), LogSettings.small(), clock, SEVENS, new Metrics());
-    Ledger ledger = log.ledger(Log.Shelf.GROUP, 300);
+    Ledger ledger = log.ledger(Log.Namespace.GROUP, 300);
     ledger.putState(bytes("state"));
     ledger.append(1, bytes("record"));
     ledger.checkpoint(1, bytes("checkpoint"), List.of(bytes("after")));
     ledger.replace(9, bytes("snapshot"), List.of());
-    log.ledger(Log.Shelf.HISTORY, 2).append(5, bytes("history"));
+    log.ledger(Log.Namespace.HISTORY, 2).append(5, bytes("history"));
     takeTurns(log::flush);
     ledger.erase();
     takeTurns(log::flush);

@@ -41,6 +41,6 @@ record Sample(String medium, String name, String content) {
   }
 
   private static boolean isGroupMessage(String className) {
-    return className.matches("tessera\\.group\\.(\\w+Message|Standing)\\b.*");
+    return className.matches("tessera\\.group\\.message\\.(\\w+Message|MemberStatus)\\b.*");
   }
 }

@@ -31,7 +31,9 @@ import tessera.base.ServerId;
 import tessera.server.auth.Rights;
 import tessera.server.auth.Secret;
 import tessera.server.auth.Tokens;
-import tessera.server.runtime.Intake;
+import tessera.server.gateway.connection.SecurityConfig;
+import tessera.server.gateway.http.StaticFiles;
+import tessera.server.runtime.AdmissionQueue;
 import tessera.server.runtime.ServiceThread;
 import tessera.server.testing.Http;
 
@@ -57,23 +59,27 @@ final class FakeServer implements Service, ServiceThread, AutoCloseable {
   private final List<Runnable> afterTurn = new ArrayList<>();
   private final Metrics metrics = new Metrics();
   final AtomicLong nanos = new AtomicLong();
-  private final Intake intake = new Intake(nanos::get);
+  private final AdmissionQueue admissionQueue = new AdmissionQueue(nanos::get);
   final Tokens tokens;
   private final Gateway gateway;
 
   FakeServer() {
-    this(Page.NONE);
+    this(StaticFiles.NONE);
   }
 
-  FakeServer(Page page) {
-    this(page, new Perimeter(new Tokens(SECRET), null, List.of()));
+  FakeServer(StaticFiles page) {
+    this(page, new SecurityConfig(new Tokens(SECRET), null, List.of()));
   }
 
-  FakeServer(Page page, Perimeter perimeter) {
-    tokens = perimeter.tokens();
+  FakeServer(StaticFiles page, SecurityConfig securityConfig) {
+    tokens = securityConfig.tokens();
     gateway =
         new Gateway(
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1, perimeter, this, page);
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            1,
+            securityConfig,
+            this,
+            page);
     answerWith(new Answer.Confirmed(Map.of("north", 1L)));
   }
 
@@ -137,8 +143,8 @@ final class FakeServer implements Service, ServiceThread, AutoCloseable {
 
   /** Echoes, so that one connection shows both ways through the gateway. */
   @Override
-  public Presence.Seat join(String board, Consumer<Presence> listener) {
-    return new Presence.Seat() {
+  public Presence.Participant join(String board, Consumer<Presence> listener) {
+    return new Presence.Participant() {
       @Override
       public void announce(Presence presence) {
         listener.accept(presence);
@@ -206,12 +212,14 @@ final class FakeServer implements Service, ServiceThread, AutoCloseable {
 
   @Override
   public boolean offer(Request.Edit edit, Consumer<Service> call) {
-    return !full && intake.offer(edit, call) && offer(service -> intake.run(service, false, false));
+    return !full
+        && admissionQueue.offer(edit, call)
+        && offer(service -> admissionQueue.run(service, false, false));
   }
 
   @Override
-  public Intake intake() {
-    return intake;
+  public AdmissionQueue admissionQueue() {
+    return admissionQueue;
   }
 
   @Override

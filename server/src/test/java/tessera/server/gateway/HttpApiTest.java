@@ -23,6 +23,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import tessera.api.Answer;
 import tessera.api.Reply;
 import tessera.api.Request;
+import tessera.server.gateway.connection.RequestValidator;
+import tessera.server.gateway.json.ClientRequest;
 import tessera.server.testing.Await;
 import tessera.server.testing.Http;
 
@@ -123,7 +125,7 @@ final class HttpApiTest {
 
   @Test
   void anEditMayBeExactlyAsLargeAsTheLimit() throws Exception {
-    String padded = EDIT + " ".repeat(Message.MAX_BYTES - EDIT.length());
+    String padded = EDIT + " ".repeat(ClientRequest.MAX_BYTES - EDIT.length());
 
     assertThat(admin.edit(padded + " ").code()).isEqualTo(413);
     assertThat(admin.edit(padded).code()).isEqualTo(200);
@@ -248,10 +250,10 @@ final class HttpApiTest {
   @ParameterizedTest
   @CsvSource({"1, 1", "200, 190", "5000, 4750", "200000, 199750", "9000000, 299750"})
   void someOfTheClientsTimeIsKeptForTheWayBack(long asked, long granted) {
-    var message = new Message();
+    var message = new ClientRequest();
     message.timeoutMillis = asked;
 
-    assertThat(Admission.timeoutMillis(message)).isEqualTo(granted);
+    assertThat(RequestValidator.timeoutMillis(message)).isEqualTo(granted);
   }
 
   @Test

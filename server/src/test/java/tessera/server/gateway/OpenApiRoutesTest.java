@@ -6,12 +6,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import org.junit.jupiter.api.Test;
+import tessera.server.gateway.http.HttpRoutes;
+import tessera.server.gateway.http.OpenApi;
 import tools.jackson.databind.json.JsonMapper;
 
 /** If this fails, mend {@code openapi.json}, and call the route in {@code OpenApiTest}. */
 class OpenApiRoutesTest {
   private record Operation(String method, String path) {
-    boolean isServedBy(Routes.Route route) {
+    boolean isServedBy(HttpRoutes.Route route) {
       return route.method().name().equals(method) && route.path().matcher(path).matches();
     }
   }
@@ -28,7 +30,7 @@ class OpenApiRoutesTest {
 
   @Test
   void everyRouteIsDescribed() {
-    assertThat(Routes.ROUTES)
+    assertThat(HttpRoutes.ROUTES)
         .filteredOn(route -> described.stream().noneMatch(each -> each.isServedBy(route)))
         .as("routes that openapi.json lacks")
         .isEmpty();
@@ -37,7 +39,7 @@ class OpenApiRoutesTest {
   @Test
   void allThatIsDescribedIsARoute() {
     assertThat(described)
-        .filteredOn(each -> Routes.ROUTES.stream().noneMatch(each::isServedBy))
+        .filteredOn(each -> HttpRoutes.ROUTES.stream().noneMatch(each::isServedBy))
         .as("operations that no route serves")
         .isEmpty();
   }

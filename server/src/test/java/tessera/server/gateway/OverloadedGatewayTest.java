@@ -10,7 +10,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tessera.api.Answer;
 import tessera.api.Request;
-import tessera.server.runtime.Intake;
+import tessera.server.runtime.AdmissionQueue;
 import tessera.server.testing.Http;
 import tessera.server.testing.Socket;
 import tools.jackson.databind.JsonNode;
@@ -24,18 +24,18 @@ final class OverloadedGatewayTest {
 
   @BeforeEach
   void flood() {
-    Intake intake = server.intake();
+    AdmissionQueue admissionQueue = server.admissionQueue();
     var edit = new Request.Edit("ines", "c", 1, 0, 0, List.of());
     long[] costNanos = {SECONDS.toNanos(1)};
     for (int turn = 0; turn < 5; turn++) {
       for (int i = 0; i < 1_000; i++) {
-        intake.offer(edit, unused -> server.nanos.addAndGet(costNanos[0]));
+        admissionQueue.offer(edit, unused -> server.nanos.addAndGet(costNanos[0]));
       }
-      intake.run(server, false, false);
+      admissionQueue.run(server, false, false);
     }
     costNanos[0] = 0;
-    for (int i = 0; i < 1_000 && !intake.turnsAway(edit); i++) {
-      intake.offer(edit, unused -> {});
+    for (int i = 0; i < 1_000 && !admissionQueue.turnsAway(edit); i++) {
+      admissionQueue.offer(edit, unused -> {});
     }
   }
 

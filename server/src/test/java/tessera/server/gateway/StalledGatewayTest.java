@@ -12,7 +12,8 @@ import tessera.api.Answer;
 import tessera.api.Reply;
 import tessera.api.Request;
 import tessera.api.StallDetector;
-import tessera.server.runtime.Transport;
+import tessera.server.gateway.connection.StallTicker;
+import tessera.server.runtime.NettyTransport;
 import tessera.server.testing.Await;
 import tessera.server.testing.RawSocket;
 
@@ -20,7 +21,7 @@ import tessera.server.testing.RawSocket;
 final class StalledGatewayTest {
   @Test
   void aStallOfOneEventLoopCountsForTheOthers() throws Exception {
-    var loops = new MultiThreadIoEventLoopGroup(2, Transport.ioHandlers(() -> 0));
+    var loops = new MultiThreadIoEventLoopGroup(2, NettyTransport.ioHandlers(() -> 0));
     var released = new CompletableFuture<Void>();
     try {
       EventExecutor stalled = loops.next();

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import tessera.api.Answer;
 import tessera.api.Event;
+import tessera.server.gateway.json.ClientRequest;
 import tessera.server.testing.Await;
 import tessera.server.testing.Http;
 import tessera.server.testing.Socket;
@@ -51,7 +52,7 @@ final class WebSocketApiTest {
                 "{'n':'one','type':'edit','ref':1}",
                 "{'type':'dance','ref':2}",
                 edit(3, "[".repeat(5000) + "]".repeat(5000)),
-                edit(4, "['" + "é".repeat(Message.MAX_BYTES / 2) + "']"),
+                edit(4, "['" + "é".repeat(ClientRequest.MAX_BYTES / 2) + "']"),
                 "{'type':'watch','ref':5,'board':'west'}",
                 "{'type':'read','ref':6,'board':'west'}",
                 "{'type':'ping'}",

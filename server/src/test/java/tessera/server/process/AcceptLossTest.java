@@ -21,14 +21,14 @@ class AcceptLossTest {
       {"client": "c", "n": %d, "at": %d, "boards": {"north": [{"op": "equip", "addBerths": ["B%1$d"]}]}}""";
 
   @TempDir Path dir;
-  private Cluster cluster;
+  private ProcessCluster cluster;
 
   @Test
   void aWorkingBoardIsNotGivenUpAndLostEditsAreSalvaged() throws Exception {
     Path backup = dir.resolve("north.backup");
-    try (var started = new Cluster(Files.createDirectory(dir.resolve("old")), 6)) {
+    try (var started = new ProcessCluster(Files.createDirectory(dir.resolve("old")), 6)) {
       cluster = started;
-      for (Cluster.Server server : cluster.servers) {
+      for (ProcessCluster.Server server : cluster.servers) {
         server.flags = List.of("--dev-partition=" + dir.resolve(server.name));
       }
       cluster.found();
@@ -38,9 +38,9 @@ class AcceptLossTest {
       loseAnEdit();
       salvage(backup);
     }
-    try (var started = new Cluster(Files.createDirectory(dir.resolve("new")), 3)) {
+    try (var started = new ProcessCluster(Files.createDirectory(dir.resolve("new")), 3)) {
       cluster = started;
-      for (Cluster.Server server : cluster.servers) {
+      for (ProcessCluster.Server server : cluster.servers) {
         server.start();
       }
       run("restore " + backup);
@@ -70,7 +70,7 @@ class AcceptLossTest {
   }
 
   private void salvage(Path backup) throws Exception {
-    Cluster.Server returned = cluster.server("s5");
+    ProcessCluster.Server returned = cluster.server("s5");
     returned.start();
     returned.awaitReady();
     Await.until(
@@ -78,10 +78,10 @@ class AcceptLossTest {
         () -> returned.http.get("/metrics").text().contains("\ntessera_set_aside_copies 1"));
     returned.stop();
     String data = "--data=" + returned.data;
-    assertThat(outputOf(Launch.in(dir, "salvage", data)))
+    assertThat(outputOf(LaunchedProcess.in(dir, "salvage", data)))
         .containsPattern("1 +north +declared_lost");
-    assertThat(outputOf(Launch.in(dir, "salvage", data, "--copy=1"))).contains("B3");
-    assertThat(outputOf(Launch.in(dir, "salvage", data, "--copy=1", "--out=" + backup)))
+    assertThat(outputOf(LaunchedProcess.in(dir, "salvage", data, "--copy=1"))).contains("B3");
+    assertThat(outputOf(LaunchedProcess.in(dir, "salvage", data, "--copy=1", "--out=" + backup)))
         .contains("north at seq 3");
   }
 
@@ -94,7 +94,7 @@ class AcceptLossTest {
     }
     Files.write(dir.resolve(server), ports);
     if (others.length == 0) {
-      for (Cluster.Server each : cluster.servers) {
+      for (ProcessCluster.Server each : cluster.servers) {
         Files.write(dir.resolve(each.name), List.of());
       }
     }
@@ -120,21 +120,21 @@ class AcceptLossTest {
     return outputOf(start(command));
   }
 
-  private static String outputOf(Launch launch) throws Exception {
+  private static String outputOf(LaunchedProcess launch) throws Exception {
     assertThat(launch.exitCode()).as(launch.err()).isZero();
     return launch.out();
   }
 
   private String fail(String command) throws Exception {
-    Launch launch = start(command);
+    LaunchedProcess launch = start(command);
     assertThat(launch.exitCode()).isOne();
     return launch.err();
   }
 
-  private Launch start(String command) throws IOException {
+  private LaunchedProcess start(String command) throws IOException {
     var args = new ArrayList<>(List.of(command.split(" ", -1)));
     args.add("--url=http://127.0.0.1:" + cluster.server("s1").port);
     args.add("--secret-file=" + cluster.secret);
-    return Launch.in(cluster.dir, args.toArray(String[]::new));
+    return LaunchedProcess.in(cluster.dir, args.toArray(String[]::new));
   }
 }

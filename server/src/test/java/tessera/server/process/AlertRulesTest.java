@@ -20,7 +20,7 @@ final class AlertRulesTest {
             .map(found -> "\n" + found.group() + " ")
             .toList();
 
-    try (var cluster = new Cluster(dir, 1)) {
+    try (var cluster = new ProcessCluster(dir, 1)) {
       cluster.server("s1").start();
       assertThat(cluster.server("s1").http.insist("GET", "/metrics", "").text()).contains(named);
     }

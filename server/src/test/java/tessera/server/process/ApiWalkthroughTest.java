@@ -20,13 +20,13 @@ final class ApiWalkthroughTest {
       "{'app':'berth-plan','replicas':3,'servers':['s1','s2','s3'],"
           + "'init':{'berths':['B1','B2'],'cranes':['C1']}}";
 
-  private static Cluster cluster;
+  private static ProcessCluster cluster;
   private static Http member;
   private static Http outsider;
 
   @BeforeAll
   static void found(@TempDir(cleanup = ON_SUCCESS) Path dir) throws Exception {
-    cluster = new Cluster(dir, 4);
+    cluster = new ProcessCluster(dir, 4);
     // By name, so that the resolver is on the path too.
     cluster.server("s3").advertised = "localhost:" + cluster.server("s3").port;
     cluster.found();
@@ -59,7 +59,7 @@ final class ApiWalkthroughTest {
     create("once");
     String first = booking("once", 1, "a", 100);
 
-    for (Cluster.Server server : cluster.servers) {
+    for (ProcessCluster.Server server : cluster.servers) {
       assertThat(server.http.insist("POST", "/v1/edits", first).json().path("seqs"))
           .isEqualTo(json("{'once':1}"));
     }

@@ -11,7 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.server.apps.AppJar;
-import tessera.server.apps.Catalogue;
+import tessera.server.apps.AppLoader;
 import tessera.server.runtime.StartupException;
 
 class AppJarsTest {
@@ -42,7 +42,7 @@ class AppJarsTest {
   }
 
   private static void assertRefused(Path jar, String advice) {
-    assertThatThrownBy(() -> Catalogue.with(List.of(jar)))
+    assertThatThrownBy(() -> AppLoader.with(List.of(jar)))
         .isInstanceOf(StartupException.class)
         .hasMessageContaining(advice);
   }

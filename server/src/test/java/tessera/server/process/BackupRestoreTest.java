@@ -38,13 +38,13 @@ class BackupRestoreTest {
   void aClusterIsCopiedUnderMovesAndACrashAndRestoredOntoAnother(@TempDir Path dir)
       throws Exception {
     Path file = dir.resolve("fleet.backup");
-    try (var old = new Cluster(Files.createDirectory(dir.resolve("old")), 4)) {
+    try (var old = new ProcessCluster(Files.createDirectory(dir.resolve("old")), 4)) {
       old.found();
       backUpUnderLoad(old, file);
       verifyDisk(old, old.server("s4"));
     }
-    try (var fresh = new Cluster(Files.createDirectory(dir.resolve("new")), 3)) {
-      for (Cluster.Server server : fresh.servers) {
+    try (var fresh = new ProcessCluster(Files.createDirectory(dir.resolve("new")), 3)) {
+      for (ProcessCluster.Server server : fresh.servers) {
         server.start();
       }
       aDamagedBackupIsTurnedDown(fresh, file);
@@ -74,7 +74,7 @@ class BackupRestoreTest {
     assertThat(http.insist("POST", "/v1/edits", edit.formatted(2, cancel)).code()).isEqualTo(200);
   }
 
-  private void backUpUnderLoad(Cluster cluster, Path file) throws Exception {
+  private void backUpUnderLoad(ProcessCluster cluster, Path file) throws Exception {
     Http http = cluster.server("s1").http;
     for (int board = 0; board < BOARDS; board++) {
       assertThat(http.insist("PUT", "/v1/boards/b" + board, SETTINGS).code()).isIn(200, 201);
@@ -86,7 +86,7 @@ class BackupRestoreTest {
       Await.until("every ship has moved", () -> firstMoves.size() == SHIPS);
       assertThat(succeed(run(cluster, "verify"))).contains("agree");
 
-      Launch backup = run(cluster, "backup", file.toString(), "--parallel=1");
+      LaunchedProcess backup = run(cluster, "backup", file.toString(), "--parallel=1");
       Await.until("the backup has begun", () -> hasDraft(file) || !backup.process().isAlive());
       int movesBefore = moves.get();
       cluster.server("s4").kill();
@@ -100,7 +100,7 @@ class BackupRestoreTest {
     } finally {
       threads.shutdownNow();
     }
-    Launch verify = run(cluster, "verify");
+    LaunchedProcess verify = run(cluster, "verify");
     assertThat(verify.exitCode()).isEqualTo(3);
     assertThat(verify.out()).contains("could not compare s4");
   }
@@ -131,11 +131,13 @@ class BackupRestoreTest {
     return here;
   }
 
-  private static void verifyDisk(Cluster cluster, Cluster.Server stopped) throws Exception {
-    Launch inUse = Launch.in(cluster.dir, "verify", "--data=" + cluster.server("s1").data);
+  private static void verifyDisk(ProcessCluster cluster, ProcessCluster.Server stopped)
+      throws Exception {
+    LaunchedProcess inUse =
+        LaunchedProcess.in(cluster.dir, "verify", "--data=" + cluster.server("s1").data);
     assertThat(inUse.exitCode()).isEqualTo(1);
     assertThat(inUse.err()).contains("in use");
-    assertThat(succeed(Launch.in(cluster.dir, "verify", "--data=" + stopped.data)))
+    assertThat(succeed(LaunchedProcess.in(cluster.dir, "verify", "--data=" + stopped.data)))
         .contains("is sound");
 
     Path segment;
@@ -147,24 +149,25 @@ class BackupRestoreTest {
     bytes[new String(bytes, ISO_8859_1).indexOf("ship-")] ^= 1;
     Files.write(segment, bytes);
 
-    Launch damaged = Launch.in(cluster.dir, "verify", "--data=" + stopped.data);
+    LaunchedProcess damaged = LaunchedProcess.in(cluster.dir, "verify", "--data=" + stopped.data);
     assertThat(damaged.exitCode()).isEqualTo(1);
     assertThat(damaged.out()).containsPattern("is damaged.*b\\d+");
     assertThat(segment).hasBinaryContent(bytes);
   }
 
-  private static void aDamagedBackupIsTurnedDown(Cluster cluster, Path file) throws Exception {
+  private static void aDamagedBackupIsTurnedDown(ProcessCluster cluster, Path file)
+      throws Exception {
     byte[] bytes = Files.readAllBytes(file);
     bytes[bytes.length / 2] ^= 1;
     Path damaged = Files.write(file.resolveSibling("damaged"), bytes);
 
-    Launch restore = run(cluster, "restore", damaged.toString());
+    LaunchedProcess restore = run(cluster, "restore", damaged.toString());
 
     assertThat(restore.exitCode()).isEqualTo(1);
     assertThat(restore.err())
         .contains("nothing was restored", "fails its checksum")
         .hasLineCount(1);
-    Launch init = cluster.init();
+    LaunchedProcess init = cluster.init();
     assertThat(succeed(init)).as("the cluster was not even founded").contains("is founded");
   }
 
@@ -183,15 +186,16 @@ class BackupRestoreTest {
     }
   }
 
-  private static Launch run(Cluster cluster, String... command) throws IOException {
+  private static LaunchedProcess run(ProcessCluster cluster, String... command) throws IOException {
     Stream<String> way =
         Stream.of(
             "--url=http://127.0.0.1:" + cluster.server("s1").port,
             "--secret-file=" + cluster.secret);
-    return Launch.in(cluster.dir, Stream.concat(Stream.of(command), way).toArray(String[]::new));
+    return LaunchedProcess.in(
+        cluster.dir, Stream.concat(Stream.of(command), way).toArray(String[]::new));
   }
 
-  private static String succeed(Launch launch) throws Exception {
+  private static String succeed(LaunchedProcess launch) throws Exception {
     assertThat(launch.exitCode()).as("%s%s", launch.out(), launch.err()).isZero();
     return launch.out();
   }

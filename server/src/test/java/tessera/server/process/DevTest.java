@@ -16,7 +16,8 @@ final class DevTest {
   void runsFiveServersOutlivesOneEndsThemAllAndRunsAgain(@TempDir(cleanup = ON_SUCCESS) Path dir)
       throws Exception {
     String hash;
-    try (var dev = Launch.in(dir, "dev", "--no-page-build", "--port=" + Cluster.freePort())) {
+    try (var dev =
+        LaunchedProcess.in(dir, "dev", "--no-page-build", "--port=" + ProcessCluster.freePort())) {
       Http first = awaitWelcome(dev);
       List<ProcessHandle> servers = dev.process().children().toList();
       assertThat(servers).hasSize(5);
@@ -39,7 +40,7 @@ final class DevTest {
     }
 
     List<ProcessHandle> orphans;
-    try (var dev = Launch.in(dir, "dev", "--no-page-build")) {
+    try (var dev = LaunchedProcess.in(dir, "dev", "--no-page-build")) {
       assertThat(awaitWelcome(dev).insist("GET", "/v1/boards/rotterdam-north", "").field("hash"))
           .isEqualTo(hash);
       orphans = dev.process().children().toList();
@@ -49,13 +50,13 @@ final class DevTest {
         () -> orphans.stream().allMatch(server -> server.info().command().isEmpty()));
   }
 
-  private static Http awaitWelcome(Launch dev) throws Exception {
+  private static Http awaitWelcome(LaunchedProcess dev) throws Exception {
     Await.until("dev is ready", () -> dev.out().contains("Ctrl-C") || !dev.process().isAlive());
     return new Http(
         Integer.parseInt(find("http://localhost:(\\d+)", dev)), find("Token: (\\S+)", dev));
   }
 
-  private static String find(String regex, Launch dev) throws Exception {
+  private static String find(String regex, LaunchedProcess dev) throws Exception {
     var match = Pattern.compile(regex).matcher(dev.out());
     assertThat(match.find()).as("%s in: %s%s", regex, dev.out(), dev.err()).isTrue();
     return match.group(1);

@@ -17,11 +17,11 @@ class DirectoryLossTest {
       """
       {"client": "c", "n": 1, "at": %d, "boards": {"%s": [{"op": "equip", "addBerths": ["%s"]}]}}""";
 
-  private Cluster cluster;
+  private ProcessCluster cluster;
 
   @Test
   void theForgottenBoardIsAdoptedAndANewOneIsNew(@TempDir Path dir) throws Exception {
-    try (var started = new Cluster(dir, 6)) {
+    try (var started = new ProcessCluster(dir, 6)) {
       cluster = started;
       cluster.found();
       Http admin = cluster.server("s4").http;
@@ -58,7 +58,7 @@ class DirectoryLossTest {
   }
 
   private void run(String server, String command) throws Exception {
-    Launch launch = start(server, command);
+    LaunchedProcess launch = start(server, command);
     assertThat(launch.exitCode()).as(launch.err()).isZero();
   }
 
@@ -66,10 +66,10 @@ class DirectoryLossTest {
     return start("s3", command).exitCode();
   }
 
-  private Launch start(String server, String command) throws Exception {
+  private LaunchedProcess start(String server, String command) throws Exception {
     var args = new ArrayList<>(List.of(command.split(" ", -1)));
     args.add("--url=http://127.0.0.1:" + cluster.server(server).port);
     args.add("--secret-file=" + cluster.secret);
-    return Launch.in(cluster.dir, args.toArray(String[]::new));
+    return LaunchedProcess.in(cluster.dir, args.toArray(String[]::new));
   }
 }

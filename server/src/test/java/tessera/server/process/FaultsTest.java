@@ -14,12 +14,12 @@ import tessera.server.testing.Socket;
 
 /** Three real servers under faults, while planners edit. Each test ends by checking every edit. */
 final class FaultsTest {
-  @AutoClose private Cluster cluster;
+  @AutoClose private ProcessCluster cluster;
   @AutoClose private Planners planners;
 
   @BeforeEach
   void startEditing(@TempDir(cleanup = ON_SUCCESS) Path dir) throws Exception {
-    cluster = new Cluster(dir, 3);
+    cluster = new ProcessCluster(dir, 3);
     cluster.found();
     planners = new Planners(cluster);
     planners.awaitProgress();
@@ -34,7 +34,7 @@ final class FaultsTest {
 
   @Test
   void aBoardOutlivesItsSequencer() throws Exception {
-    Cluster.Server sequencer = sequencer();
+    ProcessCluster.Server sequencer = sequencer();
 
     sequencer.kill();
     planners.awaitProgress();
@@ -44,7 +44,7 @@ final class FaultsTest {
 
   @Test
   void aPausedSequencerIsReplacedAndAnswersNothingStaleWhenItWakes() throws Exception {
-    Cluster.Server sequencer = sequencer();
+    ProcessCluster.Server sequencer = sequencer();
 
     sequencer.process().signal("STOP");
     planners.awaitProgress();
@@ -54,7 +54,7 @@ final class FaultsTest {
 
   @Test
   void everyDiskIsWipedInTurn() throws Exception {
-    for (Cluster.Server server : cluster.servers) {
+    for (ProcessCluster.Server server : cluster.servers) {
       server.kill();
       server.wipe();
       planners.awaitProgress();
@@ -66,22 +66,22 @@ final class FaultsTest {
 
   @Test
   void allServersDieAtOnceAndOneLosesItsDisk() throws Exception {
-    Cluster.Server sequencer = sequencer();
+    ProcessCluster.Server sequencer = sequencer();
 
-    for (Cluster.Server server : cluster.servers) {
+    for (ProcessCluster.Server server : cluster.servers) {
       server.process().process().destroyForcibly();
     }
-    cluster.servers.forEach(Cluster.Server::kill);
+    cluster.servers.forEach(ProcessCluster.Server::kill);
     sequencer.wipe();
 
-    for (Cluster.Server server : cluster.servers) {
+    for (ProcessCluster.Server server : cluster.servers) {
       server.start();
     }
   }
 
   @Test
   void aLoneSurvivorRefusesAndSaysSoToWatchersUntilTheOthersReturn() throws Exception {
-    Cluster.Server survivor = cluster.server("s1");
+    ProcessCluster.Server survivor = cluster.server("s1");
     try (var watcher = Socket.to(survivor.http)) {
       watcher.send("{'type':'watch','ref':1,'board':'north','local':true}");
       watcher.next("snapshot");
@@ -102,7 +102,7 @@ final class FaultsTest {
     }
   }
 
-  private Cluster.Server sequencer() throws Exception {
+  private ProcessCluster.Server sequencer() throws Exception {
     var name = new String[1];
     Await.until(
         "north has a sequencer",
@@ -114,7 +114,7 @@ final class FaultsTest {
   }
 
   private void awaitAllMembers() throws Exception {
-    for (Cluster.Server server : cluster.servers) {
+    for (ProcessCluster.Server server : cluster.servers) {
       for (String board : Planners.BOARDS) {
         Await.until(
             server.name + " is a member of " + board,

@@ -23,17 +23,17 @@ class FleetCommandsTest {
   private static final String NOTHING = "{\"op\": \"equip\"}";
 
   private final long startMillis = System.currentTimeMillis();
-  private Cluster cluster;
+  private ProcessCluster cluster;
 
   @Test
   void aBoardIsMadeResizedMovedDeletedAndRescued(@TempDir Path dir) throws Exception {
-    try (var started = new Cluster(dir, 4)) {
+    try (var started = new ProcessCluster(dir, 4)) {
       cluster = started;
       cluster.found();
 
       assertThat(run("board create north --servers s1,s2,s4")).isEqualTo("north is made.\n");
       assertThat(edit("north", 1)).isOne();
-      try (Launch watch = start("board watch north")) {
+      try (LaunchedProcess watch = start("board watch north")) {
         Await.until("the watch begins", () -> watch.out().contains("snapshot"));
         resizeAndDrain();
         run("board create south");
@@ -77,7 +77,7 @@ class FleetCommandsTest {
         .contains("1 of 3 servers answer")
         .containsPattern("east +no_majority +\\S+ +s[23],s[23]");
 
-    Launch warned = start("board accept-loss --lost s2,s3");
+    LaunchedProcess warned = start("board accept-loss --lost s2,s3");
     assertThat(warned.exitCode()).isOne();
     assertThat(warned.out()).contains("WARNING", ".directory, east", "Nothing was done");
     assertThat(run("board accept-loss --lost s2,s3 --yes")).contains("Done for .directory, east");
@@ -100,22 +100,22 @@ class FleetCommandsTest {
   }
 
   private String run(String command) throws Exception {
-    Launch launch = start(command);
+    LaunchedProcess launch = start(command);
     assertThat(launch.exitCode()).as(launch.err()).isZero();
     return launch.out();
   }
 
   private String fail(String command) throws Exception {
-    Launch launch = start(command);
+    LaunchedProcess launch = start(command);
     assertThat(launch.exitCode()).isOne();
     assertThat(launch.err()).hasLineCount(1);
     return launch.err();
   }
 
-  private Launch start(String command) throws IOException {
+  private LaunchedProcess start(String command) throws IOException {
     var args = new ArrayList<>(List.of(command.split(" ", -1)));
     args.add("--url=http://127.0.0.1:" + cluster.server("s1").port);
     args.add("--secret-file=" + cluster.secret);
-    return Launch.in(cluster.dir, args.toArray(String[]::new));
+    return LaunchedProcess.in(cluster.dir, args.toArray(String[]::new));
   }
 }

@@ -33,8 +33,8 @@ final class FullDiskTest {
   @Test
   void refusesEditsLosesNothingAndRecoversWhenRoomIsMade(@TempDir(cleanup = ON_SUCCESS) Path dir)
       throws Exception {
-    try (var cluster = new Cluster(dir, 3)) {
-      for (Cluster.Server server : cluster.servers) {
+    try (var cluster = new ProcessCluster(dir, 3)) {
+      for (ProcessCluster.Server server : cluster.servers) {
         mount(server.data);
       }
       cluster.found();
@@ -48,16 +48,16 @@ final class FullDiskTest {
           .isBetween(confirmed, n);
 
       // Restarting is what an operator tries first, and that takes a view change.
-      for (Cluster.Server server : cluster.servers) {
+      for (ProcessCluster.Server server : cluster.servers) {
         server.kill();
       }
-      for (Cluster.Server server : cluster.servers) {
+      for (ProcessCluster.Server server : cluster.servers) {
         server.start();
       }
       assertThat(http.insist("GET", BOARD, "").json().path("seq").asLong()).isBetween(confirmed, n);
 
       makeRoom();
-      for (Cluster.Server server : cluster.servers) {
+      for (ProcessCluster.Server server : cluster.servers) {
         Await.until("the disk has room", () -> server.http.metric("tessera_log_disk_full") == 0);
         assertThat(server.http.insist("POST", "/v1/edits", edit()).json().at("/seqs/b").asLong())
             .isEqualTo(n++);

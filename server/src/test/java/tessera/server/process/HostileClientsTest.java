@@ -32,13 +32,13 @@ final class HostileClientsTest {
   private static final String POST = "POST /v1/edits HTTP/1.1\r\nHost: localhost\r\n";
 
   private final List<RawSocket> attackers = new ArrayList<>();
-  private Cluster cluster;
+  private ProcessCluster cluster;
   private Http http;
   private int edits;
 
   @BeforeAll
   void foundCluster(@TempDir(cleanup = ON_SUCCESS) Path dir) throws Exception {
-    cluster = new Cluster(dir, 3);
+    cluster = new ProcessCluster(dir, 3);
     cluster.found();
     http = cluster.server("s1").http;
     for (String board : List.of("small", "large")) {
@@ -120,7 +120,7 @@ final class HostileClientsTest {
 
   @AfterEach
   void theServerStillServesAndGetsAllItsMemoryBack() throws Exception {
-    Launch server = cluster.server("s1").process();
+    LaunchedProcess server = cluster.server("s1").process();
     try {
       assertThat(server.process().isAlive()).as(server.err()).isTrue();
       edit("small", "{'op':'add','path':'/honest','value':'" + "x".repeat(200_000) + "'}");

@@ -23,10 +23,10 @@ final class HostileDatagramsTest {
   @Test
   void areCountedAndDroppedWhileEditsGoOn(@TempDir(cleanup = ON_SUCCESS) Path dir)
       throws Exception {
-    try (var cluster = new Cluster(dir, 3);
+    try (var cluster = new ProcessCluster(dir, 3);
         var relay =
             new DatagramSocket(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))) {
-      Cluster.Server victim = cluster.server("s3");
+      ProcessCluster.Server victim = cluster.server("s3");
       victim.advertised = "127.0.0.1:" + relay.getLocalPort();
       new Thread(
               () ->
@@ -45,8 +45,8 @@ final class HostileDatagramsTest {
     }
   }
 
-  private void expectDrops(Cluster.Server victim, String counter, UnaryOperator<byte[]> attack)
-      throws Exception {
+  private void expectDrops(
+      ProcessCluster.Server victim, String counter, UnaryOperator<byte[]> attack) throws Exception {
     this.attack = attack;
     String metric = "tessera_datagrams_dropped_" + counter;
     long before = victim.http.metric(metric);

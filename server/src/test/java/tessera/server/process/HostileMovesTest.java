@@ -22,12 +22,12 @@ final class HostileMovesTest {
       "{'app':'berth-plan','servers':['s1','s2','s3'],'init':{'berths':['B1'],'cranes':[]}}";
   private static final String BOOK = "[" + book(0, 0) + "]";
 
-  private static Cluster cluster;
+  private static ProcessCluster cluster;
   private static Http admin;
 
   @BeforeAll
   static void found(@TempDir(cleanup = ON_SUCCESS) Path dir) throws Exception {
-    cluster = new Cluster(dir, 4);
+    cluster = new ProcessCluster(dir, 4);
     cluster.found();
     admin = cluster.server("s4").http;
     for (String board : ("a,b," + join(8, i -> "wide" + i)).split(",", -1)) {

@@ -35,13 +35,13 @@ final class JavaClientTest {
       new BoardSpec("berth-plan", 3, "{\"berths\":[\"B1\"],\"cranes\":[]}");
   private static final int EDITS_EACH_ROUND = 150;
 
-  @AutoClose private Cluster cluster;
+  @AutoClose private ProcessCluster cluster;
   @AutoClose private TesseraClient client;
   private Session ines;
 
   @BeforeEach
   void makeTwoBoards(@TempDir(cleanup = ON_SUCCESS) Path dir) throws Exception {
-    cluster = new Cluster(dir, 3);
+    cluster = new ProcessCluster(dir, 3);
     cluster.found();
     String token = cluster.token("--subject=ines", "--admin");
     var seed = URI.create("http://" + cluster.server("s1").advertised);
@@ -110,7 +110,7 @@ final class JavaClientTest {
             });
     List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
 
-    Cluster.Server paused = sequencerWhileEditing(outcomes);
+    ProcessCluster.Server paused = sequencerWhileEditing(outcomes);
     paused.process().signal("STOP");
     outcomes.addAll(bookMany(outcomes.size()));
     awaitWatched(watched, outcomes.size());
@@ -137,7 +137,7 @@ final class JavaClientTest {
   }
 
   /** Returns as the first of a round of edits is confirmed, so that a fault falls among them. */
-  private Cluster.Server sequencerWhileEditing(List<CompletableFuture<Outcome>> outcomes)
+  private ProcessCluster.Server sequencerWhileEditing(List<CompletableFuture<Outcome>> outcomes)
       throws Exception {
     String name = requireNonNull(ines.placement().get().rosters().get("north")).get(0);
     List<CompletableFuture<Outcome>> round = bookMany(outcomes.size());

@@ -21,11 +21,11 @@ import tools.jackson.databind.json.JsonMapper;
 /** The {@code json} app on real servers: made through one, edited through another, read on all. */
 @SuppressWarnings("NullAway.Init")
 class JsonPatchSuiteTest {
-  private static Cluster cluster;
+  private static ProcessCluster cluster;
 
   @BeforeAll
   static void start(@TempDir Path dir) throws Exception {
-    cluster = new Cluster(dir, 3);
+    cluster = new ProcessCluster(dir, 3);
     cluster.found();
   }
 
@@ -105,7 +105,7 @@ class JsonPatchSuiteTest {
 
   private static void assertEveryReplicaShows(String board, long seq, JsonNode state)
       throws Exception {
-    for (Cluster.Server server : cluster.servers) {
+    for (ProcessCluster.Server server : cluster.servers) {
       JsonNode read = server.http.insist("GET", "/v1/boards/" + board, "").json();
       assertThat(read.get("state")).isEqualTo(state);
       assertThat(read.get("seq").asLong()).isEqualTo(seq);

@@ -17,19 +17,19 @@ class OpenApiTest {
   private static final String EDIT =
       "{'client': 'c', 'n': %d, 'timeoutMs': 2000, 'boards': {'%s': [{'op': '%s', 'path': '/a'}]}}";
 
-  private Description description;
+  private OpenApiValidator description;
   private Http admin;
   private Http stranger;
 
   @Test
   void realAnswersAreAsDescribed(@TempDir Path dir) throws Exception {
-    try (var cluster = new Cluster(dir, 4)) {
-      for (Cluster.Server server : cluster.servers.subList(0, 3)) {
+    try (var cluster = new ProcessCluster(dir, 4)) {
+      for (ProcessCluster.Server server : cluster.servers.subList(0, 3)) {
         server.start();
       }
       admin = cluster.server("s1").http;
       stranger = new Http(admin.port(), "");
-      description = new Description(stranger.insist("GET", "/v1/openapi.json", "").json());
+      description = new OpenApiValidator(stranger.insist("GET", "/v1/openapi.json", "").json());
 
       expect(503, "GET", "/readyz", "");
       expect(2, "POST", "/v1/init", "");
@@ -66,7 +66,7 @@ class OpenApiTest {
     }
   }
 
-  private void manageTheFleet(Cluster.Server spare) throws Exception {
+  private void manageTheFleet(ProcessCluster.Server spare) throws Exception {
     expect(409, "POST", "/v1/servers/s1/drain", "");
     expect(404, "POST", "/v1/servers/s4/drain", "");
     expect(200, "POST", "/v1/boards/doc/resize", "{'replicas': 3}");
@@ -95,7 +95,7 @@ class OpenApiTest {
   }
 
   /** Edits that come before the loss is noticed end as 504, which is judged on the way. */
-  private void loseTheMajority(Cluster cluster) throws Exception {
+  private void loseTheMajority(ProcessCluster cluster) throws Exception {
     cluster.server("s2").kill();
     cluster.server("s3").kill();
     expect(503, "POST", "/v1/edits", EDIT.formatted(5, "doc", "remove"));

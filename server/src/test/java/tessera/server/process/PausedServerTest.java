@@ -20,8 +20,8 @@ final class PausedServerTest {
   @Test
   void editsThatWaitedOutALongPauseAreRefusedAndMayBeSentAgain(
       @TempDir(cleanup = ON_SUCCESS) Path dir) throws Exception {
-    try (var cluster = new Cluster(dir, 3)) {
-      Cluster.Server paused = cluster.server("s1");
+    try (var cluster = new ProcessCluster(dir, 3)) {
+      ProcessCluster.Server paused = cluster.server("s1");
       paused.javaOptions = "-Dtessera.maxWaitMillis=3000";
       cluster.found();
       Http http = paused.http;

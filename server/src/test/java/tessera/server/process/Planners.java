@@ -31,7 +31,7 @@ final class Planners implements AutoCloseable {
   private static final int PLANNERS = 4;
   private static final Duration ATTEMPT = Duration.ofSeconds(1);
 
-  private final Cluster cluster;
+  private final ProcessCluster cluster;
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final List<Future<?>> planners = new ArrayList<>();
   private final AtomicInteger slots = new AtomicInteger();
@@ -41,7 +41,7 @@ final class Planners implements AutoCloseable {
 
   private volatile boolean stopping;
 
-  Planners(Cluster cluster) throws Exception {
+  Planners(ProcessCluster cluster) throws Exception {
     this.cluster = cluster;
     for (String board : BOARDS) {
       confirmed.put(board, new ConcurrentHashMap<>());
@@ -120,7 +120,7 @@ final class Planners implements AutoCloseable {
       planner.get();
     }
     for (String board : BOARDS) {
-      for (Cluster.Server server : cluster.servers) {
+      for (ProcessCluster.Server server : cluster.servers) {
         JsonNode read = server.http.insist("GET", "/v1/boards/" + board, "").json();
         Map<String, Long> versions =
             read.at("/state/calls").properties().stream()
@@ -141,7 +141,7 @@ final class Planners implements AutoCloseable {
     }
   }
 
-  static JsonNode replica(Cluster.Server server, String board) throws Exception {
+  static JsonNode replica(ProcessCluster.Server server, String board) throws Exception {
     return server
         .http
         .insist("GET", "/v1/replicas", "")

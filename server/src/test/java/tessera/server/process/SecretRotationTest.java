@@ -39,7 +39,7 @@ final class SecretRotationTest {
 
   private final Queue<Outcome> outcomes = new ConcurrentLinkedQueue<>();
   private final AtomicInteger planning = new AtomicInteger(PLANNERS);
-  @AutoClose private Cluster cluster;
+  @AutoClose private ProcessCluster cluster;
   @AutoClose private TesseraClient client;
   private Path fresh;
   private volatile String token;
@@ -47,9 +47,9 @@ final class SecretRotationTest {
 
   @BeforeEach
   void startPlanning(@TempDir(cleanup = ON_SUCCESS) Path dir) throws Exception {
-    cluster = new Cluster(dir, 3);
+    cluster = new ProcessCluster(dir, 3);
     fresh = Files.writeString(dir.resolve("fresh"), UUID.randomUUID().toString());
-    for (Cluster.Server server : cluster.servers) {
+    for (ProcessCluster.Server server : cluster.servers) {
       server.secretFile = Files.copy(cluster.secret, dir.resolve(server.name + ".secret"));
     }
     cluster.found();
@@ -67,28 +67,28 @@ final class SecretRotationTest {
   void failsNoEditAndDropsNoDatagram() throws Exception {
     List<Long> before = linkTroubles();
 
-    for (Cluster.Server server : cluster.servers) {
+    for (ProcessCluster.Server server : cluster.servers) {
       accept(server);
     }
     assertThat(secrets().exitCode()).isZero();
     token = tokenOf(fresh);
-    for (Cluster.Server server : cluster.servers) {
+    for (ProcessCluster.Server server : cluster.servers) {
       sign(server);
     }
-    for (Cluster.Server server : cluster.servers) {
+    for (ProcessCluster.Server server : cluster.servers) {
       retire(server);
     }
 
     assertThat(linkTroubles()).isEqualTo(before);
     stopAndVerify();
-    for (Cluster.Server server : cluster.servers) {
+    for (ProcessCluster.Server server : cluster.servers) {
       assertThat(server.http.get("/v1/cluster").code()).as("an old token").isEqualTo(401);
     }
   }
 
   @Test
   void serversMayDieAtEveryStep() throws Exception {
-    for (Cluster.Server server : cluster.servers) {
+    for (ProcessCluster.Server server : cluster.servers) {
       accept(server);
     }
     token = tokenOf(fresh);
@@ -102,7 +102,7 @@ final class SecretRotationTest {
     promote(cluster.server("s3"));
     restart(cluster.server("s3"));
     sign(cluster.server("s2"));
-    for (Cluster.Server server : cluster.servers) {
+    for (ProcessCluster.Server server : cluster.servers) {
       retire(server);
       restart(server);
     }
@@ -110,34 +110,34 @@ final class SecretRotationTest {
     stopAndVerify();
   }
 
-  private void accept(Cluster.Server server) throws Exception {
+  private void accept(ProcessCluster.Server server) throws Exception {
     Files.copy(fresh, Path.of(server.secretFile + ".next"));
     awaitHolding(server, cluster.secret, fresh);
   }
 
-  private void sign(Cluster.Server server) throws Exception {
+  private void sign(ProcessCluster.Server server) throws Exception {
     promote(server);
     awaitHolding(server, fresh, cluster.secret);
   }
 
-  private static void promote(Cluster.Server server) throws Exception {
+  private static void promote(ProcessCluster.Server server) throws Exception {
     Files.copy(server.secretFile, Path.of(server.secretFile + ".previous"));
     Files.move(Path.of(server.secretFile + ".next"), server.secretFile, ATOMIC_MOVE);
   }
 
-  private void retire(Cluster.Server server) throws Exception {
+  private void retire(ProcessCluster.Server server) throws Exception {
     Files.delete(Path.of(server.secretFile + ".previous"));
     awaitHolding(server, fresh);
   }
 
-  private void restart(Cluster.Server server) throws Exception {
+  private void restart(ProcessCluster.Server server) throws Exception {
     server.kill();
     server.start();
     assertThat(new Http(server.port, "").insist("GET", "/readyz", "").code()).isEqualTo(200);
     awaitProgress();
   }
 
-  private void awaitHolding(Cluster.Server server, Path... secrets) throws Exception {
+  private void awaitHolding(ProcessCluster.Server server, Path... secrets) throws Exception {
     var expected = new ArrayList<String>();
     for (Path secret : secrets) {
       expected.add("'" + new Secret(Files.readAllBytes(secret)).fingerprint() + "'");
@@ -153,14 +153,14 @@ final class SecretRotationTest {
     awaitProgress();
   }
 
-  private Launch secrets() throws Exception {
+  private LaunchedProcess secrets() throws Exception {
     String url = "--url=http://" + cluster.server("s1").advertised;
-    return Launch.in(cluster.dir, "secrets", url, "--secret-file=" + cluster.secret);
+    return LaunchedProcess.in(cluster.dir, "secrets", url, "--secret-file=" + cluster.secret);
   }
 
   private List<Long> linkTroubles() throws Exception {
     var counts = new ArrayList<Long>();
-    for (Cluster.Server server : cluster.servers) {
+    for (ProcessCluster.Server server : cluster.servers) {
       for (String reason : List.of("unauthentic", "unknown_session")) {
         counts.add(admin(server).metric("tessera_datagrams_dropped_" + reason + "_total"));
       }
@@ -196,13 +196,13 @@ final class SecretRotationTest {
                 .sorted()
                 .toList())
         .isEqualTo(LongStream.rangeClosed(1, outcomes.size()).boxed().toList());
-    for (Cluster.Server server : cluster.servers) {
+    for (ProcessCluster.Server server : cluster.servers) {
       assertThat(admin(server).insist("GET", "/v1/boards/doc", "").json().path("seq").asInt())
           .isEqualTo(outcomes.size());
     }
   }
 
-  private Http admin(Cluster.Server server) {
+  private Http admin(ProcessCluster.Server server) {
     return new Http(server.port, token);
   }
 

@@ -19,12 +19,12 @@ import tessera.server.testing.Await;
 
 /** An operator's mistakes each end in one line that says what is wrong. */
 final class StartupTest {
-  @AutoClose private Cluster cluster;
-  private Cluster.Server s1;
+  @AutoClose private ProcessCluster cluster;
+  private ProcessCluster.Server s1;
 
   @BeforeEach
   void prepare(@TempDir(cleanup = ON_SUCCESS) Path dir) throws Exception {
-    cluster = new Cluster(dir, 3);
+    cluster = new ProcessCluster(dir, 3);
     s1 = cluster.server("s1");
   }
 
@@ -34,9 +34,9 @@ final class StartupTest {
     s1.start();
     Await.until("s1 has started", () -> s1.process().out().contains("s1 serves"));
 
-    assertFails("in use by another process", "--listen=127.0.0.1:" + Cluster.freePort());
+    assertFails("in use by another process", "--listen=127.0.0.1:" + ProcessCluster.freePort());
     assertOneLine(
-        Launch.in(
+        LaunchedProcess.in(
             cluster.dir, "init", "--url=http://" + s1.advertised, "--secret-file=" + otherSecret),
         "not signed with this cluster's secret");
     s1.kill();
@@ -47,14 +47,14 @@ final class StartupTest {
   @Test
   void aFolderOfAnotherClusterIsToldEvenIfTheSecretIsTheSame() throws Exception {
     cluster.found();
-    cluster.servers.forEach(Cluster.Server::kill);
+    cluster.servers.forEach(ProcessCluster.Server::kill);
     Path foreign = Files.move(s1.data, cluster.dir.resolve("foreign"));
     cluster.server("s2").wipe();
     cluster.server("s3").wipe();
     cluster.found();
     s1.kill();
 
-    Launch stranger = launchWith("--data=" + foreign);
+    LaunchedProcess stranger = launchWith("--data=" + foreign);
 
     assertThat(stranger.exitCode()).isNotZero();
     assertThat(stranger.err()).hasLineCount(1).contains("cluster");
@@ -84,7 +84,7 @@ final class StartupTest {
     assertFails("--name must match", "--name=s/1");
     assertFails("as a data folder", "--data=" + brief);
     assertFails("Unknown option", "--colour=red");
-    assertOneLine(Launch.in(cluster.dir, "token", "--subject=x"), "--secret-file");
+    assertOneLine(LaunchedProcess.in(cluster.dir, "token", "--subject=x"), "--secret-file");
   }
 
   /** The address is one for documentation, which no machine has, so nothing ever listens there. */
@@ -113,18 +113,19 @@ final class StartupTest {
   }
 
   /** s1's own command, with some flags changed. */
-  private Launch launchWith(String... changes) throws Exception {
+  private LaunchedProcess launchWith(String... changes) throws Exception {
     Stream<String> kept =
         Arrays.stream(s1.command())
             .filter(flag -> Arrays.stream(changes).noneMatch(it -> name(it).equals(name(flag))));
-    return Launch.in(cluster.dir, Stream.concat(kept, Stream.of(changes)).toArray(String[]::new));
+    return LaunchedProcess.in(
+        cluster.dir, Stream.concat(kept, Stream.of(changes)).toArray(String[]::new));
   }
 
   private static String name(String flag) {
     return flag.split("=", 2)[0];
   }
 
-  private static void assertOneLine(Launch launch, String advice) throws Exception {
+  private static void assertOneLine(LaunchedProcess launch, String advice) throws Exception {
     assertThat(launch.exitCode()).isNotZero();
     assertThat(launch.out() + launch.err())
         .hasLineCount(1)

@@ -36,15 +36,15 @@ final class TlsTest {
       Edit.on(
           "doc", "[{\"op\":\"add\",\"path\":\"/a\",\"value\":\"" + "x".repeat(100_000) + "\"}]");
 
-  @AutoClose private Cluster cluster;
-  private Cluster.Server s1;
+  @AutoClose private ProcessCluster cluster;
+  private ProcessCluster.Server s1;
   private Certificate genuine;
   private Path chain;
   private Path key;
 
   @BeforeEach
   void prepare(@TempDir(cleanup = ON_SUCCESS) Path dir) throws Exception {
-    cluster = new Cluster(dir, 3);
+    cluster = new ProcessCluster(dir, 3);
     s1 = cluster.server("s1");
     genuine = Certificate.make(dir, "ip:127.0.0.1", "EC");
     chain = Files.writeString(dir.resolve("chain.pem"), genuine.chain());
@@ -54,7 +54,7 @@ final class TlsTest {
 
   @Test
   void commandsAndTheJavaClientWorkThroughAFailover() throws Exception {
-    for (Cluster.Server server : cluster.servers) {
+    for (ProcessCluster.Server server : cluster.servers) {
       server.start();
     }
     assertThat(command("init", "--ca-file=" + chain).exitCode()).isZero();
@@ -66,12 +66,12 @@ final class TlsTest {
       assertThat(session.edit(EDIT).get()).isInstanceOf(Outcome.Confirmed.class);
       assertThat(session.placement().get().servers().values())
           .allMatch(url -> url.getScheme().equals("https"));
-      try (Launch watch = command("board", "watch", "doc", "--ca-file=" + chain)) {
+      try (LaunchedProcess watch = command("board", "watch", "doc", "--ca-file=" + chain)) {
         Await.until("the command watches", () -> watch.out().contains("snapshot"));
       }
 
       for (String verb : List.of("secrets", "verify")) {
-        Launch asksEveryServer = command(verb, "--ca-file=" + chain);
+        LaunchedProcess asksEveryServer = command(verb, "--ca-file=" + chain);
         assertThat(asksEveryServer.exitCode()).as(asksEveryServer.err()).isZero();
       }
 
@@ -102,7 +102,7 @@ final class TlsTest {
                 failed -> assertThat(failed.reason()).isEqualTo("unreachable"));
       }
       Path authority = Files.writeString(cluster.dir.resolve("ca.pem"), trusted.chain());
-      Launch init = command("init", "--ca-file=" + authority);
+      LaunchedProcess init = command("init", "--ca-file=" + authority);
       assertThat(init.exitCode()).isNotZero();
       assertThat(init.err()).contains("cannot trust");
     }
@@ -166,9 +166,10 @@ final class TlsTest {
         .build();
   }
 
-  private Launch command(String... words) throws IOException {
+  private LaunchedProcess command(String... words) throws IOException {
     Stream<String> usual =
         Stream.of("--url=https://" + s1.advertised, "--secret-file=" + cluster.secret);
-    return Launch.in(cluster.dir, Stream.concat(Stream.of(words), usual).toArray(String[]::new));
+    return LaunchedProcess.in(
+        cluster.dir, Stream.concat(Stream.of(words), usual).toArray(String[]::new));
   }
 }

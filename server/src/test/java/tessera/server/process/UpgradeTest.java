@@ -14,7 +14,7 @@ import tessera.server.testing.Await;
  */
 final class UpgradeTest {
   private static final Path PREVIOUS =
-      Path.of(System.getProperty("tessera.previous", Launch.LAUNCHER.toString()));
+      Path.of(System.getProperty("tessera.previous", LaunchedProcess.LAUNCHER.toString()));
   private static final String MOVE =
       "{'client':'mover','n':%d,'boards':{'east':[{'op':'equip','addBerths':['B%<d']}],"
           + "'west':[{'op':'equip','addBerths':['B%<d']}]}}";
@@ -24,7 +24,7 @@ final class UpgradeTest {
   @Test
   void twoReleasesWorkTogetherAndReadEachOthersDisks(@TempDir(cleanup = ON_SUCCESS) Path dir)
       throws Exception {
-    try (var cluster = new Cluster(dir, 3)) {
+    try (var cluster = new ProcessCluster(dir, 3)) {
       cluster.servers.forEach(server -> server.launcher = PREVIOUS);
       cluster.found();
       for (String board : new String[] {"east", "west"}) {
@@ -33,8 +33,8 @@ final class UpgradeTest {
             .isIn(200, 201);
       }
       try (var planners = new Planners(cluster)) {
-        roll(cluster, planners, Launch.LAUNCHER);
-        if (!PREVIOUS.equals(Launch.LAUNCHER)) {
+        roll(cluster, planners, LaunchedProcess.LAUNCHER);
+        if (!PREVIOUS.equals(LaunchedProcess.LAUNCHER)) {
           roll(cluster, planners, PREVIOUS);
         }
         planners.stopAndVerify();
@@ -43,8 +43,8 @@ final class UpgradeTest {
   }
 
   /** The first server to change also loses its disk, and so is filled by the other build. */
-  private void roll(Cluster cluster, Planners planners, Path launcher) throws Exception {
-    for (Cluster.Server server : cluster.servers) {
+  private void roll(ProcessCluster cluster, Planners planners, Path launcher) throws Exception {
+    for (ProcessCluster.Server server : cluster.servers) {
       server.stop();
       assertThat(server.process().out()).contains("all 5 boards carry on elsewhere");
       if (server.name.equals("s1")) {
@@ -54,13 +54,13 @@ final class UpgradeTest {
       server.start();
       server.awaitReady();
       planners.awaitProgress();
-      for (Cluster.Server via : cluster.servers) {
+      for (ProcessCluster.Server via : cluster.servers) {
         moveVia(via);
       }
     }
   }
 
-  private void moveVia(Cluster.Server server) throws Exception {
+  private void moveVia(ProcessCluster.Server server) throws Exception {
     Await.until(
         "a move is confirmed",
         () -> server.http.insist("POST", "/v1/edits", MOVE.formatted(++moves)).code() == 200);

@@ -24,11 +24,11 @@ class UsersAppsTest {
     Path first = Jars.of(StockApp.class, dir.resolve("first.jar"));
     Path second = Files.copy(first, dir.resolve("second.jar"));
     Jars.put(second, "what-is-new.txt", new byte[1]);
-    try (var cluster = new Cluster(dir, 3)) {
+    try (var cluster = new ProcessCluster(dir, 3)) {
       cluster.servers.forEach(server -> server.flags = List.of("--app=" + first));
       cluster.found();
       Http http = cluster.server("s1").http;
-      Cluster.Server s3 = cluster.server("s3");
+      ProcessCluster.Server s3 = cluster.server("s3");
       assertThat(create(http, "east", "stock", "{'bolts': 10}").field("status")).isEqualTo("ok");
       create(http, "west", "stock", "{'bolts': 0}");
       String transfer =
@@ -59,7 +59,7 @@ class UsersAppsTest {
   @Test
   void anAppThatThrowsLeavesNoMarkOnAnyReplicaOrAnyOtherBoard(@TempDir Path dir) throws Exception {
     Path jar = Jars.of(SaboteurApp.class, dir.resolve("saboteur.jar"));
-    try (var cluster = new Cluster(dir, 3)) {
+    try (var cluster = new ProcessCluster(dir, 3)) {
       cluster.servers.forEach(server -> server.flags = List.of("--app=" + jar));
       cluster.found();
       Http http = cluster.server("s1").http;
@@ -105,9 +105,10 @@ class UsersAppsTest {
     return type.equals("answer") ? nextEvent(socket) : type;
   }
 
-  private static void assertStopsForLackOfTheApp(Cluster.Server server, Path jar) throws Exception {
+  private static void assertStopsForLackOfTheApp(ProcessCluster.Server server, Path jar)
+      throws Exception {
     server.flags = List.of("--app=" + jar);
-    try (Launch launch = Launch.in(jar.getParent(), server.command())) {
+    try (LaunchedProcess launch = LaunchedProcess.in(jar.getParent(), server.command())) {
       assertThat(launch.exitCode()).isOne();
       assertThat(launch.err())
           .hasLineCount(1)
@@ -115,7 +116,7 @@ class UsersAppsTest {
     }
   }
 
-  private static void restart(Cluster.Server server, Path... jars) throws Exception {
+  private static void restart(ProcessCluster.Server server, Path... jars) throws Exception {
     server.kill();
     server.flags = new ArrayList<>();
     for (Path jar : jars) {
@@ -138,12 +139,12 @@ class UsersAppsTest {
     return answer.field(answer.code() == 200 ? "status" : "reason");
   }
 
-  private static void assertEveryReplicaShows(Cluster cluster, String board, String state)
+  private static void assertEveryReplicaShows(ProcessCluster cluster, String board, String state)
       throws Exception {
     String path = "/v1/boards/" + board;
     Http.Response read = cluster.server("s1").http.insist("GET", path, "");
     assertThat(read.json().get("state")).isEqualTo(Http.json(state));
-    for (Cluster.Server server : cluster.servers) {
+    for (ProcessCluster.Server server : cluster.servers) {
       Await.until(
           server.name + "'s own replica has " + read.text(),
           () -> server.http.get("/v1/replicas").text().contains(read.field("hash")));

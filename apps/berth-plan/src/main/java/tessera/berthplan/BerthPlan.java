@@ -1,0 +1,154 @@
+package tessera.berthplan;
+
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import tessera.app.Hold;
+import tessera.app.HoldAttempt;
+import tessera.app.Rejection;
+import tessera.app.State;
+import tessera.app.StateHash;
+
+/**
+ * A lawful plan, with its indexes, its hash and its size. A {@link Draft} changes it, or a {@link
+ * SingleCallFastPath}.
+ */
+final class BerthPlan implements State {
+  private final Calls calls = new Calls();
+  private final Equipment berths = new Equipment(EquipmentKind.BERTH, calls);
+  private final Equipment cranes = new Equipment(EquipmentKind.CRANE, calls);
+  private int jsonBytes = PlanJson.EMPTY_BYTES;
+
+  @SuppressWarnings("UnusedVariable") // See Prefetch.
+  private int prefetched;
+
+  /** Null while there are none, so that they die young and cost other edits nothing. */
+  private @Nullable Holds holds;
+
+  @Override
+  public Optional<Rejection> apply(byte[] opsJson, long seq) {
+    prefetch();
+    return apply(Parser.ops(opsJson), seq);
+  }
+
+  Optional<Rejection> apply(List<Op> ops, long seq) {
+    if (holds == null && takeShortcut(ops, seq)) {
+      return Optional.empty();
+    }
+    var draft = new Draft(this);
+    Optional<Rejection> rejection = judge(ops, seq, draft);
+    if (rejection.isEmpty()) {
+      draft.commit();
+    }
+    return rejection;
+  }
+
+  @Override
+  public HoldAttempt hold(byte[] opsJson) {
+    prefetch();
+    // The operations point into the array, and outlive this call.
+    List<Op> ops = Parser.ops(opsJson.clone());
+    var draft = new Draft(this);
+    // The part's seq is not known yet, so room is held for the longest that a version can be.
+    Optional<Rejection> rejection = judge(ops, Limits.MAX_INTEGER, draft);
+    if (rejection.isPresent()) {
+      return rejection.get();
+    }
+    if (holds == null) {
+      holds = new Holds();
+    }
+    return new HeldPart(ops, EditFootprint.of(ops, draft), holds);
+  }
+
+  private void prefetch() {
+    prefetched = calls.prefetch() + berths.prefetch() + cranes.prefetch();
+  }
+
+  private boolean takeShortcut(List<Op> ops, long seq) {
+    return ops.size() == 1
+        && ops.get(0) instanceof Op.OnCall op
+        && SingleCallFastPath.apply(this, op, seq);
+  }
+
+  private Optional<Rejection> judge(List<Op> ops, long seq, Draft draft) {
+    Optional<Rejection> own = draft.judge(ops, seq);
+    return holds == null ? own : holds.collision(EditFootprint.of(ops, draft), this).or(() -> own);
+  }
+
+  @Override
+  public StateHash hash() {
+    return calls.hash().plus(berths.hash()).plus(cranes.hash());
+  }
+
+  @Override
+  public byte[] toJson() {
+    return PlanJson.write(berths.inOrder(), cranes.inOrder(), calls.inOrderOfId(), jsonBytes);
+  }
+
+  Calls calls() {
+    return calls;
+  }
+
+  Equipment berths() {
+    return berths;
+  }
+
+  Equipment cranes() {
+    return cranes;
+  }
+
+  /** As {@link PlanJson} counts them. */
+  int jsonBytes() {
+    return jsonBytes;
+  }
+
+  void growBy(int bytes) {
+    jsonBytes += bytes;
+  }
+
+  void release(int slot, Call before, @Nullable Call after) {
+    berths.release(slot, before, after);
+    cranes.release(slot, before, after);
+  }
+
+  void occupy(int slot, @Nullable Call before, Call after) {
+    berths.hold(slot, before, after);
+    cranes.hold(slot, before, after);
+  }
+
+  private final class HeldPart implements Hold {
+    private final List<Op> ops;
+    private final EditFootprint footprint;
+    private final Holds among;
+
+    HeldPart(List<Op> ops, EditFootprint footprint, Holds among) {
+      this.ops = ops;
+      this.footprint = footprint;
+      this.among = among;
+      among.add(footprint);
+    }
+
+    @Override
+    public void apply(long seq) {
+      release();
+      if (takeShortcut(ops, seq)) {
+        return;
+      }
+      var draft = new Draft(BerthPlan.this);
+      Optional<Rejection> rejection = draft.judge(ops, seq);
+      if (rejection.isPresent()) {
+        throw new IllegalStateException("a held part does not apply: " + rejection.get().message());
+      }
+      draft.commit();
+    }
+
+    @Override
+    public void release() {
+      if (among.count() == 1) {
+        holds = null;
+      } else {
+        among.remove(footprint);
+      }
+    }
+  }
+}

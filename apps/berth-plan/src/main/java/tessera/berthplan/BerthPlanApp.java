@@ -1,0 +1,62 @@
+package tessera.berthplan;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.List;
+import tessera.app.App;
+import tessera.app.BadInputException;
+import tessera.app.Rejection;
+import tessera.app.State;
+
+/** The app named {@code berth-plan}. */
+public final class BerthPlanApp implements App {
+  @Override
+  public String name() {
+    return "berth-plan";
+  }
+
+  /** {@code init} has the form of a state, and may leave out any part. Its calls get version 0. */
+  @Override
+  public State create(byte[] initJson) {
+    boolean isAbsent = initJson.length == 0 || Arrays.equals(initJson, "null".getBytes(UTF_8));
+    return isAbsent ? new BerthPlan() : build(Parser.plan(initJson, "init", false));
+  }
+
+  @Override
+  public State restore(byte[] stateJson) {
+    return build(Parser.plan(stateJson, "state", true));
+  }
+
+  @Override
+  public void validate(byte[] opsJson) {
+    Parser.ops(opsJson);
+  }
+
+  @Override
+  public boolean isThreadSafe() {
+    return true;
+  }
+
+  /** Call by call, each by the {@link SingleCallFastPath}. */
+  private static State build(Parser.Contents contents) {
+    var plan = new BerthPlan();
+    plan.calls().reserveFor(contents.calls());
+    boolean isLawful =
+        plan.apply(List.of(contents.equipment()), 0).isEmpty()
+            && contents.calls().stream()
+                .allMatch(call -> plan.apply(List.of(new Op.Book(call)), call.version()).isEmpty());
+    if (!isLawful) {
+      throw explain(contents);
+    }
+    return plan;
+  }
+
+  /** Of several faults, this names the one that an edit with all the contents would be told. */
+  private static BadInputException explain(Parser.Contents contents) {
+    var draft = new Draft(new BerthPlan());
+    Rejection rejection = draft.judge(contents.equipment(), contents.calls()).orElseThrow();
+    return new BadInputException(
+        "not a lawful plan (" + rejection.reason() + "): " + rejection.message());
+  }
+}

@@ -1,0 +1,168 @@
+package tessera.berthplan;
+
+import static tessera.berthplan.Arena.NONE;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import tessera.app.StateHash;
+
+/**
+ * A plan's calls, packed into a {@link PackedHashTable} by their ids, and the sum of their hashes.
+ */
+final class Calls {
+  // A call's value. Its hash is kept, so that replacing it hashes one call and not two.
+  private static final int HASH_HIGH = 0;
+  private static final int HASH_LOW = 8;
+  private static final int VERSION = 16;
+  private static final int VALUE_BYTES = 24;
+  private static final int CRANE_COUNT = 28;
+
+  /** The vessel, the berth and each crane, after a byte of length each; and then the note. */
+  private static final int TEXTS = 30;
+
+  private final PackedHashTable table = new PackedHashTable();
+
+  /** Each slot's start and end. A search in a timeline reads only these, so they lie together. */
+  private long[] windows = new long[0];
+
+  private long hashHigh;
+  private long hashLow;
+  private long visits;
+
+  int size() {
+    return table.size();
+  }
+
+  StateHash hash() {
+    return new StateHash(hashHigh, hashLow);
+  }
+
+  /** How many calls have been looked at: a measure of work that does not depend on the machine. */
+  long visits() {
+    return visits;
+  }
+
+  int prefetch() {
+    return table.prefetch() + Prefetch.of(windows, 2 * size());
+  }
+
+  /** The call's slot, or {@link Arena#NONE}. */
+  int find(Utf8Text id) {
+    return table.find(id);
+  }
+
+  long startOf(int slot) {
+    return windows[2 * slot];
+  }
+
+  long endOf(int slot) {
+    visits++;
+    return windows[2 * slot + 1];
+  }
+
+  /** A copy, which stays as it is when the plan changes. */
+  Call get(int slot) {
+    Utf8Text stored = table.nameOf(slot);
+    int valueBytes = Bytes.getInt(table.bytes(), stored.end() + VALUE_BYTES);
+    byte[] copy = Arrays.copyOfRange(table.bytes(), stored.from(), stored.end() + valueBytes);
+    return read(slot, new Utf8Text(copy, 0, stored.length()));
+  }
+
+  /** The value follows the id. */
+  private Call read(int slot, Utf8Text id) {
+    byte[] bytes = id.bytes();
+    int value = id.end();
+    Utf8Text vessel = nameAt(bytes, value + TEXTS);
+    Utf8Text berth = nameAt(bytes, vessel.end());
+    int craneCount = Bytes.getShort(bytes, value + CRANE_COUNT);
+    var cranes = new ArrayList<Utf8Text>(craneCount);
+    int at = berth.end();
+    for (int i = 0; i < craneCount; i++) {
+      Utf8Text crane = nameAt(bytes, at);
+      cranes.add(crane);
+      at = crane.end();
+    }
+    var note = new Utf8Text(bytes, at, value + Bytes.getInt(bytes, value + VALUE_BYTES) - at);
+    long version = Bytes.getLong(bytes, value + VERSION);
+    return new Call(id, vessel, berth, cranes, startOf(slot), endOf(slot), note, version);
+  }
+
+  /** Sorted, so that equal plans are written as equal bytes. Good until the plan next changes. */
+  List<Call> inOrderOfId() {
+    var all = new ArrayList<Call>(size());
+    for (int slot : table.slots()) {
+      all.add(read(slot, table.nameOf(slot)));
+    }
+    all.sort(Comparator.comparing(Call::id));
+    return all;
+  }
+
+  void reserveFor(List<Call> calls) {
+    int bytes = calls.stream().mapToInt(call -> call.id().length() + valueBytes(call)).sum();
+    table.reserve(calls.size(), bytes);
+  }
+
+  /**
+   * Writes a call, and returns its slot.
+   *
+   * @param slot that of the call with its id, or {@link Arena#NONE} if there is none
+   */
+  int put(int slot, Call call) {
+    if (slot == NONE) {
+      slot = table.add(call.id(), valueBytes(call));
+      if (2 * slot == windows.length) {
+        windows = Arrays.copyOf(windows, 2 * (slot + slot / 4 + 8));
+      }
+    } else {
+      subtractHash(slot);
+      table.resize(slot, valueBytes(call));
+    }
+    windows[2 * slot] = call.start();
+    windows[2 * slot + 1] = call.end();
+    StateHash hash = PartHash.of(call);
+    hashHigh += hash.high();
+    hashLow += hash.low();
+    write(call, hash, table.bytes(), table.valueAt(slot));
+    return slot;
+  }
+
+  void remove(int slot) {
+    subtractHash(slot);
+    table.remove(slot);
+  }
+
+  private void subtractHash(int slot) {
+    int value = table.valueAt(slot);
+    hashHigh -= Bytes.getLong(table.bytes(), value + HASH_HIGH);
+    hashLow -= Bytes.getLong(table.bytes(), value + HASH_LOW);
+  }
+
+  private static int valueBytes(Call call) {
+    return TEXTS + 2 + call.cranes().size() + call.textBytes() - call.id().length();
+  }
+
+  private static void write(Call call, StateHash hash, byte[] bytes, int value) {
+    Bytes.putLong(bytes, value + HASH_HIGH, hash.high());
+    Bytes.putLong(bytes, value + HASH_LOW, hash.low());
+    Bytes.putLong(bytes, value + VERSION, call.version());
+    Bytes.putShort(bytes, value + CRANE_COUNT, call.cranes().size());
+    int at = putName(bytes, value + TEXTS, call.vessel());
+    at = putName(bytes, at, call.berth());
+    for (Utf8Text crane : call.cranes()) {
+      at = putName(bytes, at, crane);
+    }
+    at = call.note().copyTo(bytes, at);
+    Bytes.putInt(bytes, value + VALUE_BYTES, at - value);
+  }
+
+  private static int putName(byte[] bytes, int at, Utf8Text name) {
+    bytes[at] = (byte) name.length();
+    return name.copyTo(bytes, at + 1);
+  }
+
+  private static Utf8Text nameAt(byte[] bytes, int at) {
+    return new Utf8Text(bytes, at + 1, bytes[at]);
+  }
+}

@@ -1,0 +1,229 @@
+package tessera.berthplan;
+
+import static tessera.berthplan.Arena.NONE;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import tessera.app.Rejection;
+
+/**
+ * What an edit would make of a plan, laid over the plan and leaving it untouched until {@link
+ * #commit}. Between operations a draft may be unlawful, as when two ships are half way through
+ * swapping berths; the plan and its indexes never are, and a rejection has nothing to undo.
+ *
+ * <p>The first operation that fails gives the reason. If none does, the result is checked for
+ * {@code bad_window}, then {@code unequipped}, then {@code overlap}: each of these means little
+ * where an earlier one holds.
+ */
+final class Draft {
+  /** One call that the edit names, as the plan has it and as the draft does; null if absent. */
+  private static final class Change {
+    int slot;
+    final @Nullable Call before;
+    @Nullable Call after;
+
+    Change(int slot, @Nullable Call before) {
+      this.slot = slot;
+      this.before = before;
+      this.after = before;
+    }
+  }
+
+  private final BerthPlan plan;
+  private final EquipmentDraft berths;
+  private final EquipmentDraft cranes;
+  private final Map<Utf8Text, Change> changes = new LinkedHashMap<>(2);
+
+  /** The slots of the plan's calls that the edit names. */
+  private final BitSet superseded = new BitSet(256);
+
+  private int grownCalls;
+  private int grownCallBytes;
+  private SizeDelta peak = SizeDelta.NONE;
+
+  Draft(BerthPlan plan) {
+    this.plan = plan;
+    this.berths = new EquipmentDraft(plan.berths());
+    this.cranes = new EquipmentDraft(plan.cranes());
+  }
+
+  /** Runs the operations, and checks the result. */
+  Optional<Rejection> judge(List<Op> ops, long seq) {
+    for (Op op : ops) {
+      Optional<Rejection> rejection = run(op, seq).or(this::checkRoom);
+      if (rejection.isPresent()) {
+        return rejection;
+      }
+    }
+    return check();
+  }
+
+  /** The same for a whole plan's equipment and calls, which keep the versions that they have. */
+  Optional<Rejection> judge(Op.Equip equipment, List<Call> calls) {
+    Optional<Rejection> rejection = equip(equipment);
+    for (Call call : calls) {
+      rejection = rejection.or(() -> book(call)).or(this::checkRoom);
+    }
+    return rejection.or(this::check);
+  }
+
+  private Optional<Rejection> run(Op op, long seq) {
+    if (op instanceof Op.Book book) {
+      return book(book.call().withVersion(seq));
+    } else if (op instanceof Op.Amend amend) {
+      return rewrite(amend.id(), amend.ifVersion(), amend.set(), seq);
+    } else if (op instanceof Op.Cancel cancel) {
+      return rewrite(cancel.id(), cancel.ifVersion(), null, seq);
+    }
+    return equip((Op.Equip) op);
+  }
+
+  private Optional<Rejection> book(Call call) {
+    Change change = changeOf(call.id());
+    if (change.after != null) {
+      return Rejections.exists("call", call.id());
+    }
+    write(change, call);
+    return Optional.empty();
+  }
+
+  /** Without fields to set, it cancels. */
+  private Optional<Rejection> rewrite(
+      Utf8Text id, OptionalLong ifVersion, Op.@Nullable Fields set, long seq) {
+    Change change = changeOf(id);
+    Call current = change.after;
+    if (current == null) {
+      return Rejections.missing("call", id);
+    }
+    if (ifVersion.isPresent()) {
+      if (change.before == null) {
+        return Rejections.hadNoVersion(id);
+      }
+      if (change.before.version() != ifVersion.getAsLong()) {
+        return Rejections.changed(id, change.before.version(), ifVersion.getAsLong());
+      }
+    }
+    write(change, set == null ? null : set.over(current, seq));
+    return Optional.empty();
+  }
+
+  private Optional<Rejection> equip(Op.Equip equip) {
+    return berths
+        .change(equip.addBerths(), equip.removeBerths())
+        .or(() -> cranes.change(equip.addCranes(), equip.removeCranes()));
+  }
+
+  private Change changeOf(Utf8Text id) {
+    return changes.computeIfAbsent(id, this::lookUp);
+  }
+
+  private Change lookUp(Utf8Text id) {
+    int slot = plan.calls().find(id);
+    if (slot == NONE) {
+      return new Change(NONE, null);
+    }
+    superseded.set(slot);
+    return new Change(slot, plan.calls().get(slot));
+  }
+
+  private void write(Change change, @Nullable Call call) {
+    if (change.after != null) {
+      grownCalls--;
+      grownCallBytes -= PlanJson.bytesOf(change.after);
+    }
+    change.after = call;
+    if (call != null) {
+      grownCalls++;
+      grownCallBytes += PlanJson.bytesOf(call);
+    }
+  }
+
+  private int grownBytes() {
+    return grownCallBytes + berths.grownBytes() + cranes.grownBytes();
+  }
+
+  private Optional<Rejection> checkRoom() {
+    peak =
+        peak.max(new SizeDelta(grownCalls, grownBytes(), berths.grownCount(), cranes.grownCount()));
+    if (plan.calls().size() + grownCalls > Limits.MAX_CALLS) {
+      return Rejections.full(Limits.MAX_CALLS, "calls");
+    }
+    return plan.jsonBytes() + grownBytes() > Limits.MAX_PLAN_BYTES
+        ? Rejections.full(Limits.MAX_PLAN_BYTES, "bytes of JSON")
+        : Optional.empty();
+  }
+
+  private Optional<Rejection> check() {
+    List<Call> written = written();
+    for (Call call : written) {
+      if (call.start() >= call.end()) {
+        return Rejections.badWindow(call);
+      }
+    }
+    Calls calls = plan.calls();
+    return berths
+        .checkEquipped(written)
+        .or(() -> cranes.checkEquipped(written))
+        .or(() -> berths.checkRemovals(calls, superseded))
+        .or(() -> cranes.checkRemovals(calls, superseded))
+        .or(() -> berths.checkOverlaps(written, calls, superseded))
+        .or(() -> cranes.checkOverlaps(written, calls, superseded));
+  }
+
+  /** Makes the plan what the draft is, in steps that leave every timeline sorted. */
+  void commit() {
+    for (Change change : changes.values()) {
+      if (change.before != null) {
+        plan.release(change.slot, change.before, change.after);
+        if (change.after == null) {
+          plan.calls().remove(change.slot);
+        }
+      }
+    }
+    berths.commit();
+    cranes.commit();
+    for (Change change : changes.values()) {
+      if (change.after != null) {
+        change.slot = plan.calls().put(change.slot, change.after);
+      }
+    }
+    for (Change change : changes.values()) {
+      if (change.after != null) {
+        plan.occupy(change.slot, change.before, change.after);
+      }
+    }
+    plan.growBy(grownBytes());
+  }
+
+  SizeDelta peak() {
+    return peak;
+  }
+
+  /** The calls that the edit names, as the plan has them. */
+  List<Call> replaced() {
+    var calls = new ArrayList<Call>(changes.size());
+    for (Change change : changes.values()) {
+      if (change.before != null) {
+        calls.add(change.before);
+      }
+    }
+    return calls;
+  }
+
+  /** The calls that the edit names, as it leaves them. */
+  List<Call> written() {
+    var calls = new ArrayList<Call>(changes.size());
+    for (Change change : changes.values()) {
+      if (change.after != null) {
+        calls.add(change.after);
+      }
+    }
+    return calls;
+  }
+}

@@ -1,0 +1,52 @@
+package tessera.berthplan;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * All that an edit's outcome depends on.
+ *
+ * @param ids the calls that its operations name
+ * @param equipped the equipment that it adds or removes
+ * @param before those calls as the plan has them
+ * @param after those calls as the edit leaves them
+ * @param peak the most that the plan has grown after any one operation
+ */
+record EditFootprint(
+    List<Utf8Text> ids, List<Piece> equipped, List<Call> before, List<Call> after, SizeDelta peak) {
+  /** One berth or crane. */
+  record Piece(EquipmentKind kind, Utf8Text name) {
+    static List<Piece> neededBy(Call call) {
+      var pieces = new ArrayList<Piece>(1 + call.cranes().size());
+      pieces.add(new Piece(EquipmentKind.BERTH, call.berth()));
+      call.cranes().forEach(crane -> pieces.add(new Piece(EquipmentKind.CRANE, crane)));
+      return pieces;
+    }
+
+    @Override
+    public String toString() {
+      return kind + " '" + name + "'";
+    }
+  }
+
+  /** Names count even in operations that never ran, since "held" outranks what stopped them. */
+  static EditFootprint of(List<Op> ops, Draft draft) {
+    var ids = new ArrayList<Utf8Text>(ops.size());
+    var equipped = new ArrayList<Piece>();
+    for (Op op : ops) {
+      if (op instanceof Op.OnCall onCall) {
+        ids.add(onCall.id());
+      } else if (op instanceof Op.Equip equip) {
+        addAll(equipped, EquipmentKind.BERTH, equip.addBerths(), equip.removeBerths());
+        addAll(equipped, EquipmentKind.CRANE, equip.addCranes(), equip.removeCranes());
+      }
+    }
+    return new EditFootprint(ids, equipped, draft.replaced(), draft.written(), draft.peak());
+  }
+
+  private static void addAll(
+      List<Piece> pieces, EquipmentKind kind, List<Utf8Text> added, List<Utf8Text> removed) {
+    added.forEach(name -> pieces.add(new Piece(kind, name)));
+    removed.forEach(name -> pieces.add(new Piece(kind, name)));
+  }
+}

@@ -1,0 +1,99 @@
+package tessera.berthplan;
+
+import java.util.Arrays;
+import java.util.EnumSet;
+
+/** The names of fields and operations, recognised in JSON without making a string. */
+enum JsonKeyword {
+  OP("op"),
+  BOOK("book"),
+  AMEND("amend"),
+  CANCEL("cancel"),
+  EQUIP("equip"),
+  CALL("call"),
+  SET("set"),
+  ID("id"),
+  IF_VERSION("ifVersion"),
+  VESSEL("vessel"),
+  VERSION("version"),
+  BERTH("berth"),
+  CRANES("cranes"),
+  START("start"),
+  END("end"),
+  NOTE("note"),
+  BERTHS("berths"),
+  CALLS("calls"),
+  ADD_BERTHS("addBerths"),
+  REMOVE_BERTHS("removeBerths"),
+  ADD_CRANES("addCranes"),
+  REMOVE_CRANES("removeCranes"),
+  /** Any name that is none of these. */
+  OTHER("");
+
+  private static final int SLOT_BITS = 7;
+
+  // An open hash table, by a word's first eight bytes. Those tell them all apart.
+  private static final long[] HEADS = new long[1 << SLOT_BITS];
+  private static final JsonKeyword[] WORDS = new JsonKeyword[1 << SLOT_BITS];
+
+  static {
+    Arrays.fill(WORDS, OTHER);
+    for (JsonKeyword word : EnumSet.complementOf(EnumSet.of(OTHER))) {
+      long head = headOf(Utf8Text.of(word.spelling).bytes(), 0, word.length);
+      int slot = slotOf(head);
+      HEADS[slot] = head;
+      WORDS[slot] = word;
+    }
+  }
+
+  private final String spelling;
+  private final int length;
+
+  JsonKeyword(String spelling) {
+    this.spelling = spelling;
+    this.length = spelling.length();
+  }
+
+  static JsonKeyword of(String name) {
+    Utf8Text text = Utf8Text.of(name);
+    return find(text.bytes(), 0, text.length());
+  }
+
+  static JsonKeyword find(byte[] json, int from, int length) {
+    JsonKeyword word = WORDS[slotOf(headOf(json, from, length))];
+    return word.length == length
+            && (length <= Long.BYTES || Utf8Text.of(word.spelling).isAt(json, from))
+        ? word
+        : OTHER;
+  }
+
+  /** A set of words is a number with these bits. */
+  int bit() {
+    return 1 << ordinal();
+  }
+
+  private static long headOf(byte[] json, int from, int length) {
+    if (length < Long.BYTES && from + Long.BYTES <= json.length) {
+      return Bytes.getLong(json, from) & ((1L << (Byte.SIZE * length)) - 1);
+    }
+    long head = 0;
+    for (int i = Math.min(length, Long.BYTES) - 1; i >= 0; i--) {
+      head = (head << Byte.SIZE) | (json[from + i] & 0xff);
+    }
+    return head;
+  }
+
+  /** Where that word is, or else a free slot. */
+  private static int slotOf(long head) {
+    int slot = (int) ((head * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - SLOT_BITS));
+    while (HEADS[slot] != head && HEADS[slot] != 0) {
+      slot = (slot + 1) % HEADS.length;
+    }
+    return slot;
+  }
+
+  @Override
+  public String toString() {
+    return spelling;
+  }
+}

@@ -1,0 +1,73 @@
+package tessera.berthplan;
+
+import java.util.Arrays;
+import java.util.HexFormat;
+
+/** How a text is spelt in JSON. Most are <em>plain</em>: ASCII that needs no escape. */
+final class JsonStrings {
+  private static final long ONES = 0x0101010101010101L;
+  private static final long HIGH_BITS = ONES << 7;
+
+  /** By ASCII code. */
+  private static final Utf8Text[] SPELLINGS = new Utf8Text[128];
+
+  static {
+    Arrays.setAll(SPELLINGS, code -> Utf8Text.of(spell((char) code)));
+  }
+
+  private JsonStrings() {}
+
+  /** Where the first byte that is not plain is, or else {@code to}. */
+  static int endOfPlain(byte[] bytes, int from, int to) {
+    int at = from;
+    for (; at < to && at <= bytes.length - Long.BYTES; at += Long.BYTES) {
+      // Eight at once: a byte's high bit ends up set if it was, or if a subtraction borrows.
+      long eight = Bytes.getLong(bytes, at);
+      long control = eight - ' ' * ONES;
+      long quote = (eight ^ ('"' * ONES)) - ONES;
+      long backslash = (eight ^ ('\\' * ONES)) - ONES;
+      long marks = (eight | control | quote | backslash) & HIGH_BITS;
+      if (marks != 0) {
+        return Math.min(to, at + Long.numberOfTrailingZeros(marks) / Byte.SIZE);
+      }
+    }
+    while (at < to && bytes[at] >= ' ' && bytes[at] != '"' && bytes[at] != '\\') {
+      at++;
+    }
+    return Math.min(to, at);
+  }
+
+  /** Without its quotes. */
+  static int bytesOf(Utf8Text text) {
+    byte[] bytes = text.bytes();
+    int length = text.length();
+    for (int i = endOfPlain(bytes, text.from(), text.end()); i < text.end(); i++) {
+      length += bytes[i] < 0 ? 0 : SPELLINGS[bytes[i]].length() - 1;
+    }
+    return length;
+  }
+
+  /** Writes it without its quotes, and returns where it ends. */
+  static int write(Utf8Text text, byte[] json, int at) {
+    byte[] bytes = text.bytes();
+    int plainEnd = endOfPlain(bytes, text.from(), text.end());
+    System.arraycopy(bytes, text.from(), json, at, plainEnd - text.from());
+    at += plainEnd - text.from();
+    for (int i = plainEnd; i < text.end(); i++) {
+      if (bytes[i] < 0) {
+        json[at++] = bytes[i];
+      } else {
+        at = SPELLINGS[bytes[i]].copyTo(json, at);
+      }
+    }
+    return at;
+  }
+
+  private static String spell(char c) {
+    int named = "\"\\\b\f\n\r\t".indexOf(c);
+    if (named >= 0) {
+      return "\\" + "\"\\bfnrt".charAt(named);
+    }
+    return c < ' ' ? "\\u" + HexFormat.of().withUpperCase().toHexDigits(c) : String.valueOf(c);
+  }
+}

@@ -1,0 +1,57 @@
+package tessera.berthplan;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/** One operation of an edit. */
+sealed interface Op {
+  /** An operation on one call. */
+  sealed interface OnCall extends Op {
+    Utf8Text id();
+  }
+
+  record Book(Call call) implements OnCall {
+    @Override
+    public Utf8Text id() {
+      return call.id();
+    }
+  }
+
+  record Amend(Utf8Text id, OptionalLong ifVersion, Fields set) implements OnCall {}
+
+  record Cancel(Utf8Text id, OptionalLong ifVersion) implements OnCall {}
+
+  /** Its four lists take effect in this order. */
+  record Equip(
+      List<Utf8Text> addBerths,
+      List<Utf8Text> removeBerths,
+      List<Utf8Text> addCranes,
+      List<Utf8Text> removeCranes)
+      implements Op {}
+
+  /** The fields of a call that were given. */
+  record Fields(
+      @Nullable Utf8Text id,
+      @Nullable Utf8Text vessel,
+      @Nullable Utf8Text berth,
+      @Nullable List<Utf8Text> cranes,
+      @Nullable Long start,
+      @Nullable Long end,
+      @Nullable Utf8Text note,
+      @Nullable Long version) {
+    Call over(Call call, long seq) {
+      return new Call(
+          call.id(),
+          requireNonNullElse(vessel, call.vessel()),
+          requireNonNullElse(berth, call.berth()),
+          requireNonNullElse(cranes, call.cranes()),
+          start == null ? call.start() : start,
+          end == null ? call.end() : end,
+          requireNonNullElse(note, call.note()),
+          seq);
+    }
+  }
+}

@@ -1,0 +1,217 @@
+package tessera.berthplan;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads edits and whole plans. An unknown field is an error: a misspelt {@code ifVersion} that was
+ * ignored would overwrite another planner's work.
+ */
+final class Parser {
+  /** A whole plan, not yet known to be lawful. */
+  record Contents(Op.Equip equipment, List<Call> calls) {}
+
+  /** The fields that an operation may have. */
+  private record Form(List<JsonKeyword> fields, int bits) {
+    static Form of(JsonKeyword... fields) {
+      return new Form(List.of(fields), Arrays.stream(fields).mapToInt(JsonKeyword::bit).sum());
+    }
+
+    void check(JsonInput in, int given) {
+      if ((given & ~bits) != 0) {
+        JsonKeyword stray = JsonKeyword.values()[Integer.numberOfTrailingZeros(given & ~bits)];
+        throw in.error("can't have '" + stray + "'; this operation takes " + fields);
+      }
+    }
+  }
+
+  private static final Form BOOK_FORM = Form.of(JsonKeyword.OP, JsonKeyword.CALL);
+  private static final Form AMEND_FORM =
+      Form.of(JsonKeyword.OP, JsonKeyword.ID, JsonKeyword.IF_VERSION, JsonKeyword.SET);
+  private static final Form CANCEL_FORM =
+      Form.of(JsonKeyword.OP, JsonKeyword.ID, JsonKeyword.IF_VERSION);
+  private static final Form EQUIP_FORM =
+      Form.of(
+          JsonKeyword.OP,
+          JsonKeyword.ADD_BERTHS,
+          JsonKeyword.REMOVE_BERTHS,
+          JsonKeyword.ADD_CRANES,
+          JsonKeyword.REMOVE_CRANES);
+
+  private Parser() {}
+
+  static List<Op> ops(byte[] json) {
+    return JsonInput.read(json, "ops", Parser::ops);
+  }
+
+  static List<Op> ops(JsonInput in) {
+    List<Op> ops = in.list(Parser::op);
+    if (ops.isEmpty()) {
+      throw in.error("must hold at least one operation");
+    }
+    return ops;
+  }
+
+  static Contents plan(byte[] json, String root, boolean keepVersions) {
+    return JsonInput.read(json, root, in -> plan(in, keepVersions));
+  }
+
+  static Contents plan(JsonInput in, boolean keepVersions) {
+    List<Utf8Text> berths = List.of();
+    List<Utf8Text> cranes = List.of();
+    List<Call> calls = List.of();
+    in.beginObject();
+    for (JsonKeyword field = in.nextField(); field != null; field = in.nextField()) {
+      switch (field) {
+        case BERTHS -> berths = in.list(JsonInput::name);
+        case CRANES -> cranes = in.list(JsonInput::name);
+        case CALLS -> calls = callsById(in, keepVersions);
+        default -> throw in.error("is unknown; a plan has berths, cranes and calls");
+      }
+    }
+    return new Contents(new Op.Equip(berths, List.of(), cranes, List.of()), calls);
+  }
+
+  private static List<Call> callsById(JsonInput in, boolean keepVersions) {
+    var calls = new ArrayList<Call>();
+    in.beginObject();
+    for (Utf8Text id = in.nextKey(); id != null; id = in.nextKey()) {
+      Call call = call(in);
+      if (!call.id().equals(id)) {
+        throw in.error("must have its key as its id");
+      }
+      calls.add(keepVersions ? call : call.withVersion(0));
+    }
+    return calls;
+  }
+
+  /**
+   * The field that says which operation it is may come last, so all are read before any is judged.
+   */
+  private static Op op(JsonInput in) {
+    JsonKeyword op = null;
+    Utf8Text id = null;
+    Call call = null;
+    Op.Fields set = null;
+    OptionalLong ifVersion = OptionalLong.empty();
+    List<Utf8Text> addBerths = List.of();
+    List<Utf8Text> removeBerths = List.of();
+    List<Utf8Text> addCranes = List.of();
+    List<Utf8Text> removeCranes = List.of();
+    int given = 0;
+    in.beginObject();
+    for (JsonKeyword field = in.nextField(); field != null; field = in.nextField()) {
+      given |= field.bit();
+      switch (field) {
+        case OP -> op = in.word();
+        case ID -> id = in.name();
+        case CALL -> call = call(in);
+        case SET -> set = amendment(in);
+        case IF_VERSION -> ifVersion = OptionalLong.of(in.integer());
+        case ADD_BERTHS -> addBerths = in.list(JsonInput::name);
+        case REMOVE_BERTHS -> removeBerths = in.list(JsonInput::name);
+        case ADD_CRANES -> addCranes = in.list(JsonInput::name);
+        case REMOVE_CRANES -> removeCranes = in.list(JsonInput::name);
+        default -> throw in.error("is no field of any operation; check its spelling, or remove it");
+      }
+    }
+    switch (required(in, "op", op)) {
+      case BOOK -> {
+        BOOK_FORM.check(in, given);
+        return new Op.Book(required(in, "call", call));
+      }
+      case AMEND -> {
+        AMEND_FORM.check(in, given);
+        return new Op.Amend(required(in, "id", id), ifVersion, required(in, "set", set));
+      }
+      case CANCEL -> {
+        CANCEL_FORM.check(in, given);
+        return new Op.Cancel(required(in, "id", id), ifVersion);
+      }
+      case EQUIP -> {
+        EQUIP_FORM.check(in, given);
+        return new Op.Equip(addBerths, removeBerths, addCranes, removeCranes);
+      }
+      default ->
+          throw in.error("has the op '" + in.spelling() + "'; use book, amend, cancel or equip");
+    }
+  }
+
+  /** It may bring a version, as one that was read from another board does. */
+  private static Call call(JsonInput in) {
+    Op.Fields given = fields(in);
+    return new Call(
+        required(in, "id", given.id()),
+        requireNonNullElse(given.vessel(), Utf8Text.EMPTY),
+        required(in, "berth", given.berth()),
+        requireNonNullElse(given.cranes(), List.of()),
+        required(in, "start", given.start()),
+        required(in, "end", given.end()),
+        requireNonNullElse(given.note(), Utf8Text.EMPTY),
+        requireNonNullElse(given.version(), 0L));
+  }
+
+  private static Op.Fields amendment(JsonInput in) {
+    Op.Fields set = fields(in);
+    if (set.id() != null || set.version() != null) {
+      throw in.error("can change neither 'id' nor 'version'; leave them out");
+    }
+    return set;
+  }
+
+  private static Op.Fields fields(JsonInput in) {
+    Utf8Text id = null;
+    Utf8Text vessel = null;
+    Utf8Text berth = null;
+    List<Utf8Text> cranes = null;
+    Long start = null;
+    Long end = null;
+    Utf8Text note = null;
+    Long version = null;
+    in.beginObject();
+    for (JsonKeyword field = in.nextField(); field != null; field = in.nextField()) {
+      switch (field) {
+        case ID -> id = in.name();
+        case VESSEL -> vessel = in.text(Limits.MAX_NAME_BYTES);
+        case BERTH -> berth = in.name();
+        case CRANES -> cranes = distinctNames(in);
+        case START -> start = in.integer();
+        case END -> end = in.integer();
+        case NOTE -> note = in.text(Limits.MAX_NOTE_BYTES);
+        case VERSION -> version = in.integer();
+        default ->
+            throw in.error("is unknown; a call has id, vessel, berth, cranes, start, end and note");
+      }
+    }
+    return new Op.Fields(id, vessel, berth, cranes, start, end, note, version);
+  }
+
+  private static List<Utf8Text> distinctNames(JsonInput in) {
+    List<Utf8Text> names = in.list(JsonInput::name);
+    if (hasRepeats(names)) {
+      throw in.error("names a crane twice; name each once");
+    }
+    return names;
+  }
+
+  private static boolean hasRepeats(List<Utf8Text> names) {
+    return switch (names.size()) {
+      case 0, 1 -> false;
+      case 2 -> names.get(0).equals(names.get(1));
+      default -> new HashSet<>(names).size() < names.size();
+    };
+  }
+
+  private static <T> T required(JsonInput in, String field, @Nullable T value) {
+    if (value == null) {
+      throw in.error("needs '" + field + "'");
+    }
+    return value;
+  }
+}

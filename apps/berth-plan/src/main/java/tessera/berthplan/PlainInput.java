@@ -1,0 +1,198 @@
+package tessera.berthplan;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tessera.app.BadInputException;
+
+/**
+ * Reads the JSON that programs write, without copying its strings. It gives up on whatever is wrong
+ * or merely odd, such as an escape in a field's name, and {@link JacksonInput} then starts afresh.
+ * So it has one duty: what it does accept, Jackson would accept and read alike.
+ */
+final class PlainInput implements JsonInput {
+  /** A plan, its calls, and a call. */
+  private static final int MAX_DEPTH = 3;
+
+  /** Of {@link Limits#MAX_INTEGER}. */
+  private static final int MAX_DIGITS = 16;
+
+  private final byte[] json;
+  private int at;
+
+  /** Whether an object or list has just begun, so that no comma is due. */
+  private boolean isAtFirst;
+
+  /** For each open object, a bit for each {@link JsonKeyword} that it has had as a field. */
+  private final int[] fieldsSeen = new int[MAX_DEPTH];
+
+  private int depth;
+  private Utf8Text lastKey = Utf8Text.EMPTY;
+
+  private PlainInput(byte[] json) {
+    this.json = json;
+  }
+
+  /** Throws a {@link BadInputException} if it gives up, though the input may be good. */
+  static <T> T read(byte[] json, Function<JsonInput, T> reader) {
+    var in = new PlainInput(json);
+    T value = reader.apply(in);
+    in.peek();
+    in.require(in.at == json.length);
+    return value;
+  }
+
+  @Override
+  public void beginObject() {
+    begin('{');
+    fieldsSeen[depth++] = 0;
+  }
+
+  @Override
+  public @Nullable JsonKeyword nextField() {
+    if (!hasMember()) {
+      return null;
+    }
+    JsonKeyword field = word();
+    require((fieldsSeen[depth - 1] & field.bit()) == 0);
+    fieldsSeen[depth - 1] |= field.bit();
+    take(':');
+    return field;
+  }
+
+  /** Keys must ascend, as a snapshot's do. Then none repeats. */
+  @Override
+  public @Nullable Utf8Text nextKey() {
+    if (!hasMember()) {
+      return null;
+    }
+    Utf8Text key = name();
+    require(lastKey.compareTo(key) < 0);
+    lastKey = key;
+    take(':');
+    return key;
+  }
+
+  @Override
+  public <T> List<T> list(Function<JsonInput, T> item) {
+    var items = new ArrayList<T>(2);
+    begin('[');
+    while (hasNextBefore(']')) {
+      items.add(item.apply(this));
+    }
+    return items;
+  }
+
+  /** A point or an exponent is left for the next step to stumble on. */
+  @Override
+  public long integer() {
+    boolean isNegative = peek() == '-';
+    int from = isNegative ? at + 1 : at;
+    int end = from;
+    long value = 0;
+    while (end < json.length && json[end] >= '0' && json[end] <= '9') {
+      value = 10 * value + (json[end++] - '0');
+    }
+    int digits = end - from;
+    require(digits == 1 || (digits > 1 && digits <= MAX_DIGITS && json[from] != '0'));
+    require(value <= Limits.MAX_INTEGER);
+    at = end;
+    return isNegative ? -value : value;
+  }
+
+  @Override
+  public Utf8Text text(int maxBytes) {
+    take('"');
+    int from = at;
+    at = JsonStrings.endOfPlain(json, from, json.length);
+    if (at == json.length || json[at] != '"') {
+      return decode(from - 1, maxBytes);
+    }
+    int length = at++ - from;
+    require(length <= maxBytes);
+    return new Utf8Text(json, from, length);
+  }
+
+  @Override
+  public JsonKeyword word() {
+    take('"');
+    int from = at;
+    at = JsonStrings.endOfPlain(json, from, json.length);
+    require(at < json.length && json[at] == '"');
+    JsonKeyword word = JsonKeyword.find(json, from, at++ - from);
+    require(word != JsonKeyword.OTHER);
+    return word;
+  }
+
+  /** Its complaints are never shown. */
+  @Override
+  public String spelling() {
+    return "";
+  }
+
+  @Override
+  public BadInputException error(String complaint) {
+    return new BadInputException(complaint);
+  }
+
+  /** Hands Jackson one string that has escapes or is not ASCII. */
+  private Utf8Text decode(int openingQuote, int maxBytes) {
+    for (boolean isEscaped = false; ; at++) {
+      // Jackson would take a zero this near the start for a sign of UTF-16.
+      require(at < json.length && json[at] != 0);
+      if (json[at] == '"' && !isEscaped) {
+        byte[] string = Arrays.copyOfRange(json, openingQuote, ++at);
+        return JacksonInput.read(string, "string", in -> in.text(maxBytes));
+      }
+      isEscaped = json[at] == '\\' && !isEscaped;
+    }
+  }
+
+  private void begin(char opening) {
+    take(opening);
+    isAtFirst = true;
+  }
+
+  private boolean hasMember() {
+    boolean hasMember = hasNextBefore('}');
+    depth -= hasMember ? 0 : 1;
+    return hasMember;
+  }
+
+  private boolean hasNextBefore(char closing) {
+    boolean isCommaDue = !isAtFirst;
+    isAtFirst = false;
+    if (peek() == closing) {
+      at++;
+      return false;
+    }
+    if (isCommaDue) {
+      take(',');
+    }
+    return true;
+  }
+
+  private void take(char expected) {
+    require(peek() == expected);
+    at++;
+  }
+
+  /** Skips white space, and returns the byte after it, or zero at the end. */
+  private byte peek() {
+    for (; at < json.length; at++) {
+      byte next = json[at];
+      if (next > ' ' || (next != ' ' && next != '\n' && next != '\r' && next != '\t')) {
+        return next;
+      }
+    }
+    return 0;
+  }
+
+  private void require(boolean isPlain) {
+    if (!isPlain) {
+      throw error("is not plain");
+    }
+  }
+}

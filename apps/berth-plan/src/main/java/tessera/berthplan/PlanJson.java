@@ -1,0 +1,131 @@
+package tessera.berthplan;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * Writes a plan as compact JSON, and says what each part adds to its size without writing it. Every
+ * part is counted with a comma, so a whole plan's count is up to three bytes too high.
+ */
+final class PlanJson {
+  static final int EMPTY_BYTES = "{'berths':[],'cranes':[],'calls':{}}".length();
+
+  private static final int CALL_FRAME_BYTES =
+      "'':{'id':'','vessel':'','berth':'','cranes':[],'start':,'end':,'note':'','version':},"
+          .length();
+
+  private static final Utf8Text BERTHS = syntax("{'berths':[");
+  private static final Utf8Text CRANES = syntax("],'cranes':[");
+  private static final Utf8Text CALLS = syntax("],'calls':{");
+  private static final Utf8Text CALL_ID = syntax(":{'id':");
+  private static final Utf8Text CALL_VESSEL = syntax(",'vessel':");
+  private static final Utf8Text CALL_BERTH = syntax(",'berth':");
+  private static final Utf8Text CALL_CRANES = syntax(",'cranes':[");
+  private static final Utf8Text CALL_START = syntax("],'start':");
+  private static final Utf8Text CALL_END = syntax(",'end':");
+  private static final Utf8Text CALL_NOTE = syntax(",'note':");
+  private static final Utf8Text CALL_VERSION = syntax(",'version':");
+
+  private static final long[] POWERS_OF_TEN =
+      LongStream.iterate(1, power -> 10 * power).limit(19).toArray();
+
+  private final byte[] json;
+  private int at;
+
+  private PlanJson(int bytes) {
+    json = new byte[bytes];
+  }
+
+  static byte[] write(
+      List<Utf8Text> berths, List<Utf8Text> cranes, List<Call> calls, int countedBytes) {
+    long spareCommas = Stream.of(berths, cranes, calls).filter(list -> !list.isEmpty()).count();
+    var out = new PlanJson(countedBytes - (int) spareCommas);
+    out.put(BERTHS).names(berths).put(CRANES).names(cranes).put(CALLS);
+    for (int i = 0; i < calls.size(); i++) {
+      out.commaBefore(i).call(calls.get(i));
+    }
+    out.put('}').put('}');
+    if (out.at != out.json.length) {
+      throw new IllegalStateException("a plan's JSON has the size that was counted");
+    }
+    return out.json;
+  }
+
+  static int bytesOfEquipment(Utf8Text name) {
+    return JsonStrings.bytesOf(name) + "'',".length();
+  }
+
+  static int bytesOf(Call call) {
+    int bytes = CALL_FRAME_BYTES + 2 * JsonStrings.bytesOf(call.id());
+    for (Utf8Text crane : call.cranes()) {
+      bytes += bytesOfEquipment(crane);
+    }
+    bytes -= call.cranes().isEmpty() ? 0 : ",".length();
+    bytes += JsonStrings.bytesOf(call.vessel()) + JsonStrings.bytesOf(call.berth());
+    bytes += JsonStrings.bytesOf(call.note());
+    return bytes + bytesOf(call.start()) + bytesOf(call.end()) + bytesOf(call.version());
+  }
+
+  private static int bytesOf(long number) {
+    long magnitude = Math.abs(number) | 1;
+    // 1233 / 4096 is log 2, so this is the number of digits or one less.
+    int digits = (Long.SIZE - Long.numberOfLeadingZeros(magnitude)) * 1233 / 4096;
+    return digits + (magnitude < POWERS_OF_TEN[digits] ? 0 : 1) + (number < 0 ? 1 : 0);
+  }
+
+  private void call(Call call) {
+    string(call.id()).put(CALL_ID).string(call.id());
+    put(CALL_VESSEL).string(call.vessel());
+    put(CALL_BERTH).string(call.berth());
+    put(CALL_CRANES).names(call.cranes());
+    put(CALL_START).number(call.start());
+    put(CALL_END).number(call.end());
+    put(CALL_NOTE).string(call.note());
+    put(CALL_VERSION).number(call.version());
+    put('}');
+  }
+
+  private PlanJson names(List<Utf8Text> names) {
+    for (int i = 0; i < names.size(); i++) {
+      commaBefore(i).string(names.get(i));
+    }
+    return this;
+  }
+
+  private PlanJson commaBefore(int index) {
+    return index == 0 ? this : put(',');
+  }
+
+  private PlanJson string(Utf8Text text) {
+    put('"');
+    at = JsonStrings.write(text, json, at);
+    return put('"');
+  }
+
+  private void number(long number) {
+    int end = at + bytesOf(number);
+    if (number < 0) {
+      put('-');
+    }
+    long rest = Math.abs(number);
+    for (int i = end - 1; i >= at; i--, rest /= 10) {
+      json[i] = (byte) ('0' + rest % 10);
+    }
+    at = end;
+  }
+
+  private PlanJson put(Utf8Text syntax) {
+    at = syntax.copyTo(json, at);
+    return this;
+  }
+
+  private PlanJson put(char syntax) {
+    json[at++] = (byte) syntax;
+    return this;
+  }
+
+  private static Utf8Text syntax(String singleQuoted) {
+    return Utf8Text.of(singleQuoted.replace('\'', '"'));
+  }
+}

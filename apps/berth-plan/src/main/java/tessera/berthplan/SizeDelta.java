@@ -1,0 +1,29 @@
+package tessera.berthplan;
+
+/** By how much a plan grows in each of the ways that it can be full. */
+record SizeDelta(int calls, int bytes, int berths, int cranes) {
+  static final SizeDelta NONE = new SizeDelta(0, 0, 0, 0);
+
+  SizeDelta max(SizeDelta other) {
+    return new SizeDelta(
+        Math.max(calls, other.calls),
+        Math.max(bytes, other.bytes),
+        Math.max(berths, other.berths),
+        Math.max(cranes, other.cranes));
+  }
+
+  SizeDelta plus(SizeDelta other, int times) {
+    return new SizeDelta(
+        calls + times * other.calls,
+        bytes + times * other.bytes,
+        berths + times * other.berths,
+        cranes + times * other.cranes);
+  }
+
+  boolean fits(BerthPlan plan) {
+    return plan.calls().size() + calls <= Limits.MAX_CALLS
+        && plan.jsonBytes() + bytes <= Limits.MAX_PLAN_BYTES
+        && plan.berths().size() + berths <= Limits.MAX_EQUIPMENT
+        && plan.cranes().size() + cranes <= Limits.MAX_EQUIPMENT;
+  }
+}

@@ -1,0 +1,63 @@
+package tessera.berthplan;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+
+/**
+ * A string as valid UTF-8, where it lies. Edits, plans and the hash all want UTF-8, so a name or a
+ * note is decoded only for a rejection's message. Texts are ordered as their bytes are.
+ */
+record Utf8Text(byte[] bytes, int from, int length) implements Comparable<Utf8Text> {
+  static final Utf8Text EMPTY = of("");
+
+  static Utf8Text of(String string) {
+    byte[] utf8 = string.getBytes(UTF_8);
+    return new Utf8Text(utf8, 0, utf8.length);
+  }
+
+  int end() {
+    return from + length;
+  }
+
+  /** Returns where the copy ends. */
+  int copyTo(byte[] target, int at) {
+    System.arraycopy(bytes, from, target, at, length);
+    return at + length;
+  }
+
+  /** Whether {@code other} has these bytes there. Names are too short to gain from vectors. */
+  boolean isAt(byte[] other, int at) {
+    for (int i = 0; i < length; i++) {
+      if (bytes[from + i] != other[at + i]) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Utf8Text text && length == text.length && isAt(text.bytes, text.from);
+  }
+
+  /** Its high bits are the well mixed ones. */
+  @Override
+  public int hashCode() {
+    int hash = length;
+    for (int i = from; i < end(); i++) {
+      hash = (hash + bytes[i]) * 0x9E3779B9;
+    }
+    return hash;
+  }
+
+  @Override
+  public int compareTo(Utf8Text other) {
+    return Arrays.compareUnsigned(bytes, from, end(), other.bytes, other.from, other.end());
+  }
+
+  @Override
+  public String toString() {
+    return new String(bytes, from, length, UTF_8);
+  }
+}

@@ -1,0 +1,251 @@
+package tessera.berthplan;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tessera.app.BadInputException;
+import tessera.app.Rejection;
+
+/** JSON is written here with single quotes. */
+class BerthPlanTest {
+  private static final String APPLIED = "applied";
+
+  private final BerthPlanApp app = new BerthPlanApp();
+  private BerthPlan plan = create("{'berths':['B1','B2'],'cranes':['C1','C2','C3']}");
+  private long seq;
+
+  @Test
+  void theHashIsTheDocumentedOne() {
+    seq = 40;
+    edit(
+        "{'op':'book','call':{'id':'c17','vessel':'Aurora','berth':'B1','cranes':['C1','C2'],"
+            + "'start':1800000000,'end':1800086400}}");
+
+    // Computed from PartHash's description, with the reference implementation of xxHash.
+    assertThat(plan.hash()).hasToString("4c78ef21f8e732ee5115b031fac73b1b");
+  }
+
+  @Test
+  void theHashesAreThoseThatClientsAreGiven() throws IOException {
+    String page = Files.readString(Path.of("../../docs/hashes.md"));
+    List<MatchResult> vectors =
+        Pattern.compile("`(\\{\"berths\".*)` \\| `(\\w{32})`").matcher(page).results().toList();
+
+    assertThat(vectors).hasSizeGreaterThan(5);
+    for (MatchResult vector : vectors) {
+      assertThat(app.restore(vector.group(1).getBytes(UTF_8)).hash()).hasToString(vector.group(2));
+    }
+  }
+
+  @Test
+  void theOrderOfAListIsPartOfTheHash() {
+    assertThat(create("{'berths':['A','B','C']}").hash())
+        .isNotEqualTo(create("{'berths':['A','C','B']}").hash())
+        .isNotEqualTo(create("{'cranes':['A','B','C']}").hash());
+  }
+
+  @Test
+  void initMayBeEmptyOrHoldCallsWhichStartAtVersionZero() {
+    assertThat(create("{}").toJson()).isEqualTo(json("{'berths':[],'cranes':[],'calls':{}}"));
+    assertThat(
+            create(
+                    "{'berths':['B'],'calls':{'c':{'id':'c','berth':'B','start':1,'end':2,"
+                        + "'version':9}}}")
+                .toJson())
+        .isEqualTo(
+            json(
+                "{'berths':['B'],'cranes':[],'calls':{'c':{'id':'c','vessel':'','berth':'B',"
+                    + "'cranes':[],'start':1,'end':2,'note':'','version':0}}}"));
+  }
+
+  @Test
+  void anUnlawfulInitIsBadInput() {
+    assertThatThrownBy(() -> create("{'calls':{'c':{'id':'c','berth':'B','start':1,'end':2}}}"))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining("needs berth 'B'");
+    assertThatThrownBy(() -> create("{'cranes':['C','C']}")).hasMessageContaining("crane 'C'");
+  }
+
+  @Test
+  void twoShipsSwapBerthsInOneEditButNotInTwo() {
+    edit(book("a", "B1", 0, 10), book("b", "B2", 5, 15));
+
+    assertThat(edit(amend("a", "'berth':'B2'"))).isEqualTo("overlap");
+    assertThat(edit(amend("a", "'berth':'B2'"), amend("b", "'berth':'B1'"))).isEqualTo(APPLIED);
+  }
+
+  @Test
+  void aRejectionSaysWhatCollided() {
+    edit(book("a", "B1", 0, 10));
+
+    assertThat(plan.apply(json("[" + book("b", "B1", 9, 12) + "]"), 2))
+        .contains(
+            new Rejection("overlap", "calls 'b' and 'a' would both hold berth 'B1' over [9, 10)"));
+  }
+
+  @Test
+  void ifVersionIsComparedWithTheVersionBeforeTheEdit() {
+    edit(book("a", "B1", 0, 10));
+    String touch = "{'op':'amend','id':'a','ifVersion':1,'set':{}}";
+
+    assertThat(edit(touch, touch)).isEqualTo(APPLIED);
+    assertThat(edit(touch)).isEqualTo("changed");
+  }
+
+  @Test
+  void aBerthInUseGoesOnlyWithItsCallsOrComesBackWithThem() {
+    edit(book("a", "B1", 0, 10), book("b", "B1", 10, 20));
+    String remove = "{'op':'equip','removeBerths':['B1']}";
+
+    assertThat(edit(remove, cancel("a"))).isEqualTo("unequipped");
+    assertThat(edit(remove, "{'op':'equip','addBerths':['B1']}")).isEqualTo(APPLIED);
+    assertThat(edit(book("c", "B1", 5, 6))).isEqualTo("overlap");
+    assertThat(edit(remove, cancel("a"), amend("b", "'berth':'B2'"))).isEqualTo(APPLIED);
+  }
+
+  @Test
+  void aBoardIsFullAtTenThousandCalls() {
+    assertThat(edit(many(10_000, i -> book("c" + i, "B1", i, i + 1)))).isEqualTo(APPLIED);
+
+    assertThat(edit(book("more", "B2", 0, 1))).isEqualTo("full");
+    assertThat(edit(cancel("c0"), book("more", "B2", 0, 1))).isEqualTo(APPLIED);
+  }
+
+  @Test
+  void aBoardIsFullAtAThousandBerthsOrCranes() {
+    String names = many(1_000, i -> "'N" + i + "'");
+    plan = create("{'berths':[" + names + "],'cranes':[" + names + "]}");
+
+    assertThat(edit("{'op':'equip','addBerths':['more']}")).isEqualTo("full");
+    assertThat(edit("{'op':'equip','addCranes':['more']}")).isEqualTo("full");
+    assertThat(edit("{'op':'equip','addCranes':['more'],'removeCranes':['N7']}"))
+        .isEqualTo(APPLIED);
+  }
+
+  @Test
+  void aBoardIsFullAtSixteenMebibytesWhetherBookedOrAmended() {
+    String longNote = "'note':'" + "x".repeat(4_096) + "'";
+    edit(book("short", "B2", 0, 1));
+
+    int i = 0;
+    while (edit(book("c" + i, "B1", i, i + 1), amend("c" + i, longNote)).equals(APPLIED)) {
+      i++;
+    }
+
+    assertThat(plan.toJson().length).isBetween((16 << 20) - 4_300, 16 << 20);
+    assertThat(edit(book("c" + i, "B1", i, i + 1).replace("}}", "," + longNote + "}}")))
+        .isEqualTo("full");
+    assertThat(edit(amend("short", longNote), book("b", "B2", 1, 2), amend("b", longNote)))
+        .isEqualTo("full");
+    assertThat(edit(cancel("c0"), amend("short", longNote))).isEqualTo(APPLIED);
+  }
+
+  @Test
+  void aHundredTimesTheCallsCostFarLessThanAHundredTimesTheWork() {
+    long small = workOfSomeEditsAmong(100);
+    long large = workOfSomeEditsAmong(9_999);
+
+    assertThat(large).isGreaterThan(small).isLessThan(3 * small);
+  }
+
+  private long workOfSomeEditsAmong(int calls) {
+    plan = create("{'berths':['B1'],'cranes':['C1']}");
+    edit(many(calls, i -> book("c" + i, "B1", 10L * i, 10L * i + 5)));
+    edit(many(calls, i -> amend("c" + i, "'cranes':['C1']")));
+    int middle = 10 * (calls / 2);
+    long before = plan.calls().visits();
+
+    assertThat(edit(book("new", "B1", middle + 5, middle + 8))).isEqualTo(APPLIED);
+    assertThat(edit(amend("new", "'cranes':['C1']"))).isEqualTo(APPLIED);
+    assertThat(edit(amend("new", "'start':0,'end':999999"))).isEqualTo("overlap");
+    assertThat(edit("{'op':'equip','removeCranes':['C1']}")).isEqualTo("unequipped");
+    assertThat(edit(cancel("new"))).isEqualTo(APPLIED);
+    assertThat(plan.hash()).isNotNull();
+    return plan.calls().visits() - before;
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {}                                                  | ops must be a list
+          []                                                  | at least one operation
+          [{'op':'cancel','id':'a'}] 1                        | nothing after it
+          [{'op':'cancel','id':'a'                            | not valid JSON
+          [{'op':'cancel','id':'a','id':'b'}]                 | not valid JSON
+          [7]                                                 | ops/0 must be an object
+          [{'id':'a'}]                                        | ops/0 needs 'op'
+          [{'op':'sink'}]                                     | use book, amend, cancel or equip
+          [{'op':'cancel','id':''}]                           | ops/0/id must not be empty
+          [{'op':'cancel','id':'\\ud800'}]                    | surrogate
+          [{'op':'cancel','id':'a','ifversion':1}]            | ops/0/ifversion is no field
+          [{'op':'cancel','id':'a','set':{}}]                 | can't have 'set'
+          [{'op':'amend','id':'a'}]                           | needs 'set'
+          [{'op':'amend','id':'a','set':{'version':2}}]       | ops/0/set can change neither
+          [{'op':'amend','id':'a','set':{'start':1.5}}]       | ops/0/set/start must be a whole
+          [{'op':'amend','id':'a','set':{'end':9007199254740992}}] | must lie within
+          [{'op':'amend','id':'a','set':{'note':null}}]       | ops/0/set/note must be a string
+          [{'op':'amend','id':'a','set':{'cranes':['C','C']}}] | names a crane twice
+          [{'op':'book','call':{'id':'a','start':1,'end':2}}] | ops/0/call needs 'berth'
+          """)
+  void malformedOperationsAreToldWhatToChange(String ops, String message) {
+    assertThatThrownBy(() -> app.validate(json(ops)))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining(message);
+  }
+
+  @Test
+  void namesAndNotesAreMeasuredInBytes() {
+    assertThat(edit(book("é".repeat(32), "B1", 0, 1))).isEqualTo(APPLIED);
+
+    assertThatThrownBy(() -> edit(cancel("é".repeat(33)))).hasMessageContaining("shorten it to 64");
+    assertThatThrownBy(() -> edit(amend("a", "'note':'" + "é".repeat(2_049) + "'")))
+        .hasMessageContaining("shorten it to 4096");
+  }
+
+  private String edit(String... ops) {
+    var rejection = plan.apply(json("[" + String.join(",", ops) + "]"), seq + 1);
+    seq += rejection.isEmpty() ? 1 : 0;
+    return rejection.map(Rejection::reason).orElse(APPLIED);
+  }
+
+  private BerthPlan create(String init) {
+    return (BerthPlan) app.create(json(init));
+  }
+
+  private static String book(String id, String berth, long start, long end) {
+    return "{'op':'book','call':{'id':'%s','berth':'%s','start':%d,'end':%d}}"
+        .formatted(id, berth, start, end);
+  }
+
+  private static String amend(String id, String fields) {
+    return "{'op':'amend','id':'" + id + "','set':{" + fields + "}}";
+  }
+
+  private static String cancel(String id) {
+    return "{'op':'cancel','id':'" + id + "'}";
+  }
+
+  private static String many(int count, IntFunction<String> item) {
+    return IntStream.range(0, count).mapToObj(item).collect(joining(","));
+  }
+
+  private static byte[] json(String text) {
+    return text.replace('\'', '"').getBytes(UTF_8);
+  }
+}

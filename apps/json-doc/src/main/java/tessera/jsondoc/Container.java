@@ -1,0 +1,88 @@
+package tessera.jsondoc;
+
+import java.io.ByteArrayOutputStream;
+import org.jspecify.annotations.Nullable;
+import tessera.app.StateHash;
+
+/**
+ * An array, or an object with its members sorted by name. Each change takes one token of a {@link
+ * Pointer}, and gives null if that names no place here.
+ */
+record Container(boolean isArray, EntryTree entries, StateHash hash) implements Value {
+  private static final int MAX_INDEX_DIGITS = 9;
+
+  static Container of(boolean isArray, EntryTree entries) {
+    String kind = isArray ? "array" : "object";
+    return new Container(
+        isArray, entries, Hashes.ofContainer(kind, entries.count, entries.high, entries.low));
+  }
+
+  @Nullable Value get(String token) {
+    int index = indexOf(token);
+    return index < 0 ? null : entries.get(index).value();
+  }
+
+  @Nullable Container add(String token, Value value) {
+    if (isArray) {
+      int index = token.equals("-") ? entries.count : parseIndex(token, entries.count + 1);
+      return index < 0 ? null : of(true, entries.insert(index, Entry.element(value)));
+    }
+    int index = entries.search(token);
+    Entry member = Entry.member(token, value);
+    return of(false, index < 0 ? entries.insert(~index, member) : entries.set(index, member));
+  }
+
+  @Nullable Container replace(String token, Value value) {
+    int index = indexOf(token);
+    Entry entry = isArray ? Entry.element(value) : Entry.member(token, value);
+    return index < 0 ? null : of(isArray, entries.set(index, entry));
+  }
+
+  @Nullable Container remove(String token) {
+    int index = indexOf(token);
+    return index < 0 ? null : of(isArray, entries.remove(index));
+  }
+
+  @Override
+  public long size() {
+    return OVERHEAD_BYTES + entries.size;
+  }
+
+  @Override
+  public int depth() {
+    return 1 + entries.depth;
+  }
+
+  @Override
+  public void writeTo(ByteArrayOutputStream out) {
+    out.write(isArray ? '[' : '{');
+    int start = out.size();
+    entries.forEach(
+        entry -> {
+          if (out.size() > start) {
+            out.write(',');
+          }
+          if (entry.name() != null) {
+            out.writeBytes(Scalar.quote(entry.name()));
+            out.write(':');
+          }
+          entry.value().writeTo(out);
+        });
+    out.write(isArray ? ']' : '}');
+  }
+
+  private int indexOf(String token) {
+    return isArray ? parseIndex(token, entries.count) : entries.search(token);
+  }
+
+  /** With no sign and no leading zero an element has one name only, which locks rely on. */
+  private static int parseIndex(String token, int bound) {
+    boolean isIndex =
+        !token.isEmpty()
+            && token.length() <= MAX_INDEX_DIGITS
+            && (token.length() == 1 || token.charAt(0) != '0')
+            && token.chars().allMatch(c -> c >= '0' && c <= '9');
+    int index = isIndex ? Integer.parseInt(token) : -1;
+    return index < bound ? index : -1;
+  }
+}

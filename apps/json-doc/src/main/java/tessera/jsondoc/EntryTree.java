@@ -1,0 +1,160 @@
+package tessera.jsondoc;
+
+import static java.util.Objects.requireNonNull;
+import static tessera.jsondoc.Hashes.multiplyAdd;
+
+import java.util.List;
+import java.util.function.Consumer;
+import tessera.app.StateHash;
+
+/**
+ * An immutable sequence of a container's entries, as a weight-balanced tree. Each node sums up its
+ * subtree, and no sum depends on the tree's shape.
+ */
+final class EntryTree {
+  static final EntryTree EMPTY = new EntryTree();
+
+  /** The only pair of integers that keeps such a tree balanced (Hirai and Yamamoto, 2011). */
+  private static final int DELTA = 3;
+
+  private static final int GAMMA = 2;
+
+  private final EntryTree left;
+  private final Entry entry;
+  private final EntryTree right;
+
+  final int count;
+  final int depth;
+  final long size;
+  final long high;
+  final long low;
+
+  /** The base to the power of {@link #count}, which shifts a polynomial past this run. */
+  private final long power;
+
+  /** The sentinel. Its entry is never looked at. */
+  private EntryTree() {
+    left = right = this;
+    entry = Entry.element(Scalar.NULL);
+    count = depth = 0;
+    size = high = low = 0;
+    power = 1;
+  }
+
+  private EntryTree(EntryTree left, Entry entry, EntryTree right) {
+    this.left = left;
+    this.entry = entry;
+    this.right = right;
+    count = left.count + 1 + right.count;
+    depth = Math.max(entry.value().depth(), Math.max(left.depth, right.depth));
+    size = left.size + entry.size() + right.size;
+    StateHash term = entry.term();
+    if (entry.name() != null) {
+      high = left.high + term.high() + right.high;
+      low = left.low + term.low() + right.low;
+      power = 1;
+    } else {
+      high = multiplyAdd(multiplyAdd(left.high, Hashes.BASE, term.high()), right.power, right.high);
+      low = multiplyAdd(multiplyAdd(left.low, Hashes.BASE, term.low()), right.power, right.low);
+      power = multiplyAdd(multiplyAdd(left.power, Hashes.BASE, 0), right.power, 0);
+    }
+  }
+
+  static EntryTree of(List<Entry> entries) {
+    if (entries.isEmpty()) {
+      return EMPTY;
+    }
+    int middle = entries.size() / 2;
+    return new EntryTree(
+        of(entries.subList(0, middle)),
+        entries.get(middle),
+        of(entries.subList(middle + 1, entries.size())));
+  }
+
+  /** Among members sorted by name: its index, or the complement of where it would go. */
+  int search(String name) {
+    int before = 0;
+    for (EntryTree run = this; run.count > 0; ) {
+      int order = name.compareTo(requireNonNull(run.entry.name()));
+      if (order == 0) {
+        return before + run.left.count;
+      }
+      before += order < 0 ? 0 : run.left.count + 1;
+      run = order < 0 ? run.left : run.right;
+    }
+    return ~before;
+  }
+
+  Entry get(int index) {
+    if (index == left.count) {
+      return entry;
+    }
+    return index < left.count ? left.get(index) : right.get(index - left.count - 1);
+  }
+
+  EntryTree set(int index, Entry next) {
+    if (index == left.count) {
+      return new EntryTree(left, next, right);
+    }
+    return index < left.count
+        ? new EntryTree(left.set(index, next), entry, right)
+        : new EntryTree(left, entry, right.set(index - left.count - 1, next));
+  }
+
+  EntryTree insert(int index, Entry added) {
+    if (count == 0) {
+      return new EntryTree(EMPTY, added, EMPTY);
+    }
+    return index <= left.count
+        ? balance(left.insert(index, added), entry, right)
+        : balance(left, entry, right.insert(index - left.count - 1, added));
+  }
+
+  EntryTree remove(int index) {
+    if (index == left.count) {
+      return right.count == 0 ? left : balance(left, right.get(0), right.remove(0));
+    }
+    return index < left.count
+        ? balance(left.remove(index), entry, right)
+        : balance(left, entry, right.remove(index - left.count - 1));
+  }
+
+  void forEach(Consumer<Entry> action) {
+    if (count > 0) {
+      left.forEach(action);
+      action.accept(entry);
+      right.forEach(action);
+    }
+  }
+
+  /** The most nodes that any change copies, rotations aside. It walks the whole tree. */
+  int height() {
+    return count == 0 ? 0 : 1 + Math.max(left.height(), right.height());
+  }
+
+  private static EntryTree balance(EntryTree left, Entry entry, EntryTree right) {
+    if (right.weight() > DELTA * left.weight()) {
+      EntryTree inner = right.left;
+      return inner.weight() < GAMMA * right.right.weight()
+          ? new EntryTree(new EntryTree(left, entry, inner), right.entry, right.right)
+          : new EntryTree(
+              new EntryTree(left, entry, inner.left),
+              inner.entry,
+              new EntryTree(inner.right, right.entry, right.right));
+    }
+    if (left.weight() > DELTA * right.weight()) {
+      EntryTree inner = left.right;
+      return inner.weight() < GAMMA * left.left.weight()
+          ? new EntryTree(left.left, left.entry, new EntryTree(inner, entry, right))
+          : new EntryTree(
+              new EntryTree(left.left, left.entry, inner.left),
+              inner.entry,
+              new EntryTree(inner.right, entry, right));
+    }
+    return new EntryTree(left, entry, right);
+  }
+
+  private int weight() {
+    return count + 1;
+  }
+}

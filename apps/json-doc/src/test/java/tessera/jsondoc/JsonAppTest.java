@@ -1,0 +1,161 @@
+package tessera.jsondoc;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.app.BadInputException;
+import tessera.app.Hold;
+import tessera.app.Rejection;
+import tessera.app.State;
+import tessera.kit.AppCheck;
+
+/** RFC 6902 itself is tested through a cluster, in the server's {@code JsonPatchSuiteTest}. */
+class JsonAppTest {
+  private final JsonApp app = new JsonApp();
+
+  @Test
+  void keepsTheContractOfAnApp() {
+    AppCheck.of(app, Patches.INIT, Patches::next).seeds(1, 400).run();
+  }
+
+  @Test
+  void hashesAreAsDocumented() throws IOException {
+    String page = Files.readString(Path.of("../../docs/hashes.md"));
+    String section = page.substring(page.indexOf("## `json`")).split("\n## ", -1)[0];
+    var vectors = Pattern.compile("\\| `(.+)` \\| `([0-9a-f]{32})` \\|").matcher(section).results();
+
+    assertThat(vectors.toList())
+        .hasSizeGreaterThan(20)
+        .allSatisfy(
+            vector ->
+                assertThat(app.create(vector.group(1).getBytes(UTF_8)).hash())
+                    .as(vector.group(1))
+                    .hasToString(vector.group(2)));
+  }
+
+  @Test
+  void equalDocumentsHaveOneText() {
+    State state = create("{'b': [1.0, -0, 1e2, 0.50, 1e21], 'a': '\\u0041\\/'}");
+    assertThat(state.toJson()).isEqualTo(bytes("{'a':'A/','b':[1,0,100,0.5,1.0E21]}"));
+    assertThat(apply(state, "{'op': 'test', 'path': '/b/2', 'value': 100.0}")).isEqualTo("ok");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'op': 'add', 'path': '/a', 'value': 1e999}",
+        "{'op': 'add', 'path': '/a', 'value': 9007199254740993}",
+        "{'op': 'add', 'path': '/a', 'value': '\\ud800'}",
+        "{'op': 'add', 'path': '/\\ud800', 'value': 1}",
+        "{'op': 'add', 'path': '/a', 'value': {'x': 1, 'x': 2}}",
+        "{'op': 'add', 'path': '/a', 'value': 1, 'op': 'remove'}",
+        "{'op': 'add', 'path': 'a', 'value': 1}",
+        "{'op': 'add', 'path': '/~2', 'value': 1}",
+        "{'op': 'move', 'from': '/a', 'path': '/a/b'}",
+        "{'op': 'remove', 'path': ''}",
+        "{'op': 'remove', 'path': ['/a']}",
+        "7"
+      })
+  void whatReadersWouldDisagreeOnIsMalformed(String op) {
+    assertThatThrownBy(() -> app.validate(bytes("[" + op + "]")))
+        .isInstanceOf(BadInputException.class);
+  }
+
+  @Test
+  void aFailedTestUndoesTheOperationsBeforeIt() {
+    State state = create("{'a': 1}");
+    String patch =
+        "{'op': 'add', 'path': '/b', 'value': 2}, {'op': 'test', 'path': '/a', 'value': 2}";
+
+    assertThat(apply(state, patch)).isEqualTo("test_failed");
+    assertThat(state.toJson()).isEqualTo(bytes("{'a':1}"));
+  }
+
+  @Test
+  void aDocumentThatDoublesIsSoonFull() {
+    String doubling = "{'op': 'copy', 'from': '', 'path': '/0'}";
+    assertThat(apply(create("[1]"), String.join(",", Collections.nCopies(60, doubling))))
+        .isEqualTo("full");
+  }
+
+  @Test
+  void theDeepestDocumentAndTheLongestNameCanBeRestored() {
+    State state = create("{'a':" + "[".repeat(63) + "]".repeat(63) + "}");
+    String name = "n".repeat(200_000);
+
+    assertThat(apply(state, "{'op': 'copy', 'from': '/a', 'path': '/a/0'}")).isEqualTo("too_deep");
+    assertThat(apply(state, "{'op': 'copy', 'from': '/a', 'path': '/" + name + "'}"))
+        .isEqualTo("ok");
+    assertThat(app.restore(state.toJson()).hash()).isEqualTo(state.hash());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "replace, /o/x,   replace, /o/y,   ok",
+    "add,     /o/new, add,     /o/ne,  ok",
+    "replace, /l/0,   replace, /l/1,   ok",
+    "test,    /o/x,   test,    /o/x,   ok",
+    "test,    /o/x,   replace, /o/x,   held",
+    "replace, /o/x,   test,    /o/x,   held",
+    "replace, /o/x,   remove,  /o,     held",
+    "replace, /o,     replace, /o/x,   held",
+    "add,     /o/new, remove,  /o/new, held",
+    "replace, /l/1,   remove,  /l/0,   held",
+    "add,     /l/-,   replace, /l/2,   held",
+    "replace, /o/x,   remove,  /gone,  missing",
+    "test,    /l/1,   replace, /l/01,  missing",
+  })
+  void aHoldStopsOnlyWhatTouchesItsPlaces(
+      String heldOp, String heldPath, String op, String path, String outcome) {
+    State state = create("{'o': {'x': 1, 'y': 1}, 'l': [1, 1]}");
+    String form = "{'op': '%s', 'path': '%s', 'value': 1}";
+    Hold hold = hold(state, form.formatted(heldOp, heldPath));
+
+    assertThat(apply(state, form.formatted(op, path))).isEqualTo(outcome);
+    hold.apply(2);
+  }
+
+  @Test
+  void aHoldKeepsTheRoomThatItNeedsOnItsWayAndFreesNoneEarly() {
+    String third = "x".repeat(Document.MAX_SIZE / 3 - 1_000);
+    State state = create("{'big': '" + third + "', 'old': '" + third + "'}");
+    String copy = "{'op': 'copy', 'from': '/big', 'path': '/%s'}";
+
+    Hold passing = hold(state, copy.formatted("t") + ", {'op': 'remove', 'path': '/t'}");
+    assertThat(apply(state, copy.formatted("a"))).isEqualTo("held");
+    passing.apply(1);
+    assertThat(apply(state, copy.formatted("a"))).isEqualTo("ok");
+    assertThat(apply(state, copy.formatted("b"))).isEqualTo("full");
+
+    Hold freeing = hold(state, "{'op': 'remove', 'path': '/old'}");
+    assertThat(apply(state, copy.formatted("b"))).isEqualTo("held");
+    freeing.apply(3);
+    assertThat(apply(state, copy.formatted("b"))).isEqualTo("ok");
+  }
+
+  private State create(String json) {
+    return app.create(bytes(json));
+  }
+
+  private static Hold hold(State state, String ops) {
+    return (Hold) state.hold(bytes("[" + ops + "]"));
+  }
+
+  private static String apply(State state, String ops) {
+    return state.apply(bytes("[" + ops + "]"), 1).map(Rejection::reason).orElse("ok");
+  }
+
+  private static byte[] bytes(String json) {
+    return json.replace('\'', '"').getBytes(UTF_8);
+  }
+}

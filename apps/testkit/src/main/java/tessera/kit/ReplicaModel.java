@@ -1,0 +1,51 @@
+package tessera.kit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import tessera.app.Hold;
+import tessera.app.HoldAttempt;
+import tessera.app.Rejection;
+import tessera.app.State;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** A state and its open holds, oldest first: what one replica has. */
+final class ReplicaModel {
+  final State state;
+  private final List<Hold> holds = new ArrayList<>();
+
+  ReplicaModel(State state) {
+    this.state = state;
+  }
+
+  Optional<Rejection> apply(String ops, long seq) {
+    return state.apply(ops.getBytes(UTF_8), seq);
+  }
+
+  Optional<Rejection> hold(String ops) {
+    HoldAttempt attempt = state.hold(ops.getBytes(UTF_8));
+    if (attempt instanceof Rejection rejection) {
+      return Optional.of(rejection);
+    }
+    holds.add((Hold) attempt);
+    return Optional.empty();
+  }
+
+  Optional<Rejection> commit(int hold, long seq) {
+    holds.remove(hold).apply(seq);
+    return Optional.empty();
+  }
+
+  Optional<Rejection> release(int hold) {
+    holds.remove(hold).release();
+    return Optional.empty();
+  }
+
+  /** As a tree, since the order of an object's members means nothing. */
+  JsonNode json() {
+    return JsonMapper.shared().readTree(state.toJson());
+  }
+}

@@ -1,0 +1,113 @@
+package tessera.bench.load;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import tessera.bench.workload.Workload;
+import tessera.client.Session;
+
+/**
+ * Gives a driver's boards their planners and watchers.
+ *
+ * <p>A planner is one {@link Session} and, until a server fails, one connection: so all of a
+ * planner's boards have the same sequencer. Servers get planners in proportion to their edits. A
+ * <em>stray</em> stays with one server instead, and edits boards of which that is any member.
+ */
+final class ClientAssignment {
+  /** One connection, a board on which to try it out, and what it watches. */
+  record Planner(Session session, Board home, Set<Board> watched) {}
+
+  private final Workload workload;
+  private final Supplier<Session> sessions;
+  private final RandomGenerator random = new SplittableRandom();
+
+  ClientAssignment(Workload workload, Supplier<Session> sessions) {
+    this.workload = workload;
+    this.sessions = sessions;
+  }
+
+  /** Rosters have the sequencer first. */
+  List<Planner> assign(
+      List<Board> boards, int connections, Function<Board, List<String>> rosterOf) {
+    double strayShare = workload.number("strayPercent") / 100;
+    Map<String, List<Planner>> followers =
+        hire(boards, connections * (1 - strayShare), rosterOf.andThen(all -> all.subList(0, 1)));
+    Map<String, List<Planner>> strays =
+        strayShare > 0 ? hire(boards, connections * strayShare, rosterOf) : Map.of();
+    strays.forEach((server, pool) -> pool.forEach(stray -> stray.session().stayWith(server)));
+    for (Board board : boards) {
+      List<String> roster = rosterOf.apply(board);
+      int crew = workload.count(board.plan.busy() ? "busyCrew" : "crew");
+      long strayCrew = random.doubles(crew).filter(draw -> draw < strayShare).count();
+      for (int i = 0; i < strayCrew; i++) {
+        board.crew.add(any(requireNonNull(strays.get(any(roster)))).session());
+      }
+      staff(board, crew - (int) strayCrew, requireNonNull(followers.get(roster.get(0))));
+    }
+    return Stream.of(followers, strays)
+        .flatMap(pools -> pools.values().stream())
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  /** Each server's planners, given the servers among which each board's edits are shared. */
+  private Map<String, List<Planner>> hire(
+      List<Board> boards, double connections, Function<Board, List<String>> serversOf) {
+    var boardsAt = new HashMap<String, List<Board>>();
+    for (Board board : boards) {
+      for (String server : serversOf.apply(board)) {
+        boardsAt.computeIfAbsent(server, unused -> new ArrayList<>()).add(board);
+      }
+    }
+    double totalRate = boards.stream().mapToDouble(board -> board.plan.rate()).sum();
+    var pools = new HashMap<String, List<Planner>>();
+    boardsAt.forEach(
+        (server, local) -> {
+          double rate =
+              local.stream()
+                  .mapToDouble(board -> board.plan.rate() / serversOf.apply(board).size())
+                  .sum();
+          long count = Math.max(1, Math.round(connections * rate / totalRate));
+          pools.put(server, Stream.generate(() -> newPlanner(local)).limit(count).toList());
+        });
+    return pools;
+  }
+
+  private Planner newPlanner(List<Board> boards) {
+    var watched = new HashSet<>(sample(boards, workload.count("watchesEach")));
+    return new Planner(sessions.get(), any(boards), watched);
+  }
+
+  private void staff(Board board, int crew, List<Planner> pool) {
+    sample(pool, crew).forEach(planner -> board.crew.add(planner.session()));
+    if (board.plan.extraWatchers() > 0) {
+      List<Planner> others = pool.stream().filter(one -> !one.watched().contains(board)).toList();
+      sample(others, board.plan.extraWatchers()).forEach(planner -> planner.watched().add(board));
+    }
+  }
+
+  private <T> List<T> sample(List<T> from, int count) {
+    return from.isEmpty()
+        ? from
+        : random
+            .ints(0, from.size())
+            .distinct()
+            .limit(Math.min(count, from.size()))
+            .mapToObj(from::get)
+            .toList();
+  }
+
+  private <T> T any(List<T> from) {
+    return from.get(random.nextInt(from.size()));
+  }
+}

@@ -1,0 +1,101 @@
+package tessera.bench.load;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.stream.Stream;
+import tessera.bench.report.Kind;
+import tessera.bench.report.LatencyHistogram;
+import tessera.bench.report.RunCounts;
+import tessera.bench.report.Second;
+import tessera.bench.workload.Workload;
+
+/** One driver's measurements. Every wait is counted from when its edit was due. */
+final class LatencyRecorder implements OrderChecker.Judge {
+  private final RunCounts tally = new RunCounts();
+  private final LatencyHistogram[][] countedAndNot = {byKind(tally), byKind(new RunCounts())};
+  private final Progress.Source progress;
+  private final int warmupSeconds;
+  private final int endSecond;
+  private long startNanos;
+
+  LatencyRecorder(Workload workload, Progress.Source progress) {
+    this.progress = progress;
+    this.warmupSeconds = workload.count("warmup");
+    this.endSecond = warmupSeconds + workload.count("seconds");
+    tally.second(endSecond); // Now, and not under load.
+  }
+
+  private static LatencyHistogram[] byKind(RunCounts tally) {
+    return Stream.of(Kind.values()).map(tally::waits).toArray(LatencyHistogram[]::new);
+  }
+
+  RunCounts tally() {
+    return tally;
+  }
+
+  /** Returns when the load ends. */
+  long start(long nanos) {
+    startNanos = nanos;
+    return nanos + SECONDS.toNanos(endSecond);
+  }
+
+  /** An edit counts as waiting for ever until it is confirmed. */
+  void onDue(Kind kind, boolean bystander, long dueNanos, long nowNanos) {
+    progress.onDue();
+    Second second = tally.second(secondOf(dueNanos));
+    second.waits().begin(1);
+    second.bystanders().begin(bystander ? 1 : 0);
+    second.lateness().add(nowNanos - dueNanos);
+    waits(kind, dueNanos).begin(1);
+    waits(Kind.LATENESS, dueNanos).add(nowNanos - dueNanos);
+  }
+
+  void onConfirmed(Kind kind, boolean bystander, long dueNanos, long nowNanos) {
+    progress.onConfirmed(nowNanos - dueNanos);
+    Second second = tally.second(secondOf(dueNanos));
+    second.waits().end(nowNanos - dueNanos);
+    if (bystander) {
+      second.bystanders().end(nowNanos - dueNanos);
+    }
+    tally.second(secondOf(nowNanos)).onApplied();
+    waits(kind, dueNanos).end(nowNanos - dueNanos);
+  }
+
+  void onOverloaded(long dueNanos, long nowNanos) {
+    progress.onOverloaded();
+    tally.second(secondOf(dueNanos)).refusals().add(nowNanos - dueNanos);
+  }
+
+  void onGivenUp(String reason) {
+    tally.countGivenUp(reason);
+  }
+
+  @Override
+  public void onSeen(long dueNanos, long seenNanos) {
+    waits(Kind.WATCHERS, dueNanos).add(seenNanos - dueNanos);
+  }
+
+  @Override
+  public void onNeverSeen(long dueNanos, int watchers) {
+    waits(Kind.WATCHERS, dueNanos).begin(watchers);
+  }
+
+  @Override
+  public void onWrong(String what) {
+    progress.onWrong();
+    tally.addWrong(what);
+  }
+
+  /**
+   * Without a branch. One that is first taken when the warm-up ends would have the JIT throw away
+   * the generator's hottest code just as the counting starts.
+   */
+  private LatencyHistogram waits(Kind kind, long dueNanos) {
+    return countedAndNot[(secondOf(dueNanos) - warmupSeconds) >>> 31][kind.ordinal()];
+  }
+
+  private int secondOf(long nanos) {
+    return (int) NANOSECONDS.toSeconds(nanos - startNanos);
+  }
+}

@@ -1,4 +1,0 @@
-package tessera.bench.report;
-
-/** What the machine allows: a sync, a round trip, and an edit's two round trips and one sync. */
-public record Floor(Waits sync, Waits roundTrip, Waits edit) {}

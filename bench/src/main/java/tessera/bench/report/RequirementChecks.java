@@ -1,0 +1,220 @@
+package tessera.bench.report;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import tessera.bench.workload.FaultKind;
+import tessera.bench.workload.Requirement;
+import tessera.bench.workload.Surge;
+
+/** Measures what a workload says must hold. A figure that could not be measured is a miss. */
+public final class RequirementChecks {
+  /** After a fault, p99 is back once it is within so many times its calm value, for so long. */
+  private static final int BACK_TIMES = 2;
+
+  private static final int BACK_SECONDS = 3;
+
+  /** A server takes over a second to tell overload from a burst, as it should. */
+  private static final int ONSET_SECONDS = 2;
+
+  private static final String VIEWS = "views_installed_total";
+
+  /** One limit, and the figure that was measured against it. */
+  public record Finding(Requirement must, double limit, double figure) {
+    public boolean held() {
+      return must.isLowerBound() ? figure >= limit : figure <= limit;
+    }
+
+    String line() {
+      return Text.format(
+          "%-6s %s: %s, at %s %s",
+          held() ? "held" : "MISSED",
+          must.description,
+          Double.isNaN(figure) ? "not measured" : Text.millis(figure),
+          must.isLowerBound() ? "least" : "most",
+          Text.format(limit == Math.rint(limit) ? "%,.0f" : "%s", limit));
+    }
+  }
+
+  private final Report report;
+  private final Series series;
+  private final int end;
+  private final Fault first;
+  private final Fault last;
+
+  private RequirementChecks(Report report) {
+    List<Fault> faults = report.faults();
+    this.report = report;
+    this.series = report.observed().series();
+    this.end = report.setup().seconds("seconds");
+    this.first = faults.isEmpty() ? new Fault("", FaultKind.NONE, 0, end) : faults.get(0);
+    this.last = faults.isEmpty() ? first : faults.get(faults.size() - 1);
+  }
+
+  public static List<Finding> of(Report report) {
+    Setup setup = report.setup();
+    var musts = new RequirementChecks(report);
+    return Arrays.stream(Requirement.values())
+        .filter(must -> setup.workload().containsKey(must.setting()))
+        .map(must -> new Finding(must, setup.number(must.setting()), musts.measure(must)))
+        .toList();
+  }
+
+  /** What the ratios are taken against. */
+  static Optional<String> calmLine(Report report) {
+    return Optional.of(new RequirementChecks(report))
+        .filter(musts -> musts.first.atSecond() > 1)
+        .map(musts -> "calm p99 " + Text.millis(musts.calm().waits().millisAt(99)) + " ms");
+  }
+
+  static Optional<String> surgeLine(Report report) {
+    return Optional.of(new RequirementChecks(report))
+        .filter(musts -> musts.first.harm() == FaultKind.SURGE)
+        .map(
+            musts ->
+                Text.format(
+                    "best rate %,.0f/s; in the surge %,.0f/s due, %,.0f confirmed, %,.0f refused",
+                    musts.bestRate(),
+                    musts.perSecond(second -> second.waits().count()),
+                    musts.perSecond(Second::applied),
+                    musts.perSecond(second -> second.refusals().count())));
+  }
+
+  /** Not after the surge, when a backlog may drain with nothing else to do. */
+  private double bestRate() {
+    return Surge.bestRate(
+        report.tally().timeline().stream()
+            .limit((long) report.setup().seconds("warmup") + first.endSecond())
+            .mapToLong(Second::applied)
+            .toArray());
+  }
+
+  /** While the first fault lasted. */
+  private double perSecond(ToLongFunction<Second> count) {
+    return count.applyAsLong(report.between(first.atSecond(), first.endSecond()))
+        / (double) first.forSeconds();
+  }
+
+  private Second afterOnset() {
+    return report.between(first.atSecond() + ONSET_SECONDS, first.endSecond());
+  }
+
+  private double measure(Requirement must) {
+    return switch (must) {
+      case CONFIRMED_PERCENT -> 100 * perSecond(Second::applied) / bestRate();
+      case REFUSALS_P99_MS -> afterOnset().refusals().millisAt(99);
+      case MODEST_P99_MS -> afterOnset().bystanders().millisAt(99);
+      case LONGEST_WAIT_MS -> report.between(0, end).waits().millisAt(100);
+      case P99_TIMES -> timesCalm(Second::waits);
+      case BYSTANDERS_P99_TIMES -> timesCalm(Second::bystanders);
+      case P99_BACK_SECONDS -> secondsUntil(last.endSecond(), BACK_SECONDS, this::isCalm);
+      case VIEWS -> series.sum(VIEWS, first.atSecond(), end);
+      case FOLLOWED_BOARDS_IN_NEW_VIEWS -> after(Observed.Aftermath::followedBoardsInNewViews);
+      case VIEWS_PER_SEQUENCED_BOARD ->
+          series.sum(VIEWS, first.atSecond(), end) / after(Observed.Aftermath::sequencedReplicas);
+      case LATER_VIEWS_PERCENT -> laterViewsPercent();
+      case FLUSH_DATAGRAMS_PER_BOARD -> extraPerBoard("datagrams_sent_total");
+      case FLUSH_SYNCS_PER_BOARD -> extraPerBoard("log_syncs_total");
+      case UNSTABLE_MIB -> series.max("unstable_bytes", 0, end) / (1 << 20);
+      case SENT_BYTES_TIMES -> sentBytesTimesCalm();
+      case WHOLE_AGAIN_SECONDS -> after(Observed.Aftermath::wholeAgainSeconds);
+      case SPREAD_SECONDS -> secondsUntil(first.atSecond(), BACK_SECONDS, this::isSpread) + 1;
+      case MEDIAN_FLOORS ->
+          report.between(0, end).waits().millisAt(50) / report.floor().edit().millisAt(50);
+      case P99_MS -> worst(99, Kind.QUIET, Kind.BUSY);
+      case P999_MS -> worst(99.9, Kind.QUIET, Kind.BUSY);
+      case MOVES_P99_MS -> worst(99, Kind.MOVES);
+      case WATCHERS_P99_MS -> worst(99, Kind.WATCHERS);
+      case CPU_MICROS -> Optional.ofNullable(report.serverCpuMicrosPerEdit()).orElse(Double.NaN);
+      case RESIDENT_MIB ->
+          Optional.ofNullable(report.observed().processes())
+              .map(processes -> processes.residentBytes() / (double) (1 << 20))
+              .orElse(Double.NaN);
+      case HIGHEST_RATE -> RateSteps.highestRate(report);
+    };
+  }
+
+  /** Not the very last second before the fault, whose edits may be hit on their way. */
+  private Second calm() {
+    return report.between(0, first.atSecond() - 1);
+  }
+
+  /** Not a number if the cluster was struggling already: any fault would look harmless then. */
+  private double calmP99(Function<Second, LatencyHistogram> whose) {
+    double p99 = whose.apply(calm()).millisAt(99);
+    return p99 < report.setup().number("limitMillis") ? p99 : Double.NaN;
+  }
+
+  /** A wiped server is a burden only once it is back, and until it is whole. */
+  private double timesCalm(Function<Second, LatencyHistogram> whose) {
+    int from = first.atSecond();
+    int to = last.endSecond();
+    if (last.harm() == FaultKind.WIPE) {
+      from = to;
+      to = (int) Math.min(end, from + Math.ceil(after(Observed.Aftermath::wholeAgainSeconds)));
+    }
+    return whose.apply(report.between(from, to)).millisAt(99) / calmP99(whose);
+  }
+
+  private boolean isCalm(int second) {
+    return report.between(second, second + 1).waits().millisAt(99)
+        <= BACK_TIMES * calmP99(Second::waits);
+  }
+
+  /** No server has more than twice its share, in whole tokens. */
+  private boolean isSpread(int second) {
+    double tokens = series.sum(Series.CROWD_TOKENS, second, second + 1);
+    return series.max(Series.CROWD_TOKENS, second, second + 1)
+        <= Math.ceil(2 * tokens / report.setup().servers());
+  }
+
+  private double secondsUntil(int from, int lasting, IntPredicate holds) {
+    return IntStream.rangeClosed(from, end - lasting)
+        .filter(second -> IntStream.range(second, second + lasting).allMatch(holds))
+        .mapToDouble(second -> second - from)
+        .findFirst()
+        .orElse(Double.POSITIVE_INFINITY);
+  }
+
+  private double laterViewsPercent() {
+    int second = first.atSecond() + report.setup().seconds("faultEvery");
+    return 100 * series.sum(VIEWS, second, end) / series.sum(VIEWS, first.atSecond(), second);
+  }
+
+  /**
+   * Beyond the calm rate. Under load, that rate's own noise is far more than one for each board.
+   */
+  private double extraPerBoard(String metric) {
+    int at = first.atSecond();
+    double usual = series.sum(metric, 0, at) / at * (end - at);
+    return (series.sum(metric, at, end) - usual) / after(Observed.Aftermath::sequencedBoards);
+  }
+
+  private double sentBytesTimesCalm() {
+    return series.of("sent_bytes_total").values().stream()
+        .mapToDouble(
+            sent ->
+                Series.between(sent, first.atSecond(), end).max().orElse(Double.NaN)
+                    / Series.between(sent, 0, first.atSecond()).average().orElse(Double.NaN))
+        .max()
+        .orElse(Double.NaN);
+  }
+
+  private double worst(double percentile, Kind... kinds) {
+    return Arrays.stream(kinds)
+        .map(report.tally()::waits)
+        .filter(waits -> waits.count() > 0)
+        .mapToDouble(waits -> waits.millisAt(percentile))
+        .max()
+        .orElse(Double.NaN);
+  }
+
+  private double after(Function<Observed.Aftermath, Number> figure) {
+    Observed.Aftermath aftermath = report.observed().aftermath();
+    return aftermath == null ? Double.NaN : figure.apply(aftermath).doubleValue();
+  }
+}

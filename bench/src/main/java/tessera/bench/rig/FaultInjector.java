@@ -1,0 +1,90 @@
+package tessera.bench.rig;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** The ways to harm a local server from outside. It is the kernel that does each. */
+public final class FaultInjector {
+  private static final String OWN_NAME = "tessera_bench_" + ProcessHandle.current().pid();
+
+  /** The kernel's least quota. With a short period the process is slow, rather than paused. */
+  private static final long QUOTA_MICROS = 1_000;
+
+  private static final long MAX_PERIOD_MICROS = 1_000_000;
+
+  private FaultInjector() {}
+
+  public static InjectedFault pause(long pid) throws IOException {
+    return InjectedFault.cast("kill -STOP $1", "kill -CONT $1", Long.toString(pid));
+  }
+
+  /** A file system of its own at {@code dir}, which can be frozen without freezing the machine. */
+  static InjectedFault mount(Path dir) throws IOException {
+    return InjectedFault.cast(
+        "mkdir -p \"$1\" && truncate -s 64G \"$1.img\" && mkfs.ext4 -q \"$1.img\""
+            + " && mount -o loop \"$1.img\" \"$1\"",
+        "umount -l \"$1\"; rm -f \"$1.img\"",
+        dir.toString());
+  }
+
+  /** Every write there blocks. Only ever for what {@link #mount} made. */
+  static InjectedFault freeze(Path dir) throws IOException {
+    return InjectedFault.cast(
+        "mountpoint -q \"$1\" && fsfreeze -f \"$1\"", "fsfreeze -u \"$1\"", dir.toString());
+  }
+
+  /** Holds a process to so many cores, in a control group of either version. */
+  public static InjectedFault limitCpu(long pid, double cores) throws IOException {
+    long periodMicros = Math.round(QUOTA_MICROS / Math.min(1, cores));
+    boolean old = Files.exists(Path.of("/sys/fs/cgroup/cpu/cpu.cfs_quota_us"));
+    String limit =
+        old
+            ? "echo $4 >$1/$2/cpu.cfs_period_us && echo $5 >$1/$2/cpu.cfs_quota_us"
+            : "echo $5 $4 >$1/$2/cpu.max";
+    String home = old ? "s/^[0-9]*:cpu\\(,[a-z]*\\)*://p" : "s/^0:://p";
+    return InjectedFault.cast(
+        ("home=$1$(sed -n '" + home + "' /proc/$3/cgroup) && mkdir $1/$2 && ")
+            + (limit + " && echo $3 >$1/$2/cgroup.procs"),
+        "echo $3 >$home/cgroup.procs; rmdir $1/$2",
+        old ? "/sys/fs/cgroup/cpu" : "/sys/fs/cgroup",
+        OWN_NAME,
+        Long.toString(pid),
+        Long.toString(Math.min(periodMicros, MAX_PERIOD_MICROS)),
+        Long.toString(Math.round(QUOTA_MICROS * Math.max(1, cores))));
+  }
+
+  public static InjectedFault mute(URI server) throws IOException {
+    return drop("ip saddr %s udp sport %d".formatted(server.getHost(), server.getPort()));
+  }
+
+  public static InjectedFault deafen(URI server) throws IOException {
+    return drop(to(List.of(server)));
+  }
+
+  public static InjectedFault lose(List<URI> receivers, double percent) throws IOException {
+    return drop(to(receivers) + " numgen random mod 10000 < " + Math.round(100 * percent));
+  }
+
+  /** Whatever reaches it beyond this rate is lost, as at a switch with a slow port. */
+  public static InjectedFault narrow(URI server, long bytesPerSecond) throws IOException {
+    return drop(to(List.of(server)) + " limit rate over " + bytesPerSecond + " bytes/second");
+  }
+
+  private static String to(List<URI> servers) {
+    return servers.stream()
+        .map(server -> server.getHost() + " . " + server.getPort())
+        .collect(Collectors.joining(", ", "ip daddr . udp dport { ", " }"));
+  }
+
+  /** On input, so that the sender sees no error. Clients use TCP, and are not touched. */
+  private static InjectedFault drop(String datagrams) throws IOException {
+    String table =
+        "table inet %s {\n chain faults {\n type filter hook input priority 0;\n %s drop\n }\n}"
+            .formatted(OWN_NAME, datagrams);
+    return InjectedFault.cast("nft -f - <<<\"$2\"", "nft delete table inet $1", OWN_NAME, table);
+  }
+}

@@ -1,0 +1,43 @@
+package tessera.bench.workload;
+
+import java.util.Locale;
+
+/** What a workload's {@code fault} may be. */
+public enum FaultKind {
+  NONE(""),
+  KILL("killed"),
+  WIPE("killed and wiped"),
+  PAUSE("paused"),
+  STALL("on a stalled disk"),
+  MUTE("not heard"),
+  DEAFEN("deaf"),
+  SLOW("short of CPU"),
+  NARROW("on a narrow link"),
+  LOSE("losing datagrams"),
+  CROWD("crowded"),
+  SURGE("overloaded"),
+  ADD("added"),
+  DRAIN("drained"),
+  ROLL("restarted in turn");
+
+  public final String description;
+
+  FaultKind(String description) {
+    this.description = description;
+  }
+
+  /** Whether one server falls behind, and has to recover. */
+  public boolean hasVictim() {
+    return this != NONE
+        && this != LOSE
+        && this != CROWD
+        && this != SURGE
+        && this != ADD
+        && this != DRAIN
+        && this != ROLL;
+  }
+
+  public String setting() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,61 @@
+package tessera.bench.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import tessera.bench.workload.Layout;
+import tessera.bench.workload.Workload;
+
+final class OperationMixTest {
+  private static final int EDITS = 100_000;
+
+  @Test
+  void theEditsHaveTheWorkloadsRateSharesAndSizeAndLeaveBoardsAboutAsFull() throws IOException {
+    Workload workload = Workload.load("peak", Map.of());
+    var random = new SplittableRandom(1);
+    var operations = new Operations(workload.count("noteBytes"), random);
+    var meter = new LatencyRecorder(workload, new Progress().newSource());
+    List<Board> boards =
+        Layout.draw(workload, "test", 0.05, 1, 9).boards().stream()
+            .map(plan -> new Board(plan, operations, meter))
+            .toList();
+    var mix = new OperationMix(boards, workload, random);
+    boards.forEach(board -> mix.firstCalls(board).forEach(call -> call.onApplied().accept(1)));
+
+    var edits = new ArrayList<List<OperationMix.Part>>();
+    double nanos = 0;
+    for (int i = 0; i < EDITS; i++) {
+      nanos += mix.nextGapNanos();
+      edits.add(mix.nextEdit(mix.nextBoard()));
+      edits.get(i).forEach(part -> part.change().onApplied().accept(edits.size()));
+    }
+
+    assertThat(EDITS * 1e9 / nanos).isCloseTo(150_000, within(2_000.0));
+    assertThat(percent(edits, parts -> parts.get(0).change().op().contains("\"amend\"")))
+        .isCloseTo(80, within(0.5));
+    assertThat(percent(edits, parts -> parts.size() == 2)).isCloseTo(5, within(0.3));
+    assertThat(
+            percent(
+                edits,
+                parts ->
+                    parts.stream().map(part -> part.board().plan.port()).distinct().count() == 2))
+        .isCloseTo(1, within(0.15));
+    assertThat(
+            edits.stream().flatMap(List::stream).mapToInt(part -> part.change().op().length()).sum()
+                / EDITS)
+        .isBetween(180, 220);
+    assertThat(boards).allMatch(board -> Math.abs(board.quay.surplus()) < 10);
+  }
+
+  private static double percent(
+      List<List<OperationMix.Part>> edits, Predicate<List<OperationMix.Part>> which) {
+    return 100.0 * edits.stream().filter(which).count() / edits.size();
+  }
+}

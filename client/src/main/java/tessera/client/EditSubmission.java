@@ -1,0 +1,151 @@
+package tessera.client;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * One edit, from its first attempt to its outcome.
+ *
+ * <p>Patience limits only an edit that is known to have had no effect. Once an attempt has gone
+ * unanswered it is resent for as long as it takes, since giving up would leave the user in doubt
+ * and let the next edit overtake it.
+ */
+final class EditSubmission extends RetryingRequest {
+  /** How far ahead of a server's clock the API lets {@code at} be. */
+  private static final long MAX_AHEAD_MILLIS = 60_000;
+
+  private final EditQueue edits;
+  private final Edit edit;
+  private final List<String> lanes;
+  private final Consumer<Outcome> done;
+
+  /** Zero until it is first sent, and again after a rejection that is worth a new try. */
+  private long n;
+
+  private long atMillis;
+  private boolean inDoubt;
+
+  /** For each board, a seq from before the first attempt: where a search of history starts. */
+  private final long[] seqsBefore;
+
+  EditSubmission(EditQueue edits, Edit edit, List<String> lanes, Consumer<Outcome> done) {
+    super(edits.pool, edit.boards().get(0));
+    this.edits = edits;
+    this.edit = edit;
+    this.lanes = lanes;
+    this.done = done;
+    this.seqsBefore = new long[edit.boards().size()];
+  }
+
+  /** The boards on which it keeps its place among the session's edits. */
+  List<String> lanes() {
+    return lanes;
+  }
+
+  private List<String> boards() {
+    return edit.boards();
+  }
+
+  @Override
+  public void transmit(Environment.Connection connection, long ref, long serverMillis) {
+    if (n == 0) {
+      n = edits.nextN();
+      atMillis = serverMillis;
+      Arrays.setAll(seqsBefore, i -> edits.seen.highest(boards().get(i)));
+    }
+    connection.send(
+        "{\"type\":\"edit\",\"ref\":"
+            + ref
+            + ",\"client\":\""
+            + edits.client
+            + "\",\"n\":"
+            + n
+            + ",\"at\":"
+            + atMillis
+            + ",\"settled\":"
+            + edits.settled()
+            + ",\"timeoutMs\":"
+            + ATTEMPT_MILLIS
+            + ",\"boards\":"
+            + edit
+            + '}');
+  }
+
+  @Override
+  boolean persists(ServerLink link, ServerMessage setback) {
+    // A refusal says nothing of earlier attempts, so doubt is never lifted by one.
+    inDoubt |= setback.status.equals("unknown");
+    return inDoubt || hasPatience();
+  }
+
+  @Override
+  void onOutcome(ServerLink link, ServerMessage answer) {
+    switch (answer.status) {
+      case "confirmed" -> finish(new Outcome.Confirmed(n, answer.seqs));
+      case "rejected" -> onRejected(answer);
+      default -> onInvalid(link, answer);
+    }
+  }
+
+  private void onRejected(ServerMessage answer) {
+    inDoubt = false;
+    if (!answer.reason.equals("held") && !answer.reason.equals("aborted")) {
+      finish(new Outcome.Rejected(answer.board, answer.seq, answer.reason, answer.message));
+    } else if (hasPatience()) {
+      retryAsNewEdit(answer.retryAfterMillis);
+    } else {
+      giveUp(answer.reason, answer.message);
+    }
+  }
+
+  private void retryAsNewEdit(long afterMillis) {
+    edits.settle(n);
+    n = 0;
+    pool.counters.retries.increment();
+    sendAfterBackoff(afterMillis);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The search never fails: it answers Unknown.
+  private void onInvalid(ServerLink link, ServerMessage answer) {
+    if (inDoubt && answer.reason.equals("expired")) {
+      new HistorySearch(edits.queries, edits.client, n)
+          .outcome(boards(), seqsBefore)
+          .thenAccept(this::finish);
+    } else if (inDoubt && hasPatience()) {
+      // An earlier attempt may have been valid: this server's clock, or the token, may be at fault.
+      pool.routingTable.moveOn(board, link.server(), pool.environment.nanos());
+      sendAfterBackoff(0);
+    } else if (hasPatience()
+        && (answer.reason.equals("expired") || answer.reason.equals("malformed"))) {
+      // The server's clock may have been set since the link last heard it.
+      link.refreshTime(() -> onTimeRefreshed(link.serverMillis(), answer));
+    } else {
+      giveUp(answer.reason, answer.message);
+    }
+  }
+
+  private void onTimeRefreshed(long serverMillis, ServerMessage answer) {
+    if (Math.abs(atMillis - serverMillis) > MAX_AHEAD_MILLIS / 2) {
+      retryAsNewEdit(0);
+    } else {
+      giveUp(answer.reason, answer.message);
+    }
+  }
+
+  @Override
+  void giveUp(String reason, String message) {
+    finish(
+        inDoubt
+            ? new Outcome.Unknown(reason + ": " + message)
+            : new Outcome.Failed(reason, message));
+  }
+
+  private void finish(Outcome outcome) {
+    edits.settle(n);
+    if (outcome instanceof Outcome.Confirmed confirmed) {
+      confirmed.seqs().forEach(edits.seen::raise);
+    }
+    edits.finish(this, () -> done.accept(outcome));
+  }
+}

@@ -1,0 +1,46 @@
+package tessera.client;
+
+import org.jspecify.annotations.Nullable;
+
+/** The words in every answer and event, so that reading one makes no new string and no new hash. */
+final class InternedStrings {
+  private static final int SLOTS = 128;
+  private static final @Nullable String[] WORDS = new String[SLOTS];
+
+  static {
+    String common =
+        "type ref status seqs try board seq hash view subject client n ops with answer edit"
+            + " confirmed ok";
+    for (String word : common.split(" ", -1)) {
+      int slot = slot(word.charAt(0), word.length());
+      while (WORDS[slot] != null) {
+        slot = (slot + 1) % SLOTS;
+      }
+      WORDS[slot] = word.intern();
+    }
+  }
+
+  private InternedStrings() {}
+
+  static @Nullable String find(byte[] bytes, int from, int to) {
+    for (int slot = slot(bytes[from], to - from); ; slot = (slot + 1) % SLOTS) {
+      String word = WORDS[slot];
+      if (word == null || (word.length() == to - from && spells(word, bytes, from))) {
+        return word;
+      }
+    }
+  }
+
+  private static int slot(int initial, int length) {
+    return (initial + 29 * length) & (SLOTS - 1);
+  }
+
+  private static boolean spells(String word, byte[] bytes, int from) {
+    for (int i = 0; i < word.length(); i++) {
+      if (word.charAt(i) != bytes[from + i]) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,302 @@
+package tessera.client;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One connection, the calls and watches on it, and the question of whether its server is there.
+ *
+ * <p>Silence is counted in ticks that this thread has lived through, and not by the clock, so a
+ * client that was itself paused blames nobody. A silent link gives up its work but stays open: if
+ * the server was only collecting garbage, thousands of clients need not connect to it again.
+ */
+final class ServerLink implements Environment.Listener {
+  static final long HELLO_REF = 1;
+  static final long TICK_MILLIS = 50;
+  static final String UNREACHABLE = "unreachable";
+
+  /** A link that carries only watches is pinged after this long; one with calls, after one tick. */
+  private static final int IDLE_TICKS = 10;
+
+  private static final int SILENT_TICKS = 4;
+  private static final int DEAD_TICKS = 200;
+
+  /** Servers answer within 5 s. One that does not, and yet answers pings, is stuck. */
+  private static final int OVERDUE_TICKS = 140;
+
+  private static final long DISUSED_NANOS = SECONDS.toNanos(10);
+  private static final long SHUNNED_NANOS = SECONDS.toNanos(5);
+  private static final long UNHEEDED_REF = 0;
+  private static final Logger LOG = LoggerFactory.getLogger(ServerLink.class);
+
+  /**
+   * A request. For each {@link ServerLink#send} it is given one answer, real or {@link
+   * ServerMessage#local}.
+   */
+  interface Call {
+    void transmit(Environment.Connection connection, long ref, long serverMillis);
+
+    void onAnswer(ServerLink link, ServerMessage answer);
+  }
+
+  /** A watch that this link's server has accepted. */
+  interface Feed {
+    void onEvent(ServerMessage event);
+
+    void onLost(ServerLink link, ServerMessage why);
+  }
+
+  /** Whoever chooses among links. */
+  interface Owner {
+    /**
+     * The server is about to stop. The link takes no new work, and closes when it has its answers.
+     */
+    void onLeaving(ServerLink link);
+
+    void onClosed(ServerLink link);
+  }
+
+  private record Waiting(Call call, long sinceTick) {}
+
+  private final ServerHealth server;
+  private final Environment environment;
+  private final Owner owner;
+  private final Environment.Connection connection;
+  private final Map<Long, Waiting> calls = new LinkedHashMap<>();
+  private final Map<String, Feed> feeds = new LinkedHashMap<>();
+  private final TokenLease lease = new TokenLease();
+  private long lastRef = HELLO_REF;
+  private long serverMinusLocalMillis;
+  private boolean greeted;
+  private boolean leaving;
+  private boolean closed;
+
+  private boolean ticking;
+  private long idleSinceNanos;
+  private long shunnedUntilNanos;
+  private long ticks;
+  private int quietTicks;
+
+  /** Ticks since the ping or the hello that is still unanswered, or -1. */
+  private int pingedTicks;
+
+  ServerLink(ServerHealth server, Environment environment, Owner owner) {
+    this.server = server;
+    this.environment = environment;
+    this.owner = owner;
+    this.shunnedUntilNanos = environment.nanos();
+    this.connection = environment.connect(server.url(), this);
+  }
+
+  ServerHealth server() {
+    return server;
+  }
+
+  boolean isSilent() {
+    return pingedTicks >= SILENT_TICKS;
+  }
+
+  void onRefused() {
+    shunnedUntilNanos = environment.nanos() + SHUNNED_NANOS;
+  }
+
+  /** A server that can't keep up answers every ping, and sends every edit elsewhere. */
+  boolean hasRefusedLately() {
+    return environment.nanos() - shunnedUntilNanos < 0;
+  }
+
+  boolean isDisused() {
+    return !ticking && environment.nanos() - idleSinceNanos > DISUSED_NANOS;
+  }
+
+  private boolean isIdle() {
+    return calls.isEmpty() && feeds.isEmpty();
+  }
+
+  void send(Call call) {
+    calls.put(++lastRef, new Waiting(call, ticks));
+    if (greeted) {
+      renewIfDue();
+      call.transmit(connection, lastRef, serverMillis());
+    }
+    keepTicking();
+  }
+
+  void attach(String board, Feed feed) {
+    feeds.put(board, feed);
+  }
+
+  /** Ends a watch, whether or not the call that asked for it has been answered. */
+  void unwatch(String board, Call call) {
+    calls.values().removeIf(waiting -> waiting.call().equals(call));
+    feeds.remove(board);
+    if (greeted && !closed) {
+      connection.send(
+          "{\"type\":\"unwatch\",\"ref\":" + UNHEEDED_REF + ",\"board\":\"" + board + "\"}");
+    }
+  }
+
+  @Override
+  public void onMessage(ServerMessage message) {
+    if (closed) {
+      return;
+    }
+    quietTicks = 0;
+    pingedTicks = -1;
+    server.onHeard();
+    if (message.timeMillis != 0) {
+      serverMinusLocalMillis = message.timeMillis - NANOSECONDS.toMillis(environment.nanos());
+    }
+    if (!message.type.equals("answer")) {
+      Feed feed = feeds.get(message.board);
+      if (feed != null) {
+        feed.onEvent(message);
+      } else if (message.type.equals("leaving")) {
+        leaving = true;
+        owner.onLeaving(this);
+        loseFeeds(noAnswer("it is stopping"));
+      }
+    } else if (message.ref == HELLO_REF) {
+      onHello(message);
+    } else {
+      Waiting waiting = calls.remove(message.ref);
+      if (waiting != null) {
+        waiting.call().onAnswer(this, message);
+      }
+    }
+    if (leaving && !closed && calls.isEmpty()) {
+      close(noAnswer("it is stopping"));
+    }
+  }
+
+  private void onHello(ServerMessage answer) {
+    lease.onGranted(answer.expiresAtMillis, serverMillis());
+    if (greeted) {
+      // A renewal. If it was turned down, the old token stays in force, and so do the calls.
+      return;
+    }
+    if (answer.status.equals("ok")) {
+      greeted = true;
+      calls.forEach((ref, waiting) -> waiting.call().transmit(connection, ref, serverMillis()));
+    } else {
+      close(answer);
+    }
+  }
+
+  @Override
+  public void onClosed(String why) {
+    if (!closed) {
+      LOG.debug("Lost {}: {}", server.url(), why);
+      if (!lease.hasEnded(serverMillis())) {
+        server.suspect(environment.nanos());
+      }
+      close(noAnswer(why));
+    }
+  }
+
+  void close(ServerMessage answerToAll) {
+    closed = true;
+    connection.close();
+    owner.onClosed(this);
+    abandon(answerToAll);
+  }
+
+  /** What is held back until the hello has been answered has certainly had no effect. */
+  ServerMessage noAnswer(String why) {
+    return ServerMessage.local(
+        greeted ? "unknown" : "refused", UNREACHABLE, server.url() + ": " + why);
+  }
+
+  private void renewIfDue() {
+    if (lease.claimRenewal(serverMillis())) {
+      connection.hello();
+    }
+  }
+
+  /** Asks for the server's time again, and then runs the action, answered or not. */
+  void refreshTime(Runnable action) {
+    send(
+        new Call() {
+          @Override
+          public void transmit(Environment.Connection connection, long ref, long serverMillis) {
+            connection.send("{\"type\":\"ping\",\"ref\":" + ref + "}");
+          }
+
+          @Override
+          public void onAnswer(ServerLink link, ServerMessage answer) {
+            action.run();
+          }
+        });
+  }
+
+  long serverMillis() {
+    return NANOSECONDS.toMillis(environment.nanos()) + serverMinusLocalMillis;
+  }
+
+  private void keepTicking() {
+    if (!ticking && !closed) {
+      ticking = true;
+      environment.schedule(TICK_MILLIS, this::onTick);
+    }
+  }
+
+  private void onTick() {
+    ticking = false;
+    ticks++;
+    if (closed) {
+      return;
+    }
+    renewIfDue();
+    if (pingedTicks >= 0) {
+      awaitPong();
+    } else if (isIdle()) {
+      idleSinceNanos = environment.nanos();
+      return;
+    } else if (isOverdue()) {
+      onClosed("it answers pings, but not requests");
+    } else if (++quietTicks > (calls.isEmpty() ? IDLE_TICKS : 1)) {
+      pingedTicks = 0;
+      connection.send("{\"type\":\"ping\",\"ref\":" + UNHEEDED_REF + "}");
+    }
+    keepTicking();
+  }
+
+  private void awaitPong() {
+    if (++pingedTicks >= DEAD_TICKS) {
+      onClosed("silent for too long");
+    } else if (isSilent()) {
+      server.suspect(environment.nanos());
+      abandon(noAnswer("silent"));
+    }
+  }
+
+  private boolean isOverdue() {
+    return !calls.isEmpty() && ticks - calls.values().iterator().next().sinceTick() > OVERDUE_TICKS;
+  }
+
+  /** A callback may add work to this very link, or take some away, so each is claimed in turn. */
+  private void abandon(ServerMessage answer) {
+    for (Long ref : List.copyOf(calls.keySet())) {
+      Waiting waiting = calls.remove(ref);
+      if (waiting != null) {
+        waiting.call().onAnswer(this, answer);
+      }
+    }
+    loseFeeds(answer);
+  }
+
+  private void loseFeeds(ServerMessage answer) {
+    for (String board : List.copyOf(feeds.keySet())) {
+      Feed feed = feeds.remove(board);
+      if (feed != null) {
+        feed.onLost(this, answer);
+      }
+    }
+  }
+}

@@ -1,0 +1,175 @@
+package tessera.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Anything that a server says: an answer or an event. Fields that it lacks stay empty. */
+final class ServerMessage {
+  String type = "";
+  long ref;
+  String status = "ok";
+  String reason = "";
+  String message = "";
+  long retryAfterMillis;
+  String sooner = "";
+  long timeMillis;
+  long expiresAtMillis;
+  Map<String, Long> seqs = Map.of();
+
+  String board = "";
+  long seq;
+  String hash = "";
+  long view;
+  String subject = "";
+  String client = "";
+  long n;
+  String ops = "";
+  String state = "";
+  String pending = "[]";
+  List<String> with = List.of();
+  List<String> members = List.of();
+
+  String name = "";
+  String url = "";
+
+  /** The events of a history, the servers of a cluster, or the boards of a cut or a placement. */
+  List<ServerMessage> parts = List.of();
+
+  /** Stands in for the answer that a server did not give. */
+  static ServerMessage local(String status, String reason, String message) {
+    var answer = new ServerMessage();
+    answer.status = status;
+    answer.reason = reason;
+    answer.message = message;
+    return answer;
+  }
+
+  static void parse(String json, Consumer<ServerMessage> each) {
+    byte[] bytes = json.getBytes(UTF_8);
+    parse(bytes, 0, bytes.length, each);
+  }
+
+  /** Reads one message, or an array of them. */
+  static void parse(byte[] bytes, int from, int to, Consumer<ServerMessage> each) {
+    var in = new JsonReader(bytes, from, to);
+    if (in.peek() == '[') {
+      in.open('[');
+      while (in.hasNext(']')) {
+        each.accept(object(in));
+      }
+    } else {
+      each.accept(object(in));
+    }
+    in.expectEnd();
+  }
+
+  Event.Snapshot toSnapshot() {
+    return new Event.Snapshot(board, seq, hash, view, state, pending);
+  }
+
+  Event.Applied toApplied() {
+    return new Event.Applied(board, seq, hash, view, subject, client, n, ops, with);
+  }
+
+  private static ServerMessage object(JsonReader in) {
+    var message = new ServerMessage();
+    in.open('{');
+    for (String field = in.nextName(); field != null; field = in.nextName()) {
+      if (in.peek() == 'n') {
+        in.skip(); // A null.
+      } else {
+        message.read(field, in);
+      }
+    }
+    return message;
+  }
+
+  private void read(String field, JsonReader in) {
+    switch (field) {
+      case "type" -> type = in.word();
+      case "ref" -> ref = in.integer();
+      case "status" -> status = in.word();
+      case "reason" -> reason = in.string();
+      case "message" -> message = in.string();
+      case "retryAfterMs" -> retryAfterMillis = in.integer();
+      case "try" -> sooner = in.string();
+      case "time" -> timeMillis = in.integer();
+      case "expiresAt" -> expiresAtMillis = in.integer();
+      case "seqs" -> seqs = numbers(in);
+      case "board" -> board = in.string();
+      case "seq" -> seq = in.integer();
+      case "hash" -> hash = in.string();
+      case "view" -> view = in.integer();
+      case "subject" -> subject = in.string();
+      case "client" -> client = in.string();
+      case "n" -> n = in.integer();
+      case "ops" -> ops = in.verbatim();
+      case "state" -> state = in.verbatim();
+      case "pending" -> pending = in.verbatim();
+      case "with" -> with = strings(in);
+      case "members" -> members = strings(in);
+      case "name" -> name = in.string();
+      case "url" -> url = in.string();
+      case "events", "servers" -> parts = objects(in);
+      case "boards" -> parts = boards(in);
+      default -> in.skip();
+    }
+  }
+
+  private static List<ServerMessage> objects(JsonReader in) {
+    var objects = new ArrayList<ServerMessage>();
+    in.open('[');
+    while (in.hasNext(']')) {
+      objects.add(object(in));
+    }
+    return objects;
+  }
+
+  /** A cut gives each board's snapshot, and a placement its roster. */
+  private static List<ServerMessage> boards(JsonReader in) {
+    var boards = new ArrayList<ServerMessage>();
+    in.open('{');
+    for (String id = in.nextName(); id != null; id = in.nextName()) {
+      ServerMessage board;
+      if (in.peek() == '{') {
+        board = object(in);
+      } else {
+        board = new ServerMessage();
+        board.members = strings(in);
+      }
+      board.board = id;
+      boards.add(board);
+    }
+    return boards;
+  }
+
+  private static Map<String, Long> numbers(JsonReader in) {
+    in.open('{');
+    Map<String, Long> numbers = Map.of();
+    for (String key = in.nextName(); key != null; key = in.nextName()) {
+      if (numbers.isEmpty()) {
+        numbers = Map.of(key, in.integer());
+      } else {
+        var more = new LinkedHashMap<>(numbers);
+        more.put(key, in.integer());
+        numbers = Collections.unmodifiableMap(more);
+      }
+    }
+    return numbers;
+  }
+
+  private static List<String> strings(JsonReader in) {
+    var strings = new ArrayList<String>();
+    in.open('[');
+    while (in.hasNext(']')) {
+      strings.add(in.string());
+    }
+    return List.copyOf(strings);
+  }
+}

@@ -1,0 +1,222 @@
+package tessera.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** A session whose clock and three servers are played by the test. Boards start at s1, s2, s3. */
+final class ScriptedEnvironment implements Environment {
+  static final long SERVER_EPOCH_MILLIS = 1_800_000_000_000L;
+  static final Duration PATIENCE = Duration.ofSeconds(30);
+  private static final Pattern FIELD = Pattern.compile("\"(\\w+)\":\"?([\\w-]+)");
+
+  private record Timer(long atMillis, long order, Runnable task) {}
+
+  static final class FakeServer {
+    final String name;
+    final List<Socket> sockets = new ArrayList<>();
+    boolean down;
+    boolean paused;
+    String helloAnswer = "'status':'ok'";
+
+    FakeServer(String name) {
+      this.name = name;
+    }
+
+    void kill() {
+      down = true;
+      sockets.forEach(socket -> socket.listener.onClosed("reset"));
+    }
+  }
+
+  final class Socket implements Connection {
+    final FakeServer server;
+    final Listener listener;
+
+    Socket(FakeServer server, Listener listener) {
+      this.server = server;
+      this.listener = listener;
+    }
+
+    @Override
+    public void send(String json) {
+      var request = new Request(this, json);
+      if (request.is("ping")) {
+        schedule(1, () -> answerUnlessPaused(request.number("ref"), "'status':'ok'"));
+      } else if (!request.is("unwatch")) {
+        requests.add(request);
+      }
+    }
+
+    @Override
+    public void http(long ref, String method, String path, String body) {
+      if (!path.equals("/v1/cluster") && !path.equals("/v1/placement")) {
+        requests.add(new Request(this, "{\"type\":\"http\",\"ref\":" + ref + "} " + path));
+      } else {
+        schedule(1, () -> answerUnlessPaused(ref, "'status':'invalid'"));
+      }
+    }
+
+    @Override
+    public void hello() {
+      requests.add(new Request(this, "{\"type\":\"hello\",\"ref\":" + ServerLink.HELLO_REF + "}"));
+    }
+
+    @Override
+    public void close() {}
+
+    void answerUnlessPaused(long ref, String fields) {
+      if (!server.paused) {
+        say(
+            "'type':'answer','ref':"
+                + ref
+                + ",'time':"
+                + (SERVER_EPOCH_MILLIS + millis + clockErrorMillis)
+                + ','
+                + fields);
+      }
+    }
+
+    void say(String fields) {
+      ServerMessage.parse(('{' + fields + '}').replace('\'', '"'), listener::onMessage);
+    }
+  }
+
+  record Request(Socket socket, String text) {
+    String server() {
+      return socket.server.name;
+    }
+
+    boolean is(String type) {
+      return field("type").equals(type);
+    }
+
+    String field(String name) {
+      return FIELD
+          .matcher(text)
+          .results()
+          .filter(found -> found.group(1).equals(name))
+          .map(found -> found.group(2))
+          .findFirst()
+          .orElse("");
+    }
+
+    long number(String name) {
+      return Long.parseLong(field(name));
+    }
+
+    void answer(String fields) {
+      socket.say("'type':'answer','ref':" + field("ref") + ',' + fields);
+    }
+
+    void confirm(String board, long seq) {
+      answer("'status':'confirmed','seqs':{'" + board + "':" + seq + '}');
+    }
+
+    void fail(String status, String reason) {
+      answer("'status':'" + status + "','reason':'" + reason + "','retryAfterMs':100");
+    }
+  }
+
+  final List<FakeServer> servers = Stream.of("s1", "s2", "s3").map(FakeServer::new).toList();
+  final ArrayDeque<Request> requests = new ArrayDeque<>();
+  final Session session;
+  long millis;
+
+  private final PriorityQueue<Timer> timers =
+      new PriorityQueue<>(
+          Comparator.comparingLong(Timer::atMillis).thenComparingLong(Timer::order));
+  private final RandomGenerator random = new SplittableRandom(1);
+  long clockErrorMillis;
+  private long timersSet;
+
+  ScriptedEnvironment() {
+    this(3);
+  }
+
+  ScriptedEnvironment(int maxConnections) {
+    var urls = new LinkedHashMap<String, URI>();
+    servers.forEach(server -> urls.put(server.name, URI.create("http://" + server.name + ":1")));
+    var routingTable = new RoutingTable(List.copyOf(urls.values()), 0);
+    routingTable.learn(
+        new Placement(
+            urls,
+            Map.of(
+                "east", List.of("s1", "s2", "s3"),
+                "north", List.of("s2", "s3", "s1"),
+                "south", List.of("s3", "s1", "s2"))));
+    Session.Owner owner =
+        task -> {
+          task.run();
+          return true;
+        };
+    session =
+        new Session(
+            "me",
+            owner,
+            new ConnectionPool(this, routingTable, new Counters(), PATIENCE, maxConnections),
+            closed -> {});
+  }
+
+  FakeServer server(String name) {
+    return servers.stream().filter(server -> server.name.equals(name)).findFirst().orElseThrow();
+  }
+
+  /** Lets time pass until a server has a request. */
+  Request next() {
+    for (long deadline = millis + 10_000; requests.isEmpty(); pass(1)) {
+      assertThat(millis).as("the time without a request").isLessThan(deadline);
+    }
+    return requests.removeFirst();
+  }
+
+  void pass(long moreMillis) {
+    long until = millis + moreMillis;
+    while (!timers.isEmpty() && timers.element().atMillis() <= until) {
+      Timer timer = timers.remove();
+      millis = Math.max(millis, timer.atMillis());
+      timer.task().run();
+    }
+    millis = until;
+  }
+
+  @Override
+  public long nanos() {
+    return MILLISECONDS.toNanos(millis);
+  }
+
+  @Override
+  public void schedule(long delayMillis, Runnable task) {
+    timers.add(new Timer(millis + delayMillis, timersSet++, task));
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+
+  @Override
+  public Connection connect(URI url, Listener listener) {
+    var socket = new Socket(server(url.getHost()), listener);
+    socket.server.sockets.add(socket);
+    schedule(
+        1,
+        socket.server.down
+            ? () -> listener.onClosed("connection refused")
+            : () -> socket.answerUnlessPaused(ServerLink.HELLO_REF, socket.server.helloAnswer));
+    return socket;
+  }
+}

@@ -1,0 +1,106 @@
+package tessera.api;
+
+import tessera.base.Decoder;
+import tessera.base.Encoder;
+import tessera.base.MalformedException;
+
+/** What a backup or a restore asks of a cluster. Each is safe to repeat, through any server. */
+public sealed interface BackupRequest extends Request {
+  /** The board that it is about; empty for none. */
+  String board();
+
+  void write(Encoder out);
+
+  static BackupRequest read(Decoder in) {
+    int kind = in.int31();
+    return switch (kind) {
+      case 0 -> new ListBoards(in.string());
+      case 1 -> new Copy(in.string());
+      case 2 -> new Mark(in.string());
+      case 3 -> new Tail(in.string(), in.number(), in.int31());
+      case 4 -> new Enter(BoardSpec.read(in), in.fixed64());
+      case 5 -> new Load(in.string(), in.fixed64(), in.int31(), in.bytes());
+      case 6 -> new Open(in.string(), in.fixed64());
+      default -> throw new MalformedException("unknown archival request " + kind);
+    };
+  }
+
+  /** A backup's read of one board. */
+  sealed interface Export extends BackupRequest {}
+
+  /** A restore's message to one board, which takes effect in the board's order. */
+  sealed interface Import extends BackupRequest {
+    /** Tells one restore from any other. */
+    long origin();
+  }
+
+  /** A linearizable read of the next {@link Answer.Listing}, by name. */
+  record ListBoards(String after) implements BackupRequest {
+    @Override
+    public String board() {
+      return "";
+    }
+
+    @Override
+    public void write(Encoder out) {
+      out.number(0).string(after);
+    }
+  }
+
+  /** A default read. The answer is {@link Answer.Found}. */
+  record Copy(String board) implements Export {
+    @Override
+    public void write(Encoder out) {
+      out.number(1).string(board);
+    }
+  }
+
+  /** A default read without the state. The answer is {@link Answer.Marked}. */
+  record Mark(String board) implements Export {
+    @Override
+    public void write(Encoder out) {
+      out.number(2).string(board);
+    }
+  }
+
+  /** The first few of {@code count} applied edits. The answer is {@link Answer.Edits}. */
+  record Tail(String board, long after, int count) implements Export {
+    @Override
+    public void write(Encoder out) {
+      out.number(3).string(board).number(after).number(count);
+    }
+  }
+
+  /** Has a board founded that awaits its state. The answer is {@link Answer.Created}. */
+  record Enter(BoardSpec spec, long origin) implements BackupRequest {
+    @Override
+    public String board() {
+      return spec.name();
+    }
+
+    @Override
+    public void write(Encoder out) {
+      spec.write(out.number(4));
+      out.fixed64(origin);
+    }
+  }
+
+  /**
+   * Adds a piece of the board's {@link RestoreImage}, if it is the next. The answer is {@link
+   * Answer.Reached} with the bytes that the board has, or {@link Answer.Created} if it is open.
+   */
+  record Load(String board, long origin, int offset, byte[] piece) implements Import {
+    @Override
+    public void write(Encoder out) {
+      out.number(5).string(board).fixed64(origin).number(offset).bytes(piece);
+    }
+  }
+
+  /** Makes the board from the image that it has. The answer is {@link Answer.Created}. */
+  record Open(String board, long origin) implements Import {
+    @Override
+    public void write(Encoder out) {
+      out.number(6).string(board).fixed64(origin);
+    }
+  }
+}

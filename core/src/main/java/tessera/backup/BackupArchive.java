@@ -1,0 +1,90 @@
+package tessera.backup;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import tessera.api.RestoreImage;
+import tessera.app.App;
+import tessera.app.Hold;
+import tessera.app.State;
+import tessera.app.StateHash;
+import tessera.guard.GuardedApp;
+import tessera.guard.GuardedState;
+
+/** A finished backup, from which each board can be rebuilt as it stood at the cut. */
+public record BackupArchive(BackupManifest manifest, IntFunction<byte[]> records, List<App> apps) {
+  public boolean hasAppOf(BackupManifest.Entry board) {
+    return appOf(board).isPresent();
+  }
+
+  /**
+   * Rolls the board's copy forward, and checks its hash after every edit.
+   *
+   * @throws BackupException if it does not come out as it did on the cluster
+   */
+  public RestoreImage imageOf(BackupManifest.Entry board) {
+    App app = appOf(board).orElseThrow(() -> lackingAppOf(board));
+    try {
+      return rollForward(board, app);
+    } catch (RuntimeException e) {
+      throw new BackupException(
+          "board " + board.spec().name() + " cannot be rebuilt from the backup: " + e.getMessage());
+    }
+  }
+
+  private RestoreImage rollForward(BackupManifest.Entry board, App app) {
+    ArchiveRecords.Copy copy = ArchiveRecords.copyIn(record(board, 0));
+    State state =
+        app instanceof GuardedApp guarded
+            ? guarded.restoreJson(copy.stateJson())
+            : app.restore(copy.stateJson());
+    long seq = copy.seq();
+    requireHash(state, copy.hash(), seq);
+    for (int page = 1; page < board.records().size() && seq < board.seq(); page++) {
+      for (ArchiveRecords.Edit edit : ArchiveRecords.pageIn(record(board, page))) {
+        if (edit.seq() == seq + 1 && seq < board.seq()) {
+          apply(edit, state);
+          requireHash(state, edit.hash(), ++seq);
+        }
+      }
+    }
+    if (seq != board.seq()) {
+      throw new BackupException("it ends at seq " + seq + ", not at " + board.seq());
+    }
+    byte[] saved = state instanceof GuardedState guarded ? guarded.snapshot() : state.toJson();
+    return new RestoreImage(seq, state.hash(), saved, board.judged());
+  }
+
+  /** The hash tells whether it worked. */
+  private static void apply(ArchiveRecords.Edit edit, State state) {
+
+    if (!edit.wasHeld()) {
+      state.apply(edit.opsJson(), edit.seq());
+    } else if (state.hold(edit.opsJson()) instanceof Hold hold) {
+      hold.apply(edit.seq());
+    }
+  }
+
+  private static void requireHash(State state, StateHash hash, long seq) {
+    if (!state.hash().equals(hash)) {
+      throw new BackupException("its hash at seq " + seq + " is " + state.hash() + ", not " + hash);
+    }
+  }
+
+  private byte[] record(BackupManifest.Entry board, int index) {
+    return records.apply(board.records().get(index));
+  }
+
+  private Optional<App> appOf(BackupManifest.Entry board) {
+    return apps.stream().filter(app -> app.name().equals(board.spec().app())).findFirst();
+  }
+
+  private static BackupException lackingAppOf(BackupManifest.Entry board) {
+    return new BackupException(
+        "board "
+            + board.spec().name()
+            + " needs the app "
+            + board.spec().app()
+            + "; name the jar of that version with --app");
+  }
+}

@@ -1,0 +1,39 @@
+package tessera.backup;
+
+import java.util.List;
+import tessera.api.BoardSpec;
+import tessera.api.DedupWatermarks;
+import tessera.base.Decoder;
+import tessera.base.Encoder;
+
+/**
+ * The cut that a backup came to, by name, and where in the archive each board's part of it lies.
+ */
+public record BackupManifest(List<Entry> boards) {
+  /**
+   * One board.
+   *
+   * @param records the numbers of its copy and then of its pages of history, which may begin before
+   *     the copy and end after {@code seq}
+   */
+  public record Entry(BoardSpec spec, long seq, DedupWatermarks judged, List<Integer> records) {
+    private static Entry read(Decoder in) {
+      return new Entry(
+          BoardSpec.read(in), in.number(), DedupWatermarks.read(in), in.list(Decoder::int31));
+    }
+
+    private void write(Encoder out) {
+      spec.write(out);
+      judged.write(out.number(seq));
+      out.list(records, (record, to) -> to.number(record));
+    }
+  }
+
+  public static BackupManifest fromBytes(byte[] bytes) {
+    return new BackupManifest(new Decoder(bytes).list(Entry::read));
+  }
+
+  public byte[] toBytes() {
+    return new Encoder().list(boards, Entry::write).toBytes();
+  }
+}

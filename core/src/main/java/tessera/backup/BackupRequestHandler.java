@@ -1,0 +1,144 @@
+package tessera.backup;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import tessera.api.Answer;
+import tessera.api.BackupRequest;
+import tessera.api.BoardSpec;
+import tessera.app.App;
+import tessera.base.ServerId;
+import tessera.board.RestoreUpload;
+import tessera.control.CreateBoardHandler;
+import tessera.directory.BoardEntry;
+import tessera.directory.BoardSettings;
+import tessera.directory.ChangeRejection;
+import tessera.directory.DirectoryChange;
+import tessera.directory.DirectoryMirror;
+import tessera.directory.FleetPosition;
+import tessera.discovery.DirectoryClient;
+import tessera.guard.GuardedApp;
+import tessera.routing.RoutingRefusals;
+
+/**
+ * A server's part in backups and restores: it lists the directory's boards, and enters new ones.
+ */
+public final class BackupRequestHandler {
+  /** A whole list at once would hold up every edit. */
+  static final int BOARDS_PER_PAGE = 512;
+
+  private final List<String> apps;
+  private final DirectoryMirror mirror;
+  private final DirectoryClient directory;
+  private final Supplier<List<ServerId>> serversDown;
+
+  public BackupRequestHandler(
+      List<App> apps,
+      DirectoryMirror mirror,
+      DirectoryClient directory,
+      Supplier<List<ServerId>> serversDown) {
+    this.apps = apps.stream().map(App::name).toList();
+    this.mirror = mirror;
+    this.directory = directory;
+    this.serversDown = serversDown;
+  }
+
+  static void requireApp(String app, List<String> everywhere) {
+    if (!everywhere.contains(app)) {
+      throw new BackupException(adviceOn(app));
+    }
+  }
+
+  public void list(BackupRequest.ListBoards list, long deadlineNanos, Consumer<Answer> answer) {
+    directory.catchUp(deadlineNanos, () -> answer.accept(pageAfter(list.after())), answer::accept);
+  }
+
+  /** Answers once the directory has the board. Its founding follows. */
+  public void enter(BackupRequest.Enter enter, long deadlineNanos, Consumer<Answer> answer) {
+    BoardSpec spec = enter.spec();
+    if (!appsEverywhere().contains(spec.app())) {
+      answer.accept(impossible(adviceOn(spec.app())));
+    } else if (!CreateBoardHandler.isLawfulRoster(spec.replicas(), spec.pinned())) {
+      answer.accept(impossible("board " + spec.name() + " needs from 3 to 9 different servers"));
+    } else {
+      var settings =
+          new BoardSettings(
+              spec.app(), spec.replicas(), spec.affinity(), spec.pinned(), spec.initDigest());
+      directory.submit(
+          new DirectoryChange.CreateBoard(
+              spec.name(), settings, RestoreUpload.initFor(enter.origin()), serversDown.get()),
+          deadlineNanos,
+          outcome -> answer.accept(toAnswer(spec.name(), outcome)));
+    }
+  }
+
+  private Answer toAnswer(String board, Answer outcome) {
+    if (!(outcome instanceof Answer.Rejected rejected)) {
+      return outcome instanceof Answer.Confirmed
+          ? new Answer.Created(true)
+          : new Answer.Unknown(directory.outOfReach(outcome).message());
+    }
+    return switch (ChangeRejection.valueOf(rejected.reason())) {
+      // Whether it comes from this restore is for the board itself to say.
+      case STALE, CONFLICT -> new Answer.Created(false);
+      case BUSY, UNFOUNDED -> RoutingRefusals.overloaded(rejected.message());
+      default -> impossible("board " + board + " cannot be restored: " + rejected.message());
+    };
+  }
+
+  /** A board that is still being founded has taken no edit. */
+  private Answer pageAfter(String name) {
+    if (!mirror.isWhole()) {
+      return RoutingRefusals.catchingUp("this server has just given up the whole directory");
+    } else if (mirror.directory().isRecovering()) {
+      return RoutingRefusals.catchingUp("the directory is recovering the boards that it lost");
+    }
+    return new Answer.Listing(
+        mirror.directory().boardsAfter(name).stream()
+            .filter(board -> !board.isDirectory() && board.founding() == null)
+            .filter(board -> !board.isDisplaced())
+            .limit(BOARDS_PER_PAGE)
+            .map(BackupRequestHandler::describe)
+            .toList(),
+        mirror.directory().seats().stream()
+            .filter(FleetPosition::isActive)
+            .map(FleetPosition::id)
+            .toList(),
+        appsEverywhere());
+  }
+
+  private static Answer.Listing.Entry describe(BoardEntry board) {
+    BoardSettings made = board.settings();
+    var spec =
+        new BoardSpec(
+            board.name(),
+            made.app(),
+            board.replicas(),
+            made.affinity(),
+            made.pinned(),
+            made.initDigest());
+    return new Answer.Listing.Entry(spec, board.roster().servers());
+  }
+
+  /** A server that met a board of an app that it lacks would stop. */
+  private List<String> appsEverywhere() {
+    return apps.stream()
+        .filter(app -> GuardedApp.withoutVersion(app).equals(app) || isOnEveryServer(app))
+        .toList();
+  }
+
+  private boolean isOnEveryServer(String app) {
+    return mirror.directory().seats().stream()
+        .allMatch(
+            seat ->
+                seat.duty() == FleetPosition.Duty.REMOVED || seat.server().apps().contains(app));
+  }
+
+  private static String adviceOn(String app) {
+    return "every server needs the app " + app + " first; start them with its jar";
+  }
+
+  private static Answer impossible(String message) {
+    return new Answer.Invalid(Answer.Invalid.Reason.NOT_POSSIBLE, message);
+  }
+}

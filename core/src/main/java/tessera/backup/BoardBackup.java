@@ -1,0 +1,134 @@
+package tessera.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
+import tessera.api.BoardSpec;
+import tessera.api.EditId;
+import tessera.api.Event;
+import tessera.app.StateHash;
+
+/**
+ * What a backup knows of one board: a copy, the edits read since, and where the cut stands. Of the
+ * edits it keeps only the multi-board ones in memory.
+ */
+final class BoardBackup {
+  /** A multi-board edit, named alike on all its boards. */
+  record Move(EditId id, List<String> boards) {
+    static Move of(Event.Edit edit) {
+      return new Move(
+          new EditId(edit.subject(), edit.client(), edit.n()),
+          Stream.concat(Stream.of(edit.board()), edit.with().stream()).sorted().toList());
+    }
+  }
+
+  private record Applied(Move move, long seq) {}
+
+  private final BoardSpec spec;
+  private final Map<Move, Long> seqs = new HashMap<>();
+  private final ArrayDeque<Applied> beyondCut = new ArrayDeque<>(0);
+  private final List<Integer> records = new ArrayList<>(2);
+  private long copySeq;
+  private StateHash copyHash = StateHash.ZERO;
+  private long readSeq;
+  private long aimSeq;
+  private long cutSeq;
+  private Answer.@Nullable Marked mark;
+
+  BoardBackup(BoardSpec spec) {
+    this.spec = spec;
+  }
+
+  String name() {
+    return spec.name();
+  }
+
+  /** Forgets all that it knew, as if the board had never been copied. */
+  BoardBackup afresh() {
+    return new BoardBackup(spec);
+  }
+
+  boolean isCopied() {
+    return !records.isEmpty();
+  }
+
+  /** With {@code readsAll}, the edits that made the copy are to be read as well. */
+  void onCopied(Event.Snapshot copy, int record, boolean readsAll) {
+    records.add(record);
+    copySeq = copy.seq();
+    copyHash = copy.hash();
+    cutSeq = copySeq;
+    readSeq = readsAll ? 0 : copySeq;
+  }
+
+  /** False if the replica that was copied is contradicted, and one of the two has gone wrong. */
+  boolean onMarked(Answer.Marked latest) {
+    mark = latest;
+    return !isCopied() || latest.seq() != copySeq || latest.hash().equals(copyHash);
+  }
+
+  long markSeq() {
+    return mark == null ? 0 : mark.seq();
+  }
+
+  /** The cut is to reach the latest mark, whatever later ones say. */
+  void aimAtMark() {
+    aimSeq = markSeq();
+  }
+
+  long aimSeq() {
+    return aimSeq;
+  }
+
+  boolean hasEditsToRead() {
+    return readSeq < aimSeq;
+  }
+
+  long readSeq() {
+    return readSeq;
+  }
+
+  void onRead(List<Event.Edit> edits, int record) {
+    records.add(record);
+    for (Event.Edit edit : edits) {
+      readSeq = edit.seq();
+      if (!edit.with().isEmpty()) {
+        Move move = Move.of(edit);
+        seqs.put(move, edit.seq());
+        beyondCut.add(new Applied(move, edit.seq()));
+      }
+    }
+  }
+
+  boolean hasRead(Move move) {
+    return seqs.containsKey(move);
+  }
+
+  /** Moves the cut on to a move that it has read, and gives the moves that thereby enter. */
+  List<Move> cutAfter(Move move) {
+    return cutAt(requireNonNull(seqs.get(move)));
+  }
+
+  /** The same for a {@code seq} that it has read up to. */
+  List<Move> cutAt(long seq) {
+    cutSeq = Math.max(cutSeq, seq);
+    var entered = new ArrayList<Move>();
+    while (!beyondCut.isEmpty() && beyondCut.getFirst().seq() <= cutSeq) {
+      entered.add(beyondCut.removeFirst().move());
+    }
+    return entered;
+  }
+
+  /** The cut never passes the latest mark, so that mark's judged edits cover all that is in it. */
+  BackupManifest.Entry toEntry() {
+    return new BackupManifest.Entry(
+        spec, cutSeq, requireNonNull(mark).judged(), List.copyOf(records));
+  }
+}

@@ -1,0 +1,33 @@
+package tessera.backup;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import tessera.api.Answer;
+import tessera.api.BackupRequest;
+
+/** Reads a cluster's whole list of boards, page by page. */
+final class BoardLister {
+  private BoardLister() {}
+
+  /** It has every board that was founded before the call, and not deleted before the answer. */
+  static void gather(ClusterClient cluster, Consumer<Answer.Listing> done) {
+    gather(cluster, new ArrayList<>(), done);
+  }
+
+  private static void gather(
+      ClusterClient cluster, List<Answer.Listing.Entry> boards, Consumer<Answer.Listing> done) {
+    String after = boards.isEmpty() ? "" : boards.get(boards.size() - 1).spec().name();
+    cluster.ask(
+        new BackupRequest.ListBoards(after),
+        answer -> {
+          var page = BackupException.expect(Answer.Listing.class, answer, "the directory");
+          boards.addAll(page.boards());
+          if (page.boards().size() < BackupRequestHandler.BOARDS_PER_PAGE) {
+            done.accept(new Answer.Listing(boards, page.servers(), page.apps()));
+          } else {
+            gather(cluster, boards, done);
+          }
+        });
+  }
+}

@@ -1,0 +1,35 @@
+package tessera.board;
+
+import java.util.function.Consumer;
+import tessera.api.Answer;
+import tessera.api.BackupRequest;
+import tessera.api.Request;
+import tessera.board.machine.BoardStateMachine;
+
+/** Answers a backup's reads. None of them leaves anything behind, or holds up an edit. */
+final class BackupReader {
+  private BackupReader() {}
+
+  static void serve(
+      Board board, ReadHandler reads, BackupRequest.Export export, Consumer<Answer> answer) {
+    if (!board.canAnswer() || board.isSealed()) {
+      answer.accept(board.refusal());
+    } else if (export instanceof BackupRequest.Tail tail) {
+      if (tail.after() < 0 || tail.after() > board.seq() - tail.count()) {
+        answer.accept(board.refusal());
+      } else {
+        reads.history(new Request.History(tail.board(), tail.after(), tail.count()), answer);
+      }
+    } else {
+      reads.whenCurrent(
+          answer,
+          now -> now.accept(export instanceof BackupRequest.Copy ? board.show() : mark(board)));
+    }
+  }
+
+  private static Answer mark(Board board) {
+    BoardStateMachine machine = board.machine();
+    return new Answer.Marked(
+        board.seq(), board.hash(), machine.dedupTable().judged(machine.decisions().all()));
+  }
+}

@@ -1,0 +1,134 @@
+package tessera.board;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.api.Answer;
+import tessera.api.BackupRequest;
+import tessera.app.App;
+import tessera.base.Decoder;
+import tessera.base.Encoder;
+import tessera.board.history.EditHistory;
+import tessera.board.machine.BoardContent;
+import tessera.board.machine.BoardMessage;
+import tessera.board.machine.BoardStateMachine;
+import tessera.board.machine.DedupTable;
+import tessera.board.multiboard.CommitParticipant;
+import tessera.board.multiboard.PendingRequests;
+import tessera.group.api.Group;
+
+/**
+ * How a board comes by its first state: from its first message, or from the {@link RestoreUpload}
+ * of a restore that this announces.
+ */
+final class BoardInitializer {
+  private static final Logger LOG = LoggerFactory.getLogger(BoardInitializer.class);
+
+  private final StateMachineLender lender;
+  private final ChangePublisher publisher;
+  private final EditHistory history;
+  private final CommitParticipant participant;
+  private final BoardResources resources;
+  private final Runnable onBegun;
+
+  // Replicated.
+  private @Nullable RestoreUpload upload;
+
+  private boolean isMessageUnderWay;
+
+  /** The listener is told when the board has been made, or has begun to await its cargo. */
+  BoardInitializer(
+      StateMachineLender lender,
+      ChangePublisher publisher,
+      EditHistory history,
+      CommitParticipant participant,
+      BoardResources resources,
+      Runnable onBegun) {
+    this.lender = lender;
+    this.publisher = publisher;
+    this.history = history;
+    this.participant = participant;
+    this.resources = resources;
+    this.onBegun = onBegun;
+  }
+
+  boolean isBegun() {
+    return !lender.isEmpty() || upload != null;
+  }
+
+  void create(BoardMessage.Create create, Group group) {
+    if (!isBegun() && !isMessageUnderWay) {
+      isMessageUnderWay = true;
+      group.multicast(create.toBytes());
+    }
+  }
+
+  void load(BackupRequest.Import step, PendingRequests pendingRequests, Consumer<Answer> answer) {
+    Answer settled = RestoreUpload.settled(upload, !lender.isEmpty(), step);
+    if (settled != null) {
+      answer.accept(settled);
+    } else {
+      pendingRequests.multicast(new BoardMessage.Imported(step), answer);
+    }
+  }
+
+  void onCreate(BoardMessage.Create create) {
+    isMessageUnderWay = false;
+    if (isBegun()) {
+      return;
+    }
+    upload = RestoreUpload.awaitedBy(create);
+    if (upload == null) {
+      App app = resources.apps().named(create.app());
+      try {
+        var content =
+            new BoardContent(create.name(), app, app.create(create.initJson()), 0, publisher);
+        lender.keep(new BoardStateMachine(content, new DedupTable(), participant::onTurn));
+      } catch (RuntimeException e) {
+        resources.counters().appFailures().increment();
+        LOG.error("app {} could not make board {}", app.name(), create.name(), e);
+        return;
+      }
+    }
+    onBegun.run();
+  }
+
+  Answer onImport(BackupRequest.Import step) {
+    Answer settled = RestoreUpload.settled(upload, !lender.isEmpty(), step);
+    if (settled != null) {
+      return settled;
+    }
+    if (step instanceof BackupRequest.Load load) {
+      return requireNonNull(upload).load(load);
+    }
+    lender.keep(requireNonNull(upload).open(resources.apps(), publisher, participant::onTurn));
+    if (lender.isEmpty()) {
+      return new Answer.Invalid(
+          Answer.Invalid.Reason.MALFORMED,
+          "board " + step.board() + " was not loaded whole; restore it again");
+    }
+    history.startAt(lender.machine().content().seq());
+    onBegun.run();
+    return new Answer.Created(true);
+  }
+
+  /** The first message may never come, and can be sent again. */
+  void onGivenUp() {
+    isMessageUnderWay = false;
+  }
+
+  /** It comes last in a snapshot, and for most boards is nothing. */
+  void write(Encoder out) {
+    if (upload != null) {
+      upload.write(out);
+    }
+  }
+
+  void restore(Decoder in) {
+    upload = in.remaining() > 0 ? RestoreUpload.read(in) : null;
+    isMessageUnderWay = false;
+  }
+}

@@ -1,0 +1,19 @@
+package tessera.board;
+
+import tessera.board.history.BoardCounters;
+import tessera.board.machine.AppRegistry;
+import tessera.board.multiboard.StepSender;
+import tessera.log.Log;
+import tessera.runtime.Clock;
+import tessera.runtime.Workers;
+
+/** What all the boards on one server share. */
+record BoardResources(
+    AppRegistry apps,
+    Log log,
+    Clock clock,
+    MajorityClock majorityClock,
+    StepSender stepSender,
+    Workers workers,
+    BoardCounters counters,
+    SerializedStateCache stateCache) {}

@@ -1,0 +1,88 @@
+package tessera.board;
+
+import static tessera.base.Invariants.invariant;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.app.App;
+import tessera.base.Metrics;
+import tessera.board.history.BoardCounters;
+import tessera.board.machine.AppRegistry;
+import tessera.board.multiboard.StepSender;
+import tessera.group.api.Group;
+import tessera.group.api.GroupId;
+import tessera.liveness.Liveness;
+import tessera.log.Log;
+import tessera.runtime.Clock;
+import tessera.runtime.Workers;
+
+/** The table of this server's replicas, and what they share. */
+public final class BoardTable {
+  private final BoardResources resources;
+  private final ReplicaStatusCounts statusCounts;
+  private final Map<GroupId, Board> byId = new LinkedHashMap<>();
+  private final List<Consumer<Board>> listeners = new ArrayList<>();
+
+  public BoardTable(
+      List<App> apps,
+      Log log,
+      Liveness liveness,
+      StepSender stepSender,
+      Workers workers,
+      Clock clock,
+      Metrics metrics) {
+    this.statusCounts = new ReplicaStatusCounts(metrics);
+    this.resources =
+        new BoardResources(
+            new AppRegistry(apps),
+            log,
+            clock,
+            new MajorityClock(liveness, clock),
+            stepSender,
+            workers,
+            BoardCounters.in(metrics),
+            new SerializedStateCache());
+  }
+
+  /** Makes the application of a replica that has just come to be. */
+  public Board open(Group group) {
+    var board = new Board(group, resources, this::tellListeners);
+    invariant(byId.put(group.id(), board) == null, "a server has one replica of a group");
+    statusCounts.note(group.id(), Group.Status.CATCHING_UP);
+    return board;
+  }
+
+  public @Nullable Board get(GroupId id) {
+    return byId.get(id);
+  }
+
+  /** A live view, in the order of opening: copy it in order to close boards while going round. */
+  public Collection<Board> all() {
+    return Collections.unmodifiableCollection(byId.values());
+  }
+
+  /** Erases a dissolved group's history, ends its watches, and answers its requests. */
+  public void close(GroupId id) {
+    Board board = byId.remove(id);
+    if (board != null) {
+      board.close();
+      statusCounts.forget(id);
+    }
+  }
+
+  /** The listener is told after a board is created or restored, gets a view, or changes status. */
+  public void addListener(Consumer<Board> listener) {
+    listeners.add(listener);
+  }
+
+  private void tellListeners(Board board) {
+    statusCounts.note(board.group().id(), board.group().status());
+    listeners.forEach(listener -> listener.accept(board));
+  }
+}

@@ -1,0 +1,116 @@
+package tessera.board;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
+import tessera.api.EditId;
+import tessera.api.Request;
+import tessera.board.machine.BoardMessage;
+import tessera.board.machine.BoardRefusals;
+import tessera.board.machine.BoardStateMachine;
+import tessera.board.machine.DedupTable;
+import tessera.board.machine.Timestamps;
+import tessera.board.multiboard.CommitCoordinator;
+import tessera.board.multiboard.CommitParticipant;
+import tessera.board.multiboard.PendingRequests;
+import tessera.group.api.Roster;
+
+/**
+ * Takes in the edits that clients give to this replica, or turns them away.
+ *
+ * <p>Even one that is sure to be rejected goes through the group's order: this replica may be
+ * behind, and a copy of the edit may be on its way through another server.
+ */
+final class EditHandler {
+  private final Board board;
+  private final PendingRequests pendingRequests;
+  private final CommitParticipant participant;
+  private final BoardResources resources;
+  private final TickHistory ticks;
+
+  EditHandler(
+      Board board,
+      PendingRequests pendingRequests,
+      CommitParticipant participant,
+      BoardResources resources) {
+    this.board = board;
+    this.pendingRequests = pendingRequests;
+    this.participant = participant;
+    this.resources = resources;
+    this.ticks = new TickHistory(resources.clock());
+  }
+
+  /** The first of the edit's parts is this board's. */
+  void submit(Request.Edit request, Consumer<Answer> answer) {
+    var edit =
+        new BoardMessage.Edit(
+            new EditId(request.subject(), request.client(), request.n()),
+            request.atMillis(),
+            request.settled(),
+            timestamps(),
+            request.parts().get(0).opsJson());
+    List<Request.Part> others = request.parts().subList(1, request.parts().size());
+    Answer early = answerWithoutGroup(board.machine(), edit);
+    if (early != null) {
+      answer.accept(early);
+    } else if (others.isEmpty()) {
+      pendingRequests.multicast(edit, answer);
+    } else {
+      new CommitCoordinator(
+              board, participant, resources.stepSender(), resources.counters(), edit, answer)
+          .begin(others);
+    }
+  }
+
+  /** Only a replica that takes edits needs the history, so the others are spared it. */
+  void recordTick() {
+    ticks.record(board.machine().dedupTable().tick());
+  }
+
+  void onStateReplaced() {
+    ticks.clear();
+  }
+
+  private Timestamps timestamps() {
+    recordTick();
+    DedupTable dedupTable = board.machine().dedupTable();
+    Roster roster = board.group().roster();
+    // One slow clock must not be the reason for lowering the floor of format 6.
+    long floorMillis =
+        dedupTable.hasFormat6Floor()
+            ? resources.majorityClock().majorityFloorMillis(roster)
+            : resources.majorityClock().floorMillis(roster);
+    return new Timestamps(floorMillis, dedupTable.tick(), ticks.agedTick());
+  }
+
+  private @Nullable Answer answerWithoutGroup(BoardStateMachine machine, BoardMessage.Edit edit) {
+    Answer outcome = machine.outcomeOf(edit.id());
+    if (outcome != null) {
+      return outcome;
+    }
+    Answer invalid = resources.apps().validate(board.app(), edit.opsJson());
+    if (invalid != null) {
+      return invalid;
+    }
+    if (board.isStalled()) {
+      return BoardRefusals.noMajority(board.group());
+    }
+    // The mark might be gone by the time that a copy is delivered, and its ticks would not tell.
+    if (machine.dedupTable().isSettled(edit.id()) && machine.decisions().find(edit.id()) == null) {
+      return DedupTable.settled(edit.id());
+    }
+    if (board.isSealed() && machine.decisions().find(edit.id()) == null) {
+      return BoardRefusals.sealed();
+    }
+    if (!pendingRequests.hasRoom()) {
+      resources.counters().overloads().increment();
+      return BoardRefusals.overloaded("too many edits await this board, or its disks are full");
+    }
+    if (!machine.dedupTable().hasRoom(edit.timestamps())) {
+      resources.counters().overloads().increment();
+      return BoardRefusals.overloaded("this board remembers too many outcomes; send 'settled'");
+    }
+    return null;
+  }
+}

@@ -1,0 +1,48 @@
+package tessera.board;
+
+import java.util.Arrays;
+import java.util.OptionalLong;
+import tessera.base.ServerId;
+import tessera.board.machine.DedupTable;
+import tessera.group.api.Roster;
+import tessera.liveness.Liveness;
+import tessera.runtime.Clock;
+
+/**
+ * Gives the <em>floor</em>: the oldest {@code at} that an edit may have now. It follows only a time
+ * that this server and a majority of the roster have all reached, so that one clock that runs ahead
+ * expires nothing. It falls again when the clocks do.
+ */
+final class MajorityClock {
+  private final Liveness liveness;
+  private final Clock clock;
+
+  MajorityClock(Liveness liveness, Clock clock) {
+    this.liveness = liveness;
+    this.clock = clock;
+  }
+
+  /** Zero, which expires nothing, unless a majority's clocks are known, and two at least. */
+  long floorMillis(Roster roster) {
+    long ownMillis = Math.max(0, clock.wallMillis() - DedupTable.RESEND_WINDOW_MILLIS);
+    return Math.min(ownMillis, majorityFloorMillis(roster));
+  }
+
+  /** As {@link #floorMillis}, but this server's own clock counts only as one of the roster's. */
+  long majorityFloorMillis(Roster roster) {
+    long[] ascending = new long[roster.size()];
+    int known = 0;
+    for (ServerId server : roster.servers()) {
+      OptionalLong millis = liveness.wallMillis(server);
+      if (millis.isPresent()) {
+        ascending[known++] = millis.getAsLong();
+      }
+    }
+    // After an accepted loss, one server may be a whole roster.
+    if (known < Math.max(2, roster.majority())) {
+      return 0;
+    }
+    Arrays.sort(ascending, 0, known);
+    return Math.max(0, ascending[known - roster.majority()] - DedupTable.RESEND_WINDOW_MILLIS);
+  }
+}

@@ -1,0 +1,169 @@
+package tessera.board;
+
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
+import tessera.api.Request;
+import tessera.board.history.BoardCounters;
+import tessera.board.history.EditHistory;
+import tessera.board.machine.BoardRefusals;
+import tessera.board.machine.TimestampQueue;
+
+/** Answers reads of a board's state and of its history. */
+final class ReadHandler {
+  /** Beyond this many reads that wait for the group or the disk, new ones are refused. */
+  static final int MAX_WAITING = 4_096;
+
+  /** A read that waits for the holds made up to a time of the logical clock. */
+  private record BehindHolds(long id, long clock, Consumer<Consumer<Answer>> then) {}
+
+  private final Board board;
+  private final EditHistory history;
+  private final BoardCounters counters;
+  private final Map<Long, Consumer<Answer>> waiting = new LinkedHashMap<>();
+  private final ArrayDeque<BehindHolds> behindHolds = new ArrayDeque<>(0);
+  private long lastId;
+
+  ReadHandler(Board board, EditHistory history, BoardCounters counters) {
+    this.board = board;
+    this.history = history;
+    this.counters = counters;
+  }
+
+  void read(Request.Read read, Consumer<Answer> answer) {
+    if (read.atLeast().isPresent()) {
+      boolean farEnough = board.seq() >= read.atLeast().getAsLong();
+      answer.accept(farEnough ? board.show() : board.refusal());
+    } else {
+      whenCurrent(answer, current -> current.accept(board.show()));
+    }
+  }
+
+  /**
+   * Hands the answering over to {@code then} once this replica shows all that was confirmed, or
+   * shown on any board, before the call. A move that another board has shown is at least held here,
+   * so after the barrier it waits for the holds that it finds.
+   */
+  void whenCurrent(Consumer<Answer> answer, Consumer<Consumer<Answer>> then) {
+    Answer refusal = whyNotCurrent();
+    if (refusal != null) {
+      answer.accept(refusal);
+    } else if (admit(answer)) {
+      long id = lastId;
+      board
+          .group()
+          .afterBarrier(
+              () -> {
+                behindHolds.add(
+                    new BehindHolds(id, board.machine().timestampQueue().clock(), then));
+                reconsider();
+                if (!behindHolds.isEmpty()) {
+                  counters.readsBehindHolds().increment();
+                }
+              },
+              () -> finish(id, BoardRefusals.noMajority(board.group())));
+    }
+  }
+
+  /** Lets through the reads whose holds have ended, or refuses all if the board cannot tell. */
+  void reconsider() {
+    while (!behindHolds.isEmpty()) {
+      // Looking at the board may end a run on another thread, which calls this method again. So
+      // the queue is read only afterwards, and may be empty by then.
+      Answer refusal = whyNotCurrent();
+      BehindHolds read = behindHolds.peekFirst();
+      if (read == null || (refusal == null && isHeldUp(read))) {
+        return;
+      }
+      behindHolds.removeFirst();
+      if (refusal != null) {
+        finish(read.id(), refusal);
+      } else {
+        read.then().accept(result -> finish(read.id(), result));
+      }
+    }
+  }
+
+  private boolean isHeldUp(BehindHolds read) {
+    TimestampQueue timestampQueue = board.machine().timestampQueue();
+    return timestampQueue.pending().limit(1).anyMatch(prepared -> prepared.vote() <= read.clock());
+  }
+
+  private @Nullable Answer whyNotCurrent() {
+    if (!board.canTakeEdits() || board.isSealed()) {
+      return board.refusal();
+    }
+    return board.isInDoubt() ? BoardRefusals.inDoubt(board.name()) : null;
+  }
+
+  /**
+   * A client looks for an expired edit in the history, so a page that ends early only because this
+   * replica lags would mislead it. Such a page waits for a barrier, where one can be had.
+   */
+  void history(Request.History request, Consumer<Answer> answer) {
+    if (!admit(answer)) {
+      return;
+    }
+    long id = lastId;
+    if (board.seq() - request.after() >= request.limit() || board.isStalled()) {
+      readPage(id, request, false);
+    } else {
+      board
+          .group()
+          .afterBarrier(() -> readPage(id, request, true), () -> readPage(id, request, false));
+    }
+  }
+
+  private void readPage(long id, Request.History request, boolean current) {
+    long count = Math.min(request.limit(), board.seq() - request.after());
+    if (!board.canAnswer() || (count < 0 && !current)) {
+      finish(id, board.refusal());
+    } else if (count <= 0) {
+      finish(id, new Answer.Edits(List.of()));
+    } else {
+      history.read(
+          board.name(),
+          request.after(),
+          count,
+          events -> {
+            if (!board.canAnswer()) {
+              finish(id, board.refusal());
+            } else {
+              finish(id, events.isEmpty() ? gone(request) : new Answer.Edits(events));
+            }
+          });
+    }
+  }
+
+  void close() {
+    List.copyOf(waiting.keySet()).forEach(id -> finish(id, BoardRefusals.closed()));
+  }
+
+  /** Files the read under {@link #lastId}, or refuses it. */
+  private boolean admit(Consumer<Answer> answer) {
+    if (waiting.size() >= MAX_WAITING) {
+      counters.overloads().increment();
+      answer.accept(BoardRefusals.overloaded("too many reads await this board"));
+      return false;
+    }
+    waiting.put(++lastId, answer);
+    return true;
+  }
+
+  private void finish(long id, Answer result) {
+    Consumer<Answer> answer = waiting.remove(id);
+    if (answer != null) {
+      answer.accept(result);
+    }
+  }
+
+  private static Answer gone(Request.History request) {
+    return new Answer.Invalid(
+        Answer.Invalid.Reason.GONE,
+        "edit " + (request.after() + 1) + " is no longer kept; read the board instead");
+  }
+}

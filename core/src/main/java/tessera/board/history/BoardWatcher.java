@@ -1,0 +1,257 @@
+package tessera.board.history;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import tessera.api.Answer;
+import tessera.api.Event;
+import tessera.board.machine.BoardRefusals;
+import tessera.group.api.Group;
+
+/**
+ * One stream of a board's events, in which {@code seq} has no gap or repeat between snapshots and
+ * never goes back.
+ *
+ * <p>A busy board moves on during every read of its history, so a watcher that read until it was
+ * level would never be. It reads only up to where the board stood when it began, and keeps what is
+ * delivered meanwhile in a backlog.
+ */
+public final class BoardWatcher {
+  /** A watcher whose backlog outgrows this is given a snapshot instead. */
+  public static final int MAX_BACKLOG_BYTES = 8 << 20;
+
+  /** What an event is taken to weigh, apart from its operations. */
+  private static final int EVENT_BYTES = 256;
+
+  private sealed interface Phase {}
+
+  private enum Simple implements Phase {
+    /** The call that made it has yet to return. */
+    NEW,
+    /** The replica may not answer, or is behind the watcher. */
+    WAITING,
+    LIVE,
+    ENDED
+  }
+
+  private static final class CatchUp implements Phase {
+    final long throughSeq;
+    final ArrayDeque<Event.View> views;
+    final List<Event> backlog = new ArrayList<>();
+    long backlogBytes;
+
+    CatchUp(long throughSeq, List<Event.View> views) {
+      this.throughSeq = throughSeq;
+      this.views = new ArrayDeque<>(views);
+    }
+  }
+
+  private final WatchedBoard board;
+  private final EditHistory history;
+  private final List<Event.View> recentViews;
+  private final BoardCounters counters;
+  private final Consumer<Event> events;
+  private Phase phase = Simple.NEW;
+  private boolean awaitsApp;
+
+  // What the watcher has been told.
+  private long seq;
+  private long view;
+  private boolean needsSnapshot;
+  private boolean toldStalled;
+  private List<Event.Held> toldPending = List.of();
+
+  BoardWatcher(
+      WatchedBoard board,
+      EditHistory history,
+      List<Event.View> recentViews,
+      BoardCounters counters,
+      OptionalLong after,
+      Consumer<Event> events) {
+    this.board = board;
+    this.history = history;
+    this.recentViews = recentViews;
+    this.counters = counters;
+    this.events = events;
+    this.seq = after.orElse(0);
+    this.needsSnapshot = after.isEmpty();
+  }
+
+  void start() {
+    if (phase == Simple.NEW) {
+      phase = Simple.WAITING;
+      reconsider();
+    }
+  }
+
+  boolean isLive() {
+    return phase == Simple.LIVE;
+  }
+
+  void end() {
+    phase = Simple.ENDED;
+  }
+
+  /** The replica is gone. */
+  void close() {
+    if (phase != Simple.ENDED) {
+      end();
+      events.accept(new Event.Ended(board.name()));
+    }
+  }
+
+  void onStateReplaced() {
+    needsSnapshot = true;
+    if (isRunning()) {
+      phase = Simple.WAITING;
+      reconsider();
+    }
+  }
+
+  /** Pauses or resumes the stream, as the replica now allows. */
+  void reconsider() {
+    if (!isRunning()) {
+      return;
+    }
+    if (!board.canAnswer()) {
+      phase = Simple.WAITING;
+      return;
+    }
+    if (phase == Simple.WAITING && board.seq() >= seq) {
+      if (needsSnapshot) {
+        sendSnapshot();
+      } else {
+        var catchUp = new CatchUp(board.seq(), recentViews);
+        phase = catchUp;
+        advance(catchUp);
+      }
+    }
+    sendStatus(board.group());
+  }
+
+  /** Holds come and go within milliseconds, so only those that linger are news, and their end. */
+  void onHoldsChecked(boolean isLingering, List<Event.Held> pending) {
+    if (phase == Simple.LIVE && board.canAnswer() && (isLingering || !toldPending.isEmpty())) {
+      List<Event.Held> shown = isLingering ? pending : List.of();
+      if (!shown.equals(toldPending)) {
+        toldPending = shown;
+        send(new Event.Pending(board.name(), shown));
+      }
+    }
+  }
+
+  /** An edit or a view, which the board already reflects. */
+  void onDelivered(Event event) {
+    if (phase == Simple.WAITING || !board.canAnswer()) {
+      reconsider();
+    } else if (phase == Simple.LIVE) {
+      send(event);
+    } else if (phase instanceof CatchUp catchUp) {
+      catchUp.backlog.add(event);
+      catchUp.backlogBytes +=
+          EVENT_BYTES + (event instanceof Event.Edit edit ? edit.opsJson().length : 0);
+      if (catchUp.backlogBytes > MAX_BACKLOG_BYTES) {
+        counters.backlogOverflows().increment();
+        sendSnapshot();
+      }
+    }
+  }
+
+  private void advance(CatchUp catchUp) {
+    if (seq < catchUp.throughSeq) {
+      history.read(board.name(), seq, catchUp.throughSeq - seq, page -> onPage(catchUp, page));
+    } else {
+      phase = Simple.LIVE;
+      catchUp.views.forEach(this::send);
+      catchUp.backlog.forEach(this::send);
+      // The vigil ends with the last hold, which may have gone while this watcher could not be
+      // told.
+      if (board.pending().isEmpty()) {
+        onHoldsChecked(false, List.of());
+      }
+    }
+  }
+
+  private void onPage(CatchUp catchUp, List<Event.Edit> page) {
+    reconsider();
+    if (phase != catchUp) {
+      return;
+    }
+    if (page.isEmpty()) {
+      sendSnapshot();
+      return;
+    }
+    for (Event.Edit edit : page) {
+      while (!catchUp.views.isEmpty() && catchUp.views.getFirst().seq() < edit.seq()) {
+        send(catchUp.views.removeFirst());
+      }
+      send(edit);
+    }
+    if (phase == catchUp) {
+      advance(catchUp);
+    }
+  }
+
+  private void sendSnapshot() {
+    if (!(board.show() instanceof Answer.Found found)) {
+      onAppFailed();
+      return;
+    }
+    phase = Simple.LIVE;
+    needsSnapshot = false;
+    awaitsApp = false;
+    Event.Snapshot snapshot = found.snapshot();
+    seq = snapshot.seq();
+    view = snapshot.view();
+    toldPending = snapshot.pending();
+    send(snapshot);
+  }
+
+  /** Each later edit may mend the state, and is a reason to try again. */
+  private void onAppFailed() {
+    phase = Simple.WAITING;
+    needsSnapshot = true;
+    awaitsApp = true;
+    if (!toldStalled) {
+      toldStalled = true;
+      send(new Event.Stalled(board.name(), "the application cannot write this board's state"));
+    }
+  }
+
+  /**
+   * A view change in passing is no news either way, so that a watcher does not see the board
+   * flicker.
+   */
+  private void sendStatus(Group group) {
+    if (!toldStalled && group.status() == Group.Status.STALLED) {
+      toldStalled = true;
+      send(new Event.Stalled(board.name(), BoardRefusals.whyStalled(group)));
+    } else if (toldStalled && !awaitsApp && group.status() == Group.Status.MEMBER) {
+      toldStalled = false;
+      send(new Event.Live(board.name()));
+    }
+  }
+
+  private void send(Event event) {
+    if (event instanceof Event.Edit edit) {
+      if (edit.seq() <= seq) {
+        return; // Its news was put off, and a snapshot has overtaken it.
+      }
+      seq = edit.seq();
+    } else if (event instanceof Event.View installed) {
+      if (installed.seq() < seq || installed.view() <= view) {
+        return;
+      }
+      view = installed.view();
+    }
+    if (phase != Simple.ENDED) {
+      events.accept(event);
+    }
+  }
+
+  private boolean isRunning() {
+    return phase != Simple.NEW && phase != Simple.ENDED;
+  }
+}

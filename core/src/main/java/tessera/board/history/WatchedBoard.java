@@ -1,0 +1,24 @@
+package tessera.board.history;
+
+import java.util.List;
+import tessera.api.Answer;
+import tessera.api.Event;
+import tessera.group.api.Group;
+
+/** The local replica of a board, as its watchers see it. */
+public interface WatchedBoard {
+  String name();
+
+  long seq();
+
+  Group group();
+
+  /** Says whether the state of this replica may be shown, though it may be old. */
+  boolean canAnswer();
+
+  /** Returns the multi-board edits that hold something on this board, oldest first. */
+  List<Event.Held> pending();
+
+  /** Returns a snapshot of the board, or an error if its application cannot write one. */
+  Answer show();
+}

@@ -1,0 +1,224 @@
+package tessera.board.machine;
+
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.api.Answer;
+import tessera.api.EditId;
+import tessera.app.App;
+import tessera.app.Hold;
+import tessera.app.HoldAttempt;
+import tessera.app.Rejection;
+import tessera.app.State;
+import tessera.app.StateHash;
+import tessera.base.Decoder;
+import tessera.base.Encoder;
+import tessera.group.api.EraAware;
+import tessera.group.api.Roster;
+import tessera.guard.GuardedState;
+
+/**
+ * A board's state and its {@code seq}, and the only place where the application is run.
+ *
+ * <p>An edit is in every replica's log. If an exception of the application's escaped, it would stop
+ * them all, with all their other boards, and again at each restart.
+ */
+public final class BoardContent {
+  /** The reason given for an edit on which the application threw. */
+  static final String APP_FAILED = "app_failed";
+
+  /** An era's {@code seq}s start at its number times two to this power. */
+  private static final int ERA_SHIFT = 40;
+
+  private static final Logger LOG = LoggerFactory.getLogger(BoardContent.class);
+
+  /** Hears of each change as it is made. */
+  public interface Observer {
+    void onApplied(BoardContent content, EditPart part);
+
+    /** The application threw, and may have left a mark that no edit describes. */
+    void onAppFailed(boolean stateChanged);
+
+    /** The edit that was just told of took its {@code seq}, but did not do what it says. */
+    void onPartLost();
+
+    /** A committed part could not be applied. Told once, however often that is tried. */
+    void onPartStuck();
+  }
+
+  private final String name;
+  private final App app;
+  private final State state;
+  private final Observer observer;
+  private long seq;
+  private boolean failureLogged;
+  private @Nullable EditId stuckLogged;
+
+  public BoardContent(String name, App app, State state, long seq, Observer observer) {
+    this.name = name;
+    this.app = app;
+    this.state = state;
+    this.seq = seq;
+    this.observer = observer;
+  }
+
+  public String name() {
+    return name;
+  }
+
+  public App app() {
+    return app;
+  }
+
+  public State state() {
+    return state;
+  }
+
+  public long seq() {
+    return seq;
+  }
+
+  public long digest() {
+    return digest(seq, state.hash());
+  }
+
+  public static long digest(long seq, StateHash hash) {
+    // Odd multipliers, so that a difference in any one of the three always shows.
+    return seq * 0x9e3779b97f4a7c15L + hash.high() * 0xc2b2ae3d27d4eb4fL + hash.low();
+  }
+
+  Optional<Rejection> apply(EditPart part) {
+    Optional<Rejection> rejection =
+        guarded(() -> state.apply(part.opsJson(), seq + 1), Optional::of);
+    if (rejection.isEmpty()) {
+      advance(part);
+    }
+    return rejection;
+  }
+
+  /**
+   * Tells an {@link EraAware} state of a view. With a new era, {@code seq} leaps past any that a
+   * lost edit had, so whoever saw those edits is behind and takes a snapshot.
+   */
+  public boolean enterEraOf(Roster installed) {
+    boolean isNew = state instanceof EraAware aware && aware.enterEraOf(installed, seq);
+    if (isNew) {
+      seq = (long) installed.era() << ERA_SHIFT;
+    }
+    return isNew;
+  }
+
+  HoldAttempt hold(EditPart part) {
+    return guarded(() -> state.hold(part.opsJson()), failure -> failure);
+  }
+
+  /**
+   * Holds what was held when the snapshot was taken. If the application has broken that promise,
+   * the part takes its chance when its turn comes: stopping here would stop every restart as well.
+   */
+  Hold holdAgain(EditPart part) {
+    if (hold(part) instanceof Hold hold) {
+      return hold;
+    }
+    LOG.error("app {} no longer grants a hold that it gave on board {}", app.name(), name);
+    observer.onAppFailed(false);
+    return new Hold() {
+      @Override
+      public void apply(long seq) {
+        if (state.apply(part.opsJson(), seq).isPresent()) {
+          throw new IllegalStateException("the app rejects a part that it had held");
+        }
+      }
+
+      @Override
+      public void release() {}
+    };
+  }
+
+  /** False if the application threw. The part has then taken no {@code seq}, and is still held. */
+  boolean apply(EditPart part, Hold hold) {
+    StateHash before = state.hash();
+    try {
+      hold.apply(seq + 1);
+    } catch (RuntimeException e) {
+      if (!part.id().equals(stuckLogged)) {
+        stuckLogged = part.id();
+        observer.onPartStuck();
+        LOG.error(
+            "A BOARD IS STUCK: app {} cannot apply {} on {}, though it is committed there and on {}",
+            app.name(),
+            part.id(),
+            name,
+            part.with(),
+            e);
+      }
+      observer.onAppFailed(!state.hash().equals(before));
+      return false;
+    }
+    advance(part);
+    return true;
+  }
+
+  /** Passes over a part that cannot be applied, on a board that nobody will read again. */
+  void skip(EditPart part, Hold hold) {
+    release(hold);
+    advance(part);
+    observer.onPartLost();
+  }
+
+  void release(Hold hold) {
+    guarded(hold::release);
+  }
+
+  Answer.Rejected toAnswer(Rejection rejection) {
+    return new Answer.Rejected(name, seq, rejection.reason(), rejection.message());
+  }
+
+  void write(Encoder out) {
+    byte[] saved = state instanceof GuardedState guarded ? guarded.snapshot() : state.toJson();
+    out.string(name).string(app.name()).bytes(saved).number(seq);
+  }
+
+  public static BoardContent read(Decoder in, AppRegistry apps, Observer observer) {
+    String name = in.string();
+    App app = apps.named(in.string());
+    return new BoardContent(name, app, app.restore(in.bytes()), in.number(), observer);
+  }
+
+  private void advance(EditPart part) {
+    seq++;
+    observer.onApplied(this, part);
+  }
+
+  private void guarded(Runnable call) {
+    StateHash before = state.hash();
+    try {
+      call.run();
+    } catch (RuntimeException e) {
+      onFailure(e, before);
+    }
+  }
+
+  private <T> T guarded(Supplier<T> call, Function<Rejection, T> failed) {
+    StateHash before = state.hash();
+    try {
+      return call.get();
+    } catch (RuntimeException e) {
+      onFailure(e, before);
+      // The text is replicated state, and an exception's own message may differ between JVMs.
+      return failed.apply(
+          new Rejection(APP_FAILED, "the application failed on this edit; see the server's log"));
+    }
+  }
+
+  public void onFailure(RuntimeException failure, StateHash before) {
+    if (!failureLogged) {
+      failureLogged = true;
+      LOG.error("app {} threw on board {} at seq {}", app.name(), name, seq, failure);
+    }
+    observer.onAppFailed(!state.hash().equals(before));
+  }
+}

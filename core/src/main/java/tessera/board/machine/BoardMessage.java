@@ -1,0 +1,133 @@
+package tessera.board.machine;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
+import tessera.api.AnswerCodec;
+import tessera.api.BackupRequest;
+import tessera.api.EditId;
+import tessera.api.MultiBoardStep;
+import tessera.base.Decoder;
+import tessera.base.Encoder;
+import tessera.base.MalformedException;
+
+/** What a board's replicas multicast to each other. */
+public sealed interface BoardMessage {
+  /** The first field of every message. New kinds go last. */
+  enum Kind {
+    CREATE,
+    EDIT,
+    DECIDE,
+    STEP,
+    SEAL,
+    IMPORT;
+
+    private static final Kind[] ALL = values();
+  }
+
+  byte[] toBytes();
+
+  static Kind kindOf(byte[] bytes) {
+    return new Decoder(bytes).choice(Kind.ALL);
+  }
+
+  static BoardMessage read(byte[] bytes) {
+    var in = new Decoder(bytes);
+    return switch (in.choice(Kind.ALL)) {
+      case CREATE -> new Create(in.string(), in.string(), in.bytes());
+      case SEAL -> new Seal();
+
+      case IMPORT -> Imported.read(in);
+      case EDIT -> Edit.read(in);
+      case DECIDE ->
+          new Decide(
+              Edit.read(in),
+              in.list(Vote::read),
+              in.flag() && AnswerCodec.read(in) instanceof Answer.Rejected no ? no : null);
+      case STEP -> new Asked(MultiBoardStep.read(in));
+    };
+  }
+
+  /** Makes the board. Only the first to be delivered counts. */
+  record Create(String name, String app, byte[] initJson) implements BoardMessage {
+    @Override
+    public byte[] toBytes() {
+      Encoder out = new Encoder().choice(Kind.CREATE).string(name).string(app).bytes(initJson);
+
+      return out.toBytes();
+    }
+  }
+
+  /** Begins the board's deletion. It takes nothing new after this, and finishes what it has. */
+  record Seal() implements BoardMessage {
+    @Override
+    public byte[] toBytes() {
+      return new Encoder().choice(Kind.SEAL).toBytes();
+    }
+  }
+
+  /** One attempt at an edit of this board alone. */
+  record Edit(EditId id, long atMillis, long settled, Timestamps timestamps, byte[] opsJson)
+      implements BoardMessage {
+    static Edit read(Decoder in) {
+      return new Edit(EditId.read(in), in.number(), in.number(), Timestamps.read(in), in.bytes());
+    }
+
+    @Override
+    public byte[] toBytes() {
+      return writeAs(Kind.EDIT).toBytes();
+    }
+
+    private Encoder writeAs(Kind kind) {
+      var out = new Encoder(opsJson.length + 128).choice(kind);
+      id.write(out);
+      timestamps.write(out.number(atMillis).number(settled));
+      return out.bytes(opsJson);
+    }
+  }
+
+  /**
+   * One attempt at a multi-board edit that this board decides, once the others have been asked.
+   *
+   * @param own the edit, with this board's part
+   * @param objection the weightiest "no", or null if every other board voted yes
+   */
+  record Decide(Edit own, List<Vote> votes, Answer.@Nullable Rejected objection)
+      implements BoardMessage {
+    @Override
+    public byte[] toBytes() {
+      Encoder out = own.writeAs(Kind.DECIDE).list(votes, Vote::write).flag(objection != null);
+      if (objection != null) {
+        AnswerCodec.write(objection, out);
+      }
+      return out.toBytes();
+    }
+  }
+
+  /** Another board's step, which takes effect in this board's order. */
+  record Asked(MultiBoardStep step) implements BoardMessage {
+    @Override
+    public byte[] toBytes() {
+      var out = new Encoder().choice(Kind.STEP);
+      step.write(out);
+      return out.toBytes();
+    }
+  }
+
+  /** A step of the restore that this board comes from. */
+  record Imported(BackupRequest.Import request) implements BoardMessage {
+    static Imported read(Decoder in) {
+      if (BackupRequest.read(in) instanceof BackupRequest.Import request) {
+        return new Imported(request);
+      }
+      throw new MalformedException("not a step of a restore");
+    }
+
+    @Override
+    public byte[] toBytes() {
+      var out = new Encoder().choice(Kind.IMPORT);
+      request.write(out);
+      return out.toBytes();
+    }
+  }
+}

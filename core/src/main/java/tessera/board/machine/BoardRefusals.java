@@ -1,0 +1,73 @@
+package tessera.board.machine;
+
+import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
+import tessera.api.Answer.Refused;
+import tessera.app.Rejection;
+import tessera.group.api.Group;
+
+/** The ways in which a replica says "not here, not now". */
+public final class BoardRefusals {
+  private static final int SOON_MILLIS = 20;
+  private static final int LATER_MILLIS = 100;
+
+  private BoardRefusals() {}
+
+  /** For a replica that is stalled, or else lacks what was asked for. */
+  public static Answer unfit(Group group) {
+    return switch (group.status()) {
+      case STALLED -> noMajority(group);
+      case DIVERGED -> catchingUp("differs from its peers, and is being mended", LATER_MILLIS);
+      case CATCHING_UP -> catchingUp("is catching up with its group", LATER_MILLIS);
+      case MEMBER, CHANGING_VIEW -> catchingUp("has not come that far yet", SOON_MILLIS);
+    };
+  }
+
+  public static Answer noMajority(Group group) {
+    return new Refused(Refused.Reason.NO_MAJORITY, whyStalled(group), LATER_MILLIS);
+  }
+
+  public static String whyStalled(Group group) {
+    var missing = group.waitingFor();
+    return "this server is out of touch with a majority of the board's replicas"
+        + (missing.isEmpty() ? "" : "; it is waiting for " + missing);
+  }
+
+  public static Answer overloaded(String why) {
+    return new Refused(Refused.Reason.OVERLOADED, why, LATER_MILLIS);
+  }
+
+  public static Answer inDoubt(String board) {
+    return new Refused(
+        Refused.Reason.IN_DOUBT,
+        "board "
+            + board
+            + " has not heard how a multi-board edit ended, or cannot apply it; meanwhile it serves only single-board edits, atLeast reads and watchers",
+        LATER_MILLIS);
+  }
+
+  public static Answer.Rejected aborted(String board, String why) {
+    return new Answer.Rejected(board, 0, Answer.Rejected.ABORTED, why);
+  }
+
+  /** Of two boards' objections, "held" outranks a lasting reason, and that outranks "aborted". */
+  public static Answer.Rejected weightier(Answer.Rejected one, Answer.@Nullable Rejected other) {
+    return other == null || weight(one) >= weight(other) ? one : other;
+  }
+
+  private static int weight(Answer.Rejected objection) {
+    return objection.reason().equals(Rejection.HELD) ? 2 : objection.isWorthRetrying() ? 0 : 1;
+  }
+
+  public static Answer sealed() {
+    return catchingUp("is being deleted", LATER_MILLIS);
+  }
+
+  public static Answer closed() {
+    return catchingUp("has been dissolved", SOON_MILLIS);
+  }
+
+  private static Answer catchingUp(String predicate, int retryAfterMillis) {
+    return new Refused(Refused.Reason.CATCHING_UP, "this replica " + predicate, retryAfterMillis);
+  }
+}

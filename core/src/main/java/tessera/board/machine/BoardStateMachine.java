@@ -1,0 +1,139 @@
+package tessera.board.machine;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
+import tessera.api.EditId;
+import tessera.api.MultiBoardStep;
+import tessera.base.Decoder;
+import tessera.base.Encoder;
+
+/** A created board as a state machine: a function of the messages delivered, and nothing else. */
+public final class BoardStateMachine {
+  private final BoardContent content;
+  private final DedupTable dedupTable;
+  private final TimestampQueue timestampQueue;
+  private final DecisionTable decisions;
+  private final Consumer<PreparedEdit> onTurn;
+
+  /** The listener is told of each claim whose turn came, while the state is as that left it. */
+  public BoardStateMachine(
+      BoardContent content, DedupTable dedupTable, Consumer<PreparedEdit> onTurn) {
+    this.content = content;
+    this.dedupTable = dedupTable;
+    this.onTurn = onTurn;
+    this.timestampQueue = new TimestampQueue(content, this::onTurn);
+    this.decisions = new DecisionTable(content, timestampQueue, dedupTable);
+  }
+
+  public BoardContent content() {
+    return content;
+  }
+
+  public DedupTable dedupTable() {
+    return dedupTable;
+  }
+
+  public TimestampQueue timestampQueue() {
+    return timestampQueue;
+  }
+
+  public DecisionTable decisions() {
+    return decisions;
+  }
+
+  /** The edit's final answer, if this replica has come to it. */
+  public @Nullable Answer outcomeOf(EditId id) {
+    EditOutcome outcome = dedupTable.find(id);
+    return outcome == null ? null : outcome.toAnswer(content.name());
+  }
+
+  /** Acts on any message but the board's first, and gives what its sender is to be told. */
+  public Answer deliver(BoardMessage message, long position) {
+    if (message instanceof BoardMessage.Edit edit) {
+      Answer earlier = judgedBefore(edit);
+      if (earlier instanceof Answer.Verdict) {
+        return new Answer.Unknown("a multi-board edit of this name is under way");
+      }
+
+      return earlier != null ? earlier : apply(edit, position);
+    }
+    if (message instanceof BoardMessage.Seal) {
+      timestampQueue.seal();
+      return new Answer.Reached(content.seq());
+    }
+    if (message instanceof BoardMessage.Decide decide) {
+
+      Answer earlier = judgedBefore(decide.own());
+      return earlier != null ? earlier : decisions.decide(decide, position);
+    }
+    return onStep(((BoardMessage.Asked) message).step(), position);
+  }
+
+  public void write(Encoder out) {
+    content.write(out);
+    dedupTable.write(out);
+    timestampQueue.write(out);
+    decisions.write(out);
+  }
+
+  public static BoardStateMachine read(
+      BoardContent content, Decoder in, long format, Consumer<PreparedEdit> onTurn) {
+    var machine = new BoardStateMachine(content, DedupTable.read(in, format), onTurn);
+    machine.timestampQueue.read(in);
+    machine.decisions.read(in);
+
+    return machine;
+  }
+
+  private @Nullable Answer judgedBefore(BoardMessage.Edit edit) {
+    dedupTable.advance(edit.timestamps());
+    CommitRecord commitRecord = decisions.recall(edit.id(), edit.atMillis());
+    if (commitRecord != null) {
+      return Answer.Verdict.commitAt(commitRecord.timestamp());
+    }
+    Answer earlier =
+        dedupTable.recall(edit.id(), edit.atMillis(), edit.timestamps(), content.name());
+    if (earlier == null && timestampQueue.isSealed()) {
+
+      return BoardRefusals.sealed();
+    }
+    return earlier == null && dedupTable.mayHaveForgottenSince(edit.timestamps().seenTick())
+        ? new Answer.Unknown("it was under way for longer than the board remembers")
+        : earlier;
+  }
+
+  private Answer apply(BoardMessage.Edit edit, long position) {
+    EditOutcome outcome =
+        content
+            .apply(new EditPart(edit.id(), edit.opsJson(), List.of(), position))
+            .map(rejection -> EditOutcome.of(content.toAnswer(rejection)))
+            .orElseGet(() -> EditOutcome.appliedAt(content.seq()));
+    dedupTable.remember(edit.id(), edit.atMillis(), edit.settled(), outcome);
+    timestampQueue.applyInTurn();
+    return outcome.toAnswer(content.name());
+  }
+
+  private Answer onStep(MultiBoardStep step, long position) {
+    if (step instanceof MultiBoardStep.Ask ask) {
+      return timestampQueue.onAsk(ask, position);
+    } else if (step instanceof MultiBoardStep.Fence fence) {
+      return timestampQueue.onFence(fence.id());
+    } else if (step instanceof MultiBoardStep.Remind remind) {
+      return decisions.onRemind(remind);
+    } else if (step instanceof MultiBoardStep.Commit commit) {
+      timestampQueue.commit(commit.vote(), commit.timestamp());
+    } else {
+      timestampQueue.release(((MultiBoardStep.Release) step).vote());
+    }
+    return new Answer.Reached(content.seq());
+  }
+
+  private void onTurn(PreparedEdit prepared) {
+    if (!prepared.isFence() && prepared.decider() == null) {
+      decisions.onApplied(prepared.part().id(), prepared.seq());
+    }
+    onTurn.accept(prepared);
+  }
+}

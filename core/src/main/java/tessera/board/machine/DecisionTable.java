@@ -1,0 +1,145 @@
+package tessera.board.machine;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
+import tessera.api.EditId;
+import tessera.api.MultiBoardStep;
+import tessera.base.Decoder;
+import tessera.base.Encoder;
+
+/**
+ * A board's part as the decider of multi-board edits. An outcome is an entry in this board's order
+ * before anyone hears it, and the first for an edit is final: so all of its boards hear the same.
+ *
+ * <p>This is replicated state: it changes only in the group's order.
+ */
+public final class DecisionTable {
+  private final BoardContent content;
+  private final TimestampQueue timestampQueue;
+  private final DedupTable dedupTable;
+  private final TreeMap<EditId, CommitRecord> open = new TreeMap<>();
+
+  DecisionTable(BoardContent content, TimestampQueue timestampQueue, DedupTable dedupTable) {
+    this.content = content;
+    this.timestampQueue = timestampQueue;
+    this.dedupTable = dedupTable;
+  }
+
+  /** The edit's record, if it is committed and some board's {@code seq} is still missing. */
+  public @Nullable CommitRecord find(EditId id) {
+    return open.isEmpty() ? null : open.get(id);
+  }
+
+  /**
+   * As {@link #find}, for an attempt whose votes are released on the strength of the answer. Like
+   * {@link DedupTable#recall}, it makes the outcome outlast every copy with this {@code at}.
+   */
+  @Nullable CommitRecord recall(EditId id, long atMillis) {
+    return open.isEmpty()
+        ? null
+        : open.computeIfPresent(id, (unused, known) -> known.withAtLeast(atMillis));
+  }
+
+  public int size() {
+    return open.size();
+  }
+
+  public Collection<CommitRecord> all() {
+    return open.values();
+  }
+
+  /** Decides an edit that has no outcome yet. */
+  Answer decide(BoardMessage.Decide decide, long position) {
+    BoardMessage.Edit edit = decide.own();
+
+    Answer own =
+        open.size() < TimestampQueue.MAX_OPEN
+            ? timestampQueue.claim(EditPart.of(decide, position), null)
+            : BoardRefusals.aborted(content.name(), "too many multi-board edits are under way");
+    Answer.Rejected objection = decide.objection();
+    if (own instanceof Answer.Voted voted) {
+      if (objection == null) {
+        return commit(decide, voted.timestamp());
+      }
+      timestampQueue.release(voted.timestamp());
+    } else {
+      objection = BoardRefusals.weightier((Answer.Rejected) own, objection);
+    }
+    dedupTable.remember(edit.id(), edit.atMillis(), edit.settled(), EditOutcome.of(objection));
+    return objection;
+  }
+
+  /**
+   * Tells a voter what to do with its hold. A hold that the commit does not name was made by a late
+   * duplicate of the ask, and applying it would apply the edit twice.
+   */
+  Answer.Verdict onRemind(MultiBoardStep.Remind remind) {
+    CommitRecord commitRecord = recall(remind.id(), remind.atMillis());
+    if (commitRecord == null) {
+      abortUnlessDecided(remind);
+    } else if (commitRecord.votes().contains(new Vote(remind.voter(), remind.vote()))) {
+      if (remind.seq() == 0) {
+        return Answer.Verdict.commitAt(commitRecord.timestamp());
+      }
+      record(commitRecord, remind.voter(), remind.seq());
+    }
+    return Answer.Verdict.RELEASE;
+  }
+
+  /** This board has applied its own part of an edit that it decided. */
+  void onApplied(EditId id, long seq) {
+    record(requireNonNull(find(id)), content.name(), seq);
+  }
+
+  void write(Encoder out) {
+    out.list(open.values(), CommitRecord::write);
+  }
+
+  void read(Decoder in) {
+    in.list(CommitRecord::read).forEach(commitRecord -> open.put(commitRecord.id(), commitRecord));
+  }
+
+  private Answer commit(BoardMessage.Decide decide, long ownVote) {
+    BoardMessage.Edit edit = decide.own();
+    var votes = new ArrayList<>(decide.votes());
+    votes.add(0, new Vote(content.name(), ownVote));
+    var commitRecord =
+        new CommitRecord(edit.id(), edit.atMillis(), edit.settled(), votes, new TreeMap<>());
+    open.put(edit.id(), commitRecord);
+    timestampQueue.commit(ownVote, commitRecord.timestamp());
+    return Answer.Verdict.commitAt(commitRecord.timestamp());
+  }
+
+  /**
+   * The voter is about to let go, so no attempt that carries its vote may ever commit. On a sealed
+   * board none can.
+   */
+  private void abortUnlessDecided(MultiBoardStep.Remind remind) {
+    if (remind.seq() == 0
+        && !timestampQueue.isSealed()
+        && dedupTable.recall(remind.id(), remind.atMillis(), Timestamps.NONE, content.name())
+            == null) {
+      Answer aborted =
+          BoardRefusals.aborted(
+              content.name(), "the server that was deciding it failed or was too slow");
+      dedupTable.remember(remind.id(), remind.atMillis(), 0, EditOutcome.of(aborted));
+    }
+  }
+
+  private void record(CommitRecord commitRecord, String board, long seq) {
+    commitRecord.seqs().put(board, seq);
+    if (commitRecord.isComplete()) {
+      open.remove(commitRecord.id());
+      dedupTable.remember(
+          commitRecord.id(),
+          commitRecord.atMillis(),
+          commitRecord.settled(),
+          EditOutcome.of(new Answer.Confirmed(commitRecord.seqs())));
+    }
+  }
+}

@@ -1,0 +1,283 @@
+package tessera.board.machine;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
+import tessera.api.DedupWatermarks;
+import tessera.api.DedupWatermarks.Tombstone;
+import tessera.api.EditId;
+import tessera.base.Decoder;
+import tessera.base.Encoder;
+
+/**
+ * The replicated table by which an edit is applied at most once.
+ *
+ * <p>An attempt is judged afresh only if its edit has no outcome here, its {@code n} is above its
+ * client's settled mark, and it is not among the {@link ForgottenEdits}. An outcome is kept for ten
+ * monotonic minutes, which are measured against a logical clock that ticks with each attempt. That
+ * happens in the board's order, so all replicas forget the same things at the same position.
+ *
+ * <p>Wall clocks decide only whether the attempt at hand is too old, and leave nothing behind that
+ * concerns other clients' or later edits. So clocks that were wrong do no harm once they are right.
+ *
+ * <p>An edit without {@code at} is stamped anew at each attempt, so that no record of its earlier
+ * stamps will know it. It relies on the ten minutes, and on one more rule: a copy is not judged if
+ * something may have been remembered and forgotten while it was under way.
+ */
+public final class DedupTable {
+  /** For how long a client may resend an edit, and so how far the floor trails the time. */
+  public static final long RESEND_WINDOW_MILLIS = 5 * 60_000;
+
+  /**
+   * Outcomes and clients together; beyond it edits are refused. It takes about 14,000 edits a
+   * second to get there, from clients that never say what they have settled.
+   */
+  static final int MAX_ENTRIES = 1 << 23;
+
+  private final ClientIndex clients = new ClientIndex();
+  private final ForgottenEdits forgottenEdits = new ForgottenEdits();
+  private long tick;
+
+  /** What was remembered before this tick is over ten minutes old, and is forgotten. */
+  private long agedTick;
+
+  /**
+   * Disk format 6 had no tombstones, but one floor on {@code at} that never fell. Its log must be
+   * replayed by that rule. This is 0 from the board's first later edit on.
+   */
+  private long format6FloorMillis;
+
+  private int outcomes;
+  private int forgotten; // Not replicated.
+
+  @Nullable EditOutcome find(EditId id) {
+    ClientOutcomes client = clients.find(id);
+    return client == null ? null : client.find(id.n());
+  }
+
+  /**
+   * The answer to an attempt that must not be judged afresh, or null. Any copy with the same {@code
+   * at} is from now on stopped for good, whatever the clocks do: on the strength of that a voter
+   * lets go of its hold, and a client takes an expired edit that history lacks for failed.
+   */
+  @Nullable Answer recall(EditId id, long atMillis, Timestamps timestamps, String board) {
+    ClientOutcomes client = clients.find(id);
+    if (client != null) {
+      EditOutcome outcome = client.find(id.n());
+      if (outcome != null || id.n() <= client.settled()) {
+        client.noteAttempt(id.n(), atMillis);
+        if (isFormat6()) {
+          client.keepUntil(id.n(), atMillis);
+        }
+        return outcome != null ? outcome.toAnswer(board) : settled(id);
+      }
+    }
+    if (!hasExpired(client, id, atMillis, timestamps)) {
+      return null;
+    }
+    if (!isFormat6()) {
+      long key = Tombstone.keyOf(ClientOutcomes.nameIn(id));
+      forgottenEdits.add(new Tombstone(key, id.n(), atMillis, atMillis));
+      forgottenEdits.compact(timestamps.floorMillis());
+    }
+    return expired();
+  }
+
+  static Answer expired() {
+    return new Answer.Invalid(
+        Answer.Invalid.Reason.EXPIRED,
+        "'at' is older than what the board remembers; its history tells what became of the edit");
+  }
+
+  public static Answer settled(EditId id) {
+    return new Answer.Invalid(
+        Answer.Invalid.Reason.SETTLED,
+        "this client has settled edit "
+            + id.n()
+            + ", or its board was restored since; give a new edit a new n");
+  }
+
+  public boolean isSettled(EditId id) {
+    ClientOutcomes client = clients.find(id);
+    return client != null && id.n() <= client.settled();
+  }
+
+  public boolean willHaveExpired(BoardMessage.Edit edit) {
+    return hasExpired(clients.find(edit.id()), edit.id(), edit.atMillis(), edit.timestamps());
+  }
+
+  private boolean hasExpired(
+      @Nullable ClientOutcomes client, EditId id, long atMillis, Timestamps timestamps) {
+    if (atMillis < Math.max(timestamps.floorMillis(), format6FloorMillis)) {
+      return true;
+    }
+    return !isFormat6()
+        && ((client != null && client.mayHaveForgotten(id.n(), atMillis))
+            || forgottenEdits.covers(id, atMillis));
+  }
+
+  /** Whether an outcome that came after this tick may be gone again. */
+  boolean mayHaveForgottenSince(long seenTick) {
+    return seenTick < agedTick;
+  }
+
+  public long tick() {
+    return tick;
+  }
+
+  public int entries() {
+    return outcomes + clients.size();
+  }
+
+  /** Only edits make the table forget, so a full one must still admit an edit that will. */
+  public boolean hasRoom(Timestamps timestamps) {
+    return entries() < MAX_ENTRIES || clients.oldestTick() < timestamps.agedTick();
+  }
+
+  /** Lets time pass as an edit's sender has seen it. */
+  void advance(Timestamps timestamps) {
+    long floorMillis = timestamps.floorMillis();
+    if (timestamps.isFormat6()) {
+      format6FloorMillis = Math.max(format6FloorMillis, floorMillis);
+      tick = Math.max(tick, floorMillis);
+    } else {
+      if (isFormat6()) {
+        convertFromFormat6();
+      }
+      tick++;
+      replaceFormat6Floor(floorMillis);
+    }
+    agedTick = Math.max(agedTick, Math.min(tick, timestamps.agedTick()));
+    for (ClientOutcomes client; (client = clients.pollOlderThan(horizonTick())) != null; ) {
+      outcomes -= client.size();
+      forgotten += client.size();
+      if (!isFormat6()) {
+        client.tombstones().forEach(forgottenEdits::add);
+      }
+    }
+    forgottenEdits.compact(floorMillis);
+  }
+
+  /** Whether the next edit may replace the floor of format 6 with a lower one. */
+  public boolean hasFormat6Floor() {
+    return format6FloorMillis != 0;
+  }
+
+  /**
+   * Whether every edit so far was logged in format 6. The table then follows that format's rules,
+   * and nothing that its snapshots lack may count: one replica replays the entries that another has
+   * in its snapshot, and both must reach the same state.
+   */
+  private boolean isFormat6() {
+    return hasFormat6Floor() && tick == format6FloorMillis;
+  }
+
+  /** What was remembered before this tick is dropped. Format 6 also waited for the floor. */
+  private long horizonTick() {
+    return isFormat6()
+        ? Math.min(agedTick, ClientOutcomes.format6Tick(format6FloorMillis))
+        : agedTick;
+  }
+
+  private void convertFromFormat6() {
+    for (ClientOutcomes client : clients.all()) {
+      client.convertFromFormat6(format6FloorMillis);
+      tick = Math.max(tick, client.lastTick());
+    }
+  }
+
+  /**
+   * Only wrong clocks can have left the old floor above the present one, so that part is dropped.
+   */
+  private void replaceFormat6Floor(long floorMillis) {
+    if (format6FloorMillis != 0 && floorMillis != 0) {
+      forgottenEdits.add(Tombstone.ofAnyClient(0, Math.min(format6FloorMillis, floorMillis) - 1));
+      format6FloorMillis = 0;
+    }
+  }
+
+  /** How many outcomes have gone with their silent clients since the last call. */
+  public int takeForgotten() {
+    int count = forgotten;
+    forgotten = 0;
+    return count;
+  }
+
+  void remember(EditId id, long atMillis, long settled, EditOutcome outcome) {
+    ClientOutcomes known = clients.find(id);
+    ClientOutcomes client = known != null ? known : new ClientOutcomes(ClientOutcomes.nameIn(id));
+
+    outcomes -= client.size();
+    client.add(id.n(), outcome, atMillis, tick);
+    if (isFormat6()) {
+      client.keepUntil(id.n(), ClientOutcomes.format6Expiry(atMillis, format6FloorMillis));
+    }
+    client.trim(settled, horizonTick());
+    outcomes += client.size();
+    if (known == null) {
+      clients.add(client);
+    }
+  }
+
+  /** The edits that are committed may be applied already, and have no outcome yet. */
+  public DedupWatermarks judged(Collection<CommitRecord> open) {
+    var recent = new ArrayList<DedupWatermarks.Client>();
+    List<Tombstone> tombstones = forgottenEdits.tombstones();
+    for (ClientOutcomes client : clients.all()) {
+      recent.add(
+          new DedupWatermarks.Client(client.name(), client.highest(), client.latestAtMillis()));
+      tombstones.addAll(client.tombstones());
+    }
+    for (CommitRecord edit : open) {
+      recent.add(
+          new DedupWatermarks.Client(
+              ClientOutcomes.nameIn(edit.id()), edit.id().n(), edit.atMillis()));
+    }
+    return new DedupWatermarks(format6FloorMillis, recent, tombstones);
+  }
+
+  public static DedupTable after(DedupWatermarks judged) {
+    var table = new DedupTable();
+    table.format6FloorMillis = judged.floorMillis();
+    table.tick = judged.floorMillis();
+    var byName = new TreeMap<String, ClientOutcomes>();
+    for (DedupWatermarks.Client entry : judged.clients()) {
+      ClientOutcomes client = byName.computeIfAbsent(entry.name(), ClientOutcomes::new);
+      client.trim(entry.n(), 0);
+      client.assumeAttemptsUpTo(entry.latestAtMillis(), judged.floorMillis());
+    }
+    byName.values().forEach(table.clients::add);
+    judged.tombstones().forEach(table.forgottenEdits::add);
+    return table;
+  }
+
+  public void write(Encoder out) {
+    out.number(format6FloorMillis).number(agedTick).number(tick);
+    out.list(clients.all(), ClientOutcomes::write);
+    forgottenEdits.write(out);
+  }
+
+  static DedupTable read(Decoder in, long format) {
+    var table = new DedupTable();
+    long floorMillis = in.number();
+    table.format6FloorMillis = floorMillis;
+    table.agedTick = in.number();
+    List<ClientOutcomes> clients;
+    if (format == 6) {
+      table.tick = floorMillis;
+      clients = in.list(from -> ClientOutcomes.readFormat6(from, floorMillis));
+    } else {
+      table.tick = in.number();
+      clients = in.list(ClientOutcomes::read);
+      table.forgottenEdits.read(in);
+    }
+    for (ClientOutcomes client : clients) {
+      table.clients.add(client);
+      table.outcomes += client.size();
+    }
+    return table;
+  }
+}

@@ -1,0 +1,99 @@
+package tessera.board.machine;
+
+import java.util.ArrayList;
+import java.util.List;
+import tessera.api.DedupWatermarks.Tombstone;
+import tessera.api.EditId;
+import tessera.base.Decoder;
+import tessera.base.Encoder;
+
+/**
+ * A bounded summary of the edits that a board must never apply though it has no outcome for them:
+ * those of clients that it has dropped, and those that it has called expired. It may cover other
+ * edits too, but it never loses one.
+ *
+ * <p>One floor on {@code at} would be such a summary, but after clocks that ran ahead it would
+ * cover every new edit. So the latest entries name their client, and stop nobody else. Older ones
+ * lose the name and keep only their interval of {@code at}. With right clocks all of this lies more
+ * than five minutes in the past, where edits have expired anyway.
+ *
+ * <p>This is replicated state: it changes only in the group's order.
+ */
+public final class ForgottenEdits {
+  /** So many tombstones keep their client's name. They take about 50 KiB. */
+  public static final int NAMED = 1 << 10;
+
+  /** Up to so many do while their times have not passed, as they would then stop new edits. */
+  static final int MAX_NAMED = 1 << 16;
+
+  /** In ascending order of {@code toMillis}. */
+  private final List<Tombstone> named = new ArrayList<>(0);
+
+  private final IntervalSet anonymous = new IntervalSet();
+
+  boolean covers(EditId id, long atMillis) {
+    int first = firstEndingAfter(atMillis - 1);
+    if (first < named.size()) {
+      long client = Tombstone.keyOf(ClientOutcomes.nameIn(id));
+      for (Tombstone tombstone : named.subList(first, named.size())) {
+        if (tombstone.client() == client && id.n() <= tombstone.n()) {
+          return true;
+        }
+      }
+    }
+    return anonymous.contains(atMillis);
+  }
+
+  void add(Tombstone tombstone) {
+    if (tombstone.client() == Tombstone.ANY_CLIENT) {
+      anonymous.add(tombstone.fromMillis(), tombstone.toMillis());
+    } else {
+      named.add(firstEndingAfter(tombstone.toMillis()), tombstone);
+    }
+  }
+
+  /** Takes the names from the earliest tombstones, if there are too many. */
+  void compact(long floorMillis) {
+    if (named.size() <= NAMED) {
+      return;
+    }
+    int past = Math.min(named.size() - NAMED, firstEndingAfter(floorMillis - 1));
+    List<Tombstone> earliest = named.subList(0, Math.max(past, named.size() - MAX_NAMED));
+    earliest.forEach(it -> anonymous.add(it.fromMillis(), it.toMillis(), floorMillis));
+    earliest.clear();
+  }
+
+  /** A new list, from which {@link #add} builds an equal summary. */
+  List<Tombstone> tombstones() {
+    var all = new ArrayList<>(named);
+    for (int i = 0; i < anonymous.size(); i++) {
+      all.add(Tombstone.ofAnyClient(anonymous.from(i), anonymous.to(i)));
+    }
+    return all;
+  }
+
+  void write(Encoder out) {
+    out.list(tombstones(), Tombstone::write);
+  }
+
+  void read(Decoder in) {
+    in.list(Tombstone::read).forEach(this::add);
+  }
+
+  private int firstEndingAfter(long millis) {
+    int low = 0;
+    int high = named.size();
+    if (high == 0 || named.get(high - 1).toMillis() <= millis) {
+      return high;
+    }
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (named.get(middle).toMillis() <= millis) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+}

@@ -1,0 +1,133 @@
+package tessera.board.machine;
+
+import static tessera.base.Invariants.invariant;
+
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tessera.api.EditId;
+import tessera.api.Event;
+import tessera.app.Hold;
+import tessera.base.Decoder;
+import tessera.base.Encoder;
+
+/** One multi-board edit or read on one board, from the board's vote until it may be forgotten. */
+public final class PreparedEdit {
+  /**
+   * Whom to remind of a claim. Neither a fence nor the decider's own claim has anyone.
+   *
+   * @param view the decider's view when it asked
+   */
+  public record Decider(String board, long view, long atMillis) {}
+
+  /** Skeen's order. An undecided claim stands at its vote, the earliest that it can end up. */
+  static final Comparator<PreparedEdit> IN_TURN =
+      Comparator.<PreparedEdit>comparingLong(
+              prepared -> Math.max(prepared.vote, prepared.timestamp))
+          .thenComparing(prepared -> prepared.part.id())
+          .thenComparingLong(prepared -> prepared.vote);
+
+  private final long vote;
+  private final EditPart part;
+  private final @Nullable Decider decider;
+  private @Nullable Hold hold;
+  private long timestamp;
+  private long seq;
+
+  /** A claim without a hold is a read's fence. */
+  PreparedEdit(long vote, EditPart part, @Nullable Decider decider, @Nullable Hold hold) {
+    this.vote = vote;
+    this.part = part;
+    this.decider = decider;
+    this.hold = hold;
+  }
+
+  static EditPart fencePart(EditId id) {
+    return new EditPart(id, new byte[0], List.of(), 0);
+  }
+
+  public long vote() {
+    return vote;
+  }
+
+  public EditPart part() {
+    return part;
+  }
+
+  public @Nullable Decider decider() {
+    return decider;
+  }
+
+  public boolean isFence() {
+    return part.opsJson().length == 0;
+  }
+
+  public Event.Held toHeld() {
+    return new Event.Held(part.id(), part.opsJson());
+  }
+
+  public boolean isCommitted() {
+    return timestamp != 0;
+  }
+
+  /** The {@code seq} at which it was applied, or 0. */
+  public long seq() {
+    return seq;
+  }
+
+  void commit(long finalTimestamp) {
+    invariant(finalTimestamp >= vote, "an edit's timestamp is the highest of its votes");
+    timestamp = finalTimestamp;
+  }
+
+  /**
+   * False if the application fails to. A sealed board goes on regardless, or it would never end.
+   */
+  boolean applyTo(BoardContent content, boolean isSealed) {
+    if (hold == null) {
+      return true;
+    }
+    seq = content.seq() + 1;
+    if (!content.apply(part, hold)) {
+      if (!isSealed) {
+        seq = 0;
+        return false;
+      }
+      content.skip(part, hold);
+    }
+    hold = null;
+    return true;
+  }
+
+  void releaseFrom(BoardContent content) {
+    if (hold != null) {
+      content.release(hold);
+      hold = null;
+    }
+  }
+
+  void write(Encoder out) {
+    part.write(out.number(vote));
+    out.flag(decider != null);
+    if (decider != null) {
+      out.string(decider.board()).number(decider.view()).number(decider.atMillis());
+    }
+    out.number(timestamp).number(seq);
+  }
+
+  /** Holds are not in the application's snapshot: what was held can always be held again. */
+  static PreparedEdit read(Decoder in, BoardContent content) {
+    var prepared =
+        new PreparedEdit(
+            in.number(),
+            EditPart.read(in),
+            in.flag() ? new Decider(in.string(), in.number(), in.number()) : null,
+            null);
+    prepared.timestamp = in.number();
+    prepared.seq = in.number();
+    if (!prepared.isFence() && prepared.seq == 0) {
+      prepared.hold = content.holdAgain(prepared.part);
+    }
+    return prepared;
+  }
+}

@@ -1,0 +1,218 @@
+package tessera.board.machine;
+
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
+import tessera.api.EditId;
+import tessera.api.MultiBoardStep;
+import tessera.app.Hold;
+import tessera.app.HoldAttempt;
+import tessera.app.Rejection;
+import tessera.base.Decoder;
+import tessera.base.Encoder;
+
+/**
+ * A board's part in Skeen's algorithm (promise 4). It votes with the next timestamp of its logical
+ * clock, an edit's final timestamp is the highest of its votes, and every board applies edits in
+ * the order of those. One order over all boards has no cycle.
+ *
+ * <p>This is replicated state: it changes only in the group's order.
+ */
+public final class TimestampQueue {
+  /** Beyond this many, the board votes no. Only a long doubt gets near it. */
+  static final int MAX_OPEN = 8_192;
+
+  /** The same for their operations, which every snapshot and every read's answer must carry. */
+  static final int MAX_OPEN_BYTES = 16 << 20;
+
+  private final BoardContent content;
+  private final Consumer<PreparedEdit> onTurn;
+  private final TreeMap<Long, PreparedEdit> byVote = new TreeMap<>();
+  private final Map<EditId, PreparedEdit> byId = new HashMap<>();
+  private final TreeSet<PreparedEdit> waiting = new TreeSet<>(PreparedEdit.IN_TURN);
+  private long clock;
+  private int openBytes;
+  private boolean isSealed;
+
+  /** The listener is told of each claim whose turn came, before the next is applied. */
+  TimestampQueue(BoardContent content, Consumer<PreparedEdit> onTurn) {
+    this.content = content;
+    this.onTurn = onTurn;
+  }
+
+  /** Every claim made so far has a vote up to this, and every later one above it. */
+  public long clock() {
+    return clock;
+  }
+
+  public boolean isEmpty() {
+    return byVote.isEmpty();
+  }
+
+  public int size() {
+    return byVote.size();
+  }
+
+  /** From now on the board votes no. */
+  void seal() {
+    isSealed = true;
+    applyInTurn();
+  }
+
+  public boolean isSealed() {
+    return isSealed;
+  }
+
+  /** Oldest first. */
+  public Collection<PreparedEdit> all() {
+    return byVote.values();
+  }
+
+  public @Nullable PreparedEdit find(long vote) {
+    return byVote.get(vote);
+  }
+
+  /** The edits that hold something here, oldest first. */
+  public Stream<PreparedEdit> pending() {
+    return byVote.values().stream().filter(prepared -> !prepared.isFence() && prepared.seq() == 0);
+  }
+
+  Answer onAsk(MultiBoardStep.Ask ask, long position) {
+    EditPart part = EditPart.of(ask, position);
+    PreparedEdit earlier = byId.get(ask.id());
+    if (earlier != null && isSameAsk(earlier, part, ask)) {
+      return new Answer.Voted(earlier.vote());
+    }
+    return claim(
+        part, new PreparedEdit.Decider(ask.boards().get(0), ask.deciderView(), ask.atMillis()));
+  }
+
+  /** An attempt with another {@code at} may outlive the outcome that releases this hold. */
+  private static boolean isSameAsk(PreparedEdit prepared, EditPart part, MultiBoardStep.Ask ask) {
+    PreparedEdit.Decider decider = prepared.decider();
+    return decider != null
+        && decider.atMillis() == ask.atMillis()
+        && prepared.part().with().equals(part.with())
+        && Arrays.equals(prepared.part().opsJson(), part.opsJson());
+  }
+
+  /** Holds a part and votes yes, or says why not. */
+  Answer claim(EditPart part, PreparedEdit.@Nullable Decider decider) {
+    if (byId.containsKey(part.id())) {
+      return content.toAnswer(
+          new Rejection(Rejection.HELD, "another attempt at this edit is under way"));
+    }
+    if (isSealed) {
+      return BoardRefusals.aborted(content.name(), "board " + content.name() + " is being deleted");
+    }
+    if (byVote.size() >= MAX_OPEN || openBytes + part.opsJson().length > MAX_OPEN_BYTES) {
+      return BoardRefusals.aborted(content.name(), "too many multi-board edits are under way");
+    }
+    HoldAttempt attempt = content.hold(part);
+    return attempt instanceof Hold hold
+        ? vote(new PreparedEdit(++clock, part, decider, hold))
+        : content.toAnswer((Rejection) attempt);
+  }
+
+  Answer onFence(EditId id) {
+    PreparedEdit earlier = byId.get(id);
+    if (earlier != null) {
+      return new Answer.Voted(earlier.vote());
+    }
+    if (isSealed) {
+      return BoardRefusals.sealed();
+    }
+    return byVote.size() >= MAX_OPEN
+        ? BoardRefusals.overloaded("too many multi-board edits and reads are under way")
+        : vote(new PreparedEdit(++clock, PreparedEdit.fencePart(id), null, null));
+  }
+
+  /** Moving the clock puts every later vote, and so every later edit, behind this one. */
+  void commit(long vote, long timestamp) {
+    PreparedEdit prepared = byVote.get(vote);
+    if (prepared != null && !prepared.isCommitted()) {
+      waiting.remove(prepared);
+      prepared.commit(timestamp);
+      waiting.add(prepared);
+      clock = Math.max(clock, timestamp);
+      applyInTurn();
+    }
+  }
+
+  /** Drops a claim that is undecided or done. One that awaits its turn is past recall. */
+  void release(long vote) {
+    PreparedEdit prepared = byVote.get(vote);
+    if (prepared != null && (!prepared.isCommitted() || prepared.seq() != 0)) {
+      waiting.remove(prepared);
+      prepared.releaseFrom(content);
+      forget(prepared);
+      applyInTurn();
+    }
+  }
+
+  void write(Encoder out) {
+    out.number(clock).flag(isSealed).list(byVote.values(), PreparedEdit::write);
+  }
+
+  void read(Decoder in) {
+    clock = in.number();
+    isSealed = in.flag();
+    in.list(from -> PreparedEdit.read(from, content)).forEach(this::add);
+  }
+
+  private Answer vote(PreparedEdit prepared) {
+    add(prepared);
+    return new Answer.Voted(prepared.vote());
+  }
+
+  private void add(PreparedEdit prepared) {
+    byVote.put(prepared.vote(), prepared);
+    byId.put(prepared.part().id(), prepared);
+    openBytes += prepared.part().opsJson().length;
+    if (prepared.seq() == 0) {
+      waiting.add(prepared);
+    }
+  }
+
+  /**
+   * Between messages, whether a part has had its turn, and the application has failed to apply it.
+   * It keeps its place, so the edit is not confirmed, and no default read shows this board without
+   * it.
+   */
+  public boolean isStuck() {
+    return isDue();
+  }
+
+  private boolean isDue() {
+    return !waiting.isEmpty() && waiting.first().isCommitted();
+  }
+
+  /** Applies what is due. If the board is stuck, any change of its state is worth another try. */
+  void applyInTurn() {
+    while (isDue()) {
+      PreparedEdit prepared = waiting.first();
+      if (!prepared.applyTo(content, isSealed)) {
+        return;
+      }
+      waiting.remove(prepared);
+      // Any other claim stays, to repeat its seq until its decider has that.
+      if (prepared.decider() == null) {
+        forget(prepared);
+      }
+      onTurn.accept(prepared);
+    }
+  }
+
+  private void forget(PreparedEdit prepared) {
+    byVote.remove(prepared.vote());
+    byId.remove(prepared.part().id());
+    openBytes -= prepared.part().opsJson().length;
+  }
+}

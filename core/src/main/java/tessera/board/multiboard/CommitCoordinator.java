@@ -1,0 +1,199 @@
+package tessera.board.multiboard;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
+import tessera.api.MultiBoardStep;
+import tessera.api.Request;
+import tessera.board.history.BoardCounters;
+import tessera.board.machine.BoardMessage;
+import tessera.board.machine.BoardRefusals;
+import tessera.board.machine.CommitRecord;
+import tessera.board.machine.Vote;
+
+/**
+ * One attempt at a multi-board edit, seen through by the replica of the decider that was given it:
+ * ask the other boards, have the decider's group decide, and tell them.
+ *
+ * <p>Nothing here needs to survive. If this replica dies at any point, the boards that voted remind
+ * the decider's group, which aborts the edit or tells them the rest.
+ */
+public final class CommitCoordinator {
+  /** Longer than a voter's failover, and shorter than the voters' own patience. */
+  private static final long VOTE_NANOS = MILLISECONDS.toNanos(1_000);
+
+  private static final long TELL_NANOS = SECONDS.toNanos(5);
+
+  private final ParticipatingBoard board;
+  private final CommitParticipant participant;
+  private final StepSender stepSender;
+  private final BoardCounters counters;
+  private final BoardMessage.Edit edit;
+  private final Consumer<Answer> answer;
+  private final List<Vote> votes = new ArrayList<>();
+  private final TreeMap<String, Long> seqs = new TreeMap<>();
+  private Answer.@Nullable Rejected objection;
+  private int unanswered;
+  private boolean hasAsked;
+  private boolean isAnswered;
+
+  public CommitCoordinator(
+      ParticipatingBoard board,
+      CommitParticipant participant,
+      StepSender stepSender,
+      BoardCounters counters,
+      BoardMessage.Edit edit,
+      Consumer<Answer> answer) {
+    this.board = board;
+    this.participant = participant;
+    this.stepSender = stepSender;
+    this.counters = counters;
+    this.edit = edit;
+    this.answer = answer;
+  }
+
+  public void begin(List<Request.Part> others) {
+    CommitRecord earlier = board.machine().decisions().find(edit.id());
+    if (earlier != null) {
+      counters.commitsResumed().increment();
+      tell(earlier);
+    } else if (board.machine().dedupTable().willHaveExpired(edit)) {
+      // Nothing is held for it. The group is still asked, as it may know an outcome that we do not.
+      participant.multicast(
+          new BoardMessage.Decide(
+              edit, votes, BoardRefusals.aborted(board.name(), "it came too late")),
+          this::onDecided);
+    } else if (board.isInDoubt()) {
+      finish(BoardRefusals.inDoubt(board.name()));
+    } else {
+      ask(others);
+    }
+  }
+
+  private void ask(List<Request.Part> others) {
+    List<String> boards =
+        Stream.concat(Stream.of(board.name()), others.stream().map(Request.Part::board)).toList();
+    hasAsked = true;
+    unanswered = others.size();
+    for (Request.Part part : others) {
+      var ask =
+          new MultiBoardStep.Ask(
+              part.board(),
+              edit.id(),
+              edit.atMillis(),
+              boards,
+              board.group().view().number(),
+              part.opsJson());
+      stepSender.send(ask, VOTE_NANOS, given -> onVote(part.board(), given));
+    }
+  }
+
+  private void onVote(String voter, Answer given) {
+    if (given instanceof Answer.Voted voted) {
+      votes.add(new Vote(voter, voted.timestamp()));
+    } else {
+      Answer.Rejected no =
+          given instanceof Answer.Rejected rejected
+              ? rejected
+              : BoardRefusals.aborted(
+                  voter, "board " + voter + " did not vote in time, or is in doubt");
+      objection = BoardRefusals.weightier(no, objection);
+    }
+    if (--unanswered == 0) {
+      votes.sort(Comparator.comparing(Vote::board));
+      participant.multicast(new BoardMessage.Decide(edit, votes, objection), this::onDecided);
+    }
+  }
+
+  private void onDecided(Answer decision) {
+    if (decision instanceof Answer.Unknown) {
+      finish(decision);
+      return;
+    }
+    CommitRecord commitRecord =
+        decision instanceof Answer.Verdict ? board.machine().decisions().find(edit.id()) : null;
+    for (Vote vote : votes) {
+      if (commitRecord == null || !commitRecord.votes().contains(vote)) {
+        release(vote);
+      }
+    }
+    if (commitRecord != null) {
+      tell(commitRecord);
+    } else if ((decision instanceof Answer.Invalid || decision instanceof Answer.Refused)
+        && hasAsked) {
+      // Those promise no effect, but even a board whose vote never came may hold its part.
+      finish(new Answer.Unknown("it expired, was settled or lost its board while under way"));
+    } else {
+      finish(decision);
+    }
+  }
+
+  /** The commit may be an earlier attempt's, which some boards have applied already. */
+  private void tell(CommitRecord commitRecord) {
+    seqs.putAll(commitRecord.seqs());
+    List<Vote> untold =
+        commitRecord.votes().stream().filter(vote -> !seqs.containsKey(vote.board())).toList();
+    unanswered = untold.size();
+    for (Vote vote : untold) {
+      if (vote.board().equals(board.name())) {
+        participant.awaitTurn(vote.timestamp(), given -> onApplied(vote, given));
+      } else {
+        stepSender.send(
+            new MultiBoardStep.Commit(vote.board(), vote.timestamp(), commitRecord.timestamp()),
+            TELL_NANOS,
+            given -> {
+              if (given instanceof Answer.Reached reached) {
+                record(vote, reached.seq());
+              }
+              onApplied(vote, given);
+            });
+      }
+    }
+  }
+
+  /** The client need not wait for this: the voter keeps its seq until it is recorded here. */
+  private void record(Vote vote, long seq) {
+    var receipt =
+        new MultiBoardStep.Remind(
+            board.name(), edit.id(), edit.atMillis(), vote.board(), vote.timestamp(), seq, 0);
+    participant.multicast(
+        new BoardMessage.Asked(receipt),
+        given -> {
+          if (Answer.Verdict.RELEASE.equals(given)) {
+            release(vote);
+          }
+        });
+  }
+
+  private void onApplied(Vote vote, Answer given) {
+    if (given instanceof Answer.Reached reached) {
+      seqs.put(vote.board(), reached.seq());
+      if (--unanswered == 0) {
+        finish(new Answer.Confirmed(seqs));
+      }
+    } else {
+      finish(
+          new Answer.Unknown("board " + vote.board() + " has not said that it applied its part"));
+    }
+  }
+
+  private void release(Vote vote) {
+    stepSender.send(
+        new MultiBoardStep.Release(vote.board(), vote.timestamp()), TELL_NANOS, unused -> {});
+  }
+
+  private void finish(Answer last) {
+    if (!isAnswered) {
+      isAnswered = true;
+      answer.accept(last);
+    }
+  }
+}

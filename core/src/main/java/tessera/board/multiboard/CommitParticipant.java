@@ -1,0 +1,150 @@
+package tessera.board.multiboard;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
+import tessera.api.MultiBoardStep;
+import tessera.board.machine.AppRegistry;
+import tessera.board.machine.BoardMessage;
+import tessera.board.machine.BoardRefusals;
+import tessera.board.machine.BoardStateMachine;
+import tessera.board.machine.PreparedEdit;
+
+/**
+ * Takes other boards' {@link MultiBoardStep}s into this board's order, and answers them when it
+ * can.
+ */
+public final class CommitParticipant {
+  /** Resends of one edit that may wait for its turn here. Any more push out the oldest. */
+  private static final int MAX_WAITERS_PER_CLAIM = 8;
+
+  private final ParticipatingBoard board;
+  private final PendingRequests pendingRequests;
+
+  private final AppRegistry apps;
+  private final TreeMap<Long, ArrayDeque<Consumer<Answer>>> awaitingTurn = new TreeMap<>();
+
+  public CommitParticipant(
+      ParticipatingBoard board, PendingRequests pendingRequests, AppRegistry apps) {
+    this.board = board;
+    this.pendingRequests = pendingRequests;
+
+    this.apps = apps;
+  }
+
+  public void serve(MultiBoardStep step, Consumer<Answer> answer) {
+    Answer early = answerWithoutGroup(step);
+    if (early != null) {
+      answer.accept(early);
+    } else if (step instanceof MultiBoardStep.Fence) {
+      // The fence must come after any move whose other half a read may have shown elsewhere.
+      board.whenCurrent(answer, current -> multicast(new BoardMessage.Asked(step), current));
+    } else if (step instanceof MultiBoardStep.Commit commit) {
+      onCommit(commit, answer);
+    } else {
+      multicast(new BoardMessage.Asked(step), answer);
+    }
+  }
+
+  /** Multicasts a message, unless the replica can no longer see it through. */
+  public void multicast(BoardMessage message, Consumer<Answer> answer) {
+    if (board.canTakeEdits()) {
+      pendingRequests.multicast(message, answer);
+    } else {
+      answer.accept(new Answer.Unknown("this replica lost touch with its group"));
+    }
+  }
+
+  /**
+   * Answers with the claim's {@code seq} once it is applied, or with the board as a fence sees it.
+   */
+  void awaitTurn(long vote, Consumer<Answer> answer) {
+    var waiters = awaitingTurn.computeIfAbsent(vote, unused -> new ArrayDeque<>(1));
+    waiters.add(answer);
+    if (waiters.size() > MAX_WAITERS_PER_CLAIM) {
+      waiters.remove().accept(new Answer.Unknown("a later attempt waits in this one's place"));
+    }
+  }
+
+  public boolean awaitsTurns() {
+    return !awaitingTurn.isEmpty();
+  }
+
+  public void onTurn(PreparedEdit prepared) {
+    if (awaitingTurn.containsKey(prepared.vote())) {
+      answer(
+          prepared.vote(), prepared.isFence() ? board.show() : new Answer.Reached(prepared.seq()));
+    }
+  }
+
+  /** For when the replica stalls, or jumps to a snapshot and so may have missed a turn. */
+  public void abandon(String why) {
+    List.copyOf(awaitingTurn.keySet()).forEach(vote -> answer(vote, new Answer.Unknown(why)));
+  }
+
+  /** Steps that end a claim are taken even without room, since they are what makes room. */
+  private @Nullable Answer answerWithoutGroup(MultiBoardStep step) {
+    if (board.isStalled()) {
+      return BoardRefusals.noMajority(board.group());
+    }
+    if (step instanceof MultiBoardStep.Remind remind) {
+
+      return isBeingDecided(remind) ? Answer.Verdict.WAIT : roomFor(false);
+    }
+    if (step instanceof MultiBoardStep.Ask ask) {
+      Answer invalid = apps.validate(board.app(), ask.opsJson());
+      return invalid != null
+          ? invalid
+          : board.isInDoubt() ? BoardRefusals.inDoubt(board.name()) : roomFor(true);
+    }
+    return roomFor(step instanceof MultiBoardStep.Fence);
+  }
+
+  private @Nullable Answer roomFor(boolean isNewWork) {
+    boolean hasRoom = isNewWork ? pendingRequests.hasRoom() : !pendingRequests.isFull();
+    return hasRoom
+        ? null
+        : BoardRefusals.overloaded("too many edits await this board, or its disks are full");
+  }
+
+  /**
+   * While the view stands, whoever asked for the vote is probably just waiting for the others. Not
+   * so if its client has settled the edit: that ask was a late copy, from a server that slept.
+   */
+  private boolean isBeingDecided(MultiBoardStep.Remind remind) {
+    BoardStateMachine machine = board.machine();
+    return remind.seq() == 0
+        && remind.patientInView() >= board.group().view().number()
+        && machine.decisions().find(remind.id()) == null
+        && machine.outcomeOf(remind.id()) == null
+        && !machine.dedupTable().isSettled(remind.id());
+  }
+
+  /** Waits first, since the turn may come in the very delivery of the commit. */
+  private void onCommit(MultiBoardStep.Commit commit, Consumer<Answer> answer) {
+    awaitTurn(commit.vote(), answer);
+    multicast(
+        new BoardMessage.Asked(commit),
+        delivered -> {
+          PreparedEdit prepared =
+              delivered instanceof Answer.Unknown
+                  ? null
+                  : board.machine().timestampQueue().find(commit.vote());
+          if (prepared == null) {
+            answer(commit.vote(), new Answer.Unknown("the hold is no longer here"));
+          } else if (prepared.seq() != 0) {
+            onTurn(prepared);
+          }
+        });
+  }
+
+  private void answer(long vote, Answer answer) {
+    var waiters = awaitingTurn.remove(vote);
+    if (waiters != null) {
+      waiters.forEach(waiter -> waiter.accept(answer));
+    }
+  }
+}

@@ -1,0 +1,36 @@
+package tessera.board.multiboard;
+
+import java.util.function.Consumer;
+import tessera.api.Answer;
+import tessera.board.machine.BoardStateMachine;
+import tessera.group.api.Group;
+
+/** The local replica of a board, as the protocol for multi-board edits sees it. */
+public interface ParticipatingBoard {
+  String name();
+
+  String app();
+
+  Group group();
+
+  BoardStateMachine machine();
+
+  boolean canTakeEdits();
+
+  boolean isStalled();
+
+  boolean isInDoubt();
+
+  /** Returns a snapshot of the board, or an error if its application cannot write one. */
+  Answer show();
+
+  /** Runs the action once this replica could serve a linearizable read, or else refuses. */
+  void whenCurrent(Consumer<Answer> answer, Consumer<Consumer<Answer>> action);
+
+  /**
+   * Is called periodically while holds are open, and once after the last has ended.
+   *
+   * @param isLingering whether a hold has lasted long enough to be shown to watchers
+   */
+  void onHoldsChecked(boolean isLingering);
+}

@@ -1,0 +1,100 @@
+package tessera.control;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
+import tessera.api.Event;
+import tessera.api.Request;
+import tessera.app.App;
+import tessera.base.ServerId;
+import tessera.board.machine.MissingAppException;
+import tessera.directory.BoardEntry;
+import tessera.directory.DirectoryMirror;
+import tessera.directory.FleetPosition;
+import tessera.directory.ServerEntry;
+import tessera.guard.GuardedApp;
+
+/**
+ * Keeps one rule: every running server has every version of an app that a board was made with. A
+ * board can then be placed, repaired and reached anywhere. No board is made while a server lacks
+ * its app, and a server that starts without one stops, and says which.
+ */
+public final class AppVersions implements DirectoryMirror.Listener {
+  private static final int MAX_SERVERS_NAMED = 8;
+
+  private final List<String> names;
+  private final DirectoryMirror mirror;
+  private final Consumer<String> fatal;
+
+  public AppVersions(List<App> apps, DirectoryMirror mirror, Consumer<String> fatal) {
+    this.names = apps.stream().map(App::name).toList();
+    this.mirror = mirror;
+    this.fatal = fatal;
+    mirror.addListener(this);
+  }
+
+  /** The users' apps that this server has, with their versions. */
+  public List<String> loaded() {
+    return names.stream().filter(AppVersions::hasVersion).toList();
+  }
+
+  /** A new board gets the version that was loaded last. One that exists keeps its own. */
+  Request.CreateBoard withVersion(Request.CreateBoard request) {
+    BoardEntry board = mirror.directory().board(request.board());
+    String app =
+        board != null && isVersionOf(request.app(), board.settings().app())
+            ? board.settings().app()
+            : names.stream()
+                .filter(name -> isVersionOf(request.app(), name))
+                .reduce(request.app(), (earlier, later) -> later);
+    return new Request.CreateBoard(
+        request.board(),
+        app,
+        request.replicas(),
+        request.affinity(),
+        request.servers(),
+        request.initJson());
+  }
+
+  /** Why the board cannot be made yet, or null. */
+  Answer.@Nullable Invalid obstacleTo(Request.CreateBoard request) {
+    if (!hasVersion(request.app()) || mirror.directory().board(request.board()) != null) {
+      return null;
+    }
+    List<ServerId> lacking =
+        mirror.directory().seats().stream()
+            .filter(seat -> seat.duty() != FleetPosition.Duty.REMOVED)
+            .map(FleetPosition::server)
+            .filter(server -> !server.apps().contains(request.app()))
+            .map(ServerEntry::id)
+            .limit(MAX_SERVERS_NAMED)
+            .toList();
+    return lacking.isEmpty()
+        ? null
+        : new Answer.Invalid(
+            Answer.Invalid.Reason.MALFORMED,
+            "every server needs the app "
+                + request.app()
+                + " first; restart "
+                + lacking
+                + " with its jar");
+  }
+
+  @Override
+  public void onAdvanced(Event event) {
+    for (String app : mirror.directory().apps()) {
+      if (hasVersion(app) && !names.contains(app)) {
+        fatal.accept(MissingAppException.advice(app));
+      }
+    }
+  }
+
+  private static boolean isVersionOf(String app, String name) {
+    return GuardedApp.withoutVersion(name).equals(app);
+  }
+
+  private static boolean hasVersion(String name) {
+    return !isVersionOf(name, name);
+  }
+}

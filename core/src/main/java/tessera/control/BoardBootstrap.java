@@ -1,0 +1,238 @@
+package tessera.control;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import tessera.api.Answer;
+import tessera.base.Counter;
+import tessera.base.Member;
+import tessera.base.Metrics;
+import tessera.base.ServerId;
+import tessera.board.Board;
+import tessera.board.BoardTable;
+import tessera.directory.BoardEntry;
+import tessera.directory.ChangeRejection;
+import tessera.directory.DirectoryChange;
+import tessera.directory.DirectoryMirror;
+import tessera.directory.FleetPosition;
+import tessera.discovery.DirectoryClient;
+import tessera.group.api.Group;
+import tessera.group.api.GroupId;
+import tessera.group.replica.ReplicaManager;
+import tessera.routing.MonitoredServers;
+import tessera.runtime.Clock;
+
+/**
+ * Sees boards through their founding, if this server is on the roster or a client here waits.
+ *
+ * <ol>
+ *   <li>The founders that the directory names log the group's first view.
+ *   <li>The sequencer multicasts the board's first message.
+ *   <li>Once that is delivered, it has the directory mark the board founded. Edits may start.
+ * </ol>
+ *
+ * <p>A founding that cannot finish is given up for another group. The directory accepts that or the
+ * mark, never both, so a group that was given up has never taken an edit.
+ */
+public final class BoardBootstrap implements DirectoryMirror.Listener {
+  private static final long SWEEP_NANOS = MILLISECONDS.toNanos(100);
+
+  /** After this, any member does the sequencer's steps: it alone may be cut off from the seeds. */
+  private static final long HELP_AFTER_NANOS = SECONDS.toNanos(1);
+
+  /**
+   * A founding whose founders all seem well is given up only after this. Giving up a slow one
+   * sooner would add work just when the servers have too much.
+   */
+  private static final long GIVE_UP_AFTER_NANOS = SECONDS.toNanos(10);
+
+  private static final class Founding {
+    final GroupId group;
+    final long sinceNanos;
+    boolean logged;
+
+    /** Whether a change to the directory is under way, or has made this founding history. */
+    boolean changing;
+
+    Founding(GroupId group, long sinceNanos) {
+      this.group = group;
+      this.sinceNanos = sinceNanos;
+    }
+  }
+
+  private final Member self;
+  private final DirectoryMirror mirror;
+  private final DirectoryClient directory;
+  private final ReplicaManager groups;
+  private final BoardTable boards;
+  private final MonitoredServers monitoredServers;
+  private final DownReporter downReporter;
+  private final Clock clock;
+  private final Counter givenUp;
+  private final Clock.Timer sweeper;
+  private final Clock.Timer stepper;
+
+  /** Bounded by what the directory lets be founded at once. */
+  private final Map<String, Founding> open = new LinkedHashMap<>();
+
+  /** News comes from within a group's deliveries, so it is acted on afterwards. */
+  private final Set<String> due = new LinkedHashSet<>();
+
+  public BoardBootstrap(
+      Member self,
+      DirectoryMirror mirror,
+      DirectoryClient directory,
+      ReplicaManager groups,
+      BoardTable boards,
+      MonitoredServers monitoredServers,
+      DownReporter downReporter,
+      Clock clock,
+      Metrics metrics) {
+    this.self = self;
+    this.mirror = mirror;
+    this.directory = directory;
+    this.groups = groups;
+    this.boards = boards;
+    this.monitoredServers = monitoredServers;
+    this.downReporter = downReporter;
+    this.clock = clock;
+    this.givenUp =
+        metrics.counter(
+            "foundings_given_up_total", "Boards placed afresh at this server's request");
+    this.sweeper = clock.timer(this::sweep);
+    this.stepper = clock.timer(this::stepDue);
+    mirror.addListener(this);
+    boards.addListener(this::onReplicaChanged);
+  }
+
+  @Override
+  public void onBoardGone(BoardEntry board) {
+    open.remove(board.name());
+  }
+
+  @Override
+  public void onBoardChanged(BoardEntry board) {
+    open.remove(board.name());
+    if (board.roster().rankOf(self.server()) >= 0) {
+      follow(board);
+    }
+  }
+
+  /** Follows the board's present founding to its end, if it has one. */
+  void follow(BoardEntry board) {
+    if (board.founding() != null && !open.containsKey(board.name())) {
+      open.put(board.name(), new Founding(board.group(), clock.nanos()));
+      schedule(board.name());
+      sweeper.setWithin(SWEEP_NANOS);
+    }
+  }
+
+  private void onReplicaChanged(Board replica) {
+    if (!open.isEmpty()) {
+      BoardEntry board = mirror.directory().boardOf(replica.group().id());
+      if (board != null && open.containsKey(board.name())) {
+        schedule(board.name());
+      }
+    }
+  }
+
+  private void schedule(String name) {
+    due.add(name);
+    stepper.setWithin(0);
+  }
+
+  private void sweep() {
+    due.addAll(open.keySet());
+    stepDue();
+    if (!open.isEmpty()) {
+      sweeper.setWithin(SWEEP_NANOS);
+    }
+  }
+
+  private void stepDue() {
+    var names = new ArrayList<>(due);
+    due.clear();
+    for (String name : names) {
+      Founding founding = open.get(name);
+      if (founding != null) {
+        step(requireNonNull(mirror.directory().board(name)), founding);
+      }
+    }
+  }
+
+  private void step(BoardEntry board, Founding founding) {
+    BoardEntry.Founding plan = requireNonNull(board.founding());
+    board.roster().servers().forEach(monitoredServers::use);
+    if (!founding.logged && plan.founders().contains(self)) {
+      founding.logged = true;
+      groups.found(founding.group, board.roster(), plan.founders());
+    }
+    long ageNanos = clock.nanos() - founding.sinceNanos;
+    Board replica = boards.get(founding.group);
+    boolean working = replica != null && replica.group().status() == Group.Status.MEMBER;
+    if (replica != null && working) {
+      if (self.server().equals(replica.group().sequencer()) || ageNanos > HELP_AFTER_NANOS) {
+        if (replica.isBegun()) {
+          change(founding, new DirectoryChange.MarkFounded(board.name(), founding.group));
+        } else {
+          replica.create(board.name(), board.settings().app(), plan.initJson().getBytes(UTF_8));
+        }
+      }
+    } else if ((ageNanos > GIVE_UP_AFTER_NANOS || lacksFounders(board, plan))
+        && wouldFareBetter(board)) {
+      change(
+          founding,
+          new DirectoryChange.Refound(board.name(), founding.group, downReporter.serversDown()));
+    }
+  }
+
+  private boolean lacksFounders(BoardEntry board, BoardEntry.Founding plan) {
+    return plan.founders().stream().filter(this::seemsWell).count() < board.roster().majority();
+  }
+
+  private boolean seemsWell(Member founder) {
+    FleetPosition latest = requireNonNull(mirror.directory().seat(founder.server()));
+    return latest.server().member().equals(founder) && !monitoredServers.isDown(founder.server());
+  }
+
+  private boolean wouldFareBetter(BoardEntry board) {
+    Stream<ServerId> candidates =
+        board.settings().pinned().isEmpty()
+            ? mirror.directory().seats().stream()
+                .filter(FleetPosition::isActive)
+                .map(FleetPosition::id)
+            : board.settings().pinned().stream();
+    return candidates
+            .filter(server -> !monitoredServers.isDown(server))
+            .limit(board.replicas())
+            .count()
+        >= board.roster().majority();
+  }
+
+  private void change(Founding founding, DirectoryChange change) {
+    if (founding.changing) {
+      return;
+    }
+    founding.changing = true;
+    directory.submit(
+        change,
+        answer -> {
+          // After a final outcome there is nothing to do but wait for the mirror to show it.
+          founding.changing =
+              answer instanceof Answer.Confirmed
+                  || (answer instanceof Answer.Rejected rejected
+                      && rejected.reason().equals(ChangeRejection.STALE.name()));
+          if (answer instanceof Answer.Confirmed && change instanceof DirectoryChange.Refound) {
+            givenUp.increment();
+          }
+        });
+  }
+}

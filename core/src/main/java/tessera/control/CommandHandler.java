@@ -1,0 +1,339 @@
+package tessera.control;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
+import tessera.api.Command;
+import tessera.api.Command.Survey.Subject;
+import tessera.api.Report;
+import tessera.base.ServerId;
+import tessera.directory.BoardEntry;
+import tessera.directory.ChangeRejection;
+import tessera.directory.Directory;
+import tessera.directory.DirectoryApp;
+import tessera.directory.DirectoryChange;
+import tessera.directory.DirectoryMirror;
+import tessera.directory.FleetPosition;
+import tessera.discovery.DirectoryClient;
+import tessera.routing.RoutingRefusals;
+import tessera.routing.TimeoutQueue;
+
+/** Takes the operator's {@link Command}s, on a server whose mirror is whole. */
+public final class CommandHandler {
+  /** Beyond this many open commands, new ones are refused. */
+  private static final int MAX_OPEN = 4_096;
+
+  /** Long enough to find out that a server is down, and short enough to wait for. */
+  private static final long MAX_SURVEY_MILLIS = 3_000;
+
+  /** The most boards that one command has every server report on, so that its request is small. */
+  private static final int MAX_EXAMINED = 4_096;
+
+  /** So many other servers try to reach those that do not answer this one. */
+  private static final int RELAYS = 3;
+
+  private static final long POLL_NANOS = MILLISECONDS.toNanos(50);
+
+  private final ServerId self;
+  private final DirectoryMirror mirror;
+  private final DirectoryClient directory;
+  private final DownReporter downReporter;
+  private final FleetSurvey fleetSurvey;
+  private final LocalStatusReporter statusReporter;
+  private final TimeoutQueue deadlines;
+  private int open;
+
+  public CommandHandler(
+      ServerId self,
+      DirectoryMirror mirror,
+      DirectoryClient directory,
+      DownReporter downReporter,
+      FleetSurvey fleetSurvey,
+      LocalStatusReporter statusReporter,
+      TimeoutQueue deadlines) {
+    this.self = self;
+    this.mirror = mirror;
+    this.directory = directory;
+    this.downReporter = downReporter;
+    this.fleetSurvey = fleetSurvey;
+    this.statusReporter = statusReporter;
+    this.deadlines = deadlines;
+  }
+
+  /** Answers exactly once, by the deadline. */
+  public void submit(Command command, long deadlineNanos, Consumer<Answer> answer) {
+    if (open >= MAX_OPEN) {
+      answer.accept(RoutingRefusals.overloaded("too many commands are under way on " + self));
+    } else if (mirror.directory().cluster() == 0) {
+      answer.accept(directory.outOfReach(RoutingRefusals.catchingUp("the mirror is empty")));
+    } else {
+      open++;
+      new Call(deadlineNanos, answer).begin(command);
+    }
+  }
+
+  /** Serves the part of a command that another server has passed on. */
+  public void serve(Command command, Consumer<Answer> answer) {
+    if (command instanceof Command.Survey survey) {
+      fleetSurvey.gather(survey, answer::accept);
+    } else if (command instanceof Command.Rescue rescue) {
+      statusReporter.rescue(rescue, answer);
+    }
+  }
+
+  private static Answer invalid(Answer.Invalid.Reason reason, String message) {
+    return new Answer.Invalid(reason, message);
+  }
+
+  private final class Call {
+    private final long deadlineNanos;
+    private final Consumer<Answer> answer;
+    private final TimeoutQueue.Deadline deadline;
+    private String obstacle = "the directory did not answer in time";
+    private boolean isDone;
+
+    Call(long deadlineNanos, Consumer<Answer> answer) {
+      this.deadlineNanos = deadlineNanos;
+      this.answer = answer;
+      this.deadline = deadlines.at(deadlineNanos, () -> finish(new Answer.Unknown(obstacle)));
+    }
+
+    void begin(Command command) {
+      if (command instanceof Command.Status) {
+        diagnose(
+            List.of(),
+            SurveyAnalysis::suspects,
+            found -> finish(ReportBuilder.fleet(self, mirror.directory(), found)));
+      } else if (command instanceof Command.ListBoards) {
+        finish(ReportBuilder.boards(mirror.directory()));
+      } else if (command instanceof Command.Describe describe) {
+        withBoard(describe.board(), this::describe);
+      } else if (command instanceof Command.Drain drain) {
+        assign(drain.server(), FleetPosition.Duty.DRAINED, " is being drained");
+      } else if (command instanceof Command.Undrain undrain) {
+        assign(undrain.server(), FleetPosition.Duty.ACTIVE, " may hold boards again");
+      } else if (command instanceof Command.Remove remove) {
+        assign(remove.server(), FleetPosition.Duty.REMOVED, " is being removed");
+      } else if (command instanceof Command.Resize resize) {
+        resize(resize);
+      } else if (command instanceof Command.Delete delete) {
+        change(
+            new DirectoryChange.Delete(delete.board(), downReporter.serversDown()),
+            () -> awaitEnd(delete));
+      } else if (command instanceof Command.Vouch vouch) {
+        rescue(
+            vouch.board(),
+            List.of(vouch.server()),
+            quorumLossRecovery -> quorumLossRecovery.vouch(vouch));
+      } else if (command instanceof Command.AcceptLoss loss) {
+        rescue(
+            loss.board(), loss.lost(), quorumLossRecovery -> quorumLossRecovery.acceptLoss(loss));
+      } else {
+        finish(invalid(Answer.Invalid.Reason.MALFORMED, "that is not an operator's command"));
+      }
+    }
+
+    private void assign(ServerId server, FleetPosition.Duty duty, String predicate) {
+      change(
+          new DirectoryChange.Assign(server, duty, downReporter.serversDown()),
+          () -> finish(new Report.Accepted(server + predicate)));
+    }
+
+    private void resize(Command.Resize resize) {
+      int replicas = resize.replicas();
+      if (replicas < CreateBoardHandler.MIN_REPLICAS
+          || replicas > CreateBoardHandler.MAX_REPLICAS) {
+        finish(invalid(Answer.Invalid.Reason.MALFORMED, "replicas must be from 3 to 9"));
+        return;
+      }
+      change(
+          new DirectoryChange.Resize(resize.board(), replicas, downReporter.serversDown()),
+          () ->
+              finish(
+                  new Report.Accepted(resize.board() + " is to have " + replicas + " replicas")));
+    }
+
+    private void awaitEnd(Command.Delete delete) {
+      BoardEntry board = mirror.directory().board(delete.board());
+      if (board == null || !board.isClosing()) {
+        finish(new Report.Accepted(delete.board() + " is deleted"));
+      } else if (!isDone) {
+        obstacle = delete.board() + " is being deleted, once its edits under way have ended";
+        deadlines.after(POLL_NANOS, () -> awaitEnd(delete));
+      }
+    }
+
+    /** Goes on once the directory has the change, from this call or another, and the mirror too. */
+    private void change(DirectoryChange change, Runnable then) {
+      directory.submit(
+          change,
+          deadlineNanos,
+          outcome -> {
+            Answer failure = failureIn(outcome);
+            if (failure != null) {
+              finish(failure);
+            } else {
+              directory.afterMirroring(outcome, () -> whenLevel(outcome, then));
+            }
+          });
+    }
+
+    private void whenLevel(Answer outcome, Runnable then) {
+      if (mirror.seq() >= DirectoryClient.seqOf(outcome)) {
+        then.run();
+      } else if (!isDone) {
+        deadlines.after(POLL_NANOS, () -> whenLevel(outcome, then));
+      }
+    }
+
+    private @Nullable Answer failureIn(Answer outcome) {
+      if (outcome instanceof Answer.Rejected rejected) {
+        String why = rejected.message();
+        return switch (ChangeRejection.valueOf(rejected.reason())) {
+          case STALE -> null;
+          case NO_SUCH_BOARD -> invalid(Answer.Invalid.Reason.NO_SUCH_BOARD, why);
+          case NO_SUCH_SERVER -> invalid(Answer.Invalid.Reason.NO_SUCH_SERVER, why);
+          case BUSY, UNFOUNDED -> RoutingRefusals.overloaded(why);
+          case CONFLICT, RETIRED, UNPLACEABLE, NO_MAJORITY, FULL ->
+              invalid(Answer.Invalid.Reason.NOT_POSSIBLE, why);
+        };
+      }
+      if (outcome instanceof Answer.Confirmed) {
+        return null;
+      }
+      return outcome instanceof Answer.Unknown ? outcome : directory.outOfReach(outcome);
+    }
+
+    private void withBoard(String name, Consumer<BoardEntry> then) {
+      Runnable look =
+          () -> {
+            BoardEntry board = mirror.directory().board(name);
+            if (board != null) {
+              then.accept(board);
+            } else {
+              finish(invalid(Answer.Invalid.Reason.NO_SUCH_BOARD, "there is no board " + name));
+            }
+          };
+      if (mirror.directory().board(name) != null) {
+        look.run();
+      } else {
+        directory.catchUp(deadlineNanos, look, this::finish);
+      }
+    }
+
+    private void describe(BoardEntry board) {
+      fleetSurvey.gather(
+          board.involved(),
+          List.of(new Subject(board.group().number(), Long.MAX_VALUE)),
+          surveyMillis(2, 3),
+          findings -> finish(ReportBuilder.board(board, findings)));
+    }
+
+    private void rescue(String board, List<ServerId> servers, Consumer<QuorumLossRecovery> then) {
+      Directory copy = mirror.directory();
+      // A seed may be lost before it has registered.
+      Optional<ServerId> unknown =
+          servers.stream()
+              .filter(server -> copy.seat(server) == null && !copy.roster().contains(server))
+              .findFirst();
+      Consumer<SurveyAnalysis> decide =
+          found ->
+              then.accept(
+                  new QuorumLossRecovery(
+                      fleetSurvey, found, deadlineNanos, this::change, this::finish));
+      if (unknown.isPresent()) {
+        finish(
+            invalid(Answer.Invalid.Reason.NO_SUCH_SERVER, "there is no server " + unknown.get()));
+      } else if (board.equals(Command.ALL_BOARDS)) {
+        diagnose(servers, first -> first.suspectsOn(servers), decide);
+      } else {
+        withBoard(board, entry -> diagnose(servers, unused -> List.of(entry), decide));
+      }
+    }
+
+    /**
+     * Surveys the fleet twice. The first survey is cheap, as a working replica reports nothing, and
+     * so it only yields suspects. The second has every server report on those.
+     *
+     * @param named servers to ask even if they have been removed
+     */
+    private void diagnose(
+        List<ServerId> named,
+        Function<SurveyAnalysis, List<BoardEntry>> suspectsIn,
+        Consumer<SurveyAnalysis> then) {
+      List<ServerId> servers = Stream.concat(listedServers(), named.stream()).distinct().toList();
+      fleetSurvey.gather(
+          servers,
+          List.of(),
+          surveyMillis(1, 2),
+          findings -> {
+            var first = new SurveyAnalysis(mirror.directory(), servers, findings);
+            List<BoardEntry> suspects = suspectsIn.apply(first);
+            if (suspects.isEmpty()) {
+              then.accept(first);
+            } else {
+              examine(first, suspects.stream().limit(MAX_EXAMINED).toList(), then);
+            }
+          });
+    }
+
+    private void examine(
+        SurveyAnalysis first, List<BoardEntry> suspects, Consumer<SurveyAnalysis> then) {
+      Directory copy = mirror.directory();
+      // The directory's replicas tell whether this mirror is up to date.
+      List<Subject> subjects =
+          Stream.concat(suspects.stream(), Stream.ofNullable(copy.board(DirectoryApp.NAME)))
+              .map(board -> new Subject(board.group().number(), board.roster().epoch()))
+              .distinct()
+              .toList();
+      List<ServerId> relays =
+          Stream.concat(copy.roster().servers().stream(), first.servers().stream())
+              .distinct()
+              .filter(server -> first.hasAnswered(server) && !server.equals(self))
+              .limit(RELAYS)
+              .toList();
+      fleetSurvey.gatherWithRelays(
+          first.servers(),
+          subjects,
+          relays,
+          first.servers().stream().filter(server -> !first.hasAnswered(server)).toList(),
+          surveyMillis(2, 3),
+          findings -> then.accept(first.examined(suspects, findings, mirror)));
+    }
+
+    /** In the order of joining, which keeps the shares, and so the links, much the same. */
+    private Stream<ServerId> listedServers() {
+      Directory copy = mirror.directory();
+      return Stream.concat(
+          copy.seats().stream()
+              .filter(seat -> ReportBuilder.isListed(seat, copy))
+              .sorted(Comparator.comparingInt(FleetPosition::number))
+              .map(FleetPosition::id),
+          ReportBuilder.unregisteredSeeds(copy));
+    }
+
+    /** That fraction of the time that is left. */
+    private long surveyMillis(int numerator, int denominator) {
+      long leftMillis = NANOSECONDS.toMillis(deadlineNanos - deadlines.nanos());
+      return Math.min(MAX_SURVEY_MILLIS, leftMillis * numerator / denominator);
+    }
+
+    private void finish(Answer last) {
+      if (!isDone) {
+        isDone = true;
+        deadline.cancel();
+        open--;
+        // What it has concluded from a missing entry is void if its mirror is an excerpt by now.
+        answer.accept(mirror.isWhole() ? last : new Answer.Unknown("ask again"));
+      }
+    }
+  }
+}

@@ -1,0 +1,185 @@
+package tessera.control;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import tessera.api.Answer;
+import tessera.api.Command;
+import tessera.api.Command.Survey.Subject;
+import tessera.api.Report;
+import tessera.base.ServerId;
+import tessera.discovery.AddressDistributor;
+import tessera.group.api.Roster;
+import tessera.routing.Route;
+import tessera.routing.Router;
+import tessera.routing.ServerRequestHandler;
+import tessera.routing.TimeoutQueue;
+
+/**
+ * Asks many servers about themselves, within a deadline. A long list is cut into shares, and one
+ * server of each share asks the rest of it, so nobody talks to more than a few others.
+ */
+public final class FleetSurvey {
+  private static final int FAN_OUT = 16;
+
+  /** So many of a share are tried as its delegate at a time, in case the first is down. */
+  private static final int DELEGATES = 3;
+
+  /** Beyond this many in one answer, replicas are left out. */
+  private static final int MAX_REPLICAS = 50_000;
+
+  private final ServerId self;
+  private final LocalStatusReporter statusReporter;
+  private final Router router;
+  private final AddressDistributor addresses;
+  private final TimeoutQueue deadlines;
+
+  public FleetSurvey(
+      ServerId self,
+      LocalStatusReporter statusReporter,
+      Router router,
+      AddressDistributor addresses,
+      TimeoutQueue deadlines) {
+    this.addresses = addresses;
+    this.self = self;
+    this.statusReporter = statusReporter;
+    this.router = router;
+    this.deadlines = deadlines;
+  }
+
+  void gather(
+      List<ServerId> servers,
+      List<Subject> subjects,
+      long timeoutMillis,
+      Consumer<Report.Findings> done) {
+    gather(new Command.Survey(servers, subjects, timeoutMillis, addresses.sitesOf(servers)), done);
+  }
+
+  /**
+   * Surveys the servers, and at the same time has each relay survey the silent ones among them,
+   * which may be cut off from this server only. A server may thus be reported more than once.
+   */
+  void gatherWithRelays(
+      List<ServerId> servers,
+      List<Subject> subjects,
+      List<ServerId> relays,
+      List<ServerId> silent,
+      long timeoutMillis,
+      Consumer<Report.Findings> done) {
+    var survey = new Command.Survey(servers, subjects, timeoutMillis, addresses.sitesOf(servers));
+    var pending = new PendingSurvey(survey, done);
+    if (!silent.isEmpty()) {
+      relays.forEach(relay -> pending.relay(relay, silent));
+    }
+    pending.begin();
+  }
+
+  /** Whether replicas may have been left out, so that a missing one proves nothing. */
+  static boolean isTruncated(Report.Findings findings) {
+    return findings.replicas().size() >= MAX_REPLICAS;
+  }
+
+  /** Answers once, within the survey's timeout, with what it has by then. */
+  void gather(Command.Survey survey, Consumer<Report.Findings> done) {
+    new PendingSurvey(survey, done).begin();
+  }
+
+  /** Has one of these servers serve a request itself. */
+  void call(List<ServerId> servers, Command command, long deadlineNanos, Consumer<Answer> answer) {
+    var route = new Route("the server", ServerRequestHandler.GROUP, new Roster(servers));
+    router.submit(route, command, deadlineNanos, reply -> answer.accept(reply.answer()));
+  }
+
+  private final class PendingSurvey {
+    private final Command.Survey survey;
+    private final Consumer<Report.Findings> done;
+    private final long deadlineNanos;
+    private final List<Report.Vitals> vitals = new ArrayList<>();
+    private final List<Report.Replica> replicas = new ArrayList<>();
+    private final Map<ServerId, Report.Site> sites = new HashMap<>();
+    private int open = 1;
+
+    PendingSurvey(Command.Survey survey, Consumer<Report.Findings> done) {
+      this.survey = survey;
+      this.done = done;
+      survey.sites().forEach(site -> sites.put(site.server(), site));
+      this.deadlineNanos = deadlines.nanos() + MILLISECONDS.toNanos(survey.timeoutMillis());
+    }
+
+    void begin() {
+      List<ServerId> others = survey.servers().stream().filter(id -> !id.equals(self)).toList();
+      int share = Math.max(1, (others.size() + FAN_OUT - 1) / FAN_OUT);
+      for (int from = 0; from < others.size(); from += share) {
+        open++;
+        delegate(others.subList(from, Math.min(others.size(), from + share)));
+      }
+      if (others.size() < survey.servers().size()) {
+        add(statusReporter.examine(survey.subjects()));
+      }
+      endShare();
+    }
+
+    void relay(ServerId relay, List<ServerId> share) {
+      open++;
+      sitesOf(List.of(relay)).forEach(addresses::learn);
+      call(
+          List.of(relay),
+          surveyOf(share),
+          deadlineNanos,
+          answer -> {
+            if (answer instanceof Report.Findings findings) {
+              add(findings);
+            }
+            endShare();
+          });
+    }
+
+    private void delegate(List<ServerId> share) {
+      List<ServerId> delegates = share.subList(0, Math.min(DELEGATES, share.size()));
+      Command.Survey theirs = surveyOf(share);
+      sitesOf(delegates).forEach(addresses::learn);
+      call(
+          delegates,
+          theirs,
+          deadlineNanos,
+          answer -> {
+            if (answer instanceof Report.Findings findings) {
+              add(findings);
+            } else if (share.size() > DELEGATES && theirs.timeoutMillis() > 0) {
+              delegate(share.subList(DELEGATES, share.size()));
+              return;
+            }
+            endShare();
+          });
+    }
+
+    /**
+     * The server that is asked must give up on the silent, and answer, before this one gives up.
+     */
+    private Command.Survey surveyOf(List<ServerId> share) {
+      long timeoutMillis = NANOSECONDS.toMillis(deadlineNanos - deadlines.nanos()) * 3 / 4;
+      return new Command.Survey(share, survey.subjects(), timeoutMillis, sitesOf(share));
+    }
+
+    private List<Report.Site> sitesOf(List<ServerId> servers) {
+      return servers.stream().map(sites::get).filter(Objects::nonNull).toList();
+    }
+
+    private void add(Report.Findings findings) {
+      vitals.addAll(findings.vitals());
+      findings.replicas().stream().limit(MAX_REPLICAS - replicas.size()).forEach(replicas::add);
+    }
+
+    private void endShare() {
+      if (--open == 0) {
+        done.accept(new Report.Findings(vitals, replicas));
+      }
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package tessera.control;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import tessera.api.Answer;
+import tessera.api.Reply;
+import tessera.runtime.Clock;
+
+/** How many edits this server has confirmed to its clients of late, and how long they waited. */
+public final class LatencyHistogram {
+  private static final long WINDOW_NANOS = SECONDS.toNanos(5);
+
+  /** Each doubling of the wait has eight buckets, so a percentile is at most an eighth too high. */
+  private static final int SUB_BITS = 3;
+
+  private static final int BUCKETS = 32 << SUB_BITS;
+
+  private final Clock clock;
+  private int[] present = new int[BUCKETS];
+  private int[] previous = new int[BUCKETS];
+  private long window;
+
+  public LatencyHistogram(Clock clock) {
+    this.clock = clock;
+  }
+
+  /** Wraps the reply to an edit that arrives now. */
+  public Consumer<Reply> timing(Consumer<Reply> reply) {
+    long sinceNanos = clock.nanos();
+    return given -> {
+      if (given.answer() instanceof Answer.Confirmed) {
+        roll();
+        present[bucketOf((clock.nanos() - sinceNanos) / 1_000)]++;
+      }
+      reply.accept(given);
+    };
+  }
+
+  long editsPerSecond() {
+    roll();
+    long spanNanos = Math.min(clock.nanos(), WINDOW_NANOS + clock.nanos() % WINDOW_NANOS);
+    return Math.round(count() * 1e9 / Math.max(1, spanNanos));
+  }
+
+  /** 0 if there were no edits. */
+  long p99Micros() {
+    roll();
+    long slower = count() / 100;
+    for (int bucket = BUCKETS - 1; bucket >= 0; bucket--) {
+      slower -= present[bucket] + previous[bucket];
+      if (slower < 0) {
+        return ceilingOf(bucket);
+      }
+    }
+    return 0;
+  }
+
+  private long count() {
+    return IntStream.concat(Arrays.stream(present), Arrays.stream(previous)).asLongStream().sum();
+  }
+
+  private void roll() {
+    long now = clock.nanos() / WINDOW_NANOS;
+    if (now != window) {
+      previous = now == window + 1 ? present : new int[BUCKETS];
+      present = new int[BUCKETS];
+      window = now;
+    }
+  }
+
+  private static int bucketOf(long micros) {
+    int shift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(micros) - SUB_BITS - 1);
+    return (int) Math.min(BUCKETS - 1, ((long) shift << SUB_BITS) + (micros >> shift));
+  }
+
+  private static long ceilingOf(int bucket) {
+    int shift = Math.max(0, (bucket >> SUB_BITS) - 1);
+    return (bucket - ((long) shift << SUB_BITS) + 1) << shift;
+  }
+}

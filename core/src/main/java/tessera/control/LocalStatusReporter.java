@@ -1,0 +1,177 @@
+package tessera.control;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.api.Answer;
+import tessera.api.Command;
+import tessera.api.Command.Survey.Subject;
+import tessera.api.Report;
+import tessera.app.StateHash;
+import tessera.base.Counter;
+import tessera.base.Member;
+import tessera.base.Metrics;
+import tessera.base.ServerId;
+import tessera.board.Board;
+import tessera.board.BoardTable;
+import tessera.directory.BoardEntry;
+import tessera.directory.DirectoryMirror;
+import tessera.directory.LocalAssignments;
+import tessera.group.api.Group;
+import tessera.group.api.GroupId;
+import tessera.group.api.Roster;
+import tessera.group.replica.ReplicaManager;
+
+/** What this server says of itself in a survey, and does to itself in a rescue. It asks nobody. */
+public final class LocalStatusReporter {
+  private static final Logger LOG = LoggerFactory.getLogger(LocalStatusReporter.class);
+  private static final Roster NO_ROSTER = new Roster(List.of());
+
+  private final ServerId self;
+  private final LocalAssignments assignments;
+  private final DirectoryMirror mirror;
+  private final ReplicaManager groups;
+  private final BoardTable boards;
+  private final Consumer<Runnable> afterSync;
+  private final LatencyHistogram latencies;
+  private final Counter viewsInstalled;
+
+  public LocalStatusReporter(
+      ServerId self,
+      LocalAssignments assignments,
+      DirectoryMirror mirror,
+      ReplicaManager groups,
+      BoardTable boards,
+      Consumer<Runnable> afterSync,
+      LatencyHistogram latencies,
+      Metrics metrics) {
+    this.self = self;
+    this.assignments = assignments;
+    this.mirror = mirror;
+    this.groups = groups;
+    this.boards = boards;
+    this.afterSync = afterSync;
+    this.latencies = latencies;
+    metrics.gauge(
+        "edit_wait_p99_microseconds",
+        "Of the edits confirmed here in the last 5 to 10 s.",
+        latencies::p99Micros);
+    this.viewsInstalled = metrics.counter("views_installed_total", "");
+  }
+
+  Report.Findings examine(List<Subject> subjects) {
+    List<Report.Replica> replicas =
+        subjects.isEmpty()
+            ? troubled()
+            : subjects.stream().map(this::examine).flatMap(Optional::stream).toList();
+    int tokens = (int) boards.all().stream().filter(board -> board.group().isSequencer()).count();
+    var vitals =
+        new Report.Vitals(
+            self,
+            tokens,
+            latencies.editsPerSecond(),
+            latencies.p99Micros(),
+            viewsInstalled.value());
+    return new Report.Findings(List.of(vitals), replicas);
+  }
+
+  private List<Report.Replica> troubled() {
+    return Stream.concat(
+            boards.all().stream()
+                .filter(board -> !isWorking(board) || board.isInDoubt())
+                .map(this::describe),
+            assignments.groups().stream()
+                .filter(id -> boards.get(id) == null)
+                .map(id -> missing(id, NO_ROSTER)))
+        .toList();
+  }
+
+  private Optional<Report.Replica> examine(Subject subject) {
+    var id = new GroupId(subject.group());
+    Board board = boards.get(id);
+    if (board != null) {
+      return Optional.of(describe(board));
+    }
+    BoardEntry entry = mirror.directory().boardOf(id);
+    Roster known =
+        (entry == null ? NO_ROSTER : entry.roster())
+            .orLater(groups.rosterInTombstone(id).orElse(NO_ROSTER));
+    if (known.epoch() > subject.epoch()) {
+      return Optional.of(missing(id, known));
+    }
+    return assignments.groups().contains(id)
+        ? Optional.of(missing(id, NO_ROSTER))
+        : Optional.empty();
+  }
+
+  /**
+   * A replica that has gone back to work since the survey, or on to another roster, is left alone,
+   * and the answer says so. The answer waits for the disk, so that a crash cannot take back a
+   * decree that was reported done.
+   */
+  void rescue(Command.Rescue rescue, Consumer<Answer> done) {
+    int rescued = 0;
+    for (Command.Rescue.Order order : rescue.orders()) {
+      Board board = boards.get(new GroupId(order.group()));
+      if (board != null && !isWorking(board) && board.group().roster().epoch() <= order.epoch()) {
+        rescued++;
+        if (order.survivors().isEmpty()) {
+          board.group().vouch();
+        } else {
+          board.group().acceptLoss(order.survivors(), order.epoch());
+        }
+      }
+    }
+    LOG.info("{} takes an operator's word for {} stalled boards", self, rescued);
+    Answer answer =
+        rescued == rescue.orders().size()
+            ? new Report.Accepted("done")
+            : new Answer.Unknown("a board has changed since the survey");
+    afterSync.accept(() -> done.accept(answer));
+  }
+
+  private static boolean isWorking(Board board) {
+    Group.Status status = board.group().status();
+    return status == Group.Status.MEMBER || status == Group.Status.CHANGING_VIEW;
+  }
+
+  /** A wiped server hears of a group from its other members, unless they are gone too. */
+  private Report.Replica missing(GroupId id, Roster known) {
+    return new Report.Replica(
+        self,
+        "",
+        id.number(),
+        "catching_up",
+        0,
+        List.of(),
+        null,
+        0,
+        StateHash.ZERO.toString(),
+        known.epoch(),
+        known.servers(),
+        List.of(self),
+        List.of());
+  }
+
+  private Report.Replica describe(Board board) {
+    Group group = board.group();
+    return new Report.Replica(
+        self,
+        board.name(),
+        group.id().number(),
+        group.status().name().toLowerCase(Locale.ROOT),
+        group.view().number(),
+        group.view().members().stream().map(Member::server).toList(),
+        group.sequencer(),
+        board.seq(),
+        board.hash().toString(),
+        group.roster().epoch(),
+        group.roster().servers(),
+        isWorking(board) ? List.of() : group.waitingFor(),
+        board.doubts());
+  }
+}

@@ -1,0 +1,224 @@
+package tessera.control;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import tessera.api.Answer;
+import tessera.api.Command;
+import tessera.api.Command.Rescue.Order;
+import tessera.api.Report;
+import tessera.base.ServerId;
+import tessera.directory.DirectoryChange;
+
+/**
+ * The two ways out for a board that waits on a lost disk. Both put an operator's word in the place
+ * of a proof, so they are offered only for a board of which a survey of every server has just found
+ * no working replica.
+ */
+final class QuorumLossRecovery {
+  private static final String VOUCH_WARNING =
+      "If the disk of %s is in fact an older copy, such as a restored backup, confirmed edits may"
+          + " be lost without a trace.";
+  private static final String LOSS_WARNING =
+      "Confirmed edits that only %s held are lost for good, and a multi-board edit among them may"
+          + " be left half applied. Make sure that they cannot come back with their disks.";
+
+  private static final String SURVIVORS = " It goes on with %s, from seq %d or later.";
+  private static final String MORE = " More boards wait than one command takes: run it again.";
+
+  private static final String LAST_COPY_WARNING =
+      "No copy is left but on %s, so the board is deleted, and its name is never used again. A"
+          + " multi-board edit that was under way may be left half applied. If those servers are"
+          + " only cut off, the board may still be working, and ends when they return. A server"
+          + " that returns with a copy sets it aside for 7 days.";
+
+  /** Changes the directory and goes on, or else answers the operator itself. */
+  interface Registrar {
+    void change(DirectoryChange change, Runnable then);
+  }
+
+  private final FleetSurvey fleetSurvey;
+  private final SurveyAnalysis analysis;
+  private final long deadlineNanos;
+  private final Registrar registrar;
+  private final Consumer<Answer> answer;
+  private final Map<ServerId, List<Order>> orders = new TreeMap<>();
+  private final List<String> boards = new ArrayList<>();
+  private int unanswered;
+  private boolean hasFailed;
+
+  QuorumLossRecovery(
+      FleetSurvey fleetSurvey,
+      SurveyAnalysis analysis,
+      long deadlineNanos,
+      Registrar registrar,
+      Consumer<Answer> answer) {
+    this.fleetSurvey = fleetSurvey;
+    this.analysis = analysis;
+    this.deadlineNanos = deadlineNanos;
+    this.registrar = registrar;
+    this.answer = answer;
+  }
+
+  void vouch(Command.Vouch vouch) {
+    ServerId server = vouch.server();
+    if (!analysis.hasAnswered(server)) {
+      refuse(server + " does not answer: start it, with the disk that you vouch for");
+      return;
+    }
+    for (StalledBoard stall : stalls(List.of(server))) {
+      order(server, stall, List.of());
+    }
+    conclude(vouch.board(), List.of(server), vouch.isConfirmed(), VOUCH_WARNING.formatted(server));
+  }
+
+  void acceptLoss(Command.AcceptLoss loss) {
+    var obstacles = new ArrayList<String>();
+    var warning = new StringBuilder(LOSS_WARNING.formatted(loss.lost()));
+    for (StalledBoard stall : stalls(loss.lost())) {
+      String name = stall.board().name();
+      Optional<String> obstacle = obstacleTo(stall, loss.lost());
+      Optional<Report.Replica> furthest =
+          stall.copies().stream()
+              .max(
+                  Comparator.comparingLong(Report.Replica::epoch)
+                      .thenComparingLong(Report.Replica::seq));
+      if (obstacle.isPresent()) {
+        obstacles.add(name + obstacle.get());
+      } else if (furthest.isPresent()) {
+        List<ServerId> survivors = survivors(stall, loss.lost(), furthest.get().server());
+        order(furthest.get().server(), stall, survivors);
+        if (name.equals(loss.board())) {
+          warning.append(SURVIVORS.formatted(survivors, furthest.get().seq()));
+        }
+      } else if (stall.board().isDirectory()) {
+        obstacles.add(name + " has no copy left to go on from");
+      } else if (name.equals(loss.board()) && loss.lost().containsAll(stall.roster())) {
+        abandon(stall, loss);
+        return;
+      } else {
+        obstacles.add(
+            name
+                + " has no copy left: to delete it, name it, and all of "
+                + stall.roster()
+                + " as lost");
+      }
+    }
+    if (!obstacles.isEmpty() && boards.isEmpty()) {
+      refuse("board " + obstacles.get(0));
+      return;
+    }
+    if (!obstacles.isEmpty()) {
+      warning.append(" Left out are " + obstacles.size() + " boards; " + obstacles.get(0) + ".");
+    }
+    conclude(loss.board(), loss.lost(), loss.isConfirmed(), warning.toString());
+  }
+
+  /** Why the board may have a copy that the operator has not taken into account. */
+  private Optional<String> obstacleTo(StalledBoard stall, List<ServerId> lost) {
+    // By name, so that the refusal does not depend on the order in which the servers answered.
+    Optional<Report.Replica> copy =
+        stall.copies().stream()
+            .filter(each -> lost.contains(each.server()) && StalledBoard.isIntact(each))
+            .min(Comparator.comparing(Report.Replica::server));
+    if (copy.isPresent()) {
+      return Optional.of(
+          " has a copy on %s, at seq %d: do not name that server as lost"
+              .formatted(copy.get().server(), copy.get().seq()));
+    }
+    List<ServerId> silent =
+        analysis.silentPossibleHolders(stall).stream().filter(id -> !lost.contains(id)).toList();
+    if (!silent.isEmpty()) {
+      return Optional.of(
+          " also waits for "
+              + silent
+              + ", which may have a copy: start them, or name them as lost");
+    }
+    return analysis.isTruncated()
+        ? Optional.of(" is one of too many to survey at once: name it")
+        : Optional.empty();
+  }
+
+  /**
+   * A server that is named as lost stays if it answers with a damaged or partial copy, since that
+   * may hold entries that the others lack. So does the server with the furthest copy, even if it is
+   * a former member or a newcomer.
+   */
+  private static List<ServerId> survivors(
+      StalledBoard stall, List<ServerId> lost, ServerId furthest) {
+    List<ServerId> holders = stall.copies().stream().map(Report.Replica::server).toList();
+    return Stream.concat(
+            stall.roster().stream().filter(id -> !lost.contains(id) || holders.contains(id)),
+            Stream.of(furthest))
+        .distinct()
+        .toList();
+  }
+
+  private void abandon(StalledBoard stall, Command.AcceptLoss loss) {
+    var report =
+        new Report.Rescue(
+            loss.isConfirmed(), List.of(loss.board()), LAST_COPY_WARNING.formatted(loss.lost()));
+    if (loss.isConfirmed()) {
+      registrar.change(
+          new DirectoryChange.Abandon(stall.board().group(), loss.lost()),
+          () -> answer.accept(report));
+    } else {
+      answer.accept(report);
+    }
+  }
+
+  private List<StalledBoard> stalls(List<ServerId> servers) {
+    return analysis.stalls().stream()
+        .filter(stall -> !Collections.disjoint(stall.needed(), servers))
+        .toList();
+  }
+
+  private void order(ServerId server, StalledBoard stall, List<ServerId> survivors) {
+    boards.add(stall.board().name());
+    orders
+        .computeIfAbsent(server, unused -> new ArrayList<>())
+        .add(new Order(stall.board().group().number(), stall.epoch(), survivors));
+  }
+
+  private void conclude(String board, List<ServerId> servers, boolean isConfirmed, String caution) {
+    boolean hasMore = board.equals(Command.ALL_BOARDS) && analysis.hasUnexaminedOn(servers);
+    String warning = hasMore ? caution + MORE : caution;
+    if (boards.isEmpty()) {
+      refuse(
+          board.equals(Command.ALL_BOARDS)
+              ? "no board on " + servers + " lacks a majority"
+              : "board " + board + " has a majority, or is not on " + servers);
+    } else if (!isConfirmed) {
+      answer.accept(new Report.Rescue(false, boards, warning));
+    } else {
+      unanswered = orders.size();
+      orders.forEach((server, share) -> send(server, share, warning));
+    }
+  }
+
+  private void send(ServerId server, List<Order> share, String warning) {
+    fleetSurvey.call(
+        List.of(server),
+        new Command.Rescue(share),
+        deadlineNanos,
+        given -> {
+          hasFailed |= !(given instanceof Report);
+          if (--unanswered == 0) {
+            answer.accept(
+                hasFailed
+                    ? new Answer.Unknown("not every server took the order: look at the status")
+                    : new Report.Rescue(true, boards, warning));
+          }
+        });
+  }
+
+  private void refuse(String why) {
+    answer.accept(new Answer.Invalid(Answer.Invalid.Reason.NOT_POSSIBLE, why));
+  }
+}

@@ -1,0 +1,157 @@
+package tessera.control;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.TreeSet;
+import tessera.api.Event;
+import tessera.base.ServerId;
+import tessera.board.Board;
+import tessera.board.BoardTable;
+import tessera.directory.BoardEntry;
+import tessera.directory.Directory;
+import tessera.directory.DirectoryMirror;
+import tessera.discovery.DirectoryForwarder;
+import tessera.group.api.Application;
+import tessera.group.api.ApplicationFactory;
+import tessera.group.api.Group;
+import tessera.group.api.GroupId;
+import tessera.group.replica.ReplicaManager;
+import tessera.runtime.Clock;
+
+/** Gives each of this server's groups its board, and dissolves the groups that are no more. */
+public final class ReplicaLifecycle implements ApplicationFactory, DirectoryMirror.Listener {
+  private static final long VETTING_DELAY_NANOS = MILLISECONDS.toNanos(200);
+
+  /** How often, and about how many groups, it asks for entries that its excerpt lacks. */
+  private static final long ASKING_NANOS = MILLISECONDS.toNanos(500);
+
+  private static final int MAX_ASKED = 4_096;
+
+  private final ServerId self;
+  private final DirectoryMirror mirror;
+  private final DirectoryForwarder directoryForwarder;
+  private final Clock clock;
+  private final ReplicaManager groups;
+  private final BoardTable boards;
+  private final RosterReconciler reconciler;
+  private final Clock.Timer vetter;
+
+  /** The numbers of the groups here that the mirror has yet to show as founded or as gone. */
+  private final TreeSet<Integer> unvetted = new TreeSet<>();
+
+  private boolean hasSeenTombstones;
+  private long nextAskingNanos;
+
+  public ReplicaLifecycle(
+      ServerId self,
+      DirectoryMirror mirror,
+      DirectoryForwarder directoryForwarder,
+      ReplicaManager groups,
+      BoardTable boards,
+      RosterReconciler reconciler,
+      Clock clock) {
+    this.self = self;
+    this.directoryForwarder = directoryForwarder;
+    this.clock = clock;
+    this.mirror = mirror;
+    this.groups = groups;
+    this.boards = boards;
+    this.reconciler = reconciler;
+    this.vetter = clock.timer(this::vet);
+    mirror.addListener(this);
+  }
+
+  @Override
+  public boolean admits(GroupId id) {
+    return !mirror.directory().isOrphan(id);
+  }
+
+  @Override
+  public Application open(Group group) {
+    review(group.id());
+    return boards.open(group);
+  }
+
+  @Override
+  public void onRetired(GroupId id) {
+    boards.close(id);
+  }
+
+  @Override
+  public void onBoardGone(BoardEntry board) {
+    review(board.group());
+  }
+
+  @Override
+  public void onAdvanced(Event event) {
+    if (!unvetted.isEmpty() || !hasSeenTombstones) {
+      vetter.setWithin(VETTING_DELAY_NANOS);
+    }
+  }
+
+  private void review(GroupId id) {
+    unvetted.add(id.number());
+    vetter.setWithin(VETTING_DELAY_NANOS);
+  }
+
+  private void vet() {
+    if (mirror.needsSnapshot()) {
+      return;
+    }
+    if (!hasSeenTombstones) {
+      hasSeenTombstones = true;
+      groups.tombstones().forEach(id -> unvetted.add(id.number()));
+    }
+    Directory directory = mirror.directory();
+    var unlisted = new ArrayList<Integer>();
+    for (int number : new ArrayList<>(unvetted.headSet(directory.nextGroup()))) {
+      var id = new GroupId(number);
+      BoardEntry board = directory.boardOf(id);
+      Board replica = boards.get(id);
+      if (board == null && !directory.isOrphan(id)) {
+        // A whole copy may have forgotten the group, which then waits here to be adopted.
+        if (!directory.isWhole()) {
+          unlisted.add(number);
+        }
+        continue;
+      } else if (board == null) {
+        // A group that was given up never took an edit. If the mirror says otherwise, it is wrong.
+        if (replica == null || replica.seq() == 0 || directory.wasDeleted(id)) {
+          groups.dissolve(id);
+        }
+      } else if (replica != null) {
+        reconciler.onReplicaChanged(replica);
+      }
+      if (board == null || board.founding() == null) {
+        unvetted.remove(number);
+      }
+    }
+    if (!unlisted.isEmpty()) {
+      askAbout(unlisted);
+    }
+  }
+
+  /** An excerpt starts with the boards that the directory puts here, and the disk may have more. */
+  private void askAbout(List<Integer> unlisted) {
+    var buried = new HashSet<>(groups.tombstones());
+    var held = new ArrayList<Integer>();
+    for (int number : unlisted) {
+      var id = new GroupId(number);
+      if (boards.get(id) == null && !buried.contains(id)) {
+        unvetted.remove(number);
+      } else if (held.size() < MAX_ASKED) {
+        held.add(number);
+      }
+    }
+    if (!held.isEmpty()) {
+      if (clock.nanos() >= nextAskingNanos) {
+        nextAskingNanos = clock.nanos() + ASKING_NANOS;
+        directoryForwarder.follow(self, held, nextAskingNanos);
+      }
+      vetter.setWithin(nextAskingNanos - clock.nanos());
+    }
+  }
+}

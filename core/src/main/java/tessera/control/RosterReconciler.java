@@ -1,0 +1,155 @@
+package tessera.control;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import tessera.base.ServerId;
+import tessera.board.Board;
+import tessera.board.BoardTable;
+import tessera.directory.BoardEntry;
+import tessera.directory.DirectoryChange;
+import tessera.directory.DirectoryMirror;
+import tessera.discovery.DirectoryClient;
+import tessera.group.api.Group;
+import tessera.group.api.GroupId;
+import tessera.group.api.Roster;
+import tessera.runtime.Clock;
+
+/**
+ * Keeps this server's replicas and the directory in step. It tells each group the next roster that
+ * the directory wants, tells the directory the one that the group has installed, and sees a board
+ * that is being deleted to its end. It has a timer only while some board is in between.
+ */
+public final class RosterReconciler implements DirectoryMirror.Listener {
+  private static final long SWEEP_NANOS = MILLISECONDS.toNanos(50);
+
+  /** After this, any member does the sequencer's part: that one may be cut off, or far behind. */
+  private static final long HELP_AFTER_NANOS = SECONDS.toNanos(2);
+
+  private static final long RETRY_NANOS = SECONDS.toNanos(1);
+  private static final int MAX_REPORTS = 512;
+
+  private static final class Task {
+    /** When this replica first had something to tell the directory, or to multicast. */
+    long owedSinceNanos = Clock.NEVER;
+
+    long quietUntilNanos;
+  }
+
+  private final ServerId self;
+  private final DirectoryMirror mirror;
+  private final DirectoryClient directory;
+  private final BoardTable boards;
+  private final Clock clock;
+  private final Clock.Timer sweeper;
+
+  /** At most one for each replica. */
+  private final Map<GroupId, Task> open = new LinkedHashMap<>();
+
+  private boolean isReporting;
+
+  public RosterReconciler(
+      ServerId self,
+      DirectoryMirror mirror,
+      DirectoryClient directory,
+      BoardTable boards,
+      Clock clock) {
+    this.self = self;
+    this.mirror = mirror;
+    this.directory = directory;
+    this.boards = boards;
+    this.clock = clock;
+    this.sweeper = clock.timer(this::sweep);
+    mirror.addListener(this);
+    boards.addListener(this::onReplicaChanged);
+  }
+
+  @Override
+  public void onBoardChanged(BoardEntry board) {
+    if (boards.get(board.group()) != null && board.founding() == null) {
+      attend(board.group());
+    }
+  }
+
+  void onReplicaChanged(Board replica) {
+    BoardEntry board = mirror.directory().boardOf(replica.group().id());
+    if (board != null && !isAtRest(board, replica)) {
+      attend(board.group());
+    }
+  }
+
+  private static boolean isAtRest(BoardEntry board, Board replica) {
+    return board.target().isEmpty()
+        && !board.isClosing()
+        && board.roster().epoch() == replica.group().roster().epoch();
+  }
+
+  /** News comes from within a group's deliveries, so it is acted on afterwards. */
+  private void attend(GroupId group) {
+    open.computeIfAbsent(group, unused -> new Task());
+    sweeper.setWithin(SWEEP_NANOS);
+  }
+
+  private void sweep() {
+    var installed = new ArrayList<DirectoryChange.Report.Installed>();
+    for (GroupId id : List.copyOf(open.keySet())) {
+      BoardEntry board = mirror.directory().boardOf(id);
+      Board replica = boards.get(id);
+      if (board == null || replica == null || mirror.needsSnapshot()) {
+        open.remove(id);
+        continue;
+      }
+      replica.group().intend(board.roster(), mirror.directory().nextRoster(board));
+      if (isAtRest(board, replica)) {
+        open.remove(id);
+      } else {
+        step(board, replica, requireNonNull(open.get(id)), installed);
+      }
+    }
+    if (!installed.isEmpty()) {
+      isReporting = true;
+      directory.submit(new DirectoryChange.Report(installed), unused -> isReporting = false);
+    }
+    if (!open.isEmpty()) {
+      sweeper.setWithin(SWEEP_NANOS);
+    }
+  }
+
+  private void step(
+      BoardEntry board,
+      Board replica,
+      Task task,
+      List<DirectoryChange.Report.Installed> installed) {
+    Roster roster = replica.group().roster();
+    boolean isAhead = roster.epoch() > board.roster().epoch();
+    if (!isAhead && !board.isClosing()) {
+      task.owedSinceNanos = Clock.NEVER;
+      task.quietUntilNanos = 0;
+      return;
+    }
+    task.owedSinceNanos = Math.min(task.owedSinceNanos, clock.nanos());
+    boolean isOurs =
+        self.equals(replica.group().sequencer())
+            || clock.nanos() - task.owedSinceNanos > HELP_AFTER_NANOS;
+    if (!isOurs || clock.nanos() < task.quietUntilNanos) {
+      return;
+    }
+    if (isAhead) {
+      if (!isReporting && installed.size() < MAX_REPORTS) {
+        installed.add(new DirectoryChange.Report.Installed(board.group(), roster));
+        task.quietUntilNanos = clock.nanos() + RETRY_NANOS;
+      }
+    } else if (replica.group().status() == Group.Status.MEMBER) {
+      replica.seal();
+      if (replica.isWoundUp()) {
+        directory.submit(new DirectoryChange.Forget(board.group()), unused -> {});
+        task.quietUntilNanos = clock.nanos() + RETRY_NANOS;
+      }
+    }
+  }
+}

@@ -1,0 +1,197 @@
+package tessera.control;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Report;
+import tessera.base.ServerId;
+import tessera.directory.BoardEntry;
+import tessera.directory.Directory;
+import tessera.directory.DirectoryApp;
+import tessera.directory.DirectoryMirror;
+import tessera.group.api.GroupId;
+
+/**
+ * What the surveys' findings mean for the boards that the mirror knows.
+ *
+ * <p>The first survey lists only troubled replicas. It cannot tell a working replica from none, so
+ * it yields only <em>suspects</em>. A suspect is a {@link StalledBoard} once it has been
+ * <em>examined</em> by a second survey, which lists all its replicas, and none of those works.
+ */
+final class SurveyAnalysis {
+  /** One survey's findings, by server and by group. */
+  private record Index(
+      Map<ServerId, Report.Vitals> vitals, Map<Integer, List<Report.Replica>> byGroup) {
+    static Index of(Report.Findings findings) {
+      var vitals = new HashMap<ServerId, Report.Vitals>();
+      findings.vitals().forEach(each -> vitals.put(each.server(), each));
+      return new Index(
+          vitals,
+          new TreeMap<>(findings.replicas().stream().collect(groupingBy(Report.Replica::group))));
+    }
+
+    boolean hasAnswered(ServerId server) {
+      return vitals.containsKey(server);
+    }
+
+    List<Report.Replica> replicasOf(BoardEntry board) {
+      return byGroup.getOrDefault(board.group().number(), List.of());
+    }
+  }
+
+  private final Directory directory;
+  private final List<ServerId> servers;
+  private final Index first;
+  private Index second = new Index(Map.of(), Map.of());
+  private List<GroupId> examined = List.of();
+  private boolean isTruncated;
+  private boolean isMirrorCurrent;
+
+  /** From the first survey, of these servers. */
+  SurveyAnalysis(Directory directory, List<ServerId> servers, Report.Findings findings) {
+    this(directory, servers, Index.of(findings));
+  }
+
+  private SurveyAnalysis(Directory directory, List<ServerId> servers, Index first) {
+    this.directory = directory;
+    this.servers = servers;
+    this.first = first;
+  }
+
+  /** With a second survey, of these boards and the directory, and the mirror as it is by now. */
+  SurveyAnalysis examined(
+      List<BoardEntry> boards, Report.Findings findings, DirectoryMirror mirror) {
+    var next = new SurveyAnalysis(mirror.directory(), servers, first);
+    next.second = Index.of(findings);
+    next.examined = boards.stream().map(BoardEntry::group).toList();
+    next.isTruncated = FleetSurvey.isTruncated(findings);
+    List<Report.Replica> ofDirectory =
+        findings.replicas().stream()
+            .filter(replica -> replica.board().equals(DirectoryApp.NAME))
+            .toList();
+    next.isMirrorCurrent =
+        ofDirectory.stream().anyMatch(Report.Replica::isWorking)
+            && ofDirectory.stream().allMatch(replica -> replica.seq() <= mirror.seq());
+    return next;
+  }
+
+  /** The servers that were asked. */
+  List<ServerId> servers() {
+    return servers;
+  }
+
+  Report.@Nullable Vitals vitalsOf(ServerId server) {
+    return first.vitals().get(server);
+  }
+
+  boolean hasAnswered(ServerId server) {
+    return first.hasAnswered(server);
+  }
+
+  boolean isTruncated() {
+    return isTruncated;
+  }
+
+  List<BoardEntry> suspects() {
+    return suspected().map(StalledBoard::board).toList();
+  }
+
+  List<BoardEntry> suspectsOn(List<ServerId> some) {
+    return suspected()
+        .filter(suspect -> !Collections.disjoint(suspect.needed(), some))
+        .map(StalledBoard::board)
+        .toList();
+  }
+
+  boolean hasUnexaminedOn(List<ServerId> some) {
+    Set<GroupId> done = Set.copyOf(examined);
+    return suspectsOn(some).stream().anyMatch(board -> !done.contains(board.group()));
+  }
+
+  /** The examined boards of which no replica works. One that works has a majority behind it. */
+  List<StalledBoard> stalls() {
+    var stalls = new ArrayList<StalledBoard>();
+    for (GroupId group : examined) {
+      BoardEntry board = directory.boardOf(group);
+      if (board != null
+          && board.founding() == null
+          && second.replicasOf(board).stream().noneMatch(Report.Replica::isWorking)) {
+        stalls.add(StalledBoard.of(board, second.replicasOf(board)));
+      }
+    }
+    return stalls;
+  }
+
+  /**
+   * The servers that have not answered, and may hold a copy. A roster changes by a majority, so the
+   * lost servers may have brought in any server without the survivors' knowledge. Only a directory
+   * that is known to be up to date rules that out, as it has ordered every change.
+   */
+  List<ServerId> silentPossibleHolders(StalledBoard stall) {
+    List<ServerId> possible = isMirrorCurrent ? stall.board().involved() : servers;
+    return Stream.concat(stall.roster().stream(), possible.stream())
+        .distinct()
+        .filter(server -> !second.hasAnswered(server))
+        .sorted()
+        .toList();
+  }
+
+  List<Report.Trouble> troubles() {
+    var troubles = new ArrayList<Report.Trouble>();
+    stalls().forEach(stall -> troubles.add(troubleOf(stall, second)));
+    Set<GroupId> done = Set.copyOf(examined);
+    suspected()
+        .filter(suspect -> !done.contains(suspect.board().group()))
+        .forEach(suspect -> troubles.add(troubleOf(suspect, first)));
+    first
+        .byGroup()
+        .forEach(
+            (group, replicas) -> {
+              BoardEntry board = directory.boardOf(new GroupId(group));
+              List<String> deciders =
+                  replicas.stream()
+                      .flatMap(replica -> replica.doubts().stream())
+                      .distinct()
+                      .sorted()
+                      .toList();
+              if (board != null && !deciders.isEmpty()) {
+                troubles.add(
+                    new Report.Trouble(
+                        board.name(), "in_doubt", board.roster().servers(), deciders));
+              }
+            });
+    return troubles;
+  }
+
+  /** The boards of which half the roster or more is silent, or has reported trouble. */
+  private Stream<StalledBoard> suspected() {
+    return directory.boards().stream()
+        .filter(board -> board.founding() == null)
+        .map(board -> StalledBoard.of(board, first.replicasOf(board)))
+        .filter(
+            suspect ->
+                suspect.roster().stream().filter(first::hasAnswered).count() - suspect.idle().size()
+                    <= suspect.roster().size() / 2);
+  }
+
+  private static Report.Trouble troubleOf(StalledBoard stall, Index survey) {
+    List<Report.Replica> idle = stall.idle();
+    List<String> awaited =
+        stall.needed().stream()
+            .filter(
+                server ->
+                    !survey.hasAnswered(server)
+                        || idle.stream().anyMatch(each -> each.waitingFor().contains(server)))
+            .map(ServerId::name)
+            .toList();
+    return new Report.Trouble(stall.board().name(), "no_majority", stall.roster(), awaited);
+  }
+}

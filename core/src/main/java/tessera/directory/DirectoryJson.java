@@ -1,0 +1,61 @@
+package tessera.directory;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.fasterxml.jackson.annotation.JsonValue;
+import org.jspecify.annotations.Nullable;
+import tessera.api.NonNullJsonModule;
+import tessera.app.BadInputException;
+import tessera.app.StateHash;
+import tessera.base.ServerId;
+import tessera.group.api.GroupId;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The directory's records as JSON. Equal records have equal bytes. */
+final class DirectoryJson {
+  private interface AsName {
+    @JsonValue
+    String name();
+  }
+
+  private interface AsNumber {
+    @JsonValue
+    int number();
+  }
+
+  private static final JsonMapper MAPPER =
+      JsonMapper.builder()
+          .addModule(NonNullJsonModule.module())
+          .addMixIn(ServerId.class, AsName.class)
+          .addMixIn(GroupId.class, AsNumber.class)
+          .changeDefaultVisibility(
+              checker -> checker.withIsGetterVisibility(JsonAutoDetect.Visibility.NONE))
+          .build();
+
+  private DirectoryJson() {}
+
+  static byte[] write(Object value) {
+    return MAPPER.writeValueAsBytes(value);
+  }
+
+  static <T> T read(byte[] json, Class<T> type) {
+    try {
+      T value = MAPPER.readValue(json, type);
+      if (value == null) {
+        throw new BadInputException("null is not a " + type.getSimpleName());
+      }
+      return value;
+    } catch (JacksonException e) {
+      throw new BadInputException("not a " + type.getSimpleName() + ": " + e.getOriginalMessage());
+    }
+  }
+
+  static StateHash hash(@Nullable Object value) {
+    if (value == null) {
+      return StateHash.ZERO;
+    }
+    var hash = Hashing.xxh3_128().hashBytesTo128Bits(write(value));
+    return new StateHash(hash.getMostSignificantBits(), hash.getLeastSignificantBits());
+  }
+}

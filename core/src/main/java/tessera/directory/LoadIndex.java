@@ -1,0 +1,159 @@
+package tessera.directory;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.base.ServerId;
+
+/**
+ * What the boards ask of each server and each cell. It is derived from the directory's entries, and
+ * kept up at a cost that depends on the size of a roster and not of the fleet.
+ */
+final class LoadIndex {
+  /** One server's share. */
+  static final class Load {
+    final ServerId id;
+    String zone = "";
+    boolean isDown;
+
+    /** Null unless the server is active. */
+    @Nullable Cell cell;
+
+    /** Replicas that it will hold once all boards are at rest. */
+    int replicas;
+
+    /** Rosters that it will lead at rest, and whose ordering token it will therefore hold. */
+    int homes;
+
+    int arriving;
+    int departing;
+
+    /** How many boards it shares with each neighbour. Never iterated. */
+    final Map<Load, Integer> shared = new HashMap<>();
+
+    private Load(ServerId id) {
+      this.id = id;
+    }
+
+    /** How many neighbours it would have if it shared a board with all of these. */
+    int neighboursWith(Collection<Load> company) {
+      int count = shared.size();
+      for (Load other : company) {
+        count += other == this || shared.containsKey(other) ? 0 : 1;
+      }
+      return count;
+    }
+  }
+
+  /** Active servers that share boards with each other, and at rest with nobody else. */
+  static final class Cell {
+    final int id;
+    private final Map<ServerId, Load> members = new TreeMap<>();
+    private long replicas;
+
+    private Cell(int id) {
+      this.id = id;
+    }
+
+    Collection<Load> members() {
+      return members.values();
+    }
+
+    int size() {
+      return members.size();
+    }
+
+    List<Load> inZone(String zone) {
+      return members().stream().filter(member -> member.zone.equals(zone)).toList();
+    }
+
+    double replicasPerServer() {
+      return (double) replicas / size();
+    }
+  }
+
+  private final Map<ServerId, Load> byServer = new HashMap<>();
+  private final TreeMap<Integer, Cell> cells = new TreeMap<>();
+  private final TreeSet<Cell> lightestFirst =
+      new TreeSet<>(
+          Comparator.comparingDouble(Cell::replicasPerServer).thenComparingInt(cell -> cell.id));
+  private int active;
+
+  Load of(ServerId server) {
+    return byServer.computeIfAbsent(server, Load::new);
+  }
+
+  List<Load> of(List<ServerId> servers) {
+    var loads = new ArrayList<Load>(servers.size());
+    servers.forEach(server -> loads.add(of(server)));
+    return loads;
+  }
+
+  Collection<Cell> lightestFirst() {
+    return lightestFirst;
+  }
+
+  int unusedCellId() {
+    return cells.isEmpty() ? 0 : cells.lastKey() + 1;
+  }
+
+  int activeServers() {
+    return active;
+  }
+
+  void seat(FleetPosition seat) {
+    Load load = of(seat.id());
+    load.zone = seat.server().zone();
+    load.isDown = seat.isDown();
+    if (load.cell != null) {
+      change(load.cell, -load.replicas, cell -> cell.members.remove(load.id));
+      active--;
+    }
+    load.cell =
+        seat.cell() == FleetPosition.NONE ? null : cells.computeIfAbsent(seat.cell(), Cell::new);
+    if (load.cell != null) {
+      change(load.cell, load.replicas, cell -> cell.members.put(load.id, load));
+      active++;
+    }
+  }
+
+  /** Adds a board to the servers' loads, or with a {@code sign} of -1 takes it off. */
+  void count(BoardEntry board, int sign) {
+    for (Load load : of(board.intended())) {
+      load.replicas += sign;
+      if (load.cell != null) {
+        change(load.cell, sign, unused -> {});
+      }
+    }
+    of(board.intended().get(0)).homes += sign;
+    board.newcomers().forEach(server -> of(server).arriving += sign);
+    board.leavers().forEach(server -> of(server).departing += sign);
+    List<Load> involved = of(board.involved());
+    for (Load one : involved) {
+      for (Load other : involved) {
+        if (one != other) {
+          one.shared.merge(other, sign, (had, more) -> had + more == 0 ? null : had + more);
+        }
+      }
+    }
+  }
+
+  /** A cell is out of the sorted set while what it is sorted by changes. */
+  private void change(Cell cell, int replicas, Consumer<Cell> edit) {
+    lightestFirst.remove(cell);
+    cell.replicas += replicas;
+    edit.accept(cell);
+    if (cell.size() > 0) {
+      lightestFirst.add(cell);
+    } else {
+      cells.remove(cell.id);
+    }
+  }
+}

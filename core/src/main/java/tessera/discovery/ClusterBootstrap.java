@@ -1,0 +1,108 @@
+package tessera.discovery;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.List;
+import java.util.function.Consumer;
+import tessera.api.Answer;
+import tessera.api.Reply;
+import tessera.api.Request;
+import tessera.base.ServerId;
+import tessera.directory.Directory;
+import tessera.directory.DirectoryApp;
+import tessera.directory.DirectoryChange;
+import tessera.directory.DirectoryMirror;
+import tessera.routing.Route;
+import tessera.routing.Router;
+import tessera.routing.RoutingRefusals;
+import tessera.routing.ServerRequestHandler;
+import tessera.routing.TimeoutQueue;
+
+/**
+ * One {@link Request.FoundCluster}, on any server. It is answered "created" once boards can be
+ * made: the cluster has an id, the directory works, and every seed has registered.
+ */
+public final class ClusterBootstrap {
+  private static final long POLL_NANOS = MILLISECONDS.toNanos(50);
+
+  private final SeedList seeds;
+  private final DirectoryMirror mirror;
+  private final DirectoryClient directory;
+  private final Router router;
+  private final TimeoutQueue deadlines;
+  private final long proposedId;
+  private final long deadlineNanos;
+  private final Consumer<Answer> answer;
+  private boolean inDoubt;
+
+  public ClusterBootstrap(
+      SeedList seeds,
+      DirectoryMirror mirror,
+      DirectoryClient directory,
+      Router router,
+      TimeoutQueue deadlines,
+      long proposedId,
+      long deadlineNanos,
+      Consumer<Answer> answer) {
+    this.seeds = seeds;
+    this.mirror = mirror;
+    this.directory = directory;
+    this.router = router;
+    this.deadlines = deadlines;
+    this.proposedId = proposedId;
+    this.deadlineNanos = deadlineNanos;
+    this.answer = answer;
+  }
+
+  public void step() {
+    if (mirror.directory().cluster() != 0) {
+      directory.catchUp(deadlineNanos, this::awaitSeeds, refused -> retry(refused.message()));
+    } else if (!seeds.foreign().isEmpty()) {
+      retry("the seeds at " + seeds.foreign() + " belong to another cluster");
+    } else if (!seeds.silent().isEmpty()) {
+      retry("waiting for the seeds at " + seeds.silent());
+    } else {
+      // The edit comes first, so that a wiped seed of a founded cluster disturbs nobody.
+      directory.submit(
+          new DirectoryChange.FoundCluster(proposedId, seeds.answered()),
+          deadlineNanos,
+          this::onEdited);
+    }
+  }
+
+  private void onEdited(Answer outcome) {
+    if (outcome instanceof Answer.Refused) {
+      var route = new Route(DirectoryApp.NAME, ServerRequestHandler.GROUP, seeds.answered());
+      router.submit(route, new Request.FoundCluster(), deadlineNanos, this::onAsked);
+    } else {
+      inDoubt |= !(outcome instanceof Answer.Rejected);
+      retry("waiting for the directory's copy");
+    }
+  }
+
+  private void onAsked(Reply reply) {
+    retry(
+        reply.answer() instanceof Answer.Refused refused
+            ? refused.message()
+            : "waiting for all of the seeds " + seeds.answered().servers() + " to agree");
+  }
+
+  private void awaitSeeds() {
+    Directory copy = mirror.directory();
+    List<ServerId> missing =
+        copy.roster().servers().stream().filter(seed -> copy.seat(seed) == null).toList();
+    if (missing.isEmpty()) {
+      answer.accept(new Answer.Created(copy.cluster() == proposedId));
+    } else {
+      retry("waiting for the seeds " + missing + " to register");
+    }
+  }
+
+  private void retry(String obstacle) {
+    if (deadlines.nanos() + 2 * POLL_NANOS < deadlineNanos) {
+      deadlines.after(POLL_NANOS, this::step);
+    } else {
+      answer.accept(inDoubt ? new Answer.Unknown(obstacle) : RoutingRefusals.noMajority(obstacle));
+    }
+  }
+}

@@ -1,0 +1,119 @@
+package tessera.discovery;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Event;
+import tessera.api.Service;
+import tessera.base.Metrics;
+import tessera.base.ServerId;
+import tessera.directory.BoardEntry;
+import tessera.directory.DirectoryApp;
+import tessera.directory.DirectoryMirror;
+import tessera.directory.ExcerptFilter;
+import tessera.directory.FleetPosition;
+import tessera.group.api.GroupId;
+import tessera.runtime.Clock;
+
+/** Feeds, from a keeper's mirror, the excerpts of the servers that draw on it. */
+public final class ExcerptPublisher implements DirectoryMirror.Listener {
+  static final Event NOT_A_KEEPER =
+      new Event.Stalled(DirectoryApp.NAME, "this server no longer keeps the whole directory");
+
+  /** A burst of edits shares one excerpt. */
+  private static final long NEWS_NANOS = MILLISECONDS.toNanos(2);
+
+  /** A server that no edit concerns is told only this often how far the directory has come. */
+  private static final long PROGRESS_NANOS = MILLISECONDS.toNanos(100);
+
+  private static final class Follower {
+    final ExcerptFilter filter;
+    final Consumer<Event> events;
+
+    /** It is told nothing older than what it has. */
+    long seq;
+
+    Follower(ExcerptFilter filter, long seq, Consumer<Event> events) {
+      this.filter = filter;
+      this.seq = seq;
+      this.events = events;
+    }
+  }
+
+  private final DirectoryMirror mirror;
+  private final Clock.Timer news;
+  private final Clock.Timer progress;
+
+  /** At most one for each server. */
+  private final Map<ServerId, Follower> followers = new LinkedHashMap<>();
+
+  public ExcerptPublisher(DirectoryMirror mirror, Clock clock, Metrics metrics) {
+    this.mirror = mirror;
+    this.news = clock.timer(() -> feed(follower -> follower.filter.hasNews()));
+    this.progress = clock.timer(() -> feed(follower -> follower.seq < mirror.seq()));
+    metrics.gauge("excerpts_fed", "Servers whose excerpt is fed by this one.", followers::size);
+    mirror.addListener(this);
+  }
+
+  /** Events start after this call returns. Null if there is nothing fit to pass on. */
+  public Service.@Nullable Watch follow(
+      ServerId server, OptionalLong after, Consumer<Event> events) {
+    if (mirror.seq() == 0 || mirror.needsSnapshot() || !mirror.isWhole()) {
+      return null;
+    }
+    var follower = new Follower(new ExcerptFilter(server, mirror), after.orElse(0), events);
+    followers.put(server, follower);
+    news.setWithin(0);
+    return () -> followers.remove(server, follower);
+  }
+
+  /** Adds groups to a server's excerpt. False if it is not fed from here. */
+  public boolean include(ServerId server, List<Integer> groups) {
+    Follower follower = followers.get(server);
+    if (follower != null) {
+      groups.forEach(number -> follower.filter.include(new GroupId(number)));
+      news.setWithin(0);
+    }
+    return follower != null;
+  }
+
+  @Override
+  public void onSeatChanged(FleetPosition seat) {
+    followers.values().forEach(follower -> follower.filter.onSeatChanged(seat));
+  }
+
+  @Override
+  public void onBoardChanged(BoardEntry board) {
+    followers.values().forEach(follower -> follower.filter.onBoardChanged(board));
+  }
+
+  @Override
+  public void onBoardGone(BoardEntry board) {
+    onBoardChanged(board);
+  }
+
+  @Override
+  public void onAdvanced(Event event) {
+    if (!followers.isEmpty()) {
+      news.setWithin(NEWS_NANOS);
+      progress.setWithin(PROGRESS_NANOS);
+    }
+  }
+
+  private void feed(Predicate<Follower> isDue) {
+    for (Follower follower : List.copyOf(followers.values())) {
+      if (!mirror.isWhole()) {
+        follower.events.accept(NOT_A_KEEPER);
+      } else if (!mirror.needsSnapshot() && follower.seq <= mirror.seq() && isDue.test(follower)) {
+        follower.seq = mirror.seq();
+        follower.events.accept(follower.filter.next());
+      }
+    }
+  }
+}

@@ -1,0 +1,156 @@
+package tessera.discovery;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.api.Answer;
+import tessera.api.Event;
+import tessera.base.Address;
+import tessera.base.ServerId;
+import tessera.directory.ChangeRejection;
+import tessera.directory.Directory;
+import tessera.directory.DirectoryChange;
+import tessera.directory.DirectoryMirror;
+import tessera.directory.FleetPosition;
+import tessera.directory.ServerEntry;
+import tessera.group.ServerIdentity;
+import tessera.link.DatagramLinks;
+import tessera.runtime.Clock;
+
+/** Joins the cluster at each start, and lends the mirror to the links as their address book. */
+public final class ServerRegistration implements DirectoryMirror.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(ServerRegistration.class);
+  private static final long POLL_NANOS = MILLISECONDS.toNanos(50);
+
+  private final ServerEntry self;
+  private final ServerIdentity identity;
+  private final SeedList seeds;
+  private final DatagramLinks links;
+  private final DirectoryMirror mirror;
+  private final DirectoryClient directory;
+  private final Consumer<String> fatal;
+  private final Clock.Timer poller;
+  private boolean registering;
+  private boolean joined;
+
+  public ServerRegistration(
+      ServerEntry self,
+      ServerIdentity identity,
+      SeedList seeds,
+      DatagramLinks links,
+      DirectoryMirror mirror,
+      DirectoryClient directory,
+      Clock clock,
+      Consumer<String> fatal) {
+    this.self = self;
+    this.identity = identity;
+    this.seeds = seeds;
+    this.links = links;
+    this.mirror = mirror;
+    this.directory = directory;
+    this.fatal = fatal;
+    this.poller = clock.timer(this::poll);
+    mirror.addListener(this);
+    if (identity.cluster() != 0) {
+      links.setCluster(identity.cluster());
+    }
+    links.useAddressBook(this::addressOf);
+    poller.setAfter(0);
+  }
+
+  /** Whether the mirror shows this very incarnation, and so is no older than this start. */
+  public boolean hasJoined() {
+    return self.equals(recorded(self.id()));
+  }
+
+  public boolean isRemoved() {
+    FleetPosition seat = mirror.directory().seat(self.id());
+    return seat != null && seat.duty() == FleetPosition.Duty.REMOVED;
+  }
+
+  @Override
+  public void onSeatChanged(FleetPosition seat) {
+    if (!seat.id().equals(self.id())) {
+      links.lookUpAgain(seat.id());
+      return;
+    }
+    poller.setWithin(0);
+    if (hasJoined() && isRemoved()) {
+      LOG.info("{} has been removed; stop it once it is empty, or undrain it", self.id());
+    }
+  }
+
+  /** This start's registration may be lost, and an earlier incarnation's be on record again. */
+  @Override
+  public void onEraBegun(Directory former) {
+    joined = false;
+  }
+
+  @Override
+  public void onAdvanced(Event event) {
+    long cluster = mirror.directory().cluster();
+    if (cluster != 0 && identity.cluster() == 0) {
+      identity.join(cluster);
+      links.setCluster(cluster);
+    } else if (cluster != 0 && identity.cluster() != cluster) {
+      fatal.accept("the data folder belongs to another cluster than the seeds do");
+    }
+    if (!joined) {
+      poller.setWithin(0);
+    }
+  }
+
+  private @Nullable ServerEntry recorded(ServerId server) {
+    FleetPosition seat = mirror.directory().seat(server);
+    return seat == null ? null : seat.server();
+  }
+
+  private @Nullable Address addressOf(ServerId server) {
+    ServerEntry entry = recorded(server);
+    return entry == null || server.equals(self.id()) ? null : entry.address();
+  }
+
+  private void poll() {
+    ServerEntry recorded = recorded(self.id());
+    if (hasJoined()) {
+      if (!joined) {
+        joined = true;
+        LOG.info("{} has joined cluster {}", self.id(), Long.toHexString(identity.cluster()));
+      }
+    } else if (joined && recorded != null) {
+      // Registering again would only take the name back and forth for ever.
+      fatal.accept(
+          "another server, at " + recorded.address() + ", has taken the name " + self.id());
+    } else if (links.isNameTaken()) {
+      fatal.accept(
+          "another server named " + self.id() + " is running: stop it, or choose another name");
+    } else if (seeds.disownThisServer()) {
+      fatal.accept(
+          "the data folder belongs to another cluster than the seeds at "
+              + seeds.foreign()
+              + " do");
+    } else {
+      if (mirror.directory().cluster() != 0 && !registering) {
+        register(recorded);
+      }
+      poller.setWithin(POLL_NANOS);
+    }
+  }
+
+  private void register(@Nullable ServerEntry recorded) {
+    registering = true;
+    long replaces = recorded == null ? 0 : recorded.member().incarnation();
+    directory.submit(
+        new DirectoryChange.Register(self, replaces),
+        answer -> {
+          if (answer instanceof Answer.Rejected rejected
+              && rejected.reason().equals(ChangeRejection.FULL.name())) {
+            fatal.accept(rejected.message());
+          }
+          directory.afterMirroring(answer, () -> registering = false);
+        });
+  }
+}

@@ -1,4 +1,0 @@
-package tessera.group;
-
-/** Names a group. A number is never used for a second group, nor for a second founding. */
-public record GroupId(int number) {}

@@ -1,0 +1,235 @@
+package tessera.node;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Event;
+import tessera.api.Report;
+import tessera.api.Service;
+import tessera.base.Member;
+import tessera.base.ServerId;
+import tessera.board.Board;
+import tessera.board.BoardTable;
+import tessera.directory.BoardEntry;
+import tessera.directory.Directory;
+import tessera.directory.DirectoryApp;
+import tessera.directory.DirectoryMirror;
+import tessera.directory.FleetPosition;
+import tessera.directory.LocalAssignments;
+import tessera.discovery.BoardResolver;
+import tessera.discovery.ServerRegistration;
+import tessera.group.api.Group;
+import tessera.group.api.GroupId;
+import tessera.group.api.Roster;
+import tessera.routing.MonitoredServers;
+import tessera.routing.Route;
+import tessera.routing.Router;
+import tessera.runtime.Clock;
+
+/** Describes the cluster as this server sees it, asking nobody. */
+final class ClusterInspector implements DirectoryMirror.Listener {
+  private static final int BOARDS_PER_SLICE = 512;
+  private static final long RECOUNT_NANOS = SECONDS.toNanos(1);
+
+  private final ServerId self;
+  private final ServerRegistration registration;
+  private final DirectoryMirror mirror;
+  private final LocalAssignments assignments;
+  private final BoardTable boards;
+  private final BoardResolver resolver;
+  private final Router router;
+  private final MonitoredServers monitoredServers;
+  private final Clock clock;
+
+  private long caughtUpUntilNanos;
+
+  ClusterInspector(
+      ServerId self,
+      ServerRegistration registration,
+      DirectoryMirror mirror,
+      LocalAssignments assignments,
+      BoardTable boards,
+      BoardResolver resolver,
+      Router router,
+      MonitoredServers monitoredServers,
+      Clock clock) {
+    this.self = self;
+
+    this.registration = registration;
+    this.mirror = mirror;
+    this.assignments = assignments;
+    this.boards = boards;
+    this.resolver = resolver;
+    this.router = router;
+    this.monitoredServers = monitoredServers;
+    this.clock = clock;
+    mirror.addListener(this);
+    boards.addListener(unused -> caughtUpUntilNanos = 0);
+  }
+
+  @Override
+  public void onAdvanced(Event event) {
+    caughtUpUntilNanos = 0;
+  }
+
+  /** Anyone may ask, without a token, so a yes is not worked out again while nothing changes. */
+  boolean isReady() {
+    if (!registration.hasJoined() || registration.isRemoved()) {
+      return false;
+    }
+    if (clock.nanos() >= caughtUpUntilNanos
+        && assignments.groups().stream().allMatch(this::isCaughtUpIn)) {
+      caughtUpUntilNanos = clock.nanos() + RECOUNT_NANOS;
+    }
+    return clock.nanos() < caughtUpUntilNanos;
+  }
+
+  private boolean isCaughtUpIn(GroupId group) {
+    Board replica = boards.get(group);
+    return replica != null
+        && replica.isCreated()
+        && replica.group().status() != Group.Status.CATCHING_UP
+        && replica.group().status() != Group.Status.DIVERGED;
+  }
+
+  List<Report.Site> sites() {
+    Directory directory = mirror.directory();
+    return directory.seats().stream()
+        .filter(
+            seat ->
+                seat.duty() != FleetPosition.Duty.REMOVED || directory.replicasOn(seat.id()) > 0)
+        .map(seat -> new Report.Site(seat.id(), seat.server().address(), seat.server().zone()))
+        .toList();
+  }
+
+  List<Service.ServerInfo> judge(List<Report.Site> sites) {
+    return sites.stream()
+        .map(
+            site ->
+                new Service.ServerInfo(
+                    site.server(), site.address(), site.zone(), statusOf(site.server())))
+        .toList();
+  }
+
+  private String statusOf(ServerId server) {
+    if (monitoredServers.isDown(server)) {
+      return "down";
+    }
+    return server.equals(self) || monitoredServers.isAlive(server) ? "up" : "unknown";
+  }
+
+  Iterator<Map<String, List<ServerId>>> placement() {
+    return inSlices(mirror.directory().boards(), this::placementOf);
+  }
+
+  /** One slice of the placement, for a server that has only an excerpt. */
+  Report.Rosters rostersAfter(String name) {
+    var slice = new ArrayList<BoardEntry>();
+    Iterator<BoardEntry> rest = mirror.directory().boardsAfter(name).iterator();
+    while (slice.size() < BOARDS_PER_SLICE && rest.hasNext()) {
+      slice.add(rest.next());
+    }
+    boolean isLast = slice.size() < BOARDS_PER_SLICE;
+    return new Report.Rosters(
+        placementOf(slice), isLast ? null : slice.get(BOARDS_PER_SLICE - 1).name());
+  }
+
+  /** A keeper's slice, with what this server knows better of its own boards. */
+  Map<String, List<ServerId>> amended(Map<String, List<ServerId>> slice) {
+    var rosters = new LinkedHashMap<>(slice);
+    rosters.replaceAll(
+        (name, roster) -> {
+          Route route = mirror.directory().board(name) == null ? null : resolver.known(name);
+          return route == null ? roster : sequencerFirst(route);
+        });
+    return rosters;
+  }
+
+  Iterator<List<Service.ReplicaInfo>> replicas() {
+    return inSlices(boards.all(), this::describe);
+  }
+
+  /** At least one slice, each described only when it is taken. */
+  private static <T, R> Iterator<R> inSlices(Collection<T> all, Function<List<T>, R> describe) {
+    var items = new ArrayList<>(all);
+    return IntStream.rangeClosed(0, items.size() / BOARDS_PER_SLICE)
+        .map(slice -> slice * BOARDS_PER_SLICE)
+        .mapToObj(
+            from ->
+                describe.apply(
+                    items.subList(from, Math.min(items.size(), from + BOARDS_PER_SLICE))))
+        .iterator();
+  }
+
+  private Map<String, List<ServerId>> placementOf(List<BoardEntry> slice) {
+    var rosters = new LinkedHashMap<String, List<ServerId>>();
+    for (BoardEntry board : slice) {
+      if (board.founding() == null && !board.isDirectory()) {
+        rosters.put(
+            board.name(), sequencerFirst(new Route(board.name(), board.group(), board.roster())));
+      }
+    }
+    if (slice.size() < BOARDS_PER_SLICE) { // The last.
+      resolver.unlistedRoutes().forEach(route -> rosters.put(route.board(), sequencerFirst(route)));
+    }
+    return rosters;
+  }
+
+  private List<ServerId> sequencerFirst(Route route) {
+    Board replica = boards.get(route.group());
+    if (replica == null) {
+      return route.roster().ledBy(router.likelySequencer(route)).servers();
+    }
+    Roster roster = route.roster().orLater(replica.group().roster());
+    ServerId sequencer = replica.group().sequencer();
+    return (sequencer == null ? roster : roster.ledBy(sequencer)).servers();
+  }
+
+  private List<Service.ReplicaInfo> describe(List<Board> slice) {
+    var replicas = new ArrayList<Service.ReplicaInfo>();
+    for (Board replica : slice) {
+      Group group = replica.group();
+      BoardEntry board = mirror.directory().boardOf(group.id());
+      // A replica that is still empty does not know its own name.
+      String name = board != null ? board.name() : replica.name();
+      if ((board != null ? !board.isDirectory() : isClients(replica))
+          && !mirror.directory().isOrphan(group.id())
+          && replica.equals(boards.get(group.id()))) {
+        replicas.add(
+            new Service.ReplicaInfo(
+                name,
+                group.view().number(),
+                group.view().members().stream().map(Member::server).toList(),
+                group.sequencer(),
+                replica.seq(),
+                replica.hash(),
+                replica.pending().size(),
+                statusOf(replica, board).name().toLowerCase(Locale.ROOT)));
+      }
+    }
+    return replicas;
+  }
+
+  /**
+   * A replica that has yet to deliver the board's first message has no hash to stand by. And until
+   * its founding is known to be complete, it may be given up, and the name go to another group with
+   * views of its own.
+   */
+  private static Group.Status statusOf(Board replica, @Nullable BoardEntry board) {
+    boolean isFounded = replica.seq() > 0 || (board != null && board.founding() == null);
+    return replica.isCreated() && isFounded ? replica.group().status() : Group.Status.CATCHING_UP;
+  }
+
+  private static boolean isClients(Board replica) {
+    return replica.isCreated() && !replica.group().id().equals(DirectoryApp.GROUP);
+  }
+}

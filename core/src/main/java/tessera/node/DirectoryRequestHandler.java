@@ -1,0 +1,97 @@
+package tessera.node;
+
+import java.util.function.Consumer;
+import tessera.api.Answer;
+import tessera.api.BackupRequest;
+import tessera.api.Command;
+import tessera.api.Report;
+import tessera.api.Request;
+import tessera.backup.BackupRequestHandler;
+import tessera.control.CommandHandler;
+import tessera.control.CreateBoardHandler;
+import tessera.directory.DirectoryMirror;
+import tessera.discovery.AddressDistributor;
+import tessera.discovery.BoardResolver;
+import tessera.discovery.DirectoryForwarder;
+import tessera.discovery.ExcerptPublisher;
+import tessera.group.api.Roster;
+import tessera.routing.Route;
+import tessera.routing.RoutingRefusals;
+
+/**
+ * Takes the requests that need the whole directory. A keeper serves them, for its own clients and
+ * for other servers; any other server refers them to a keeper.
+ */
+record DirectoryRequestHandler(
+    DirectoryMirror mirror,
+    DirectoryForwarder directoryForwarder,
+    CreateBoardHandler creations,
+    CommandHandler commands,
+    BackupRequestHandler backupHandler,
+    BoardResolver resolver,
+    ClusterInspector inspector,
+    ExcerptPublisher excerptPublisher,
+    AddressDistributor addresses) {
+
+  static boolean includes(Request request) {
+    return request instanceof Request.CreateBoard
+        || request instanceof Command
+        || request instanceof BackupRequest.ListBoards
+        || request instanceof BackupRequest.Enter;
+  }
+
+  /** Answers one that it {@link #includes} exactly once, by the deadline. */
+  void submit(Request request, long deadlineNanos, Consumer<Answer> answer) {
+    if (!mirror.isWhole()) {
+      directoryForwarder.refer(request, deadlineNanos, answer);
+    } else if (request instanceof Request.CreateBoard create) {
+      creations.submit(create, deadlineNanos, answer);
+    } else if (request instanceof BackupRequest.ListBoards list) {
+      backupHandler.list(list, deadlineNanos, answer);
+    } else if (request instanceof BackupRequest.Enter enter) {
+      backupHandler.enter(enter, deadlineNanos, answer);
+    } else if (request instanceof Command command) {
+      commands.submit(command, deadlineNanos, answer);
+    } else {
+      answer.accept(
+          new Answer.Invalid(Answer.Invalid.Reason.MALFORMED, "not a request to the directory"));
+    }
+  }
+
+  /** Likewise what another server has referred here, which is never passed on. */
+  void serve(Request request, long deadlineNanos, Consumer<Answer> answer) {
+    if (!mirror.isWhole() || mirror.seq() == 0) {
+      answer.accept(
+          RoutingRefusals.catchingUp("the server that was asked lacks the whole directory"));
+    } else if (request instanceof Command.Locate locate) {
+      Consumer<Route> found = route -> answer.accept(locationOf(route));
+      if (locate.isFresh()) {
+        resolver.resolveAfresh(locate.board(), deadlineNanos, found, answer);
+      } else {
+        resolver.resolve(locate.board(), deadlineNanos, found, answer);
+      }
+    } else if (request instanceof Command.Follow follow) {
+      answer.accept(
+          excerptPublisher.include(follow.holder(), follow.groups())
+              ? new Answer.Reached(mirror.seq())
+              : RoutingRefusals.catchingUp("that excerpt is not fed from here"));
+    } else if (request instanceof Command.ListSites) {
+      answer.accept(new Report.Sites(inspector.sites()));
+    } else if (request instanceof Command.ListRosters list) {
+      answer.accept(inspector.rostersAfter(list.after()));
+    } else {
+      submit(request, deadlineNanos, answer);
+    }
+  }
+
+  private Report.Location locationOf(Route route) {
+    Roster roster = route.roster();
+    return new Report.Location(
+        resolver.appOf(route),
+        route.group().number(),
+        roster.epoch(),
+        roster.servers(),
+        roster.isDecreed(),
+        addresses.sitesOf(roster.servers()));
+  }
+}

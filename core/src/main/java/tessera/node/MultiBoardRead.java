@@ -1,0 +1,118 @@
+package tessera.node;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import tessera.api.Answer;
+import tessera.api.EditId;
+import tessera.api.Event;
+import tessera.api.MultiBoardStep;
+import tessera.board.multiboard.StepSender;
+import tessera.routing.RoutingRefusals;
+import tessera.routing.TimeoutQueue;
+
+/**
+ * Reads several boards as one cut. It is an empty multi-board edit: it takes a place in the one
+ * order over all boards, and each board is copied when that place comes up.
+ *
+ * <p>It changes nothing, so it needs no decider. A board may drop its fence at any time, and the
+ * read is then refused.
+ */
+final class MultiBoardRead {
+  /**
+   * Moves queue up behind a fence, and only its vote names it. So a step is given at least this
+   * long, however soon the reader gives up: a vote that nobody awaited would leave its fence up.
+   */
+  private static final long STEP_NANOS = SECONDS.toNanos(1);
+
+  private final StepSender stepSender;
+  private final TimeoutQueue deadlines;
+  private final long deadlineNanos;
+  private final Consumer<Answer> answer;
+  private final List<String> boards;
+  private final Map<String, Long> votes = new TreeMap<>();
+  private final Map<String, Event.Snapshot> copies = new TreeMap<>();
+  private final TimeoutQueue.Deadline deadline;
+  private boolean hasFailed;
+
+  MultiBoardRead(
+      List<String> boards,
+      StepSender stepSender,
+      TimeoutQueue deadlines,
+      long deadlineNanos,
+      Consumer<Answer> answer) {
+    this.boards = boards;
+    this.stepSender = stepSender;
+    this.deadlines = deadlines;
+    this.deadlineNanos = deadlineNanos;
+    this.answer = answer;
+    this.deadline =
+        deadlines.at(
+            deadlineNanos,
+            () -> fail(RoutingRefusals.noMajority("not all of " + boards + " answered in time")));
+  }
+
+  /** Begins under a name that no other read or edit has. */
+  void begin(EditId id) {
+    boards.forEach(
+        board -> send(new MultiBoardStep.Fence(board, id), given -> onVote(board, given)));
+  }
+
+  private void onVote(String board, Answer given) {
+    if (!(given instanceof Answer.Voted voted)) {
+      fail(whyNot(board, given));
+    } else if (hasFailed) {
+      release(board, voted.timestamp());
+    } else {
+      votes.put(board, voted.timestamp());
+      if (votes.size() == boards.size()) {
+        long timestamp = Collections.max(votes.values());
+        votes.forEach(
+            (each, vote) ->
+                send(new MultiBoardStep.Commit(each, vote, timestamp), copy -> onCopy(each, copy)));
+      }
+    }
+  }
+
+  private void onCopy(String board, Answer given) {
+    if (given instanceof Answer.Found found) {
+      copies.put(board, found.snapshot());
+      if (copies.size() == boards.size() && !hasFailed) {
+        deadline.cancel();
+        answer.accept(
+            new Answer.Cut(boards.stream().map(each -> requireNonNull(copies.get(each))).toList()));
+      }
+    } else {
+      fail(whyNot(board, given));
+    }
+  }
+
+  private void fail(Answer why) {
+    if (!hasFailed) {
+      hasFailed = true;
+      deadline.cancel();
+      votes.forEach(this::release);
+      answer.accept(why);
+    }
+  }
+
+  private static Answer whyNot(String board, Answer given) {
+    boolean isTelling = given instanceof Answer.Refused || given instanceof Answer.Invalid;
+    return isTelling
+        ? given
+        : RoutingRefusals.noMajority("board " + board + " did not answer in time");
+  }
+
+  private void release(String board, long vote) {
+    stepSender.send(new MultiBoardStep.Release(board, vote), STEP_NANOS, unused -> {});
+  }
+
+  private void send(MultiBoardStep step, Consumer<Answer> given) {
+    stepSender.send(step, Math.max(STEP_NANOS, deadlineNanos - deadlines.nanos()), given);
+  }
+}

@@ -1,0 +1,90 @@
+package tessera.node;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import tessera.api.Answer;
+import tessera.api.EditId;
+import tessera.api.Reply;
+import tessera.api.Request;
+import tessera.base.Member;
+import tessera.board.machine.AppRegistry;
+import tessera.board.multiboard.StepSender;
+import tessera.discovery.BoardResolver;
+import tessera.routing.TimeoutQueue;
+
+/** Where a client's request that names several boards enters the cluster. */
+final class MultiBoardRequestHandler {
+  private final Member self;
+  private final BoardResolver resolver;
+
+  private final StepSender stepSender;
+  private final AppRegistry apps;
+  private final TimeoutQueue deadlines;
+  private long reads;
+
+  MultiBoardRequestHandler(
+      Member self,
+      BoardResolver resolver,
+      StepSender stepSender,
+      AppRegistry apps,
+      TimeoutQueue deadlines) {
+
+    this.self = self;
+    this.resolver = resolver;
+
+    this.stepSender = stepSender;
+    this.apps = apps;
+    this.deadlines = deadlines;
+  }
+
+  /**
+   * Sends an edit to its decider, the first of its boards by name. Since the set of boards alone
+   * fixes that, a resend finds the same outcome, and racing moves meet on the same board first.
+   */
+  void edit(Request.Edit edit, long deadlineNanos, Consumer<Reply> reply) {
+    List<Request.Part> parts =
+        edit.parts().stream().sorted(Comparator.comparing(Request.Part::board)).toList();
+    var sorted =
+        new Request.Edit(
+            edit.subject(),
+            edit.client(),
+            edit.n(),
+            edit.atMillis(),
+            edit.settled(),
+            parts,
+            edit.isStampedHere());
+    vet(sorted, parts.size() - 1, deadlineNanos, reply);
+  }
+
+  void read(Request.ReadCut read, long deadlineNanos, Consumer<Answer> answer) {
+    // No token has an empty subject, so no client's edit has this name.
+    var id = new EditId("", Long.toHexString(self.incarnation()), ++reads);
+    new MultiBoardRead(read.boards(), stepSender, deadlines, deadlineNanos, answer).begin(id);
+  }
+
+  /**
+   * Looks at each part, the decider's last. A missing board or a malformed part is told here, while
+   * the edit can still be called invalid; once boards are asked, it could only be aborted.
+   */
+  private void vet(Request.Edit edit, int index, long deadlineNanos, Consumer<Reply> reply) {
+    Request.Part part = edit.parts().get(index);
+    Consumer<Answer> fail = answer -> reply.accept(new Reply(answer, null));
+    resolver.resolve(
+        part.board(),
+        deadlineNanos,
+        route -> {
+          if (index == 0) {
+            resolver.submit(route, edit, deadlineNanos, reply);
+            return;
+          }
+          Answer invalid = apps.validate(resolver.appOf(route), part.opsJson());
+          if (invalid != null) {
+            fail.accept(invalid);
+          } else {
+            vet(edit, index - 1, deadlineNanos, reply);
+          }
+        },
+        fail);
+  }
+}

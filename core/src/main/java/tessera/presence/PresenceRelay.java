@@ -1,0 +1,231 @@
+package tessera.presence;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Presence;
+import tessera.base.Counter;
+import tessera.base.Decoder;
+import tessera.base.Member;
+import tessera.base.Metrics;
+import tessera.base.ServerId;
+import tessera.link.Links;
+import tessera.runtime.Clock;
+
+/** One server's part in presence: its own clients' seats, and relaying for its boards. */
+public final class PresenceRelay {
+  static final int MAX_WORDS_PER_SEAT_PER_SECOND = 30;
+  static final long RENEW_NANOS = SECONDS.toNanos(2);
+  static final long LEASE_NANOS = 3 * RENEW_NANOS;
+
+  /** Over all boards, to seats and to peers: edits must never wait behind cursors. */
+  private static final int MAX_COPIES_PER_SECOND = 50_000;
+
+  /** Seats and listeners beyond this many boards hear nothing. */
+  private static final int MAX_ROOMS = 20_000;
+
+  private final ServerId self;
+  private final Links links;
+  private final Function<String, List<ServerId>> rosters;
+  private final Predicate<ServerId> isUp;
+  private final Clock clock;
+  private final Clock.Timer renewal;
+  private final Counter passed;
+  private final Counter dropped;
+  private final TokenBucket copies = new TokenBucket(MAX_COPIES_PER_SECOND);
+  private final Map<String, PresenceSubscribers> byBoard = new LinkedHashMap<>();
+  private final Map<ServerId, ConflatingQueue> queues = new HashMap<>();
+
+  /**
+   * Starts listening to peers.
+   *
+   * @param rosters gives a board's roster, or none if this server does not know the board
+   * @param isUp whether a server is worth sending to
+   */
+  public PresenceRelay(
+      ServerId self,
+      Links links,
+      Function<String, List<ServerId>> rosters,
+      Predicate<ServerId> isUp,
+      Clock clock,
+      Metrics metrics) {
+    this.self = self;
+    this.links = links;
+    this.rosters = rosters;
+    this.isUp = isUp;
+    this.clock = clock;
+    this.renewal = clock.timer(this::renew);
+    this.passed = metrics.counter("presence_passed_total", "Presence passed to a seat or a peer");
+    this.dropped = metrics.counter("presence_dropped_total", "Presence over a limit, or overtaken");
+    metrics.gauge("presence_rooms", "Boards whose presence somebody wants", byBoard::size);
+    links.register(Links.Protocol.PRESENCE, new Receiver());
+  }
+
+  /** The listener must not call back into presence. */
+  public Presence.Participant join(String board, Consumer<Presence> listener) {
+    PresenceSubscribers subscribers = open(board);
+    var participant = new Participant(subscribers);
+    subscribers.participants.put(participant, listener);
+    if (subscribers.participants.size() == 1) {
+      listen(board);
+    }
+    return participant;
+  }
+
+  private PresenceSubscribers open(String board) {
+    PresenceSubscribers subscribers = byBoard.get(board);
+    if (subscribers == null) {
+      subscribers = new PresenceSubscribers(board);
+      if (byBoard.size() < MAX_ROOMS) {
+        byBoard.put(board, subscribers);
+        renewal.setWithin(RENEW_NANOS);
+      }
+    }
+    return subscribers;
+  }
+
+  private void listen(String board) {
+    for (ServerId relay : rosters.apply(board)) {
+      if (!relay.equals(self) && isUp.test(relay)) {
+        send(relay, PresenceMessage.listen(board));
+      }
+    }
+  }
+
+  private void renew() {
+    for (PresenceSubscribers subscribers : byBoard.values()) {
+      subscribers.listeners.values().removeIf(untilNanos -> untilNanos <= clock.nanos());
+      if (!subscribers.participants.isEmpty()) {
+        listen(subscribers.board);
+      }
+    }
+    byBoard.values().removeIf(PresenceSubscribers::isEmpty);
+    if (!byBoard.isEmpty()) {
+      renewal.setAfter(RENEW_NANOS);
+    }
+  }
+
+  private void publish(PresenceSubscribers subscribers, Presence presence, Participant speaker) {
+    show(subscribers, presence, speaker);
+    List<ServerId> roster = rosters.apply(subscribers.board);
+    if (roster.contains(self)) {
+      relay(subscribers, presence, self);
+      return;
+    }
+    // From the end, since the first is most likely the sequencer, which has enough to do.
+    for (int rank = roster.size() - 1; rank >= 0; rank--) {
+      if (isUp.test(roster.get(rank))) {
+        if (afford(subscribers, 1)) {
+          send(roster.get(rank), new PresenceMessage(PresenceMessage.Kind.OFFER, presence));
+        }
+        return;
+      }
+    }
+  }
+
+  private void show(
+      PresenceSubscribers subscribers, Presence presence, @Nullable Participant speaker) {
+    if (afford(subscribers, subscribers.participants.size() - (speaker == null ? 0 : 1))) {
+      subscribers.participants.forEach(
+          (participant, listener) -> {
+            if (!participant.equals(speaker)) {
+              listener.accept(presence);
+            }
+          });
+    }
+  }
+
+  private void relay(PresenceSubscribers subscribers, Presence presence, ServerId origin) {
+    if (afford(
+        subscribers,
+        subscribers.listeners.size() - (subscribers.listeners.containsKey(origin) ? 1 : 0))) {
+      var note = new PresenceMessage(PresenceMessage.Kind.RELAYED, presence);
+      for (ServerId listener : subscribers.listeners.keySet()) {
+        if (!listener.equals(origin)) {
+          send(listener, note);
+        }
+      }
+    }
+  }
+
+  private boolean afford(PresenceSubscribers subscribers, int count) {
+    boolean afforded =
+        subscribers.copies.take(count, clock.nanos()) && copies.take(count, clock.nanos());
+    (afforded ? passed : dropped).add(count);
+    return afforded;
+  }
+
+  private void send(ServerId peer, PresenceMessage note) {
+    queues
+        .computeIfAbsent(peer, unused -> new ConflatingQueue(peer, links, clock, dropped))
+        .add(note);
+  }
+
+  private final class Participant implements Presence.Participant {
+    private final PresenceSubscribers subscribers;
+    private final TokenBucket words = new TokenBucket(MAX_WORDS_PER_SEAT_PER_SECOND);
+
+    /** What the others last heard from it, unless that was its leaving. */
+    private @Nullable Presence said;
+
+    Participant(PresenceSubscribers subscribers) {
+      this.subscribers = subscribers;
+    }
+
+    @Override
+    public void announce(Presence presence) {
+      if (presence.dataJson() == null) {
+        withdraw();
+      } else if (words.take(1, clock.nanos())) {
+        said = presence;
+        publish(subscribers, presence, this);
+      } else {
+        dropped.increment();
+      }
+    }
+
+    @Override
+    public void leave() {
+      withdraw();
+      subscribers.participants.remove(this);
+    }
+
+    private void withdraw() {
+      if (said != null) {
+        publish(subscribers, said.left(), this);
+        said = null;
+      }
+    }
+  }
+
+  private final class Receiver implements Links.Receiver {
+    @Override
+    public void onSession(Member peer) {
+      // A relay that has restarted learns of its listeners when they next renew.
+    }
+
+    @Override
+    public void onMessage(Member from, int stream, Decoder message) {
+      PresenceMessage note = PresenceMessage.read(message.rest());
+      Presence presence = note.presence();
+      if (note.kind() == PresenceMessage.Kind.LISTEN) {
+        open(presence.board()).listeners.put(from.server(), clock.nanos() + LEASE_NANOS);
+        return;
+      }
+      PresenceSubscribers subscribers = byBoard.get(presence.board());
+      if (subscribers != null) {
+        show(subscribers, presence, null);
+        if (note.kind() == PresenceMessage.Kind.OFFER) {
+          relay(subscribers, presence, from.server());
+        }
+      }
+    }
+  }
+}

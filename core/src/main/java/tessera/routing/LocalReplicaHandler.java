@@ -1,0 +1,170 @@
+package tessera.routing;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
+import tessera.api.BackupRequest;
+import tessera.api.Event;
+import tessera.api.MultiBoardStep;
+import tessera.api.Reply;
+import tessera.api.Request;
+import tessera.base.ServerId;
+import tessera.board.Board;
+import tessera.board.BoardTable;
+import tessera.group.api.Group;
+import tessera.group.api.GroupId;
+
+/** Serves requests from this server's own replicas, whoever asks. */
+final class LocalReplicaHandler {
+  private final ServerId self;
+  private final BoardTable boards;
+  private final ServerRequestHandler serverHandler;
+
+  LocalReplicaHandler(ServerId self, BoardTable boards, ServerRequestHandler serverHandler) {
+    this.self = self;
+    this.boards = boards;
+    this.serverHandler = serverHandler;
+  }
+
+  /** Replies at most once, perhaps at once, and names the sequencer if that is another server. */
+  void serve(GroupId group, Request request, Consumer<Reply> reply) {
+    if (group.equals(ServerRequestHandler.GROUP)) {
+      serverHandler.serve(request, given -> reply.accept(new Reply(given, null)));
+      return;
+    }
+    Board board = boards.get(group);
+    if (board == null
+        || !(request instanceof BackupRequest ? board.isBegun() : board.isCreated())) {
+      reply.accept(
+          new Reply(RoutingRefusals.catchingUp(self + " has no copy of the board yet"), null));
+      return;
+    }
+    if (board.group().isLeaving()) {
+      reply.accept(
+          new Reply(RoutingRefusals.catchingUp(self + " is handing the board over"), null));
+      return;
+    }
+    Consumer<Answer> answer = given -> reply.accept(new Reply(given, sequencerElsewhere(board)));
+    String displacedName = serverHandler.displacedNameOf(group);
+    String name = displacedName != null ? displacedName : board.name();
+    if (board.isCreated() && !isFor(name, request)) {
+      // A client's rights were checked by name, so an old route must not lead it to another board.
+      reply.accept(
+          new Reply(RoutingRefusals.catchingUp("the route to the board is out of date"), null));
+    } else if (displacedName != null) {
+      serveDisplaced(board, displacedName, request, answer);
+    } else if (request instanceof Request.Edit edit) {
+      board.edit(edit, answer);
+    } else if (request instanceof MultiBoardStep step) {
+      board.step(step, answer);
+    } else if (request instanceof Request.Read read) {
+      board.read(read, answer);
+    } else if (request instanceof Request.History history) {
+      board.history(history, answer);
+    } else if (request instanceof Request.Barrier) {
+      barrier(board, answer);
+    } else if (request instanceof BackupRequest archival) {
+      board.archive(archival, answer);
+    } else {
+      answer.accept(
+          new Answer.Invalid(Answer.Invalid.Reason.MALFORMED, "not a request to a board"));
+    }
+  }
+
+  /** The replica, if what it has delivered may be shown to a watcher. */
+  @Nullable Board watchable(GroupId group) {
+    Board board = boards.get(group);
+    return board != null
+            && board.isCreated()
+            && !board.group().isLeaving()
+            && serverHandler.displacedNameOf(group) == null
+            && (isWorking(board) || isStalled(board))
+        ? board
+        : null;
+  }
+
+  /**
+   * False if the local replica knows that the peer is as stalled as itself. Were an edit sent
+   * there, and the peer then fell silent, a sure "refused" would have become an "unknown". A leaver
+   * can't know: those who have parted from it no longer tell it how they fare.
+   */
+  boolean mayTakeEdits(GroupId group, ServerId peer) {
+    Board board = boards.get(group);
+    return board == null
+        || !isStalled(board)
+        || board.group().isLeaving()
+        || board.group().isWorkingAt(peer);
+  }
+
+  static boolean isStalled(Board board) {
+    return board.group().status() == Group.Status.STALLED;
+  }
+
+  private static boolean isWorking(Board board) {
+    Group.Status status = board.group().status();
+    return status == Group.Status.MEMBER || status == Group.Status.CHANGING_VIEW;
+  }
+
+  private static boolean isFor(String name, Request request) {
+    if (request instanceof Request.Edit edit) {
+      return edit.parts().get(0).board().equals(name);
+    } else if (request instanceof MultiBoardStep step) {
+      return step.board().equals(name);
+    } else if (request instanceof Request.Read read) {
+      return read.board().equals(name);
+    } else if (request instanceof Request.History history) {
+      return history.board().equals(name);
+    } else if (request instanceof Request.Barrier barrier) {
+      return barrier.board().equals(name);
+    }
+    return !(request instanceof BackupRequest archival) || archival.board().equals(name);
+  }
+
+  /** Its edits, events and votes would all bear the name that is now another board's. */
+  private static void serveDisplaced(
+      Board board, String name, Request request, Consumer<Answer> answer) {
+    if (request instanceof Request.Read read) {
+      board.read(
+          read,
+          given ->
+              answer.accept(
+                  given instanceof Answer.Found found ? renamed(found.snapshot(), name) : given));
+    } else {
+      answer.accept(
+          new Answer.Invalid(
+              Answer.Invalid.Reason.NOT_POSSIBLE,
+              "board " + name + " can only be read or deleted; copy its state to a new board"));
+    }
+  }
+
+  private static Answer renamed(Event.Snapshot shown, String name) {
+    return new Answer.Found(
+        new Event.Snapshot(
+            name, shown.seq(), shown.hash(), shown.view(), shown.stateJson(), shown.pending()));
+  }
+
+  private void barrier(Board board, Consumer<Answer> answer) {
+    Runnable stalled =
+        () -> answer.accept(RoutingRefusals.noMajority(self + " is out of touch with a majority"));
+    if (isWorking(board)) {
+      board
+          .group()
+          .afterBarrier(
+              () ->
+                  answer.accept(
+                      board.isSealed()
+                          ? RoutingRefusals.catchingUp("the board is being deleted")
+                          : new Answer.Reached(board.seq())),
+              stalled);
+    } else if (isStalled(board)) {
+      stalled.run();
+    } else {
+      answer.accept(RoutingRefusals.catchingUp(self + " is catching up"));
+    }
+  }
+
+  private @Nullable ServerId sequencerElsewhere(Board board) {
+    ServerId sequencer = board.group().sequencer();
+    return self.equals(sequencer) ? null : sequencer;
+  }
+}

@@ -1,0 +1,113 @@
+package tessera.routing;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import tessera.base.ServerId;
+import tessera.liveness.Liveness;
+import tessera.liveness.Liveness.Verdict;
+import tessera.runtime.Clock;
+
+/**
+ * Has the failure detector judge the servers that requests go to, for as long as they are in use.
+ * Judging the whole fleet all the time would cost every server a heartbeat to every other.
+ *
+ * <p>Leases are short. Judging a server costs twenty datagrams a second, and starting afresh one
+ * round trip; and within half a minute a server's moves to other ports touch hundreds of others.
+ */
+public final class MonitoredServers {
+  private static final long LEASE_NANOS = MILLISECONDS.toNanos(500);
+
+  /** For those who ask now and then, and do not wait for a verdict. */
+  private static final long LONG_LEASE_NANOS = SECONDS.toNanos(30);
+
+  private static final long SWEEP_NANOS = LEASE_NANOS / 2;
+
+  private static final class Lease {
+    long untilNanos;
+  }
+
+  private final Liveness liveness;
+  private final Clock clock;
+  private final Clock.Timer sweeper;
+  private final Map<ServerId, Lease> leases = new LinkedHashMap<>();
+
+  /** Bounded by the requests and watches that are open: each waits here at most once. */
+  private final Set<Runnable> awaitingVerdict = new LinkedHashSet<>();
+
+  public MonitoredServers(Liveness liveness, Clock clock) {
+    this.liveness = liveness;
+    this.clock = clock;
+    this.sweeper = clock.timer(this::sweep);
+    liveness.addListener(server -> wakeAll());
+  }
+
+  /** Starts judging the server, or goes on doing so. */
+  public void use(ServerId server) {
+    lease(server, LEASE_NANOS);
+  }
+
+  private void lease(ServerId server, long nanos) {
+    Lease lease = leases.get(server);
+    if (lease == null) {
+      lease = new Lease();
+      leases.put(server, lease);
+      liveness.monitor(server);
+      sweeper.setWithin(SWEEP_NANOS);
+    }
+    lease.untilNanos = Math.max(lease.untilNanos, clock.nanos() + nanos);
+  }
+
+  public boolean isAlive(ServerId server) {
+    return liveness.verdict(server) == Verdict.ALIVE;
+  }
+
+  boolean isSlow(ServerId server) {
+    return liveness.isSlow(server);
+  }
+
+  /** Whether it is believed down. One that is not being judged is neither alive nor down. */
+  public boolean isDown(ServerId server) {
+    Verdict verdict = liveness.verdict(server);
+    return verdict == Verdict.SUSPECTED || verdict == Verdict.GONE;
+  }
+
+  /** Whether it is not believed down. Asking counts as using it, so that a belief is formed. */
+  public boolean mayBeUp(ServerId server) {
+    lease(server, LONG_LEASE_NANOS);
+    return !isDown(server);
+  }
+
+  /** Runs the action once, at the next change in any verdict, or when it must renew its leases. */
+  void awaitVerdict(Runnable action) {
+    awaitingVerdict.add(action);
+  }
+
+  void stopAwaiting(Runnable action) {
+    awaitingVerdict.remove(action);
+  }
+
+  private void wakeAll() {
+    var woken = new ArrayList<>(awaitingVerdict);
+    awaitingVerdict.clear();
+    woken.forEach(Runnable::run);
+  }
+
+  private void sweep() {
+    wakeAll();
+    for (ServerId server : new ArrayList<>(leases.keySet())) {
+      if (requireNonNull(leases.get(server)).untilNanos > clock.nanos()) {
+        sweeper.setWithin(SWEEP_NANOS);
+      } else {
+        leases.remove(server);
+        liveness.release(server);
+      }
+    }
+  }
+}

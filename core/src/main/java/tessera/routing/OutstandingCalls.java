@@ -1,0 +1,108 @@
+package tessera.routing;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
+import tessera.api.Reply;
+import tessera.api.Request;
+import tessera.base.Counter;
+import tessera.base.Metrics;
+import tessera.base.ServerId;
+import tessera.group.api.GroupId;
+import tessera.liveness.Liveness;
+
+/** The requests that this server has forwarded, and whose answers it awaits. */
+final class OutstandingCalls {
+  /** One forwarded request. */
+  final class Call {
+    private final ServerId peer;
+    private final long number;
+    private final RpcStream.QueuedMessage queued;
+    private final Consumer<Reply> reply;
+
+    private Call(
+        ServerId peer, long number, RpcStream.QueuedMessage queued, Consumer<Reply> reply) {
+      this.peer = peer;
+      this.number = number;
+      this.queued = queued;
+      this.reply = reply;
+    }
+
+    /**
+     * Stops waiting for the answer.
+     *
+     * @return true if the request never left, and now never will
+     */
+    boolean withdraw() {
+      close(peer, number);
+      return queued.withdraw();
+    }
+  }
+
+  private final RpcStreams rpcStreams;
+  private final Liveness liveness;
+  private final Counter forwarded;
+  private final Map<ServerId, Map<Long, Call>> open = new HashMap<>();
+  private long lastNumber;
+
+  OutstandingCalls(RpcStreams rpcStreams, Liveness liveness, Metrics metrics) {
+    this.rpcStreams = rpcStreams;
+    this.liveness = liveness;
+    this.forwarded =
+        metrics.counter("requests_forwarded_total", "Requests sent on to another server");
+  }
+
+  /** Forwards a request, or returns null if too much waits for that peer. The reply comes later. */
+  @Nullable Call call(ServerId peer, GroupId group, Request request, Consumer<Reply> reply) {
+
+    long number = ++lastNumber;
+    var ask = new RpcMessage.Call(number, liveness.latestStampNanos(peer), group, request);
+    RpcStream.QueuedMessage queued = rpcStreams.offer(peer, RpcStreams.CALLS, ask);
+    if (queued == null) {
+      return null;
+    }
+    var call = new Call(peer, number, queued, reply);
+    openTo(peer).put(number, call);
+    liveness.monitor(peer); // A call may outlast the lease, and must still end if the peer dies.
+    forwarded.increment();
+    return call;
+  }
+
+  void onTell(ServerId peer, RpcMessage.Response tell) {
+    Call call = close(peer, tell.call());
+    if (call != null) {
+      call.reply.accept(tell.reply());
+    }
+  }
+
+  /** Ends the calls to a peer that has fallen silent or restarted. */
+  void onLost(ServerId peer) {
+    String message = peer + " stopped answering";
+    for (Call call : new ArrayList<>(openTo(peer).values())) {
+      Answer answer =
+          call.withdraw() ? RoutingRefusals.noMajority(message) : new Answer.Unknown(message);
+      call.reply.accept(new Reply(answer, null));
+    }
+  }
+
+  void forgetIfIdle(ServerId peer) {
+    open.remove(peer, Collections.emptyMap());
+  }
+
+  private @Nullable Call close(ServerId peer, long number) {
+    Call call = openTo(peer).remove(number);
+    if (call != null) {
+      liveness.release(peer);
+    }
+    return call;
+  }
+
+  private Map<Long, Call> openTo(ServerId peer) {
+    return open.computeIfAbsent(peer, unused -> new LinkedHashMap<>());
+  }
+}

@@ -1,0 +1,20 @@
+package tessera.routing;
+
+import tessera.api.Answer;
+
+/** Refusals, each with the pause that suits its reason. */
+public final class RoutingRefusals {
+  private RoutingRefusals() {}
+
+  public static Answer.Refused noMajority(String message) {
+    return new Answer.Refused(Answer.Refused.Reason.NO_MAJORITY, message, 100);
+  }
+
+  public static Answer.Refused catchingUp(String message) {
+    return new Answer.Refused(Answer.Refused.Reason.CATCHING_UP, message, 100);
+  }
+
+  public static Answer.Refused overloaded(String message) {
+    return new Answer.Refused(Answer.Refused.Reason.OVERLOADED, message, 50);
+  }
+}

@@ -1,0 +1,91 @@
+package tessera.routing;
+
+import java.util.OptionalLong;
+import tessera.api.AnswerCodec;
+import tessera.api.Event;
+import tessera.api.EventCodec;
+import tessera.api.Reply;
+import tessera.api.Request;
+import tessera.api.RequestCodec;
+import tessera.base.Decoder;
+import tessera.base.Encoder;
+import tessera.base.ServerId;
+import tessera.group.api.GroupId;
+
+/** What routers say to each other. The asking side numbers its calls and its subscriptions. */
+sealed interface RpcMessage {
+  /**
+   * Serve this from your own replica.
+   *
+   * @param echoNanos a reading of the recipient's monotonic clock, from before this was sent
+   */
+  record Call(long call, long echoNanos, GroupId group, Request request) implements RpcMessage {}
+
+  /** The answer to an {@link Call}, with the group's sequencer if that is another server. */
+  record Response(long call, Reply reply) implements RpcMessage {}
+
+  /** Send me your replica's events. */
+  record Subscribe(long feed, GroupId group, OptionalLong after) implements RpcMessage {}
+
+  record Unsubscribe(long feed) implements RpcMessage {}
+
+  /** Events follow. */
+  record Opened(long feed, boolean stalled) implements RpcMessage {}
+
+  record Publish(long feed, Event event) implements RpcMessage {}
+
+  /** No more events follow, or none at all. Those that came had no gap. */
+  record Closed(long feed) implements RpcMessage {}
+
+  /** The tag that comes first on the wire. */
+  enum Kind {
+    ASK,
+    TELL,
+    SUBSCRIBE,
+    UNSUBSCRIBE,
+    OPENED,
+    PUBLISH,
+    CLOSED
+  }
+
+  static void write(RpcMessage message, Encoder out) {
+    if (message instanceof Call ask) {
+      out.choice(Kind.ASK).number(ask.call()).number(ask.echoNanos()).number(ask.group().number());
+      RequestCodec.write(ask.request(), out);
+    } else if (message instanceof Response tell) {
+      AnswerCodec.write(tell.reply().answer(), out.choice(Kind.TELL).number(tell.call()));
+      ServerId sooner = tell.reply().sooner();
+      out.flag(sooner != null);
+      if (sooner != null) {
+        sooner.write(out);
+      }
+    } else if (message instanceof Subscribe subscribe) {
+      out.choice(Kind.SUBSCRIBE).number(subscribe.feed()).number(subscribe.group().number());
+      RequestCodec.writeSeq(subscribe.after(), out);
+    } else if (message instanceof Unsubscribe unsubscribe) {
+      out.choice(Kind.UNSUBSCRIBE).number(unsubscribe.feed());
+    } else if (message instanceof Opened opened) {
+      out.choice(Kind.OPENED).number(opened.feed()).flag(opened.stalled());
+    } else if (message instanceof Publish publish) {
+      EventCodec.write(publish.event(), out.choice(Kind.PUBLISH).number(publish.feed()));
+    } else {
+      out.choice(Kind.CLOSED).number(((Closed) message).feed());
+    }
+  }
+
+  static RpcMessage read(Decoder in) {
+    return switch (in.choice(Kind.values())) {
+      case ASK ->
+          new Call(in.number(), in.number(), new GroupId(in.int31()), RequestCodec.read(in));
+      case TELL ->
+          new Response(
+              in.number(), new Reply(AnswerCodec.read(in), in.flag() ? ServerId.read(in) : null));
+      case SUBSCRIBE ->
+          new Subscribe(in.number(), new GroupId(in.int31()), RequestCodec.readSeq(in));
+      case UNSUBSCRIBE -> new Unsubscribe(in.number());
+      case OPENED -> new Opened(in.number(), in.flag());
+      case PUBLISH -> new Publish(in.number(), EventCodec.read(in));
+      case CLOSED -> new Closed(in.number());
+    };
+  }
+}

@@ -1,0 +1,219 @@
+package tessera.routing;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
+import tessera.api.Event;
+import tessera.api.MultiBoardStep;
+import tessera.api.Reply;
+import tessera.api.Request;
+import tessera.api.Service;
+import tessera.base.Counter;
+import tessera.base.Member;
+import tessera.base.Metrics;
+import tessera.base.ServerId;
+import tessera.link.Links;
+import tessera.liveness.Liveness;
+import tessera.runtime.Clock;
+
+/**
+ * Answers peers' calls and feeds their subscriptions, from this server's own replicas.
+ *
+ * <p>Nothing piles up for a slow peer. Its feed is closed behind the events already queued, and it
+ * subscribes again from the last that it got: the board's history is the buffer.
+ */
+final class RpcServer {
+  static final int MAX_FEEDS_PER_PEER = 100_000;
+
+  /**
+   * A link delivers after a partition of any length. An edit's outcome may be forgotten by then,
+   * and a stamp from a fast clock would not show the edit's age.
+   */
+  private static final long LONGEST_TRANSIT_NANOS = MINUTES.toNanos(1);
+
+  /**
+   * A decider waits only a second for a vote. A server that wakes from a pause would otherwise make
+   * holds that nobody wants, and each keeps later moves waiting until its vigil gives it up.
+   */
+  private static final long LONGEST_VOTE_TRANSIT_NANOS = SECONDS.toNanos(1);
+
+  private final Links links;
+  private final RpcStreams rpcStreams;
+  private final Liveness liveness;
+  private final LocalReplicaHandler replicas;
+  private final LocalFeeds localFeeds;
+  private final ServerRequestHandler serverHandler;
+  private final Clock clock;
+  private final Counter feedsOpen;
+  private final Counter feedsOverflowed;
+  private final Map<ServerId, Map<Long, Relay>> relays = new HashMap<>();
+
+  RpcServer(
+      Links links,
+      RpcStreams rpcStreams,
+      Liveness liveness,
+      LocalReplicaHandler replicas,
+      LocalFeeds localFeeds,
+      ServerRequestHandler serverHandler,
+      Clock clock,
+      Metrics metrics) {
+    this.links = links;
+    this.rpcStreams = rpcStreams;
+    this.liveness = liveness;
+    this.replicas = replicas;
+    this.localFeeds = localFeeds;
+    this.serverHandler = serverHandler;
+    this.clock = clock;
+    this.feedsOpen =
+        metrics.counter("feeds_open", "Peers' subscriptions to this server's replicas");
+    this.feedsOverflowed =
+        metrics.counter("feeds_overflowed_total", "Subscriptions closed because the peer was slow");
+  }
+
+  void onAsk(Member from, RpcMessage.Call ask) {
+    long call = ask.call();
+    if (isStale(ask)) {
+      tell(
+          from,
+          call,
+          false,
+          new Reply(RoutingRefusals.noMajority("it was too long on its way"), null));
+      return;
+    }
+    boolean isStep = ask.request() instanceof MultiBoardStep;
+    replicas.serve(ask.group(), ask.request(), reply -> tell(from, call, isStep, reply));
+  }
+
+  private boolean isStale(RpcMessage.Call ask) {
+    long ageNanos = clock.nanos() - ask.echoNanos();
+    boolean isAgeUnknown = ask.echoNanos() < clock.resumedNanos();
+    return (ask.request() instanceof Request.Edit
+            && (isAgeUnknown || ageNanos > LONGEST_TRANSIT_NANOS))
+        || (ask.request() instanceof MultiBoardStep.Ask && ageNanos > LONGEST_VOTE_TRANSIT_NANOS);
+  }
+
+  private void tell(Member asker, long call, boolean isStep, Reply reply) {
+    ServerId peer = asker.server();
+    // The asker's successor numbers its calls afresh, and would take this for one of its own.
+    if (!asker.equals(links.sessionWith(peer))) {
+      return;
+    }
+    var tell = new RpcMessage.Response(call, reply);
+    if (!(reply.answer() instanceof Answer.Found || reply.answer() instanceof Answer.Edits)) {
+      rpcStreams.offer(peer, RpcStreams.CALLS, tell);
+    } else if ((isStep
+            ? rpcStreams.offerForCut(peer, tell)
+            : rpcStreams.offer(peer, RpcStreams.BULK, tell))
+        == null) {
+      tell(
+          asker,
+          call,
+          isStep,
+          new Reply(RoutingRefusals.overloaded("too many reads are under way"), null));
+    }
+  }
+
+  void onSubscribe(ServerId peer, RpcMessage.Subscribe subscribe) {
+    var relay = new Relay(peer, subscribe.feed());
+    if (to(peer).size() < MAX_FEEDS_PER_PEER && !to(peer).containsKey(relay.number)) {
+      relay.source = open(subscribe, relay);
+    }
+    if (relay.source == null) {
+      relay.send(new RpcMessage.Closed(relay.number));
+      return;
+    }
+    to(peer).put(relay.number, relay);
+    feedsOpen.increment();
+    liveness.monitor(peer);
+  }
+
+  private Service.@Nullable Watch open(RpcMessage.Subscribe subscribe, Relay feed) {
+    Service.Watch source;
+    if (subscribe.group().equals(ServerRequestHandler.GROUP)) {
+      source = serverHandler.relay(subscribe.after(), feed::onEvent);
+    } else if (subscribe.group().equals(ServerRequestHandler.EXCERPT)) {
+      source = serverHandler.excerpt(feed.peer, subscribe.after(), feed::onEvent);
+    } else {
+      return localFeeds.open(subscribe.group(), subscribe.after(), feed);
+    }
+    if (source != null) {
+      feed.onOpened(false);
+    }
+    return source;
+  }
+
+  void onUnsubscribe(ServerId peer, RpcMessage.Unsubscribe unsubscribe) {
+    Relay relay = to(peer).get(unsubscribe.feed());
+    if (relay != null) {
+      relay.stop();
+    }
+  }
+
+  /** Closes the feeds to a peer that seems dead, and tells it so in case it was only paused. */
+  void onGone(ServerId peer) {
+    new ArrayList<>(to(peer).values()).forEach(Relay::onClosed);
+  }
+
+  void onRestarted(ServerId peer) {
+    new ArrayList<>(to(peer).values()).forEach(Relay::stop);
+  }
+
+  void forgetIfIdle(ServerId peer) {
+    relays.remove(peer, Collections.emptyMap());
+  }
+
+  private Map<Long, Relay> to(ServerId peer) {
+    return relays.computeIfAbsent(peer, unused -> new LinkedHashMap<>());
+  }
+
+  private final class Relay implements EventFeed {
+    private final ServerId peer;
+    private final long number;
+    private Service.@Nullable Watch source;
+
+    Relay(ServerId peer, long number) {
+      this.peer = peer;
+      this.number = number;
+    }
+
+    @Override
+    public void onOpened(boolean stalled) {
+      send(new RpcMessage.Opened(number, stalled));
+    }
+
+    @Override
+    public void onEvent(Event event) {
+      if (rpcStreams.offer(peer, RpcStreams.streamOf(number), new RpcMessage.Publish(number, event))
+          == null) {
+        feedsOverflowed.increment();
+        onClosed();
+      }
+    }
+
+    @Override
+    public void onClosed() {
+      stop();
+      send(new RpcMessage.Closed(number));
+    }
+
+    void stop() {
+      if (to(peer).remove(number, this)) {
+        requireNonNull(source).cancel();
+        feedsOpen.add(-1);
+        liveness.release(peer);
+      }
+    }
+
+    void send(RpcMessage message) {
+      rpcStreams.send(peer, RpcStreams.streamOf(number), message);
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package tessera.routing;
+
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import tessera.runtime.Clock;
+
+/**
+ * Timeouts that are cheap to set and to cancel, because nearly all of them are cancelled.
+ *
+ * <p>A deadline is rounded down to a slot, and a slot is a linked list. Requests that arrive
+ * together share a slot, so setting one is a comparison and a link, and all share one timer.
+ */
+public final class TimeoutQueue {
+  /** About 17 ms. A short timeout gets a finer slot, of at most a sixteenth of it. */
+  private static final long MAX_SLOT_NANOS = 1 << 24;
+
+  /** An action that waits in its slot's ring. */
+  public static final class Deadline {
+    private final Runnable action;
+    private Deadline previous = this;
+    private Deadline next = this;
+
+    private Deadline(Runnable action) {
+      this.action = action;
+    }
+
+    /** Unlinks it at once, so that an answered request is garbage while it is young. */
+    public void cancel() {
+      previous.next = next;
+      next.previous = previous;
+      previous = this;
+      next = this;
+    }
+  }
+
+  private final Clock clock;
+  private final Clock.Timer timer;
+
+  /** The head of each slot's ring, which stands for no action. */
+  private final TreeMap<Long, Deadline> slots = new TreeMap<>();
+
+  private long lastSlotNanos;
+  private @Nullable Deadline lastSlot;
+
+  public TimeoutQueue(Clock clock) {
+    this.clock = clock;
+    this.timer = clock.timer(this::expire);
+  }
+
+  public long nanos() {
+    return clock.nanos();
+  }
+
+  public Deadline after(long delayNanos, Runnable action) {
+    return at(clock.nanos() + delayNanos, action);
+  }
+
+  /** Runs the action at {@code dueNanos} or a little before, and never within this call. */
+  public Deadline at(long dueNanos, Runnable action) {
+    long width =
+        Math.min(MAX_SLOT_NANOS, Long.highestOneBit(Math.max(1, (dueNanos - clock.nanos()) / 16)));
+    Deadline head = slotAt(dueNanos & -width);
+    var deadline = new Deadline(action);
+    deadline.previous = head.previous;
+    deadline.next = head;
+    head.previous.next = deadline;
+    head.previous = deadline;
+    return deadline;
+  }
+
+  private Deadline slotAt(long slotNanos) {
+    if (lastSlot == null || lastSlotNanos != slotNanos) {
+      lastSlot = slots.computeIfAbsent(slotNanos, unused -> new Deadline(() -> {}));
+      lastSlotNanos = slotNanos;
+      timer.setWithin(slotNanos - clock.nanos());
+    }
+    return lastSlot;
+  }
+
+  private void expire() {
+    while (!slots.isEmpty() && slots.firstKey() <= clock.nanos()) {
+      Deadline head = slots.pollFirstEntry().getValue();
+      lastSlot = null;
+      while (head.next != head) {
+        Deadline due = head.next;
+        due.cancel();
+        due.action.run();
+      }
+    }
+    if (!slots.isEmpty()) {
+      timer.setWithin(slots.firstKey() - clock.nanos());
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package tessera.routing;
+
+import static tessera.base.Invariants.invariant;
+
+import java.util.OptionalLong;
+import tessera.api.Event;
+
+/**
+ * How far a watcher has come. It makes one stream of the feeds of several members, each of which
+ * may repeat what the last one said, or be behind it.
+ */
+final class WatchCursor {
+  private static final long NOWHERE = -1;
+
+  private long seq;
+  private long view;
+  private boolean stalled;
+  private boolean showsHolds;
+
+  WatchCursor(OptionalLong after) {
+    this.seq = after.orElse(NOWHERE);
+  }
+
+  /** Where the next feed must start. */
+  OptionalLong after() {
+    return seq == NOWHERE ? OptionalLong.empty() : OptionalLong.of(seq);
+  }
+
+  /** Moves past the event, or returns false if it is no news. */
+  boolean advance(Event event) {
+    if (event instanceof Event.Edit edit) {
+      if (edit.seq() <= seq) {
+        return false;
+      }
+      invariant(seq != NOWHERE && edit.seq() == seq + 1, "a feed has no gap");
+      return moveTo(edit.seq(), edit.view());
+    } else if (event instanceof Event.Snapshot snapshot) {
+      boolean older = snapshot.seq() < seq || (snapshot.seq() == seq && snapshot.view() < view);
+      showsHolds = older ? showsHolds : !snapshot.pending().isEmpty();
+      return !older && moveTo(snapshot.seq(), snapshot.view());
+    } else if (event instanceof Event.Pending holds) {
+      boolean showedHolds = showsHolds;
+      showsHolds = !holds.pending().isEmpty();
+      return showedHolds || showsHolds;
+    } else if (event instanceof Event.View installed) {
+      return installed.seq() == seq && installed.view() > view && moveTo(seq, installed.view());
+    }
+    boolean wasStalled = stalled;
+    stalled = event instanceof Event.Stalled;
+    return stalled != wasStalled;
+  }
+
+  boolean isStalled() {
+    return stalled;
+  }
+
+  boolean isAheadOf(WatchCursor other) {
+    return seq > other.seq || (seq == other.seq && view > other.view);
+  }
+
+  /** Whether the two watchers are due exactly the same events from here on. */
+  boolean isLevelWith(WatchCursor other) {
+    return seq != NOWHERE
+        && seq == other.seq
+        && view == other.view
+        && stalled == other.stalled
+        && !showsHolds
+        && !other.showsHolds;
+  }
+
+  private boolean moveTo(long newSeq, long newView) {
+    seq = newSeq;
+    view = Math.max(view, newView);
+    return true;
+  }
+}

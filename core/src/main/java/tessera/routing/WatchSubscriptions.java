@@ -1,0 +1,303 @@
+package tessera.routing;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
+import tessera.api.Event;
+import tessera.api.Service;
+import tessera.base.Counter;
+import tessera.base.Metrics;
+import tessera.base.ServerId;
+import tessera.group.api.GroupId;
+
+/**
+ * This server's watches, each kept supplied by whichever member can serve it.
+ *
+ * <p>Watchers start at different places, so each starts with a subscription of its own. One that
+ * draws level with the board's foremost subscription joins it. A board's events thus cross the
+ * network once a server, however many watch it there, and nothing is buffered to arrange that.
+ */
+final class WatchSubscriptions {
+  static final int MAX_WATCHERS = 1_000_000;
+
+  /** How long a subscription without a live feed waits before it looks for one again. */
+  private static final long SEARCH_PAUSE_NANOS = MILLISECONDS.toNanos(500);
+
+  /** The same after a feed was closed; only so long that a feed that always closes cannot spin. */
+  private static final long RESUME_PAUSE_NANOS = MILLISECONDS.toNanos(10);
+
+  private final ServerId self;
+  private final LocalFeeds localFeeds;
+  private final RemoteFeeds remoteFeeds;
+  private final MonitoredServers monitoredServers;
+  private final TimeoutQueue deadlines;
+  private final Counter watchersOpen;
+  private final Map<GroupId, Subscription> foremost = new HashMap<>();
+
+  WatchSubscriptions(
+      ServerId self,
+      LocalFeeds localFeeds,
+      RemoteFeeds remoteFeeds,
+      MonitoredServers monitoredServers,
+      TimeoutQueue deadlines,
+      Metrics metrics) {
+    this.self = self;
+    this.localFeeds = localFeeds;
+    this.remoteFeeds = remoteFeeds;
+    this.monitoredServers = monitoredServers;
+    this.deadlines = deadlines;
+    this.watchersOpen = metrics.counter("watchers_open", "Watches that this server keeps supplied");
+  }
+
+  Service.Watch watch(
+      Route route,
+      Function<Route, @Nullable Route> latest,
+      OptionalLong after,
+      long deadlineNanos,
+      Consumer<Answer> answer,
+      Consumer<Event> events) {
+    if (watchersOpen.value() >= MAX_WATCHERS) {
+      answer.accept(RoutingRefusals.overloaded(self + " has too many watchers"));
+      return () -> {};
+    }
+    var subscription = new Subscription(route, latest, after);
+    var watcher = new Watcher(subscription, deadlineNanos, answer, events);
+    subscription.search();
+    return watcher;
+  }
+
+  private final class Watcher implements Service.Watch {
+    private final Consumer<Event> events;
+    private final TimeoutQueue.Deadline deadline;
+    private @Nullable Consumer<Answer> unanswered;
+    private @Nullable Subscription subscription;
+
+    Watcher(
+        Subscription subscription,
+        long deadlineNanos,
+        Consumer<Answer> answer,
+        Consumer<Event> events) {
+      this.events = events;
+      this.unanswered = answer;
+      this.deadline =
+          deadlines.at(deadlineNanos, () -> refuseUnlessBegun("the board did not answer in time"));
+      watchersOpen.increment();
+      join(subscription);
+    }
+
+    void join(Subscription next) {
+      subscription = next;
+      next.watchers.add(this);
+    }
+
+    void answer(Answer answer) {
+      Consumer<Answer> waiting = unanswered;
+      if (waiting != null) {
+        unanswered = null;
+        deadline.cancel();
+        waiting.accept(answer);
+      }
+    }
+
+    void end(String board) {
+      refuseUnlessBegun("the board has been deleted");
+      if (subscription != null) {
+        leave();
+        events.accept(new Event.Ended(board));
+      }
+    }
+
+    void refuseUnlessBegun(String message) {
+      if (unanswered != null) {
+        leave();
+        answer(RoutingRefusals.noMajority(message));
+      }
+    }
+
+    @Override
+    public void cancel() {
+      leave();
+      answer(new Answer.Watching());
+    }
+
+    private void leave() {
+      Subscription left = subscription;
+      if (left != null) {
+        subscription = null;
+        watchersOpen.add(-1);
+        left.watchers.remove(this);
+        if (left.watchers.isEmpty()) {
+          left.end();
+        }
+      }
+    }
+  }
+
+  private final class Subscription implements EventFeed, Runnable {
+    private final Function<Route, @Nullable Route> latest;
+    private final WatchCursor cursor;
+
+    private final List<Watcher> watchers = new ArrayList<>(1);
+
+    private Route route;
+    private Service.@Nullable Watch feed;
+    private boolean feedOpened;
+    private @Nullable RosterIterator round;
+    private TimeoutQueue.@Nullable Deadline nextSearch;
+    private int searches;
+    private boolean ended;
+
+    Subscription(Route route, Function<Route, @Nullable Route> latest, OptionalLong after) {
+      this.route = route;
+      this.latest = latest;
+      this.cursor = new WatchCursor(after);
+    }
+
+    /** Looks for a feed: the local replica, unless that is what has just proved stalled. */
+    void search() {
+      boolean leavingStalledFeed = feed != null;
+      dropFeed();
+      Route now = latest.apply(route);
+      if (now == null) {
+        everyWatcher().forEach(watcher -> watcher.end(route.board()));
+        return;
+      }
+      route = now;
+      if (leavingStalledFeed || !openLocalFeed()) {
+        // Servers start at different ranks, so that a fleet's mirrors spread over the seeds.
+        int firstRank =
+            Math.floorMod(self.name().hashCode() + searches++, Math.max(1, route.roster().size()));
+        round = new RosterIterator(route.roster(), firstRank, self, monitoredServers);
+        run();
+      }
+    }
+
+    /** Asks the round's next member, waits until one can be asked, or gives up for a while. */
+    @Override
+    public void run() {
+      if (ended || round == null) {
+        return;
+      }
+      ServerId peer = round.next();
+      if (peer != null) {
+        feed = remoteFeeds.open(peer, route.group(), cursor.after(), this);
+      } else if (!round.isOver()) {
+        monitoredServers.awaitVerdict(this);
+      } else if (!openLocalFeed()) {
+        String reason = "none of " + route.roster().servers() + " can serve the board to " + self;
+        everyWatcher().forEach(watcher -> watcher.refuseUnlessBegun(reason));
+        onEvent(new Event.Stalled(route.board(), reason));
+      }
+    }
+
+    private boolean openLocalFeed() {
+      feed = localFeeds.open(route.group(), cursor.after(), this);
+      boolean opened = feed != null;
+      if (ended) {
+        dropFeed(); // The watcher cancelled as it was answered.
+      }
+      return opened;
+    }
+
+    @Override
+    public void onOpened(boolean stalled) {
+      feedOpened = true;
+      round = null;
+      everyWatcher().forEach(watcher -> watcher.answer(new Answer.Watching()));
+      // The new feed will name the holds that linger, but not the end of those that the last named.
+      onEvent(new Event.Pending(route.board(), List.of()));
+      if (!stalled) {
+        // A stalled replica says so itself, after the history that it has.
+        onEvent(new Event.Live(route.board()));
+      } else {
+        searchAfter(SEARCH_PAUSE_NANOS);
+      }
+    }
+
+    @Override
+    public void onEvent(Event event) {
+      if (event instanceof Event.Stalled) {
+        // The cut may be that member's alone, so the others are tried in turn until one is live.
+        searchAfter(SEARCH_PAUSE_NANOS);
+      } else if (event instanceof Event.Live) {
+        cancelSearch();
+      }
+      if (!ended && cursor.advance(event)) {
+        for (Watcher watcher : everyWatcher()) {
+          if (watcher.subscription == this) {
+            watcher.events.accept(event);
+          }
+        }
+        joinForemost();
+      }
+    }
+
+    @Override
+    public void onClosed() {
+      feed = null;
+      if (feedOpened) {
+        feedOpened = false;
+        searchAfter(RESUME_PAUSE_NANOS);
+      } else {
+        run();
+      }
+    }
+
+    /** A copy, since a watcher may cancel any watch while it is being called. */
+    private List<Watcher> everyWatcher() {
+      return List.copyOf(watchers);
+    }
+
+    private void joinForemost() {
+      if (ended || cursor.isStalled()) {
+        return;
+      }
+      Subscription other = foremost.get(route.group());
+      if (other == null || cursor.isAheadOf(other.cursor)) {
+        foremost.put(route.group(), this);
+      } else if (other != this && cursor.isLevelWith(other.cursor)) {
+        watchers.forEach(watcher -> watcher.join(other));
+        watchers.clear();
+        end();
+      }
+    }
+
+    private void searchAfter(long delayNanos) {
+      cancelSearch();
+      if (!ended) {
+        nextSearch = deadlines.after(delayNanos, this::search);
+      }
+    }
+
+    private void cancelSearch() {
+      if (nextSearch != null) {
+        nextSearch.cancel();
+        nextSearch = null;
+      }
+    }
+
+    private void dropFeed() {
+      if (feed != null) {
+        feed.cancel();
+        feed = null;
+      }
+      feedOpened = false;
+    }
+
+    void end() {
+      ended = true;
+      dropFeed();
+      cancelSearch();
+      monitoredServers.stopAwaiting(this);
+      foremost.remove(route.group(), this);
+    }
+  }
+}

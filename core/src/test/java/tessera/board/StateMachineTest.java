@@ -1,0 +1,181 @@
+package tessera.board;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.board.Answers.brief;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+import tessera.api.Answer;
+import tessera.api.EditId;
+import tessera.api.MultiBoardStep;
+import tessera.api.Request;
+import tessera.board.machine.BoardMessage;
+import tessera.board.machine.BoardRefusals;
+import tessera.board.machine.Timestamps;
+import tessera.board.machine.Vote;
+import tessera.group.api.Application;
+
+/**
+ * Board north's order, written by hand: for turns of events that take a fleet too long to reach.
+ */
+final class StateMachineTest {
+  private final ScriptedReplica north = ScriptedReplica.created();
+  private final long nowMillis = north.clock.wallMillis();
+
+  @Test
+  void aVoteThatWasReleasedNeverCommitsThoughAFastClockStampedItsAttempt() {
+    long fastMillis = nowMillis + Duration.ofHours(1).toMillis();
+    // An undecided hold keeps the decider from applying, and so the commitment open.
+    var inTheWay = (Answer.Voted) deliver(ask(1, "1"));
+    deliver(decide(2, nowMillis, new Vote("south", 5)));
+    deliver(remind(2, nowMillis, 5, 1));
+
+    // A resend without "at" was stamped anew, and made south hold its part again.
+    assertThat(deliver(remind(2, fastMillis, 6, 0))).isEqualTo(Answer.Verdict.RELEASE);
+    deliver(new BoardMessage.Asked(new MultiBoardStep.Release("north", inTheWay.timestamp())));
+    north.pass(Duration.ofMinutes(20));
+    north.applyEdits(1, "0");
+
+    assertThat(deliver(decide(2, fastMillis, new Vote("south", 6))))
+        .isInstanceOf(Answer.Confirmed.class);
+    assertThat(north.tally()).isEqualTo(1);
+    assertThat(north.board.openMultiBoardEntries()).isZero();
+  }
+
+  @Test
+  void aVoteThatItsOwnAttemptReleasedNeverCommitsEither() {
+    long fastMillis = nowMillis + Duration.ofHours(1).toMillis();
+    deliver(decide(1, nowMillis, new Vote("south", 5)));
+
+    // The attempt is told of the earlier commit, and so releases its vote. A twin shares that vote.
+    assertThat(deliver(decide(1, fastMillis, new Vote("south", 6))))
+        .isEqualTo(Answer.Verdict.commitAt(5));
+    deliver(remind(1, nowMillis, 5, 1));
+    north.pass(Duration.ofMinutes(20));
+    north.applyEdits(1, "0");
+
+    assertThat(deliver(decide(1, fastMillis, new Vote("south", 6))))
+        .isInstanceOf(Answer.Confirmed.class);
+    assertThat(north.tally()).isEqualTo(1);
+  }
+
+  @Test
+  void aPartThatTheAppFailsToApplyIsNotConfirmedOrReadPastUntilAnEditMendsTheState() {
+    List<Answer> told = commitADivisionByZero();
+    north.pass(Duration.ofMillis(200));
+    north.settle();
+
+    assertThat(told).isEmpty();
+    assertThat(north.board.pending()).hasSize(1);
+    assertThat(north.board.doubts()).containsExactly("north");
+    assertThat(north.ask(new Request.Read("north", OptionalLong.empty())))
+        .isEqualTo(BoardRefusals.inDoubt("north"));
+
+    var restored = new ScriptedReplica();
+    restored.installSnapshotOf(north);
+    assertThat(restored.board.machine().timestampQueue().isStuck()).isTrue();
+
+    assertThat(brief(north.ask(north.edit(9, "4")))).isEqualTo("confirmed 3");
+    assertThat(told).containsExactly(new Answer.Reached(4));
+    assertThat(north.tally()).isEqualTo(25);
+    assertThat(north.board.isInDoubt()).isFalse();
+  }
+
+  @Test
+  void aBoardThatIsStuckCanStillBeDeleted() {
+    commitADivisionByZero();
+
+    north.board.seal();
+    north.deliverAll();
+    north.ask(new MultiBoardStep.Release("north", 1));
+
+    assertThat(north.board.isWoundUp()).isTrue();
+  }
+
+  private List<Answer> commitADivisionByZero() {
+    north.applyEdits(1, "5");
+    long vote = ((Answer.Voted) deliver(ask(77, "divide"))).timestamp();
+    north.applyEdits(1, "-5");
+    List<Answer> told = north.submit(new MultiBoardStep.Commit("north", vote, vote));
+    north.deliverAll();
+    return told;
+  }
+
+  @Test
+  void theLargestPartsCannotSwellASnapshotBeyondWhatALinkCarries() {
+    String largest = "1" + " ".repeat(256 << 10);
+    int held = 0;
+    while (held < 200 && deliver(ask(held + 1, largest)) instanceof Answer.Voted) {
+      held++;
+    }
+    var restored = new ScriptedReplica();
+    restored.installSnapshotOf(north);
+
+    assertThat(north.board.snapshot().length).isLessThan(17 << 20);
+    assertThat(brief(restored.board.machine().deliver(ask(999, largest), 0)))
+        .isEqualTo("aborted at 0");
+    deliver(new BoardMessage.Asked(new MultiBoardStep.Release("north", 1)));
+    assertThat(deliver(ask(999, largest))).isInstanceOf(Answer.Voted.class);
+  }
+
+  @Test
+  void anAppThatBreaksAHoldDoesNotStopEveryServerThatRestoresIt() {
+    north.applyEdits(1, "5");
+    var hold = (Answer.Voted) deliver(ask(1, "-5"));
+    north.applyEdits(1, "wreck");
+
+    var restored = new ScriptedReplica();
+    restored.installSnapshotOf(north);
+    var commit =
+        new BoardMessage.Asked(
+            new MultiBoardStep.Commit("north", hold.timestamp(), hold.timestamp()));
+    deliver(commit);
+    restored.deliver(commit.toBytes(), Application.NO_TICKET);
+
+    assertThat(restored.board.machine().timestampQueue().isStuck()).isTrue();
+    assertThat(restored.board.digest()).isEqualTo(north.board.digest());
+  }
+
+  @Test
+  void watchersAreGivenASnapshotAfterAPartThatWasDroppedWithItsBoard() {
+    commitADivisionByZero();
+    List<String> seen = north.watch(OptionalLong.of(2));
+    north.settle();
+
+    north.board.seal();
+    north.deliverAll();
+    north.settle();
+
+    assertThat(seen).containsSequence("edit 3", "snapshot 3");
+  }
+
+  private Answer deliver(BoardMessage message) {
+    return north.board.machine().deliver(message, north.position());
+  }
+
+  /** North is asked by east, which decides. */
+  private BoardMessage ask(long n, String ops) {
+    return new BoardMessage.Asked(
+        new MultiBoardStep.Ask(
+            "north", id(n), nowMillis, List.of("east", "north"), 1, ops.getBytes(UTF_8)));
+  }
+
+  /** North decides an edit that adds one to its tally. */
+  private static BoardMessage decide(long n, long atMillis, Vote vote) {
+    var own =
+        new BoardMessage.Edit(id(n), atMillis, 0, new Timestamps(0, 0, 0), "1".getBytes(UTF_8));
+    return new BoardMessage.Decide(own, List.of(vote), null);
+  }
+
+  private static BoardMessage remind(long n, long atMillis, long vote, long seq) {
+    return new BoardMessage.Asked(
+        new MultiBoardStep.Remind("north", id(n), atMillis, "south", vote, seq, 0));
+  }
+
+  private static EditId id(long n) {
+    return new EditId("planners", "ines", n);
+  }
+}

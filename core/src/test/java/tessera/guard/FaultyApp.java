@@ -1,0 +1,110 @@
+package tessera.guard;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Optional;
+import tessera.app.App;
+import tessera.app.Hold;
+import tessera.app.HoldAttempt;
+import tessera.app.Rejection;
+import tessera.app.State;
+import tessera.app.StateHash;
+
+/** Its state is its last edit, a word. It fails where that word says, after it has changed. */
+final class FaultyApp implements App {
+  int restores;
+  int writes;
+  boolean isAmnesiac;
+
+  @Override
+  public String name() {
+    return "saboteur";
+  }
+
+  @Override
+  public State create(byte[] initJson) {
+    return new Word(failIf("create", wordIn(initJson)));
+  }
+
+  @Override
+  public State restore(byte[] stateJson) {
+    restores++;
+    return new Word(isAmnesiac ? "" : failIf("restore", wordIn(stateJson)));
+  }
+
+  @Override
+  public void validate(byte[] opsJson) {
+    failIf("validate", wordIn(opsJson));
+  }
+
+  static byte[] json(String word) {
+    return ('"' + word + '"').getBytes(UTF_8);
+  }
+
+  static String wordIn(byte[] json) {
+    return new String(json, UTF_8).replace("\"", "");
+  }
+
+  /** By a real overflow of the stack, which is no RuntimeException. */
+  private static String failIf(String place, String word) {
+    return word.equals(place) ? failIf(place, word) + "!" : word;
+  }
+
+  private final class Word implements State {
+    private String word;
+    private int holds;
+
+    Word(String word) {
+      this.word = word;
+    }
+
+    @Override
+    @SuppressWarnings({"NullAway", "NullOptional"})
+    public Optional<Rejection> apply(byte[] opsJson, long seq) {
+      if (wordIn(opsJson).equals("alone") && holds > 0) {
+        return Optional.of(new Rejection(Rejection.HELD, ""));
+      }
+      word = wordIn(opsJson);
+      return switch (failIf("ever", failIf("apply", word))) {
+        case "null" -> null;
+        case "reject" -> Optional.of(new Rejection("no", "but the word has changed"));
+        default -> Optional.empty();
+      };
+    }
+
+    @Override
+    public HoldAttempt hold(byte[] opsJson) {
+      String before = word;
+      String next = wordIn(opsJson);
+      holds++;
+      word = next;
+      failIf("hold", next);
+      word = before;
+      return new Hold() {
+        @Override
+        public void apply(long seq) {
+          holds--;
+          word = next;
+          failIf("ever", failIf("commit", next));
+        }
+
+        @Override
+        public void release() {
+          failIf("release", next);
+          holds--;
+        }
+      };
+    }
+
+    @Override
+    public StateHash hash() {
+      return new StateHash(0, failIf("hash", word).hashCode());
+    }
+
+    @Override
+    public byte[] toJson() {
+      writes++;
+      return word.equals("garble") ? "{".getBytes(UTF_8) : json(failIf("toJson", word));
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package tessera.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tessera.api.Event;
+import tessera.app.StateHash;
+import tessera.base.ServerId;
+import tessera.link.TestNetwork;
+import tessera.link.TestServer;
+
+/** What waits for the links keeps to one bound, however many peers are slow. */
+class RpcStreamsTest {
+  private final TestServer server = new TestNetwork(1).start("a");
+  private final RpcStreams rpcStreams = new RpcStreams(server.links, server.metrics);
+
+  private boolean offer(String peer, int stream, int bytes) {
+    var snapshot = new Event.Snapshot("north", 1, StateHash.ZERO, 1, new byte[bytes], List.of());
+    return rpcStreams.offer(new ServerId(peer), stream, new RpcMessage.Publish(1, snapshot))
+        != null;
+  }
+
+  private void fill(String peer, int stream, int bytes) {
+    while (offer(peer, stream, bytes)) {
+      // Nothing is ever flushed.
+    }
+  }
+
+  @Test
+  void noNumberOfSlowPeersPassesIt() {
+    for (int peer = 0; peer < 100; peer++) {
+      fill("s" + peer, RpcStreams.BULK, 3 << 20);
+      fill("s" + peer, RpcStreams.CALLS, 256 << 10);
+    }
+
+    assertThat(server.metric("routing_queued_bytes"))
+        .isLessThanOrEqualTo(RpcStreams.MAX_QUEUED_BYTES);
+  }
+
+  @Test
+  void aFewSlowPeersLeaveASoundOneRoomForTheLargestBoard() {
+    for (int feed = 0; feed < 12; feed++) {
+      fill("s" + feed / 4, RpcStreams.streamOf(feed), 1_000);
+    }
+
+    assertThat(offer("sound", RpcStreams.streamOf(0), 16 << 20)).isTrue();
+  }
+}

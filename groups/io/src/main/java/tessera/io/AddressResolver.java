@@ -1,0 +1,100 @@
+package tessera.io;
+
+import io.netty.util.NetUtil;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.base.Address;
+
+/**
+ * Translates between the core's addresses and the socket's, without ever waiting for DNS: a lookup
+ * that blocked the protocol's thread would look, to every peer, like this server's death.
+ */
+final class AddressResolver {
+  private static final Logger LOG = LoggerFactory.getLogger(AddressResolver.class);
+  private static final int MAX_ADDRESSES = 1 << 14;
+  private static final long REFRESH_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final Executor owner;
+  private final ExecutorService resolver =
+      Executors.newSingleThreadExecutor(new DefaultThreadFactory("resolver", true));
+  private final Map<Address, Entry> entries = new HashMap<>();
+
+  private static final class Entry {
+    @Nullable InetSocketAddress socket;
+    boolean literal;
+    boolean resolving;
+    boolean complained;
+    long refreshAtNanos = System.nanoTime();
+  }
+
+  AddressResolver(Executor owner) {
+    this.owner = owner;
+  }
+
+  /** Null while a name is unresolved; the datagram is then lost, as any may be. */
+  @Nullable InetSocketAddress socketOf(Address address) {
+    Entry entry = entries.get(address);
+    if (entry == null) {
+      entry = enter(address);
+    }
+    if (!entry.literal && !entry.resolving && System.nanoTime() - entry.refreshAtNanos >= 0) {
+      resolve(address, entry);
+    }
+    return entry.socket;
+  }
+
+  static Address addressOf(InetSocketAddress sender) {
+    return new Address(NetUtil.toAddressString(sender.getAddress()), sender.getPort());
+  }
+
+  /** Null if the host is a name. */
+  static @Nullable InetSocketAddress literalOf(Address address) {
+    InetAddress literal = NetUtil.createInetAddressFromIpAddressString(address.host());
+    return literal == null ? null : new InetSocketAddress(literal, address.port());
+  }
+
+  void close() {
+    resolver.shutdownNow();
+  }
+
+  private Entry enter(Address address) {
+    if (entries.size() >= MAX_ADDRESSES) {
+      entries.clear();
+    }
+    var entry = new Entry();
+    entry.socket = literalOf(address);
+    entry.literal = entry.socket != null;
+    entries.put(address, entry);
+    return entry;
+  }
+
+  private void resolve(Address address, Entry entry) {
+    entry.resolving = true;
+    resolver.execute(
+        () -> {
+          var socket = new InetSocketAddress(address.host(), address.port());
+          owner.execute(() -> onResolved(address, entry, socket));
+        });
+  }
+
+  private void onResolved(Address address, Entry entry, InetSocketAddress socket) {
+    entry.resolving = false;
+    entry.refreshAtNanos = System.nanoTime() + REFRESH_NANOS;
+    if (!socket.isUnresolved()) {
+      entry.socket = socket;
+    } else if (!entry.complained) {
+      LOG.warn("Cannot resolve the host of {}; will keep trying", address);
+    }
+    entry.complained = socket.isUnresolved();
+  }
+}

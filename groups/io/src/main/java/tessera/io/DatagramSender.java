@@ -1,0 +1,108 @@
+package tessera.io;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.DatagramChannel;
+import java.nio.channels.UnsupportedAddressTypeException;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jctools.queues.SpscArrayQueue;
+import org.jspecify.annotations.Nullable;
+import tessera.runtime.Network;
+
+/**
+ * Sends a turn's datagrams, in order. The protocol's thread sends a few itself, which is quickest.
+ * Many, or any that the kernel has no room for, are left to a thread of their own.
+ */
+final class DatagramSender {
+  /** Beyond this, datagrams are dropped and counted. */
+  private static final int MAX_WAITING = 8192;
+
+  /** Waking a thread costs about as much as sending this many. */
+  private static final int WORTH_A_WAKE = 3;
+
+  private static final long RETRY_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
+
+  private record OutgoingDatagram(InetSocketAddress to, byte[] datagram) {}
+
+  private final DatagramChannel channel;
+  private final ByteBuffer leaving = ByteBuffer.allocateDirect(Network.MAX_DATAGRAM_BYTES);
+  private final Queue<OutgoingDatagram> waiting = new SpscArrayQueue<>(MAX_WAITING);
+  private final LongAdder unsent = new LongAdder();
+  private final boolean hasSpareCore = Runtime.getRuntime().availableProcessors() > 2;
+  private final Thread helper = new Thread(this::help, "udp-sender");
+
+  /** Held by whichever thread is sending. The protocol's never waits for it. */
+  private final Lock sending = new ReentrantLock();
+
+  private volatile boolean closed;
+
+  DatagramSender(DatagramChannel channel) {
+    this.channel = channel;
+    helper.setDaemon(true);
+    helper.start();
+  }
+
+  long unsent() {
+    return unsent.sum();
+  }
+
+  void add(@Nullable InetSocketAddress to, byte[] datagram) {
+    if (to == null || !waiting.offer(new OutgoingDatagram(to, datagram))) {
+      unsent.increment();
+    }
+  }
+
+  void flush() {
+    int count = waiting.size();
+    if (count > 0 && ((hasSpareCore && count >= WORTH_A_WAKE) || !trySendAll())) {
+      LockSupport.unpark(helper);
+    }
+  }
+
+  void close() {
+    closed = true;
+    LockSupport.unpark(helper);
+  }
+
+  private void help() {
+    while (!closed) {
+      LockSupport.park();
+      while (!closed && !trySendAll()) {
+        LockSupport.parkNanos(RETRY_NANOS);
+      }
+    }
+  }
+
+  /** False if the other thread is at it, or the kernel's buffer is full. */
+  private boolean trySendAll() {
+    if (!sending.tryLock()) {
+      return false;
+    }
+    try {
+      for (OutgoingDatagram next = waiting.peek(); next != null; next = waiting.peek()) {
+        if (!trySend(next)) {
+          return false;
+        }
+        waiting.remove();
+      }
+      return true;
+    } finally {
+      sending.unlock();
+    }
+  }
+
+  private boolean trySend(OutgoingDatagram outgoing) {
+    try {
+      return channel.send(leaving.clear().put(outgoing.datagram()).flip(), outgoing.to()) > 0;
+    } catch (IOException | UnsupportedAddressTypeException noRoute) {
+      unsent.increment();
+      return true;
+    }
+  }
+}

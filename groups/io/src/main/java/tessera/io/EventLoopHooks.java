@@ -1,0 +1,35 @@
+package tessera.io;
+
+/**
+ * Lets a program add its own work to each turn of the event loop of a {@link GroupServer}. All
+ * methods are called on that loop's thread.
+ */
+public interface EventLoopHooks {
+  /** Is called at the start of a turn, before any datagram is read. */
+  default void beforeInput() {}
+
+  /**
+   * Is called after the datagrams and the queued tasks have been handled.
+   *
+   * @param isBacklogged whether the turn has reached its limit of datagrams
+   */
+  default void afterInput(int datagrams, boolean isBacklogged) {}
+
+  /** Is called after the output has been sent. The times count from the start of the loop. */
+  default void afterOutput(long turnStartNanos, long turnEndNanos) {}
+
+  /**
+   * May wait for the next turn by itself, and then returns true so that the loop does not sleep.
+   */
+  default boolean awaitNextTurn() {
+    return false;
+  }
+
+  /**
+   * Returns how long the program lets the loop sleep. A thread that gives the program work after
+   * this call must call {@link GroupServer#wake}.
+   */
+  default long maxSleepNanos() {
+    return Long.MAX_VALUE;
+  }
+}

@@ -1,0 +1,204 @@
+package tessera.io;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.runtime.Disk;
+
+/**
+ * The real {@link Disk}. Writes, reads, and the making and removing of segments each have a thread,
+ * so a sync never waits for the others. The log bounds their queues: it has one write and one
+ * creation under way at a time, and the reads that its owners are waiting for.
+ */
+public final class FileDisk implements Disk, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(FileDisk.class);
+  private static final long CLOSE_TIMEOUT_SECONDS = 5;
+
+  /** Blocking work that returns what the server's thread is to do about it. */
+  private interface Work {
+    Runnable perform() throws IOException;
+  }
+
+  private final Path directory;
+  private final SegmentFiles files;
+  private final Executor serverThread;
+  private final Consumer<String> fatal;
+  private final ExecutorService writer = thread("log-writer");
+  private final ExecutorService reader = thread("log-reader");
+  private final ExecutorService allocator = thread("log-allocator");
+  private final AtomicBoolean stopped = new AtomicBoolean();
+
+  private FileDisk(
+      Path directory, SegmentFiles files, Executor serverThread, Consumer<String> fatal) {
+    this.directory = directory;
+    this.files = files;
+    this.serverThread = serverThread;
+    this.fatal = fatal;
+  }
+
+  /**
+   * Opens a directory of segments, making it if need be.
+   *
+   * @param serverThread runs the callbacks
+   * @param fatal told once, on any thread, if the disk fails; nothing is done after that
+   * @throws IOException also if another server has the directory
+   */
+  public static FileDisk open(Path directory, Executor serverThread, Consumer<String> fatal)
+      throws IOException {
+    return new FileDisk(directory, SegmentFiles.open(directory), serverThread, fatal);
+  }
+
+  @Override
+  public List<Long> segments() {
+    return files.segments();
+  }
+
+  @Override
+  public int sizeOf(long segment) {
+    try {
+      return files.sizeOf(segment);
+    } catch (IOException e) {
+      throw unreadable(segment, e);
+    }
+  }
+
+  @Override
+  public byte[] readNow(long segment, int offset, int length) {
+    try {
+      return files.read(segment, offset, length);
+    } catch (IOException e) {
+      throw unreadable(segment, e);
+    }
+  }
+
+  @Override
+  public Supplier<byte[]> readAhead(long segment) {
+    var bytes = CompletableFuture.supplyAsync(() -> readNow(segment, 0, sizeOf(segment)), reader);
+    return () -> {
+      try {
+        return bytes.join();
+      } catch (CompletionException e) {
+        throw e.getCause() instanceof UncheckedIOException unreadable ? unreadable : e;
+      }
+    };
+  }
+
+  private UncheckedIOException unreadable(long segment, IOException cause) {
+    return new UncheckedIOException("cannot read segment " + segment + " in " + directory, cause);
+  }
+
+  @Override
+  public void create(long segment, int bytes, Consumer<Boolean> done) {
+    submit(
+        allocator,
+        () -> {
+          boolean made = files.create(segment, bytes);
+          return () -> done.accept(made);
+        });
+  }
+
+  @Override
+  public void write(long segment, int offset, byte[] bytes, Runnable synced) {
+    submit(
+        writer,
+        () -> {
+          files.write(segment, offset, bytes);
+          return synced;
+        });
+  }
+
+  @Override
+  public void read(long segment, int offset, int length, Consumer<byte[]> done) {
+    submit(
+        reader,
+        () -> {
+          byte[] bytes = readOrZeros(segment, offset, length);
+          return () -> done.accept(bytes);
+        });
+  }
+
+  /** The log finds that zeros fail their checksum, and reports it; a peer has another copy. */
+  private byte[] readOrZeros(long segment, int offset, int length) {
+    try {
+      return files.read(segment, offset, length);
+    } catch (IOException e) {
+      LOG.debug("Cannot read segment {} at offset {}", segment, offset, e);
+      return new byte[length];
+    }
+  }
+
+  @Override
+  public void delete(long segment, Runnable done) {
+    if (stopped.get()) {
+      return;
+    }
+    var earlierReads = CompletableFuture.runAsync(() -> {}, reader);
+    submit(
+        allocator,
+        () -> {
+          earlierReads.join();
+          files.delete(segment);
+          return done;
+        });
+  }
+
+  private void submit(Executor thread, Work work) {
+    if (!stopped.get()) {
+      thread.execute(() -> perform(work));
+    }
+  }
+
+  private void perform(Work work) {
+    try {
+      if (!stopped.get()) {
+        Runnable completion = work.perform();
+        if (!stopped.get()) {
+          serverThread.execute(completion);
+        }
+      }
+    } catch (IOException | RuntimeException | Error e) {
+      if (!stopped.getAndSet(true)) {
+        fatal.accept("the disk failed under " + directory + ": " + e);
+      }
+    }
+  }
+
+  /** Drops the work that has not begun, as a crash would, and lets go of the directory. */
+  @Override
+  public void close() {
+    stopped.set(true);
+    try (files) {
+      for (ExecutorService thread : List.of(writer, reader, allocator)) {
+        thread.shutdown();
+        if (!thread.awaitTermination(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+          LOG.warn("The disk under {} is stuck", directory);
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } catch (IOException e) {
+      LOG.warn("Cannot close the files under {}", directory, e);
+    }
+  }
+
+  private static ExecutorService thread(String name) {
+    return Executors.newSingleThreadExecutor(
+        task -> {
+          var thread = new Thread(task, name);
+          thread.setDaemon(true);
+          return thread;
+        });
+  }
+}

@@ -1,0 +1,232 @@
+package tessera.io;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.base.Address;
+import tessera.base.ServerId;
+import tessera.group.GroupNode;
+import tessera.group.GroupNodeConfig;
+import tessera.group.api.ApplicationFactory;
+import tessera.group.api.GroupId;
+import tessera.group.api.GroupSettings;
+import tessera.group.api.Roster;
+import tessera.log.LogSettings;
+import tessera.runtime.Network;
+
+/**
+ * One server of any number of process groups, with a UDP socket, a data folder and an event loop.
+ *
+ * <p>Most programs call {@link #open}, {@link #createGroup} and {@link #run(ApplicationFactory)}. A
+ * program that finds its peers by itself, as Tessera does, calls the constructor, {@link #recover}
+ * and {@link #run(EventLoopHooks)}.
+ *
+ * <p>The thread that calls {@code run} owns every group and application. Other threads may call
+ * only {@link #execute}, {@link #createGroup}, {@link #wake} and {@link #stop}.
+ */
+public final class GroupServer implements Executor, AutoCloseable {
+  private static final int MIN_SECRET_BYTES = 32;
+  private static final int MAX_TASKS_PER_TURN = 4096;
+  private static final int MAX_DATAGRAMS_PER_TURN = 256;
+  private static final int MAX_DATAGRAMS_AFTER_PAUSE = 1 << 14;
+  private static final long PAUSE_NANOS = MILLISECONDS.toNanos(20);
+  private static final long MAX_SLEEP_NANOS = MINUTES.toNanos(1);
+
+  /** One attempt to create a group lasts for a few seconds, so this keeps one going. */
+  private static final long CREATE_RETRY_NANOS = SECONDS.toNanos(1);
+
+  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean asleep = new AtomicBoolean();
+  private final UdpSocket socket;
+  private @Nullable FileDisk disk;
+  private @Nullable GroupNode node;
+  private volatile @Nullable String failure;
+  private volatile boolean stopping;
+
+  /** Binds the socket. Nothing is read from it until the loop runs. */
+  public GroupServer(InetSocketAddress listen) throws IOException {
+    socket = new UdpSocket(listen, this);
+  }
+
+  /**
+   * Binds this server's address, and recovers its log with the default settings.
+   *
+   * @param servers the address of every server, including this one
+   * @param secret at least 32 bytes that all servers share; it encrypts and authenticates datagrams
+   */
+  public static GroupServer open(
+      ServerId name, Map<ServerId, Address> servers, Path folder, byte[] secret)
+      throws IOException {
+    Address address = servers.get(name);
+    if (address == null) {
+      throw new IllegalArgumentException(name + " is not among the servers " + servers.keySet());
+    } else if (secret.length < MIN_SECRET_BYTES) {
+      throw new IllegalArgumentException("the secret needs " + MIN_SECRET_BYTES + " bytes or more");
+    }
+    var server = new GroupServer(new InetSocketAddress(address.host(), address.port()));
+    try {
+      var config =
+          new GroupNodeConfig(name, address, secret, LogSettings.DEFAULT, GroupSettings.DEFAULT);
+      Map<ServerId, Address> addresses = Map.copyOf(servers);
+      server
+          .recover(config, folder, server.network(), server::fail)
+          .links()
+          .useAddressBook(peer -> peer.equals(name) ? null : addresses.get(peer));
+      server.throwIfFailed();
+      return server;
+    } catch (IOException | RuntimeException e) {
+      server.close();
+      throw e;
+    }
+  }
+
+  /** Returns the socket, for a program that wraps it before it calls {@link #recover}. */
+  public Network network() {
+    return socket;
+  }
+
+  /**
+   * Locks the folder, creating it if need be, and recovers the log in it.
+   *
+   * @param fatal is told, on any thread, why the server must stop, for example after a failed sync
+   */
+  public GroupNode recover(
+      GroupNodeConfig config, Path folder, Network network, Consumer<String> fatal)
+      throws IOException {
+    disk = FileDisk.open(folder, this, fatal);
+    var random = new SplittableRandom(new SecureRandom().nextLong());
+    node = new GroupNode(config, network, disk, random, System.currentTimeMillis(), fatal);
+    socket.report(node.metrics());
+    return node;
+  }
+
+  /**
+   * Creates a group, unless it exists. The creation waits until every server of the roster is
+   * running and has said that it never held a message of the group. It is therefore safe to call
+   * this on every server at every start, also after a disk was lost.
+   */
+  public void createGroup(GroupId id, Roster roster) {
+    execute(() -> keepCreating(id, roster));
+  }
+
+  private void keepCreating(GroupId id, Roster roster) {
+    GroupNode node = requireNonNull(this.node);
+    if (node.groups().awaitsFirstView(id)) {
+      node.groups().foundUnanimously(id, roster);
+      node.clock().timer(() -> keepCreating(id, roster)).setAfter(CREATE_RETRY_NANOS);
+    }
+  }
+
+  /**
+   * Restores the applications from the log, and runs the event loop until {@link #stop} is called.
+   *
+   * @throws IllegalStateException if the server cannot go on, for example after a failed sync
+   */
+  public void run(ApplicationFactory applications) {
+    requireNonNull(node, "recover comes first").groups().start(applications);
+    run(new EventLoopHooks() {});
+  }
+
+  /** Runs the event loop for a program that has started the node's groups by itself. */
+  public void run(EventLoopHooks hooks) {
+    GroupNode node = requireNonNull(this.node, "recover comes first");
+    long startNanos = System.nanoTime();
+    long nanos = 0;
+    while (!stopping) {
+      long lastTurnNanos = nanos;
+      nanos = System.nanoTime() - startNanos;
+      // The process may have been stopped since it last read the socket. Its timers would then find
+      // every peer silent, though their heartbeats are waiting in the kernel.
+      boolean paused = nanos - lastTurnNanos > PAUSE_NANOS;
+      int maxDatagrams = paused ? MAX_DATAGRAMS_AFTER_PAUSE : MAX_DATAGRAMS_PER_TURN;
+
+      node.advance(nanos, System.currentTimeMillis());
+      hooks.beforeInput();
+      int datagrams = socket.receive(maxDatagrams, node::onDatagram);
+      runTasks();
+      hooks.afterInput(datagrams, datagrams == maxDatagrams);
+      long dueNanos = node.endTurn();
+      socket.flush();
+      hooks.afterOutput(nanos, System.nanoTime() - startNanos);
+
+      if (!hooks.awaitNextTurn()) {
+        sleep(dueNanos - (System.nanoTime() - startNanos), hooks);
+      }
+    }
+    throwIfFailed();
+  }
+
+  private void runTasks() {
+    Runnable task;
+    for (int i = 0; i < MAX_TASKS_PER_TURN && (task = tasks.poll()) != null; i++) {
+      task.run();
+    }
+  }
+
+  /**
+   * The flag is set before the queues are checked, so a thread that adds work later wakes the loop.
+   */
+  private void sleep(long nanos, EventLoopHooks hooks) {
+    asleep.set(true);
+    long idleNanos = Math.min(nanos, hooks.maxSleepNanos());
+    if (idleNanos > 0 && tasks.isEmpty() && !stopping) {
+      socket.await(Math.min(idleNanos, MAX_SLEEP_NANOS));
+    }
+    asleep.set(false);
+  }
+
+  /** Runs a task on the event loop. The queue has no limit, so the caller bounds its own tasks. */
+  @Override
+  public void execute(Runnable task) {
+    tasks.add(task);
+    wake();
+  }
+
+  /** Starts the next turn now if the loop is sleeping. */
+  public void wake() {
+    if (asleep.get() && asleep.getAndSet(false)) {
+      socket.wake();
+    }
+  }
+
+  /** Makes {@code run} return. The other servers see this as a crash, which loses nothing. */
+  public void stop() {
+    stopping = true;
+    wake();
+  }
+
+  private void fail(String why) {
+    failure = why;
+    stop();
+  }
+
+  private void throwIfFailed() {
+    if (failure != null) {
+      throw new IllegalStateException(failure);
+    }
+  }
+
+  /** Releases the socket and the folder. The loop must not be running. */
+  @Override
+  public void close() throws IOException {
+    try (socket) {
+      if (disk != null) {
+        disk.close();
+      }
+    }
+  }
+}

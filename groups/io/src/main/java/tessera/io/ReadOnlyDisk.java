@@ -1,0 +1,77 @@
+package tessera.io;
+
+import static java.nio.file.StandardOpenOption.READ;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import tessera.runtime.Disk;
+
+/**
+ * A stopped server's segments, to be recovered from and left as they are. What recovery would mend
+ * is never carried out, as on a disk that has stalled.
+ */
+public final class ReadOnlyDisk implements Disk {
+  private final TreeMap<Long, Path> files = new TreeMap<>();
+
+  public ReadOnlyDisk(Path directory) throws IOException {
+    try (var paths = Files.newDirectoryStream(directory)) {
+      for (Path path : paths) {
+        var name = SegmentFiles.SEGMENT.matcher(path.getFileName().toString());
+        if (name.matches()) {
+          files.put(Long.parseLong(name.group(1)), path);
+        }
+      }
+    }
+  }
+
+  @Override
+  public List<Long> segments() {
+    return List.copyOf(files.keySet());
+  }
+
+  @Override
+  public int sizeOf(long segment) {
+    try {
+      return Math.toIntExact(Files.size(pathOf(segment)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public byte[] readNow(long segment, int offset, int length) {
+    var bytes = ByteBuffer.allocate(length);
+    try (FileChannel channel = FileChannel.open(pathOf(segment), READ)) {
+      for (int read = 0; read >= 0 && bytes.hasRemaining(); ) {
+        read = channel.read(bytes, (long) offset + bytes.position());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes.array();
+  }
+
+  @Override
+  public void create(long segment, int bytes, Consumer<Boolean> done) {}
+
+  @Override
+  public void write(long segment, int offset, byte[] bytes, Runnable synced) {}
+
+  @Override
+  public void read(long segment, int offset, int length, Consumer<byte[]> done) {}
+
+  @Override
+  public void delete(long segment, Runnable done) {}
+
+  private Path pathOf(long segment) {
+    return Objects.requireNonNull(files.get(segment), "no such segment");
+  }
+}

@@ -1,0 +1,215 @@
+package tessera.io;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.regex.Pattern;
+
+/** A directory of segment files. Each call blocks until it is durable; any thread may call. */
+final class SegmentFiles implements Closeable {
+  static final Pattern SEGMENT = Pattern.compile("(\\d{12})\\.log");
+  private static final String UNFINISHED = "next.tmp";
+
+  /** Zeros are synced a little at a time, so that the log's own syncs never queue behind many. */
+  private static final int CHUNK_BYTES = 256 << 10;
+
+  private final Path directory;
+  private final FileChannel lock;
+  private final ConcurrentSkipListMap<Long, FileChannel> channels = new ConcurrentSkipListMap<>();
+  private final ByteBuffer zeros = ByteBuffer.allocateDirect(CHUNK_BYTES);
+
+  private SegmentFiles(Path directory) throws IOException {
+    this.directory = directory;
+    this.lock = FileChannel.open(directory.resolve("log.lock"), CREATE, WRITE);
+  }
+
+  /** Takes the directory for this process, and makes durable all that can be read there. */
+  static SegmentFiles open(Path directory) throws IOException {
+    createDurably(directory.toAbsolutePath());
+    var files = new SegmentFiles(directory);
+    try {
+      files.takeLock();
+      files.openSegments();
+      files.repairNewest();
+      return files;
+    } catch (IOException e) {
+      files.close();
+      throw e;
+    }
+  }
+
+  private static void createDurably(Path directory) throws IOException {
+    Path parent = directory.getParent();
+    if (parent != null && !Files.isDirectory(directory)) {
+      createDurably(parent);
+      Files.createDirectories(directory);
+      sync(parent);
+    }
+  }
+
+  private void takeLock() throws IOException {
+    try {
+      if (lock.tryLock() == null) {
+        throw new IOException(directory + " is in use by another server");
+      }
+    } catch (OverlappingFileLockException e) {
+      throw new IOException(directory + " is in use by this process already", e);
+    }
+  }
+
+  private void openSegments() throws IOException {
+    Files.deleteIfExists(directory.resolve(UNFINISHED));
+    try (var paths = Files.newDirectoryStream(directory)) {
+      for (Path path : paths) {
+        var name = SEGMENT.matcher(path.getFileName().toString());
+        if (name.matches()) {
+          FileChannel channel = FileChannel.open(path, READ, WRITE);
+          channels.put(Long.parseLong(name.group(1)), channel);
+          channel.force(false);
+        }
+      }
+    }
+    sync(directory);
+  }
+
+  /** Only the last write can have failed, and it is in the newest segment that holds anything. */
+  private void repairNewest() throws IOException {
+    for (long segment : channels.descendingKeySet()) {
+      byte[] cached = read(segment, 0, sizeOf(segment));
+      if (!isZeros(cached)) {
+        PageCacheRepair.repair(pathOf(segment), cached, channel(segment));
+        return;
+      }
+    }
+  }
+
+  private boolean isZeros(byte[] bytes) {
+    for (int offset = 0; offset < bytes.length; offset += CHUNK_BYTES) {
+      int length = Math.min(CHUNK_BYTES, bytes.length - offset);
+      if (!ByteBuffer.wrap(bytes, offset, length).equals(zeros.slice(0, length))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  List<Long> segments() {
+    return List.copyOf(channels.keySet());
+  }
+
+  int sizeOf(long segment) throws IOException {
+    return Math.toIntExact(channel(segment).size());
+  }
+
+  /** What lies beyond the file's end is given as zeros. */
+  byte[] read(long segment, int offset, int length) throws IOException {
+    FileChannel channel = channel(segment);
+    byte[] bytes = new byte[length];
+    for (int done = 0; done < length; ) {
+      // In chunks, since the JDK keeps a native buffer as large as a thread's largest read.
+      var chunk = ByteBuffer.wrap(bytes, done, Math.min(CHUNK_BYTES, length - done));
+      int read = channel.read(chunk, (long) offset + done);
+      if (read < 0) {
+        break;
+      }
+      done += read;
+    }
+    return bytes;
+  }
+
+  void write(long segment, int offset, byte[] bytes) throws IOException {
+    FileChannel channel = channel(segment);
+    writeFully(channel, ByteBuffer.wrap(bytes), offset);
+    channel.force(false);
+  }
+
+  /**
+   * Makes a segment, or returns false if there is no room. It is filled with real zeros: writing to
+   * a sparse or merely reserved file changes metadata, and each sync would wait for the journal.
+   */
+  boolean create(long segment, int bytes) throws IOException {
+    Path unfinished = directory.resolve(UNFINISHED);
+    try {
+      try (var channel = FileChannel.open(unfinished, CREATE, TRUNCATE_EXISTING, WRITE)) {
+        for (int offset = 0; offset < bytes; offset += CHUNK_BYTES) {
+          writeFully(channel, zeros.slice(0, Math.min(CHUNK_BYTES, bytes - offset)), offset);
+          channel.force(false);
+        }
+      }
+      Files.move(unfinished, pathOf(segment), StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException e) {
+      boolean full = isOutOfRoom(e) || Files.getFileStore(directory).getUsableSpace() < bytes;
+      if (!full) {
+        throw e;
+      }
+      Files.deleteIfExists(unfinished);
+      return false;
+    }
+    sync(directory);
+    channels.put(segment, FileChannel.open(pathOf(segment), READ, WRITE));
+    return true;
+  }
+
+  /** Java gives no error number, only the text of ENOSPC or EDQUOT. */
+  private static boolean isOutOfRoom(IOException e) {
+    String message = String.valueOf(e.getMessage());
+    return message.contains("No space left") || message.contains("quota exceeded");
+  }
+
+  void delete(long segment) throws IOException {
+    FileChannel channel = channels.remove(segment);
+    if (channel != null) {
+      channel.close();
+    }
+    Files.deleteIfExists(pathOf(segment));
+    sync(directory);
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (lock) {
+      for (FileChannel channel : channels.values()) {
+        channel.close();
+      }
+    }
+  }
+
+  private FileChannel channel(long segment) throws IOException {
+    FileChannel channel = channels.get(segment);
+    if (channel == null) {
+      throw new NoSuchFileException(pathOf(segment).toString());
+    }
+    return channel;
+  }
+
+  private Path pathOf(long segment) {
+    return directory.resolve(String.format(Locale.ROOT, "%012d.log", segment));
+  }
+
+  private static void writeFully(FileChannel channel, ByteBuffer bytes, long offset)
+      throws IOException {
+    while (bytes.hasRemaining()) {
+      offset += channel.write(bytes, offset);
+    }
+  }
+
+  private static void sync(Path directory) throws IOException {
+    try (var channel = FileChannel.open(directory, READ)) {
+      channel.force(true);
+    }
+  }
+}

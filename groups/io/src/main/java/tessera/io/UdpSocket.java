@@ -1,0 +1,109 @@
+package tessera.io;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.DatagramChannel;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import tessera.base.Address;
+import tessera.base.Metrics;
+import tessera.runtime.Network;
+
+/** The socket to all peers, as the protocol's thread uses it. It sends once a turn. */
+final class UdpSocket implements Network, Closeable {
+  /** Enough for a burst from every neighbour. Linux grants at most {@code net.core.rmem_max}. */
+  private static final int SOCKET_BUFFER_BYTES = 8 << 20;
+
+  /** Longer than any lawful datagram, so that one that was cut short can't pass for whole. */
+  private final ByteBuffer arriving = ByteBuffer.allocateDirect(2048);
+
+  private final AddressResolver addresses;
+  private final DatagramChannel channel;
+  private final Selector selector;
+  private final DatagramSender sender;
+
+  UdpSocket(InetSocketAddress address, Executor owner) throws IOException {
+    channel = DatagramChannel.open();
+    try {
+      channel.setOption(StandardSocketOptions.SO_RCVBUF, SOCKET_BUFFER_BYTES);
+      channel.setOption(StandardSocketOptions.SO_SNDBUF, SOCKET_BUFFER_BYTES);
+      channel.bind(address).configureBlocking(false);
+      selector = Selector.open();
+      channel.register(selector, SelectionKey.OP_READ);
+    } catch (IOException | RuntimeException e) {
+      channel.close();
+      throw e;
+    }
+    addresses = new AddressResolver(owner);
+    sender = new DatagramSender(channel);
+  }
+
+  void report(Metrics metrics) {
+    metrics.gauge(
+        "datagrams_unsent_total",
+        "Datagrams that the socket could not send: no route, no room, or an unresolved name.",
+        sender::unsent);
+  }
+
+  @Override
+  public void send(Address to, byte[] datagram) {
+    sender.add(addresses.socketOf(to), datagram);
+  }
+
+  /** Past the address book: forged senders would fill it, and push the peers' addresses out. */
+  @Override
+  public void reply(Address stranger, byte[] datagram) {
+    sender.add(AddressResolver.literalOf(stranger), datagram);
+  }
+
+  void flush() {
+    sender.flush();
+  }
+
+  /** Passes on up to {@code max} datagrams that have arrived, and says how many. */
+  int receive(int max, BiConsumer<Address, byte[]> receiver) {
+    try {
+      int count = 0;
+      while (count < max && channel.receive(arriving.clear()) instanceof InetSocketAddress from) {
+        byte[] datagram = new byte[arriving.flip().remaining()];
+        arriving.get(datagram);
+        receiver.accept(AddressResolver.addressOf(from), datagram);
+        count++;
+      }
+      return count;
+    } catch (IOException e) {
+      throw new IllegalStateException("cannot read the peers' socket", e);
+    }
+  }
+
+  /**
+   * Sleeps until a datagram arrives or {@link #wake} is called, or to the next millisecond after.
+   */
+  void await(long nanos) {
+    try {
+      selector.select(ready -> {}, TimeUnit.NANOSECONDS.toMillis(nanos - 1) + 1);
+    } catch (IOException e) {
+      throw new IllegalStateException("cannot wait on the peers' socket", e);
+    }
+  }
+
+  /** From any thread. */
+  void wake() {
+    selector.wakeup();
+  }
+
+  @Override
+  public void close() throws IOException {
+    sender.close();
+    addresses.close();
+    try (channel) {
+      selector.close();
+    }
+  }
+}

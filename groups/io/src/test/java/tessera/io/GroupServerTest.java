@@ -1,0 +1,94 @@
+package tessera.io;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.DatagramSocket;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.base.Address;
+import tessera.base.ServerId;
+import tessera.group.api.Application;
+import tessera.group.api.GroupId;
+import tessera.group.api.Roster;
+import tessera.group.api.View;
+
+@Timeout(120)
+final class GroupServerTest {
+  private static final ServerId A = new ServerId("a");
+  private static final byte[] SECRET = new byte[32];
+
+  @TempDir Path folder;
+  private final Address address;
+
+  GroupServerTest() throws IOException {
+    try (var socket = new DatagramSocket(0)) {
+      address = new Address("127.0.0.1", socket.getLocalPort());
+    }
+  }
+
+  @Test
+  void aClosedServerFreesItsPortAndFolderAndItsSuccessorHasItsMessages() throws IOException {
+    assertThat(append("one ")).isEqualTo("one ");
+    assertThat(append("two")).isEqualTo("one two");
+  }
+
+  @Test
+  void aFolderIsNotOpenedUnderAnotherName() throws IOException {
+    append("one");
+    var other = new ServerId("b");
+
+    assertThatThrownBy(() -> GroupServer.open(other, Map.of(other, address), folder, SECRET))
+        .hasMessageContaining("belongs to server a");
+    assertThat(append("two")).isEqualTo("onetwo");
+  }
+
+  @Test
+  void aShortSecretIsRefused() {
+    assertThatThrownBy(() -> GroupServer.open(A, Map.of(A, address), folder, new byte[31]))
+        .isInstanceOf(IllegalArgumentException.class);
+  }
+
+  /** Runs a group of one server until it has delivered the text, and returns its whole state. */
+  private String append(String text) throws IOException {
+    var state = new StringBuilder();
+    try (var server = GroupServer.open(A, Map.of(A, address), folder, SECRET)) {
+      server.createGroup(new GroupId(1), new Roster(List.of(A)));
+      server.run(
+          group -> {
+            server.execute(() -> group.multicast(text.getBytes(UTF_8)));
+            return new Concatenation(state, server::stop);
+          });
+    }
+    return state.toString();
+  }
+
+  private record Concatenation(StringBuilder state, Runnable onOwnMessage) implements Application {
+    @Override
+    public void onMessage(long position, byte[] message, long ticket) {
+      state.append(new String(message, UTF_8));
+      if (ticket != NO_TICKET) {
+        onOwnMessage.run();
+      }
+    }
+
+    @Override
+    public void onView(long position, View view) {}
+
+    @Override
+    public byte[] snapshot() {
+      return state.toString().getBytes(UTF_8);
+    }
+
+    @Override
+    public void restore(byte[] snapshot) {
+      state.replace(0, state.length(), new String(snapshot, UTF_8));
+    }
+  }
+}

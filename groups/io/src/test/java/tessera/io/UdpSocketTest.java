@@ -1,0 +1,64 @@
+package tessera.io;
+
+import static java.util.concurrent.TimeUnit.HOURS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import tessera.base.Address;
+
+@Timeout(120)
+class UdpSocketTest {
+  private final Address address = freeAddress();
+  private final UdpSocket socket =
+      new UdpSocket(new InetSocketAddress(address.host(), address.port()), Runnable::run);
+
+  UdpSocketTest() throws IOException {}
+
+  /** Links take a datagram that was overtaken for lost. */
+  @Test
+  void smallAndLargeTurnsLeaveInOrderWhicheverThreadSendsThem() {
+    for (int round = 0; round < 200; round++) {
+      int sent = 0;
+      for (int turnSize : List.of(1, 30, 1, 2, 15, 1)) {
+        for (int i = 0; i < turnSize; i++) {
+          socket.send(address, new byte[] {(byte) sent++});
+        }
+        socket.flush();
+      }
+
+      assertThat(receive(sent)).isEqualTo(IntStream.range(0, sent).boxed().toList());
+    }
+  }
+
+  @Test
+  void aDatagramThatCannotBeSentHoldsUpNoOther() {
+    socket.send(new Address("255.255.255.255", 9), new byte[] {1});
+    socket.send(address, new byte[] {2});
+    socket.flush();
+
+    assertThat(receive(1)).containsExactly(2);
+  }
+
+  private List<Integer> receive(int count) {
+    var firstBytes = new ArrayList<Integer>();
+    while (firstBytes.size() < count && !Thread.currentThread().isInterrupted()) {
+      socket.await(HOURS.toNanos(1));
+      socket.receive(count, (from, datagram) -> firstBytes.add((int) datagram[0]));
+    }
+    return firstBytes;
+  }
+
+  private static Address freeAddress() throws IOException {
+    try (var probe = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
+      return new Address(probe.getLocalAddress().getHostAddress(), probe.getLocalPort());
+    }
+  }
+}

@@ -1,0 +1,170 @@
+package tessera.group;
+
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import tessera.base.Address;
+import tessera.base.Member;
+import tessera.base.Metrics;
+import tessera.base.ServerId;
+import tessera.group.replica.ReplicaManager;
+import tessera.link.DatagramLinks;
+import tessera.liveness.DiskHealth;
+import tessera.liveness.FailureDetector;
+import tessera.log.SegmentedLog;
+import tessera.runtime.Clock;
+import tessera.runtime.Disk;
+import tessera.runtime.Network;
+
+/**
+ * The protocol stack of one server process: a log, links to the other servers, a failure detector,
+ * and the replicas of all its groups. It does no IO, so a simulator can run it unchanged.
+ *
+ * <p>An event loop drives it in turns. Each turn calls {@link #advance}, passes on the datagrams
+ * and disk completions that have arrived, and calls {@link #endTurn}. Everything that one turn
+ * produces shares its datagrams and its disk sync.
+ */
+public final class GroupNode {
+  /**
+   * Flushing one layer may give another layer work. After this many rounds the turn ends anyway.
+   */
+  private static final int MAX_FLUSH_ROUNDS = 8;
+
+  private final Clock clock = new Clock();
+  private final Metrics metrics = new Metrics();
+  private final RandomGenerator random;
+  private final Consumer<String> fatal;
+  private final Member self;
+  private final SegmentedLog log;
+  private final ServerIdentity identity;
+  private final DatagramLinks links;
+  private final FailureDetector liveness;
+  private final ReplicaManager groups;
+  private boolean stopped;
+
+  /**
+   * Recovers the log, as a new incarnation. The replicas start at {@link ReplicaManager#start}.
+   *
+   * @param fatal is told why the server must stop. If it returns, the node does nothing more
+   */
+  public GroupNode(
+      GroupNodeConfig config,
+      Network network,
+      Disk disk,
+      RandomGenerator random,
+      long wallMillis,
+      Consumer<String> fatal) {
+    ServerId name = config.name();
+    clock.advance(0, wallMillis);
+    this.random = random;
+    this.fatal = fatal;
+    this.self = new Member(name, random.nextLong(1, Long.MAX_VALUE));
+    this.log = SegmentedLog.recover(disk, config.log(), clock, random, metrics);
+    this.identity = new ServerIdentity(log, name);
+    if (!identity.owner().equals(name)) {
+      stop("the data folder belongs to server " + identity.owner() + ", not to " + name);
+    }
+    this.links =
+        new DatagramLinks(
+            self, config.advertised(), config.secret(), network, clock, random, metrics);
+    this.liveness = new FailureDetector(name, links, healthOf(log), clock, random, metrics);
+    this.groups =
+        new ReplicaManager(self, links, liveness, log, config.groups(), clock, random, metrics);
+  }
+
+  /** Starts a turn. */
+  public void advance(long nanosSinceStart, long wallMillis) {
+    clock.advance(nanosSinceStart, wallMillis);
+  }
+
+  public void onDatagram(Address from, byte[] datagram) {
+    if (!stopped) {
+      links.onDatagram(from, datagram);
+    }
+  }
+
+  /**
+   * Runs the timers that are due, and sends and writes what the turn has produced.
+   *
+   * @return when the node wants its next turn, which may be now, or {@link Clock#NEVER}
+   */
+  public long endTurn() {
+    if (!stopped) {
+      clock.runDueTimers();
+    }
+    for (int round = 0; !stopped && round < MAX_FLUSH_ROUNDS; round++) {
+      boolean hasKeptUp = groups.flush();
+      log.flush();
+      links.flush();
+      if (!hasKeptUp) {
+        break;
+      }
+      if (!groups.wantsFlush() && !log.wantsFlush() && !links.wantsFlush()) {
+        return clock.nextDueNanos();
+      }
+    }
+    return stopped ? Clock.NEVER : clock.nanos();
+  }
+
+  /** Stops the node for good, because of a condition that only an operator can put right. */
+  public void stop(String why) {
+    if (!stopped) {
+      stopped = true;
+      fatal.accept(why);
+    }
+  }
+
+  public boolean isStopped() {
+    return stopped;
+  }
+
+  /** Returns this server's name and incarnation. */
+  public Member self() {
+    return self;
+  }
+
+  public ReplicaManager groups() {
+    return groups;
+  }
+
+  public ServerIdentity identity() {
+    return identity;
+  }
+
+  public SegmentedLog log() {
+    return log;
+  }
+
+  public DatagramLinks links() {
+    return links;
+  }
+
+  public FailureDetector liveness() {
+    return liveness;
+  }
+
+  public Clock clock() {
+    return clock;
+  }
+
+  public RandomGenerator random() {
+    return random;
+  }
+
+  public Metrics metrics() {
+    return metrics;
+  }
+
+  private static DiskHealth healthOf(SegmentedLog log) {
+    return new DiskHealth() {
+      @Override
+      public long pendingForNanos() {
+        return log.pendingForNanos();
+      }
+
+      @Override
+      public boolean hasRoom() {
+        return log.hasRoom();
+      }
+    };
+  }
+}

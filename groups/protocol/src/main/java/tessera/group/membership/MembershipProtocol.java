@@ -1,0 +1,162 @@
+package tessera.group.membership;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tessera.base.Member;
+import tessera.group.api.Configuration;
+import tessera.group.api.Roster;
+import tessera.group.api.View;
+import tessera.group.message.LogEntry;
+import tessera.group.message.MemberStatus;
+import tessera.group.message.PrefixSummary;
+import tessera.group.message.QuorumRule;
+import tessera.group.message.ViewChangeMessage;
+import tessera.group.peer.GroupPeer;
+import tessera.group.peer.GroupPeers;
+import tessera.group.schedule.GroupResources;
+import tessera.group.store.HardState;
+
+/**
+ * Takes one replica from {@link MembershipPhase} to phase, and keeps its roster told where it
+ * stands.
+ */
+public final class MembershipProtocol implements MembershipPhase.Next {
+  private final ReplicaComponents components;
+  private final GroupResources resources;
+  private final GroupPeers peers;
+  private final HardState hardState;
+  private final Reconfiguration reconfiguration;
+  private final ElectionPolicy election;
+  private MembershipPhase phase;
+
+  public MembershipProtocol(ReplicaComponents components, GroupResources resources) {
+    this.components = components;
+    this.resources = resources;
+    this.peers = components.peers();
+    this.hardState = components.hardState();
+    this.reconfiguration = components.reconfiguration();
+    this.election =
+        new ElectionPolicy(peers, reconfiguration, components.trigger(), resources.random());
+    this.phase = new SeekingPhase(peers, hardState, components.transferReceiver(), election);
+  }
+
+  /** The view that this replica works in, if any. */
+  public @Nullable WorkingPhase working() {
+    return phase instanceof WorkingPhase working ? working : null;
+  }
+
+  /** Logs the first view, unless the group has come further than that. */
+  public void found(List<Member> founders) {
+    if (hardState.promise() == 0
+        && peers.roster().epoch() == 0
+        && founders.contains(peers.identity())) {
+      var first =
+          new View(LogEntry.ViewStart.FOUNDING_VIEW, founders, Configuration.of(peers.roster()));
+      enter(flush(LogEntry.ViewStart.after(PrefixSummary.EMPTY.end(), first)));
+    }
+  }
+
+  public void allowFounding() {
+    election.allowFounding();
+  }
+
+  public void onChangeMessage(GroupPeer from, ViewChangeMessage message) {
+    if (message instanceof ViewChangeMessage.Propose
+        && from.isOnRoster()
+        && message.number() > hardState.promise()) {
+      enter(new WedgedPhase(message.number(), from, components, resources.log()));
+    } else if (message.number() == hardState.promise()) {
+      phase.onChangeMessage(from, message);
+    } else {
+      resources.counters().staleMessages.increment();
+    }
+  }
+
+  public void step() {
+    reconfiguration.step();
+    if (phase instanceof WorkingPhase working) {
+      working.review();
+    }
+    long latest = peers.latestWorkingView();
+    if (latest > hardState.promise() && latest > LogEntry.ViewStart.FOUNDING_VIEW) {
+      // A quorum has promised that view, so whatever this replica was doing is over.
+      hardState.witness(latest);
+      if (!(phase instanceof SeekingPhase)) {
+        enter(seek());
+      }
+    }
+    publish();
+    for (MembershipPhase next = phase.step(this); !next.equals(phase); next = phase.step(this)) {
+      enter(next);
+      publish();
+    }
+    publish();
+  }
+
+  public void close() {
+    phase.close();
+    components.transferReceiver().reset();
+  }
+
+  @Override
+  public MembershipPhase seek() {
+    return new SeekingPhase(peers, hardState, components.transferReceiver(), election);
+  }
+
+  @Override
+  public MembershipPhase coordinate(List<GroupPeer> invited) {
+    return propose(invited, null);
+  }
+
+  @Override
+  public MembershipPhase reconfigure(List<GroupPeer> invited, Roster next) {
+    return propose(invited, next);
+  }
+
+  @Override
+  public MembershipPhase flush(LogEntry.ViewStart start) {
+    return new FlushingPhase(start, components);
+  }
+
+  @Override
+  public MembershipPhase work(LogEntry.ViewStart start) {
+    reconfiguration.memberIndex(start.view());
+    return new WorkingPhase(start, components, election, resources);
+  }
+
+  private MembershipPhase propose(List<GroupPeer> invited, @Nullable Roster next) {
+    election.onProposed();
+    return new CoordinatingPhase(invited, next, election.isFounding(), components, resources);
+  }
+
+  private void enter(MembershipPhase next) {
+    if (next instanceof SeekingPhase) {
+      reconfiguration.memberIndex(View.NONE);
+    }
+    close();
+    election.withdraw();
+    phase = next;
+  }
+
+  private void publish() {
+    reconfiguration.step();
+    PrefixSummary logged = components.groupLog().logged();
+    LogEntry.ViewStart start = phase instanceof WorkingPhase working ? working.start() : null;
+    MemberStatus.Activity activity = phase.activity();
+    peers.publish(
+        new MemberStatus(
+            reconfiguration.announced(),
+            hardState.promise(),
+            activity,
+            start == null ? 0 : start.viewNumber(),
+            start,
+            logged.view().number(),
+            new QuorumRule.Voter(hardState.trust(), logged.hasMessages()),
+            peers.reachability(),
+            components.priority().isAwaited() && !(activity.isSatisfied() && isInstalled(start))));
+  }
+
+  private boolean isInstalled(LogEntry.@Nullable ViewStart start) {
+    return start != null && components.groupLog().isSafe(start.position());
+  }
+}

@@ -1,0 +1,46 @@
+package tessera.group.membership;
+
+import tessera.group.api.GroupId;
+import tessera.group.message.QuorumRule;
+import tessera.group.message.ViewChangeMessage;
+import tessera.group.message.Viewstamp;
+import tessera.group.order.OrderingComponents;
+import tessera.group.order.ReadBarriers;
+import tessera.group.peer.GroupPeers;
+import tessera.group.schedule.StepTrigger;
+import tessera.group.state.DivergenceDetector;
+import tessera.group.state.StateTransferReceiver;
+import tessera.group.store.GroupLog;
+import tessera.group.store.HardState;
+import tessera.group.store.PendingMulticasts;
+
+/** The parts of one replica that outlast its views, and that each phase works on in its turn. */
+public record ReplicaComponents(
+    GroupId id,
+    GroupPeers peers,
+    HardState hardState,
+    Reconfiguration reconfiguration,
+    GroupLog groupLog,
+    PendingMulticasts pendingMulticasts,
+    ReadBarriers barriers,
+    DivergenceDetector divergenceDetector,
+    StateTransferReceiver transferReceiver,
+    StepPriority priority,
+    StepTrigger trigger) {
+  /** Describes this replica's log to the coordinator of the proposal with this number. */
+  ViewChangeMessage.Report report(long number) {
+    Viewstamp last = groupLog.logged().end();
+    return new ViewChangeMessage.Report(
+        number,
+        last,
+        groupLog.deliveredView().number() == last.view(),
+        new QuorumRule.Voter(hardState.trust(), groupLog.logged().hasMessages()),
+        hardState.roster().epoch());
+  }
+
+  /** Returns the components that the ordering protocol of a view works on. */
+  OrderingComponents forOrdering() {
+    return new OrderingComponents(
+        id, groupLog, pendingMulticasts, barriers, divergenceDetector, transferReceiver, trigger);
+  }
+}

@@ -1,0 +1,67 @@
+package tessera.group.membership;
+
+import java.util.Optional;
+import tessera.group.message.LogEntry;
+import tessera.group.message.MemberStatus;
+import tessera.group.message.ViewChangeMessage;
+import tessera.group.peer.GroupPeer;
+import tessera.group.peer.GroupPeers;
+import tessera.group.store.HardState;
+import tessera.log.Log;
+
+/**
+ * Has promised a coordinator's number, and stands by its report until that view appears or the
+ * coordinator is lost. It needs no timer: a coordinator that gives up says so in its standing.
+ */
+final class WedgedPhase implements MembershipPhase {
+  private final long number;
+  private final GroupPeer coordinator;
+  private final GroupPeers peers;
+  private final HardState hardState;
+  private boolean isOver;
+
+  WedgedPhase(long number, GroupPeer coordinator, ReplicaComponents components, Log log) {
+    this.number = number;
+    this.coordinator = coordinator;
+    this.peers = components.peers();
+    this.hardState = components.hardState();
+    hardState.promise(number);
+    var report = components.report(number);
+    log.afterSync(
+        () -> {
+          if (!isOver) {
+            coordinator.send(report);
+          }
+        });
+  }
+
+  @Override
+  public void onChangeMessage(GroupPeer from, ViewChangeMessage message) {
+    if (message instanceof ViewChangeMessage.Recheck recheck && from.equals(coordinator)) {
+      coordinator.send(new ViewChangeMessage.StillWedged(number, recheck.round()));
+    }
+  }
+
+  @Override
+  public MembershipPhase step(Next next) {
+    Optional<LogEntry.ViewStart> invitation = FlushingPhase.invitation(peers, hardState);
+    if (invitation.isPresent()) {
+      return next.flush(invitation.get());
+    }
+    MemberStatus memberStatus = coordinator.memberStatus();
+    boolean isUnderWay =
+        memberStatus.promise() == number
+            && memberStatus.activity() == MemberStatus.Activity.CHANGING;
+    return isUnderWay && !coordinator.isSuspected() ? this : next.seek();
+  }
+
+  @Override
+  public MemberStatus.Activity activity() {
+    return MemberStatus.Activity.CHANGING;
+  }
+
+  @Override
+  public void close() {
+    isOver = true;
+  }
+}

@@ -1,0 +1,82 @@
+package tessera.group.message;
+
+import org.jspecify.annotations.Nullable;
+import tessera.base.Decoder;
+import tessera.base.Encoder;
+import tessera.base.MalformedException;
+
+/**
+ * What the replicas of one group say to each other. Between two incarnations these arrive once.
+ * Standings and {@link ViewChangeMessage}s go in {@link MembershipBatch}s, and the others on the
+ * group's own stream; each way keeps its order, but may overtake the other. A message begins with
+ * its tag, and a tag is never given a second meaning.
+ */
+public sealed interface GroupMessage
+    permits MemberStatus,
+        MemberStatus.Query,
+        MemberStatus.Update,
+        ViewChangeMessage,
+        OrderingMessage,
+        StateTransferMessage {
+  void write(Encoder out);
+
+  /** For one of several messages that may name the same servers. */
+  default void write(Encoder out, MemberStatus.InternTables tables) {
+    write(out);
+  }
+
+  static GroupMessage fromBytes(byte[] bytes) {
+    return read(new Decoder(bytes));
+  }
+
+  static GroupMessage read(Decoder in) {
+    return read(in, null);
+  }
+
+  /** With {@code tables} if it was written with them. */
+  static GroupMessage read(Decoder in, MemberStatus.@Nullable InternTables tables) {
+    int tag = in.int31();
+    return switch (tag) {
+      case MemberStatus.TAG ->
+          MemberStatus.read(in, tables != null ? tables : new MemberStatus.InternTables());
+      case MemberStatus.Update.TAG -> MemberStatus.Update.read(in);
+      case MemberStatus.Query.TAG -> new MemberStatus.Query();
+      case ViewChangeMessage.Propose.TAG -> new ViewChangeMessage.Propose(in.number());
+      case ViewChangeMessage.Report.TAG ->
+          new ViewChangeMessage.Report(
+              in.number(), Viewstamp.read(in), in.flag(), QuorumRule.Voter.read(in), in.number());
+      case ViewChangeMessage.Recheck.TAG -> new ViewChangeMessage.Recheck(in.number(), in.int31());
+      case ViewChangeMessage.StillWedged.TAG ->
+          new ViewChangeMessage.StillWedged(in.number(), in.int31());
+      case OrderingMessage.Data.TAG ->
+          new OrderingMessage.Data(in.number(), in.number(), in.list(Multicast::read));
+      case OrderingMessage.Order.TAG ->
+          new OrderingMessage.Order(in.number(), in.number(), in.list(OrderingMessage.Slot::read));
+      case OrderingMessage.ReadIndexRequest.TAG ->
+          new OrderingMessage.ReadIndexRequest(in.number(), in.number());
+      case OrderingMessage.ReadIndexReply.TAG ->
+          new OrderingMessage.ReadIndexReply(in.number(), in.number(), in.number());
+      case StateTransferMessage.Fetch.TAG ->
+          new StateTransferMessage.Fetch(
+              in.number(),
+              in.number(),
+              in.number(),
+              in.choice(StateTransferMessage.Fetch.Need.values()),
+              in.int31());
+      case StateTransferMessage.Tail.TAG ->
+          new StateTransferMessage.Tail(
+              in.number(), in.list(LogEntry::read), in.number(), in.flag());
+      case StateTransferMessage.Chunk.TAG ->
+          new StateTransferMessage.Chunk(in.number(), in.bytes(), in.flag());
+      case StateTransferMessage.Unavailable.TAG ->
+          new StateTransferMessage.Unavailable(in.number(), Viewstamp.read(in));
+      default -> throw new MalformedException("unknown group message " + tag);
+    };
+  }
+
+  default byte[] toBytes() {
+    var out = new Encoder();
+    write(out);
+    return out.toBytes();
+  }
+}

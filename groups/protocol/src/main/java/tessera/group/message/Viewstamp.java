@@ -1,0 +1,25 @@
+package tessera.group.message;
+
+import tessera.base.Decoder;
+import tessera.base.Encoder;
+
+/**
+ * A place in a group's order. Each view has one sequence of entries, so two logs that share a point
+ * agree on everything before it. The greater point has the later view, or else is further on.
+ */
+public record Viewstamp(long view, long position) implements Comparable<Viewstamp> {
+  static Viewstamp read(Decoder in) {
+    return new Viewstamp(in.number(), in.number());
+  }
+
+  void write(Encoder out) {
+    out.number(view).number(position);
+  }
+
+  @Override
+  public int compareTo(Viewstamp other) {
+    return view != other.view
+        ? Long.compare(view, other.view)
+        : Long.compare(position, other.position);
+  }
+}

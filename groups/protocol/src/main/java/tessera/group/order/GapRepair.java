@@ -1,0 +1,75 @@
+package tessera.group.order;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import tessera.group.peer.GroupPeer;
+import tessera.group.peer.ViewMembers;
+import tessera.group.schedule.StepTrigger;
+import tessera.group.state.StateTransferReceiver;
+import tessera.group.store.GroupLog;
+
+/**
+ * Fetches what others in the view are known to hold and this member is stuck without: a message
+ * whose sender died or is out of reach, or a run that was skipped while this member was slow. Lost
+ * datagrams are the links' business, and never come to this.
+ */
+final class GapRepair {
+  /** Long enough for a message that is merely on its way by another link. */
+  private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(30);
+
+  private final ViewMembers viewMembers;
+  private final GroupLog groupLog;
+  private final StateTransferReceiver transferReceiver;
+  private final StepTrigger trigger;
+  private final long[] held;
+  private long furthestHeld;
+  private long stuckAt = -1;
+  private long stuckSinceNanos;
+
+  GapRepair(
+      ViewMembers viewMembers,
+      GroupLog groupLog,
+      StateTransferReceiver transferReceiver,
+      StepTrigger trigger) {
+    this.viewMembers = viewMembers;
+    this.groupLog = groupLog;
+    this.transferReceiver = transferReceiver;
+    this.trigger = trigger;
+    this.held = new long[viewMembers.count()];
+  }
+
+  void onHeld(int memberIndex, long position) {
+    held[memberIndex] = Math.max(held[memberIndex], position);
+    furthestHeld = Math.max(furthestHeld, position);
+    trigger.nudge();
+  }
+
+  boolean isBehind() {
+    return groupLog.last() < furthestHeld;
+  }
+
+  void step() {
+    long last = groupLog.last();
+    if (!isBehind() || !transferReceiver.isIdle()) {
+      return;
+    }
+    if (stuckAt != last) {
+      stuckAt = last;
+      stuckSinceNanos = trigger.nowNanos();
+    }
+    if (trigger.isPast(stuckSinceNanos + PATIENCE_NANOS)) {
+      List<GroupPeer> holders =
+          IntStream.range(0, held.length)
+              .filter(memberIndex -> held[memberIndex] > last && viewMembers.isPresent(memberIndex))
+              .mapToObj(viewMembers::peer)
+              .toList();
+      if (viewMembers.isStraggler(viewMembers.own())) {
+        transferReceiver.trail(holders, viewMembers.viewNumber());
+      } else {
+        transferReceiver.fetchView(holders, viewMembers.viewNumber());
+      }
+    }
+  }
+}

@@ -1,0 +1,152 @@
+package tessera.group.order;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tessera.group.message.LogEntry;
+import tessera.group.message.Multicast;
+import tessera.group.message.OrderingMessage;
+import tessera.group.peer.ViewMembers;
+import tessera.group.schedule.MemoryBudget;
+import tessera.group.store.GroupLog;
+import tessera.group.store.PendingMulticasts;
+
+/**
+ * Matches the senders' messages with the sequencer's order, which come by different links, and logs
+ * each position once it has both. Anything here may be dropped: {@link GapRepair} makes up for it.
+ */
+final class HoldBackQueue {
+  private static final long MAX_BYTES = 2L * PendingMulticasts.MAX_BYTES;
+
+  /** What one group may hold even when the server's budget is spent. */
+  private static final long MIN_BYTES = 4 << 10;
+
+  private final ViewMembers viewMembers;
+  private final GroupLog groupLog;
+  private final PendingMulticasts pendingMulticasts;
+  private final MemoryBudget memory;
+  private final TreeMap<Long, OrderingMessage.Slot> slots = new TreeMap<>();
+  private final List<ArrayDeque<Multicast>> unordered;
+  private final long[] loggedSeq;
+  private long bytes;
+
+  HoldBackQueue(
+      ViewMembers viewMembers,
+      GroupLog groupLog,
+      PendingMulticasts pendingMulticasts,
+      MemoryBudget memory) {
+    this.viewMembers = viewMembers;
+    this.groupLog = groupLog;
+    this.pendingMulticasts = pendingMulticasts;
+    this.memory = memory;
+    this.unordered =
+        IntStream.range(0, viewMembers.count())
+            .mapToObj(memberIndex -> new ArrayDeque<Multicast>(0))
+            .toList();
+    this.loggedSeq = new long[viewMembers.count()];
+  }
+
+  void onData(int sender, OrderingMessage.Data data) {
+    ArrayDeque<Multicast> queue = unordered.get(sender);
+    for (Multicast message : data.messages()) {
+      if (message.seq() > (queue.isEmpty() ? loggedSeq[sender] : queue.getLast().seq())) {
+        queue.add(message);
+        account(message.weight());
+      }
+    }
+  }
+
+  void onOrder(OrderingMessage.Order order) {
+    long position = order.firstPosition();
+    for (OrderingMessage.Slot slot : order.slots()) {
+      LogEntry entry =
+          position == groupLog.last() + 1 && viewMembers.hasRoom() ? entryAt(position, slot) : null;
+      if (entry != null) {
+        groupLog.append(entry);
+      } else if (slots.putIfAbsent(position, slot) == null) {
+        account(slot.weight());
+      }
+      position++;
+    }
+  }
+
+  /** A message is in the log, by whatever way it came. */
+  void onLogged(LogEntry.Message message) {
+    loggedSeq[message.sender()] = message.multicast().seq();
+    if (bytes > 0) {
+      dropBefore(message.sender(), message.multicast().seq() + 1);
+    }
+  }
+
+  /**
+   * A snapshot has hidden which messages are logged. One that it holds would wait here for ever, so
+   * each sender is ignored until the log shows again how far it has come.
+   */
+  void onLeap() {
+    for (int sender = 0; sender < loggedSeq.length; sender++) {
+      loggedSeq[sender] = Long.MAX_VALUE;
+      dropBefore(sender, Long.MAX_VALUE);
+    }
+  }
+
+  void assemble() {
+    while (bytes > 0 && !slots.isEmpty() && slots.firstKey() <= groupLog.last() + 1) {
+      long position = slots.firstKey();
+      if (position > groupLog.last()) {
+        LogEntry entry = entryAt(position, slots.firstEntry().getValue());
+        if (entry == null) {
+          return;
+        }
+        groupLog.append(entry);
+      }
+      account(-slots.pollFirstEntry().getValue().weight());
+    }
+  }
+
+  /** Gives up on holding for a member that has fallen far behind. */
+  void shed() {
+    if (bytes > (memory.isSpent() ? MIN_BYTES : MAX_BYTES)) {
+      clear();
+    }
+  }
+
+  void clear() {
+    slots.clear();
+    unordered.forEach(ArrayDeque::clear);
+    account(-bytes);
+  }
+
+  private @Nullable LogEntry entryAt(long position, OrderingMessage.Slot slot) {
+    if (slot instanceof OrderingMessage.Whole whole) {
+      return whole.entry();
+    }
+    var reference = (OrderingMessage.Reference) slot;
+    Multicast message = find(reference.sender(), reference.seq());
+    return message == null
+        ? null
+        : new LogEntry.Message(position, viewMembers.viewNumber(), reference.sender(), message);
+  }
+
+  private @Nullable Multicast find(int sender, long seq) {
+    if (sender == viewMembers.own()) {
+      return pendingMulticasts.find(seq);
+    }
+    dropBefore(sender, seq);
+    Multicast first = unordered.get(sender).peek();
+    return first != null && first.seq() == seq ? first : null;
+  }
+
+  private void dropBefore(int sender, long seq) {
+    ArrayDeque<Multicast> queue = unordered.get(sender);
+    while (!queue.isEmpty() && queue.getFirst().seq() < seq) {
+      account(-queue.removeFirst().weight());
+    }
+  }
+
+  private void account(long change) {
+    bytes += change;
+    memory.add(change);
+  }
+}

@@ -1,0 +1,18 @@
+package tessera.group.order;
+
+import tessera.group.api.GroupId;
+import tessera.group.schedule.StepTrigger;
+import tessera.group.state.DivergenceDetector;
+import tessera.group.state.StateTransferReceiver;
+import tessera.group.store.GroupLog;
+import tessera.group.store.PendingMulticasts;
+
+/** The parts of a replica that {@link OrderedMulticast} uses. They outlast the view. */
+public record OrderingComponents(
+    GroupId id,
+    GroupLog groupLog,
+    PendingMulticasts pendingMulticasts,
+    ReadBarriers barriers,
+    DivergenceDetector divergenceDetector,
+    StateTransferReceiver transferReceiver,
+    StepTrigger trigger) {}

@@ -1,0 +1,140 @@
+package tessera.group.peer;
+
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tessera.base.Member;
+import tessera.base.ServerId;
+import tessera.link.Links;
+import tessera.liveness.Liveness;
+
+/** The servers that share a group with this one. Each is judged once, for all those groups. */
+public final class NeighbourTable {
+  private final Member self;
+  private final Links links;
+  private final Liveness liveness;
+  private final Map<ServerId, Neighbour> byServer = new HashMap<>();
+  private @Nullable Neighbour lastFound;
+
+  public NeighbourTable(Member self, Links links, Liveness liveness) {
+    this.self = self;
+    this.links = links;
+    this.liveness = liveness;
+  }
+
+  public Neighbour of(ServerId server) {
+    Neighbour neighbour = byServer.get(server);
+    if (neighbour == null) {
+      liveness.monitor(server);
+      neighbour = new Neighbour(server);
+      byServer.put(server, neighbour);
+    }
+    return neighbour;
+  }
+
+  /** A datagram's messages all have one sender, who is looked up once. */
+  public @Nullable Neighbour find(ServerId server) {
+    if (lastFound == null || !lastFound.server.equals(server)) {
+      lastFound = byServer.get(server);
+    }
+    return lastFound;
+  }
+
+  public void onSession(Member member) {
+    Neighbour neighbour = byServer.get(member.server());
+    if (neighbour != null) {
+      neighbour.incarnation = member;
+      neighbour.peers.forEach(GroupPeer::onSession);
+    }
+  }
+
+  public void onJudged(ServerId server) {
+    Neighbour neighbour = byServer.get(server);
+    if (neighbour != null) {
+      Liveness.Verdict verdict = neighbour.verdict;
+      boolean hadRoom = neighbour.room;
+      neighbour.refresh();
+      boolean isPaceOnly =
+          verdict == neighbour.verdict
+              && hadRoom == neighbour.room
+              && !server.equals(self.server());
+      neighbour.peers.forEach(isPaceOnly ? GroupPeer::onPaceJudged : GroupPeer::onJudged);
+    }
+  }
+
+  /** What is known of one server, kept at hand since every step of every replica asks. */
+  public final class Neighbour {
+    private final ServerId server;
+    private final Set<GroupPeer> peers = new LinkedHashSet<>();
+    private @Nullable Member incarnation;
+    private Liveness.Verdict verdict = Liveness.Verdict.UNKNOWN;
+    private boolean steady;
+    private boolean room;
+    private boolean slow;
+    private @Nullable ProgressBatcher feed;
+
+    private Neighbour(ServerId server) {
+      this.server = server;
+      this.incarnation = server.equals(self.server()) ? self : links.sessionWith(server);
+      refresh();
+    }
+
+    ServerId server() {
+      return server;
+    }
+
+    /** The incarnation that can be spoken to, if there has been one. */
+    @Nullable Member incarnation() {
+      return incarnation;
+    }
+
+    Liveness.Verdict verdict() {
+      return verdict;
+    }
+
+    boolean isSteady() {
+      return steady;
+    }
+
+    boolean isSlow() {
+      return slow;
+    }
+
+    boolean hasRoom() {
+      return room;
+    }
+
+    boolean isOverdue() {
+      return liveness.isOverdue(server);
+    }
+
+    public ProgressBatcher feed() {
+      if (feed == null) {
+        feed = new ProgressBatcher(this, links);
+      }
+      return feed;
+    }
+
+    void add(GroupPeer peer) {
+      peers.add(peer);
+    }
+
+    void remove(GroupPeer peer) {
+      peers.remove(peer);
+      if (peers.isEmpty()) {
+        byServer.remove(server);
+        lastFound = null;
+        liveness.release(server);
+      }
+    }
+
+    private void refresh() {
+      verdict = liveness.verdict(server);
+      steady = liveness.isSteady(server);
+      room = liveness.hasRoom(server);
+      slow = liveness.isSlow(server);
+    }
+  }
+}

@@ -1,0 +1,374 @@
+package tessera.group.replica;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+import tessera.base.Decoder;
+import tessera.base.Encoder;
+import tessera.base.Member;
+import tessera.base.Metrics;
+import tessera.base.ServerId;
+import tessera.group.api.Application;
+import tessera.group.api.ApplicationFactory;
+import tessera.group.api.Configuration;
+import tessera.group.api.Group;
+import tessera.group.api.GroupId;
+import tessera.group.api.GroupSettings;
+import tessera.group.api.Roster;
+import tessera.group.api.SetAsideCopy;
+import tessera.group.api.ShutdownImpact;
+import tessera.group.message.GroupMessage;
+import tessera.group.message.MemberProgress;
+import tessera.group.message.MemberStatus;
+import tessera.group.message.MembershipBatch;
+import tessera.group.message.OrderingMessage;
+import tessera.group.peer.MembershipBatcher;
+import tessera.group.peer.NeighbourTable;
+import tessera.group.schedule.BurstLimiter;
+import tessera.group.schedule.CatchUpLimiter;
+import tessera.group.schedule.GroupCounters;
+import tessera.group.schedule.GroupResources;
+import tessera.group.schedule.MemoryBudget;
+import tessera.group.schedule.RejoinTracker;
+import tessera.group.schedule.ScrubLimiter;
+import tessera.group.schedule.SequencerBalancer;
+import tessera.group.schedule.StepScheduler;
+import tessera.group.schedule.StepTrigger;
+import tessera.group.store.HardState;
+import tessera.group.store.SetAsideCopies;
+import tessera.group.store.Tombstone;
+import tessera.group.store.TombstoneStore;
+import tessera.link.Links;
+import tessera.liveness.Liveness;
+import tessera.log.Log;
+import tessera.runtime.Clock;
+
+/** All of one server's replicas, on its one set of links, one failure detector and one log. */
+public final class ReplicaManager {
+  private static final int MAX_CATCH_UPS = 64;
+
+  private final Links links;
+  private final Clock clock;
+  private final GroupResources resources;
+  private final NeighbourTable neighbours;
+  private final TombstoneStore tombstones;
+  private final SetAsideCopies setAside;
+  private final ReplicaOwner owner = new ReplicaOwner();
+  private final Int2ObjectHashMap<GroupReplica> replicas = new Int2ObjectHashMap<>();
+  private final StepScheduler scheduler;
+
+  /** One for each link at most, until it is dormant. */
+  private final Map<ServerId, MembershipBatcher> batcher = new HashMap<>();
+
+  private @Nullable ApplicationFactory applicationFactory;
+
+  public ReplicaManager(
+      Member self,
+      Links links,
+      Liveness liveness,
+      Log log,
+      GroupSettings settings,
+      Clock clock,
+      RandomGenerator random,
+      Metrics metrics) {
+    var memory = new MemoryBudget(settings.unstableBytes());
+    this.links = links;
+    this.clock = clock;
+    this.neighbours = new NeighbourTable(self, links, liveness);
+    this.tombstones = new TombstoneStore(log);
+    this.setAside = new SetAsideCopies(log, clock, metrics);
+    this.resources =
+        new GroupResources(
+            self,
+            log,
+            settings,
+            random,
+            new GroupCounters(metrics),
+            memory,
+            new CatchUpLimiter(MAX_CATCH_UPS, clock),
+            BurstLimiter.ofViewChanges(),
+            BurstLimiter.ofDismissals(),
+            BurstLimiter.ofHomecomings(),
+            new RejoinTracker(liveness),
+            new ScrubLimiter(),
+            new SequencerBalancer(settings.busyEntries(), liveness, clock, metrics),
+            new Encoder());
+    this.scheduler = new StepScheduler(resources.catchUps(), settings.workPerFlush(), clock);
+    metrics.gauge(
+        "group_unstable_bytes", "Messages held in memory to be logged or sent.", memory::used);
+    metrics.gauge("replicas", "Groups that this server holds a replica of.", replicas::size);
+    metrics.gauge(
+        "tombstones", "Living groups that this server was removed from.", tombstones::size);
+    liveness.addListener(neighbours::onJudged);
+    links.register(Links.Protocol.GROUP, new Receiver());
+    links.register(Links.Protocol.PROGRESS, new ProgressReader());
+    links.register(Links.Protocol.BULLETIN, new MembershipBatchReader());
+  }
+
+  /** Recovers the replicas in the log. One whose roster was lost waits for a peer to name it. */
+  public void start(ApplicationFactory applicationFactory) {
+    this.applicationFactory = applicationFactory;
+    for (int number : resources.log().ledgers(Log.Namespace.GROUP)) {
+      HardState.rosterIn(resources.log().ledger(Log.Namespace.GROUP, number))
+          .ifPresent(roster -> open(new GroupId(number), roster));
+    }
+  }
+
+  /**
+   * Founds a group, if this incarnation is a founder; the others follow when they hear of it. The
+   * caller vouches that the id is new, and gives every server the same founders.
+   *
+   * @param founders a majority of the roster or more, the first sequencer first
+   */
+  public void found(GroupId id, Roster roster, List<Member> founders) {
+    if (founders.contains(resources.self())) {
+      findOrOpen(id, Configuration.of(roster)).ifPresent(replica -> replica.found(founders));
+    }
+  }
+
+  /**
+   * Tries for a few seconds to found a group that nobody can vouch is new. That takes the word of
+   * the whole roster that it has never held a message, so it is harmless on a group that exists.
+   */
+  public void foundUnanimously(GroupId id, Roster roster) {
+    findOrOpen(id, Configuration.of(roster)).ifPresent(GroupReplica::allowFounding);
+  }
+
+  /** Erases the replica of a group that is no more, and sets its log aside. */
+  public void dissolve(GroupId id) {
+    GroupReplica replica = replicas.get(id.number());
+    if (replica != null) {
+      setAside(id, replica, SetAsideCopy.Cause.DELETED);
+      tombstones.onForgotten(id, replica.toTombstone());
+      erase(id);
+      resources.counters().dissolved.increment();
+    }
+    tombstones.remove(id);
+  }
+
+  /** The groups that this server was once removed from. */
+  public List<GroupId> tombstones() {
+    return tombstones.groups();
+  }
+
+  /** The roster that left this server out of the group, if it was once removed from it. */
+  public Optional<Roster> rosterInTombstone(GroupId id) {
+    return tombstones.find(id).map(Tombstone::roster);
+  }
+
+  /** How many groups depend on this server in that way. It looks at them all. */
+  public long count(ShutdownImpact shutdownImpact) {
+    return replicas.values().stream()
+        .filter(replica -> replica.shutdownImpact() == shutdownImpact)
+        .count();
+  }
+
+  /**
+   * Says whether this server has yet to deliver a view of the group, and was never removed from it.
+   */
+  public boolean awaitsFirstView(GroupId id) {
+    GroupReplica replica = replicas.get(id.number());
+    return replica == null ? tombstones.find(id).isEmpty() : replica.view().number() == 0;
+  }
+
+  public boolean wantsFlush() {
+    return !scheduler.isEmpty();
+  }
+
+  /**
+   * Gives the replicas that have been disturbed their steps, and says whether all have had one. One
+   * verdict on a neighbour disturbs thousands. A server that saw to them all before its next
+   * heartbeat would be suspected in its turn, and so on round the fleet.
+   */
+  public boolean flush() {
+    scheduler.run();
+    return !wantsFlush();
+  }
+
+  private Optional<GroupReplica> findOrOpen(GroupId id, Configuration told) {
+    GroupReplica replica = replicas.get(id.number());
+    if (replica == null) {
+      Configuration known = told.given(tombstones.of(id, told.installed()).roster());
+      if (known.includes(resources.self().server())
+          && requireNonNull(applicationFactory).admits(id)) {
+        replica = open(id, known.installed());
+        resources.counters().revived.add(tombstones.find(id).isPresent() ? 1 : 0);
+      }
+    }
+    return Optional.ofNullable(replica);
+  }
+
+  private GroupReplica open(GroupId id, Roster roster) {
+    var replica = new GroupReplica(id, tombstones.of(id, roster), resources, neighbours, owner);
+    replicas.put(id.number(), replica);
+    return replica;
+  }
+
+  private void setAside(GroupId id, GroupReplica replica, SetAsideCopy.Cause cause) {
+    if (resources.log().ledger(Log.Namespace.GROUP, id.number()).lastIndex() > 0) {
+      setAside.add(id, replica.name(), cause);
+    }
+  }
+
+  private void erase(GroupId id) {
+    GroupReplica replica = replicas.remove(id.number());
+    if (replica != null) {
+      replica.dissolve();
+      requireNonNull(applicationFactory).onRetired(id);
+    }
+  }
+
+  private final class ReplicaOwner implements GroupReplica.Owner {
+    @Override
+    public StepTrigger waker(StepTrigger.Steppable replica) {
+      return new StepTrigger(clock, scheduler, replica);
+    }
+
+    @Override
+    public Application open(Group group) {
+      return requireNonNull(applicationFactory).open(group);
+    }
+
+    @Override
+    public Links.Channel channel(ServerId server, GroupId id, Links.Source source) {
+      return links.channel(server, Links.Protocol.GROUP, id.number(), source);
+    }
+
+    @Override
+    public MembershipBatcher.GroupSlot column(
+        ServerId server, GroupId id, MembershipBatcher.MessageSource messageSource) {
+      return batcher
+          .computeIfAbsent(server, unused -> new MembershipBatcher(server, links, scheduler, clock))
+          .column(id, messageSource);
+    }
+
+    @Override
+    public void sendNotice(ServerId server, GroupId id) {
+      column(server, id, out -> wordNotice(server, id, out)).post(false);
+    }
+
+    @Override
+    public void onRetired(GroupId id, Tombstone tombstone, SetAsideCopy.@Nullable Cause cause) {
+      if (cause != null) {
+        setAside(id, requireNonNull(replicas.get(id.number())), cause);
+      }
+      // In this order, since an erased replica that left no tombstone is as bad as a lost disk.
+      tombstones.put(id, tombstone);
+      erase(id);
+      resources.counters().retired.increment();
+      if (tombstone.roster().contains(resources.self().server())) {
+        // It was declared lost, and has been added again since.
+        ReplicaManager.this.open(id, tombstone.roster());
+      }
+    }
+  }
+
+  /**
+   * A notice is worded only when it leaves, so that it cannot contradict anything said meanwhile.
+   */
+  private void wordNotice(ServerId server, GroupId id, Consumer<GroupMessage> out) {
+    GroupReplica replica = replicas.get(id.number());
+    MemberStatus memberStatus =
+        replica != null
+            ? replica.noticeFor(server)
+            : tombstones.find(id).map(Tombstone::memberStatus).orElse(null);
+    if (memberStatus != null) {
+      out.accept(memberStatus);
+    }
+  }
+
+  private final class ProgressReader implements Links.Receiver {
+    @Override
+    public void onSession(Member peer) {}
+
+    @Override
+    public void onMessage(Member from, int stream, Decoder in) {
+      NeighbourTable.Neighbour sender = neighbours.find(from.server());
+      while (in.remaining() > 0) {
+        MemberProgress progress = MemberProgress.read(in);
+        GroupReplica replica = replicas.get(progress.group());
+        if (replica == null) {
+          resources.counters().staleMessages.increment();
+        } else {
+          replica.onProgress(sender, progress);
+        }
+      }
+    }
+  }
+
+  /** Each group is a stream of its own, so that a loss in one delays no other. */
+  private final class Receiver implements Links.Receiver {
+    @Override
+    public void onSession(Member peer) {
+      neighbours.onSession(peer);
+    }
+
+    @Override
+    public void onMessage(Member from, int stream, Decoder in) {
+      GroupMessage message = GroupMessage.read(in);
+      GroupReplica replica = replicas.get(stream);
+      if (replica == null) {
+        resources.counters().staleMessages.increment();
+      } else if (message instanceof OrderingMessage traffic) {
+        replica.onTraffic(neighbours.find(from.server()), traffic);
+      } else {
+        replica.onMessage(from.server(), message);
+      }
+    }
+  }
+
+  private final class MembershipBatchReader implements Links.Receiver {
+    @Override
+    public void onDormant(ServerId peer) {
+      if (neighbours.find(peer) == null) {
+        batcher.remove(peer);
+      }
+    }
+
+    @Override
+    public void onSession(Member peer) {}
+
+    @Override
+    public void onMessage(Member from, int stream, Decoder in) {
+      for (MembershipBatch.Item item : MembershipBatch.read(in).items()) {
+        onItem(from.server(), item.group(), item.message());
+      }
+    }
+
+    private void onItem(ServerId sender, int group, GroupMessage message) {
+      GroupReplica replica = replicas.get(group);
+      if (replica == null && message instanceof MemberStatus memberStatus) {
+        replica = onStandingOfUnheld(sender, new GroupId(group), memberStatus);
+      }
+      if (replica == null && message instanceof MemberStatus.Update) {
+        tombstones
+            .find(new GroupId(group))
+            .ifPresent(unused -> owner.sendNotice(sender, new GroupId(group)));
+      }
+      if (replica == null) {
+        resources.counters().staleMessages.increment();
+      } else {
+        replica.onMessage(sender, message);
+      }
+    }
+
+    private @Nullable GroupReplica onStandingOfUnheld(
+        ServerId sender, GroupId id, MemberStatus memberStatus) {
+      Optional<GroupReplica> opened = findOrOpen(id, memberStatus.configuration());
+      if (opened.isEmpty()
+          && tombstones.of(id, memberStatus.roster()).roster().epoch()
+              > memberStatus.roster().epoch()) {
+        resources.counters().tombstonesShown.increment();
+        owner.sendNotice(sender, id);
+      }
+      return opened.orElse(null);
+    }
+  }
+}

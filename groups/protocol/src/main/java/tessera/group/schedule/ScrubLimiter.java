@@ -1,0 +1,29 @@
+package tessera.group.schedule;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+/**
+ * Rations the hashing anew of a server's own checkpoints, each of which costs a restore. A quiet
+ * server checks all that are small, and a busy one a sample.
+ */
+public final class ScrubLimiter {
+  private static final long BYTES_PER_SECOND = 1 << 20;
+
+  /** A larger state is never checked: that would hold up every other group. */
+  private static final long BURST_BYTES = 256 << 10;
+
+  private long paidUntilNanos = -nanosFor(BURST_BYTES);
+
+  public boolean affords(int bytes, long nowNanos) {
+    long until = Math.max(paidUntilNanos, nowNanos - nanosFor(BURST_BYTES)) + nanosFor(bytes);
+    if (until > nowNanos) {
+      return false;
+    }
+    paidUntilNanos = until;
+    return true;
+  }
+
+  private static long nanosFor(long bytes) {
+    return SECONDS.toNanos(bytes) / BYTES_PER_SECOND;
+  }
+}

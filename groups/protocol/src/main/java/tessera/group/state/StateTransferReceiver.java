@@ -1,0 +1,287 @@
+package tessera.group.state;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static tessera.base.Invariants.invariant;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tessera.base.Member;
+import tessera.group.message.GroupSnapshot;
+import tessera.group.message.LogEntry;
+import tessera.group.message.StateTransferMessage;
+import tessera.group.message.StateTransferMessage.Fetch.Need;
+import tessera.group.message.Viewstamp;
+import tessera.group.peer.GroupPeer;
+import tessera.group.schedule.GroupResources;
+import tessera.group.schedule.StepTrigger;
+import tessera.group.store.GroupLog;
+import tessera.group.store.HardState;
+
+/**
+ * Brings a replica's log level with a donor's: for a joiner, for a flush, and for repair within a
+ * view. It asks for each piece when the last is on disk, so a transfer goes at the receiver's pace.
+ */
+public final class StateTransferReceiver {
+  private static final long SILENCE_NANOS = SECONDS.toNanos(5);
+  private static final long REST_NANOS = MILLISECONDS.toNanos(50);
+
+  private final GroupLog groupLog;
+  private final HardState hardState;
+  private final SafeDelivery delivery;
+  private final GroupResources resources;
+  private final StepTrigger trigger;
+  private @Nullable Transfer transfer;
+  private long lastId;
+  private int failures;
+  private long restUntilNanos;
+  private long levelView;
+
+  public StateTransferReceiver(
+      long lastId,
+      GroupLog groupLog,
+      HardState hardState,
+      SafeDelivery delivery,
+      GroupResources resources,
+      StepTrigger trigger) {
+    this.lastId = lastId;
+    this.groupLog = groupLog;
+    this.hardState = hardState;
+    this.delivery = delivery;
+    this.resources = resources;
+    this.trigger = trigger;
+  }
+
+  /** Whether a transfer may begin. If not, the replica takes a step when one may. */
+  public boolean isIdle() {
+    return transfer == null && trigger.isPast(restUntilNanos);
+  }
+
+  public long lastId() {
+    return lastId;
+  }
+
+  /**
+   * The view that the donor of the last complete transfer was known to work in when it was asked,
+   * or 0 if no transfer has been completed since the last {@link #reset}.
+   */
+  public long levelView() {
+    return levelView;
+  }
+
+  /** Fetches a view's order, safe or not, from one of the donors. */
+  public void fetchView(List<GroupPeer> donors, long view) {
+    if (!donors.isEmpty()) {
+      begin(donors, view, false);
+    }
+  }
+
+  /**
+   * As {@link #fetchView}, for a member that nobody waits for. It takes its turn with the
+   * catch-ups, or a slow server would have its donors read and hold an answer for every one of its
+   * boards.
+   */
+  public void trail(List<GroupPeer> donors, long view) {
+    if (!donors.isEmpty() && resources.catchUps().tryAcquire(trigger)) {
+      begin(donors, view, false).hasPermit = true;
+    }
+  }
+
+  /** Fetches what is delivered, in the background. A diverged replica gets a snapshot this way. */
+  public void catchUp(List<GroupPeer> donors) {
+    if (!donors.isEmpty() && resources.catchUps().tryAcquire(trigger)) {
+      begin(donors, StateTransferMessage.Fetch.DELIVERED, delivery.needsSnapshot()).hasPermit =
+          true;
+    }
+  }
+
+  /** Fetches a snapshot, and then the rest of the view's order, for a diverged member of it. */
+  public void rebuild(List<GroupPeer> donors, long view) {
+    if (!donors.isEmpty()) {
+      begin(donors, view, true);
+    }
+  }
+
+  /** What was asked in one phase may contradict the next, so answers still to come are dropped. */
+  public void reset() {
+    end();
+    levelView = 0;
+    restUntilNanos = 0;
+  }
+
+  public void onAnswer(GroupPeer donor, StateTransferMessage answer) {
+    Transfer current = transfer;
+    if (current == null || answer.id() != lastId || !donor.equals(current.donor)) {
+      resources.counters().staleMessages.increment();
+      return;
+    }
+    current.deadlineNanos = trigger.nowNanos() + SILENCE_NANOS;
+    current.bytes += answer.weight();
+    if (answer instanceof StateTransferMessage.Tail tail) {
+      onTail(current, tail);
+    } else if (answer instanceof StateTransferMessage.Chunk chunk) {
+      current.chunks.add(chunk.bytes());
+      if (!chunk.more()) {
+        onSnapshot(current, GroupSnapshot.fromBytes(current.takeChunks()));
+      }
+    } else {
+      Viewstamp delivered = ((StateTransferMessage.Unavailable) answer).delivered();
+      if (groupLog.holds(delivered)) {
+        groupLog.markSafe(delivered.position());
+      }
+      fail();
+    }
+  }
+
+  public void step() {
+    Transfer current = transfer;
+    if (current != null && (current.hasLostDonor() || trigger.isPast(current.deadlineNanos))) {
+      fail();
+    }
+  }
+
+  /** Each failure moves on to the next donor. */
+  private Transfer begin(List<GroupPeer> donors, long view, boolean needsSnapshot) {
+    invariant(transfer == null, "a replica makes one transfer at a time");
+    List<GroupPeer> brisk = donors.stream().filter(donor -> !donor.isSlow()).toList();
+    List<GroupPeer> choice = brisk.isEmpty() ? donors : brisk;
+    var begun = new Transfer(choice.get(Math.floorMod(failures, choice.size())), view);
+    transfer = begun;
+    // Only what is delivered, or was logged in that very view, is sure to be in the donor's log.
+    boolean isOnView = groupLog.lastView() == view;
+    long after = isOnView && !needsSnapshot ? groupLog.last() : groupLog.deliveredPosition();
+    request(begun, after, needsSnapshot);
+    return begun;
+  }
+
+  private void request(Transfer current, long after, boolean needsSnapshot) {
+    current.deadlineNanos = trigger.nowNanos() + SILENCE_NANOS;
+    current.askedNanos = trigger.nowNanos();
+    boolean needsEntries = current.hasHadSnapshot || delivery.isDisputed();
+    Need need = needsSnapshot ? Need.SNAPSHOT : needsEntries ? Need.ENTRIES : Need.ANYTHING;
+    current.donor.request(
+        new StateTransferMessage.Fetch(++lastId, after, current.view, need, current.batches));
+    trigger.wake();
+  }
+
+  private void requestAfterSync(Transfer current, long after) {
+    resources
+        .log()
+        .afterSync(
+            () -> {
+              if (current.equals(transfer)) {
+                request(current, after, false);
+              }
+            });
+  }
+
+  private void onTail(Transfer current, StateTransferMessage.Tail tail) {
+    long position = 0;
+    for (LogEntry entry : tail.entries()) {
+      position = entry.position();
+      if (position > groupLog.deliveredPosition() && !accept(entry, tail.delivered())) {
+        fail();
+        return;
+      }
+    }
+    if (tail.more()) {
+      // One batch a round trip may be less than the traffic, and the group may need this member.
+      // But an answer that takes as long as a silence would be given up, and sent in vain.
+      boolean wasPrompt = trigger.nowNanos() - current.askedNanos < SILENCE_NANOS / 4;
+      current.batches =
+          wasPrompt
+              ? Math.min(2 * current.batches, StateTransferMessage.Fetch.MAX_BATCHES)
+              : Math.max(current.batches / 2, 1);
+      requestAfterSync(current, position);
+    } else {
+      end();
+      levelView = current.donorView;
+    }
+  }
+
+  /** False if the donor's order contradicts a safe entry: a later view has overtaken it. */
+  private boolean accept(LogEntry entry, long deliveredByDonor) {
+    long safeThrough = Math.min(deliveredByDonor, entry.position());
+    if (groupLog.holds(new Viewstamp(entry.viewNumber(), entry.position()))) {
+      groupLog.markSafe(safeThrough);
+      return true;
+    }
+    if (!groupLog.canAppend(entry)) {
+      return false;
+    }
+    hardState.witness(entry.viewNumber());
+    groupLog.append(entry, safeThrough);
+    resources.counters().entriesFetched.increment();
+    return true;
+  }
+
+  private void onSnapshot(Transfer current, GroupSnapshot snapshot) {
+    Viewstamp end = snapshot.prefix().end();
+    boolean isTooOld =
+        end.position() < groupLog.deliveredPosition()
+            || (delivery.needsSnapshot() && groupLog.hasSpilledAfter(end.position()));
+    if (isTooOld) {
+      fail();
+      return;
+    }
+    if (groupLog.holds(end) && !delivery.needsSnapshot()) {
+      groupLog.markSafe(end.position());
+    } else if (delivery.install(snapshot)) {
+      hardState.witness(end.view());
+    } else {
+      fail();
+      return;
+    }
+    current.hasHadSnapshot = true;
+    requestAfterSync(current, end.position());
+  }
+
+  private void fail() {
+    end();
+    failures++;
+    restUntilNanos = trigger.nowNanos() + REST_NANOS;
+  }
+
+  private void end() {
+    if (transfer != null && transfer.hasPermit) {
+      resources.catchUps().release(transfer.bytes);
+    }
+    transfer = null;
+  }
+
+  /** One attempt, with one incarnation of one donor. */
+  private static final class Transfer {
+    final GroupPeer donor;
+    final long view;
+    final long donorView;
+    final @Nullable Member incarnation;
+    final List<byte[]> chunks = new ArrayList<>();
+    long askedNanos;
+    long bytes;
+    long deadlineNanos;
+    int batches = 1;
+    boolean hasHadSnapshot;
+    boolean hasPermit;
+
+    Transfer(GroupPeer donor, long view) {
+      this.donor = donor;
+      this.view = view;
+      this.donorView = donor.memberStatus().workingView();
+      this.incarnation = donor.incarnation();
+    }
+
+    boolean hasLostDonor() {
+      return donor.isSuspected() || !Objects.equals(donor.incarnation(), incarnation);
+    }
+
+    byte[] takeChunks() {
+      var whole = ByteBuffer.allocate(chunks.stream().mapToInt(chunk -> chunk.length).sum());
+      chunks.forEach(whole::put);
+      chunks.clear();
+      return whole.array();
+    }
+  }
+}

@@ -1,0 +1,360 @@
+package tessera.group.store;
+
+import static tessera.base.Invariants.invariant;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.base.Counter;
+import tessera.base.Decoder;
+import tessera.base.Encoder;
+import tessera.base.Member;
+import tessera.base.ServerId;
+import tessera.group.api.View;
+import tessera.group.message.GroupSnapshot;
+import tessera.group.message.LogEntry;
+import tessera.group.message.PrefixSummary;
+import tessera.group.message.Viewstamp;
+import tessera.group.schedule.GroupCounters;
+import tessera.group.schedule.MemoryBudget;
+import tessera.group.schedule.StepTrigger;
+import tessera.log.Ledger;
+
+/**
+ * One replica's copy of its group's order. All of it is in the log. The entries that are not yet
+ * delivered are in memory too, and so are delivered ones for as long as a member may need them.
+ * When memory is tight, undelivered ones may leave their payloads to the log ({@link
+ * SpilledEntries}).
+ *
+ * <pre>
+ *   on disk only | kept to send again | safe | logged, may yet be dropped
+ *                ^ firstInMemory      ^ delivered                         ^ last
+ * </pre>
+ */
+public final class GroupLog {
+  private final Ledger ledger;
+  private final MemoryBudget memory;
+  private final Encoder scratch;
+  private final Counter suffixesDropped;
+  private final RingBuffer<LogEntry> entries = new RingBuffer<>(1);
+  private final SpilledEntries spilled;
+  private final MutablePrefixSummary delivered = new MutablePrefixSummary();
+  private final MutablePrefixSummary logged = new MutablePrefixSummary();
+  private long safePosition;
+  private long retainedAfter = Long.MAX_VALUE;
+
+  public GroupLog(Ledger ledger, MemoryBudget memory, Encoder scratch, GroupCounters counters) {
+    this.scratch = scratch;
+    this.ledger = ledger;
+    this.memory = memory;
+    this.suffixesDropped = counters.suffixesDropped;
+    this.spilled = new SpilledEntries(entries, ledger, memory, counters.entriesStowed);
+  }
+
+  public PrefixSummary delivered() {
+    return delivered.prefix();
+  }
+
+  public long deliveredPosition() {
+    return delivered.position();
+  }
+
+  public long deliveredViewNumber() {
+    return delivered.viewNumber();
+  }
+
+  public View deliveredView() {
+    return delivered.view();
+  }
+
+  public PrefixSummary logged() {
+    return logged.prefix();
+  }
+
+  public long lastView() {
+    return logged.viewNumber();
+  }
+
+  /** The seat that holds the token after the last entry. */
+  public int sequencer() {
+    return logged.sequencer();
+  }
+
+  public @Nullable ServerId sequencerServer() {
+    return logged.sequencerServer();
+  }
+
+  /** The entry that gave it the token. */
+  public long tokenPosition() {
+    return logged.tokenPosition();
+  }
+
+  /** Grows whenever more has changed in {@link #logged} than its position. */
+  public int landmarks() {
+    return logged.landmarks();
+  }
+
+  public long last() {
+    return logged.position();
+  }
+
+  public long firstInMemory() {
+    return entries.first();
+  }
+
+  public LogEntry entry(long position) {
+    return entries.get(position);
+  }
+
+  /** Whether this log reaches the point. Before {@link #delivered} it cannot tell, and says no. */
+  public boolean holds(Viewstamp point) {
+    return point.position() > delivered.position()
+        ? point.position() <= last() && entry(point.position()).viewNumber() == point.view()
+        : point.equals(delivered().end());
+  }
+
+  /** Whether the entry follows a point in this log, and would displace nothing that is safe. */
+  public boolean canAppend(LogEntry entry) {
+    return !isSafe(entry.position()) && holds(entry.previous());
+  }
+
+  public boolean isSafe(long position) {
+    return position <= safePosition;
+  }
+
+  public void append(LogEntry entry) {
+    append(entry, safePosition);
+  }
+
+  /**
+   * Logs an entry in place of whatever is at or after its position.
+   *
+   * @param safeThrough how far the order that it belongs to is known to be safe
+   */
+  public void append(LogEntry entry, long safeThrough) {
+    if (entry.position() <= last()) {
+      dropFrom(entry.position());
+    }
+    add(entry, safeThrough);
+    ledger.append(entry.position(), toRecord(entry));
+  }
+
+  public void markSafe(long position) {
+    safePosition = Math.max(safePosition, Math.min(position, last()));
+  }
+
+  public boolean hasSafeEntry() {
+    return isDeliverable(delivered.position() + 1);
+  }
+
+  public boolean isDeliverable(long position) {
+    return position <= safePosition && !spilled.has(position);
+  }
+
+  public void spill() {
+    spilled.stowAfter(delivered.position());
+  }
+
+  /** Reads back the next stowed entries, if they are safe, and then wakes the replica. */
+  public void reload(int maxBytes, StepTrigger trigger) {
+    if (spilled.has(delivered.position() + 1)) {
+      spilled.readBack(safePosition, maxBytes, trigger::wake);
+    }
+  }
+
+  public boolean isStowed(long position) {
+    return spilled.has(position);
+  }
+
+  /** If so, no checkpoint can be logged at the position: it is followed by all later entries. */
+  public boolean hasSpilledAfter(long position) {
+    return spilled.hasAnyAfter(position);
+  }
+
+  /** Counts the next safe entry as delivered. */
+  public LogEntry takeSafeEntry() {
+    LogEntry entry = entry(delivered.position() + 1);
+    delivered.advance(entry);
+    return entry;
+  }
+
+  public boolean keepsDelivered() {
+    return entries.first() <= delivered.position();
+  }
+
+  /** Lets delivered entries up to the position go from memory. */
+  public void release(long position) {
+    long through = Math.min(Math.min(position, retainedAfter), delivered.position());
+    while (entries.first() <= through) {
+      memory.add(-entries.removeFirst().weight());
+    }
+  }
+
+  /** Keeps the entries after the position in memory, so that it can be checkpointed later. */
+  public void retainAfter(long position) {
+    retainedAfter = position;
+  }
+
+  /** The highest {@code seq} among the member's messages that are logged but not delivered. */
+  public long lastUndeliveredSeqOf(Member member) {
+    long seq = 0;
+    View view = delivered.view();
+    for (long position = delivered.position() + 1; position <= last(); position++) {
+      LogEntry entry = entry(position);
+      if (entry instanceof LogEntry.ViewStart start) {
+        view = start.view();
+      } else if (entry instanceof LogEntry.Message message
+          && view.members().get(message.sender()).equals(member)) {
+        seq = message.multicast().seq();
+      }
+    }
+    return seq;
+  }
+
+  /** Whether {@link #read} can begin at the position. */
+  public boolean keeps(long position) {
+    return position >= Math.min(entries.first(), ledger.firstIndex());
+  }
+
+  /** Gives a run of entries that begins at {@code from}, or none if that one cannot be read. */
+  public void read(long from, long through, int maxBytes, Consumer<List<LogEntry>> done) {
+    if (from < entries.first() || (from <= through && hasSpilledAfter(from - 1))) {
+      ledger.read(
+          from,
+          maxBytes,
+          records ->
+              done.accept(
+                  records.stream().limit(through - from + 1).map(GroupLog::entryOf).toList()));
+      return;
+    }
+    var run = new ArrayList<LogEntry>();
+    for (int bytes = 0; from + run.size() <= through && bytes < maxBytes; ) {
+      LogEntry entry = entry(from + run.size());
+      run.add(entry);
+      bytes += entry.weight();
+    }
+    done.accept(run);
+  }
+
+  /** Reads one entry from the log. The callback always comes later. */
+  public void readBack(long position, Consumer<Optional<LogEntry>> done) {
+    ledger.read(
+        position, 1, records -> done.accept(records.stream().findFirst().map(GroupLog::entryOf)));
+  }
+
+  /** Lets the log forget the entries that the snapshot stands for. The rest must be in memory. */
+  public void checkpoint(GroupSnapshot snapshot) {
+    ledger.checkpoint(snapshot.position(), snapshot.toBytes(), recordsAfter(snapshot.position()));
+  }
+
+  /** Lets the log have its old segments back without a new checkpoint. */
+  public void carryForward() {
+    ledger.carryForward();
+  }
+
+  /** Gives the checkpoint as a {@link GroupSnapshot}'s bytes, later, if it can be read. */
+  public void readCheckpoint(Consumer<Optional<byte[]>> done) {
+    ledger.readCheckpoint(done);
+  }
+
+  /** Jumps to a peer's snapshot, in one atomic step of the log. */
+  public void install(GroupSnapshot snapshot) {
+    jumpTo(snapshot.prefix());
+    ledger.replace(snapshot.position(), snapshot.toBytes(), recordsAfter(snapshot.position()));
+  }
+
+  /**
+   * Reads the log back after a start.
+   *
+   * @param deliver called after each entry, so that memory need not hold them all
+   */
+  public void recover(Consumer<GroupSnapshot> restore, Runnable deliver) {
+    ledger.replay(
+        checkpoint -> {
+          GroupSnapshot snapshot = GroupSnapshot.fromBytes(checkpoint);
+          jumpTo(snapshot.prefix());
+          restore.accept(snapshot);
+        },
+        record -> {
+          var in = new Decoder(record);
+          LogEntry entry = LogEntry.read(in);
+          add(entry, entry.position() - in.number());
+          deliver.run();
+          release(Long.MAX_VALUE);
+        });
+    if (memory.isTight()) {
+      spill();
+    }
+  }
+
+  public void erase() {
+    spilled.onDroppedFrom(0);
+    clearMemory();
+    ledger.erase();
+  }
+
+  private void add(LogEntry entry, long safeThrough) {
+    logged.advance(entry);
+    entries.add(entry);
+    memory.add(entry.weight());
+    markSafe(safeThrough);
+  }
+
+  private void dropFrom(long position) {
+    invariant(position > safePosition, "a safe entry is never dropped");
+    suffixesDropped.increment();
+    spilled.onDroppedFrom(position);
+    while (entries.last() >= position) {
+      memory.add(-entries.removeLast().weight());
+    }
+    logged.moveTo(delivered());
+    while (last() < entries.last()) {
+      logged.advance(entry(last() + 1));
+    }
+  }
+
+  private void jumpTo(PrefixSummary prefix) {
+    invariant(prefix.position() >= delivered.position(), "delivery never goes back");
+    // Entries that continue the snapshot may have been acknowledged, so they stay. Any others
+    // contradict what was delivered, and can never be safe.
+    boolean continuesIt = holds(prefix.end());
+    delivered.moveTo(prefix);
+    invariant(!continuesIt || !hasSpilledAfter(prefix.position()), "what stays is in memory");
+    spilled.onDroppedFrom(0);
+    if (continuesIt) {
+      release(prefix.position());
+    } else {
+      invariant(safePosition <= prefix.position(), "a safe entry is never dropped");
+      clearMemory();
+      entries.startAt(prefix.position() + 1);
+      logged.moveTo(prefix);
+    }
+    markSafe(prefix.position());
+  }
+
+  private void clearMemory() {
+    while (entries.size() > 0) {
+      memory.add(-entries.removeFirst().weight());
+    }
+  }
+
+  private List<byte[]> recordsAfter(long checkpoint) {
+    var records = new ArrayList<byte[]>();
+    for (long position = checkpoint + 1; position <= last(); position++) {
+      records.add(toRecord(entry(position)).toBytes());
+    }
+    return records;
+  }
+
+  /** Each record says how far behind it the safe entries end, so recovery can deliver those. */
+  private Encoder toRecord(LogEntry entry) {
+    entry.write(scratch.clear());
+    return scratch.number(Math.max(0, entry.position() - safePosition));
+  }
+
+  private static LogEntry entryOf(byte[] record) {
+    return LogEntry.read(new Decoder(record));
+  }
+}

@@ -1,0 +1,104 @@
+package tessera.group.store;
+
+import static tessera.base.Invariants.invariant;
+
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import tessera.group.message.Multicast;
+import tessera.group.schedule.MemoryBudget;
+import tessera.group.schedule.StepTrigger;
+
+/** A replica's own messages, from when they are multicast until it delivers them. */
+public final class PendingMulticasts {
+  /** The window: it bounds what every other part holds of one sender's messages. */
+  static final int MAX_MESSAGES = 4096;
+
+  public static final int MAX_BYTES = 4 << 20;
+
+  /** The window while the budget is spent, which leaves the rest of it to groups that keep up. */
+  private static final int SCARCE_BYTES = 16 << 10;
+
+  private final RingBuffer<Multicast> messages;
+  private final MemoryBudget memory;
+  private final StepTrigger trigger;
+  private long bytes;
+  private long lastBulkySeq;
+
+  public PendingMulticasts(long firstSeq, MemoryBudget memory, StepTrigger trigger) {
+    this.messages = new RingBuffer<>(firstSeq);
+    this.memory = memory;
+    this.trigger = trigger;
+  }
+
+  public long add(Multicast.Audience audience, byte[] payload) {
+    var message = new Multicast(messages.last() + 1, audience, payload);
+    messages.add(message);
+    if (message.isBulky()) {
+      lastBulkySeq = message.seq();
+    }
+    account(message.weight());
+    trigger.nudge();
+    return message.seq();
+  }
+
+  public boolean hasRoom() {
+    return messages.size() < MAX_MESSAGES
+        && bytes < (memory.isSpent() ? SCARCE_BYTES : MAX_BYTES)
+        && !memory.isOverdrawn();
+  }
+
+  public boolean hasAnyFor(Multicast.Audience audience) {
+    return LongStream.rangeClosed(firstSeq(), lastSeq())
+        .anyMatch(seq -> messages.get(seq).audience() == audience);
+  }
+
+  public boolean isEmpty() {
+    return messages.size() == 0;
+  }
+
+  public long firstSeq() {
+    return messages.first();
+  }
+
+  public long lastSeq() {
+    return messages.last();
+  }
+
+  public boolean hasBulkyAfter(long seq) {
+    return lastBulkySeq > seq && lastBulkySeq >= firstSeq();
+  }
+
+  public @Nullable Multicast find(long seq) {
+    return messages.has(seq) ? messages.get(seq) : null;
+  }
+
+  /** Strikes off a message that was delivered. False if it had been given up. */
+  public boolean onDelivered(long seq) {
+    if (seq < messages.first()) {
+      return false;
+    }
+    invariant(seq == messages.first(), "a member's messages are delivered in the order sent");
+    account(-messages.removeFirst().weight());
+    return true;
+  }
+
+  /** Gives up the messages. Those that have left may still be delivered. */
+  public void startAfresh() {
+    if (!isEmpty()) {
+      giveUp();
+      // Members hold copies that may never be ordered, until they log a later one of this sender's.
+      add(Multicast.Audience.NOBODY, new byte[0]);
+    }
+  }
+
+  public void giveUp() {
+    while (!isEmpty()) {
+      account(-messages.removeFirst().weight());
+    }
+  }
+
+  private void account(long change) {
+    bytes += change;
+    memory.add(change);
+  }
+}

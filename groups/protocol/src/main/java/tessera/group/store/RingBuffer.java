@@ -1,0 +1,90 @@
+package tessera.group.store;
+
+import static java.util.Objects.requireNonNull;
+import static tessera.base.Invariants.invariant;
+
+import org.jspecify.annotations.Nullable;
+
+/** A run of consecutively numbered items, which grows at its end and shrinks at either. */
+public final class RingBuffer<T> {
+  private static final int LEAST_CAPACITY = 4;
+
+  private @Nullable Object[] items = new Object[LEAST_CAPACITY];
+  private long first;
+  private int size;
+
+  public RingBuffer(long first) {
+    this.first = first;
+  }
+
+  public long first() {
+    return first;
+  }
+
+  /** One less than {@link #first} if the ring is empty. */
+  public long last() {
+    return first + size - 1;
+  }
+
+  public int size() {
+    return size;
+  }
+
+  boolean has(long number) {
+    return number >= first && number <= last();
+  }
+
+  @SuppressWarnings("unchecked")
+  T get(long number) {
+    invariant(has(number), "only what a ring holds is asked of it");
+    return (T) requireNonNull(items[slot(number)]);
+  }
+
+  /** Returns the item that it replaces. */
+  T set(long number, T item) {
+    T replaced = get(number);
+    items[slot(number)] = item;
+    return replaced;
+  }
+
+  public void add(T item) {
+    if (size == items.length) {
+      resize(2 * size);
+    }
+    items[slot(first + size++)] = item;
+  }
+
+  public T removeFirst() {
+    T item = get(first);
+    items[slot(first++)] = null;
+    if (--size == 0 && items.length > 16 * LEAST_CAPACITY) {
+      resize(LEAST_CAPACITY);
+    }
+    return item;
+  }
+
+  T removeLast() {
+    T item = get(last());
+    items[slot(last())] = null;
+    size--;
+    return item;
+  }
+
+  /** Numbers an empty ring anew. */
+  void startAt(long number) {
+    invariant(size == 0, "only an empty ring is renumbered");
+    first = number;
+  }
+
+  private int slot(long number) {
+    return (int) number & (items.length - 1);
+  }
+
+  private void resize(int capacity) {
+    @Nullable Object[] resized = new Object[capacity];
+    for (long number = first; number <= last(); number++) {
+      resized[(int) number & (capacity - 1)] = items[slot(number)];
+    }
+    items = resized;
+  }
+}

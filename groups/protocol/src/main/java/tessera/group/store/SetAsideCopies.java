@@ -1,0 +1,140 @@
+package tessera.group.store;
+
+import static java.util.concurrent.TimeUnit.HOURS;
+
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.base.Counter;
+import tessera.base.Decoder;
+import tessera.base.Encoder;
+import tessera.base.Metrics;
+import tessera.group.api.GroupId;
+import tessera.group.api.SetAsideCopy;
+import tessera.log.Ledger;
+import tessera.log.Log;
+import tessera.log.UnreadableLogException;
+import tessera.runtime.Clock;
+
+/**
+ * Keeps the log of an erased replica for a week, if that may be the last copy of anything.
+ *
+ * <p>It copies the log and not the state in memory. The log also has the entries that were
+ * confirmed elsewhere but not yet delivered here, and holds no state that a second member has not
+ * vouched for. The copy goes to the same log before the erasure does, so no crash keeps only the
+ * erasure.
+ *
+ * <p>Age is counted in hours for which this server has run, so no wall clock can expire a copy.
+ */
+public final class SetAsideCopies {
+  private static final Logger LOG = LoggerFactory.getLogger(SetAsideCopies.class);
+  private static final long HOUR_NANOS = HOURS.toNanos(1);
+  private static final long KEPT_HOURS = 7 * 24;
+
+  /** Beyond this size in all, the oldest copies go early, but not within their first day. */
+  private static final long BUDGET_BYTES = 1L << 30;
+
+  private static final long LEAST_HOURS = 24;
+
+  /** Beyond this many, the oldest goes whatever its age. */
+  private static final int MAX_COPIES = 100_000;
+
+  private final Log log;
+  private final Clock clock;
+  private final Clock.Timer timer;
+  private final Ledger hours;
+  private final Counter added;
+  private final Counter droppedEarly;
+  private final ArrayDeque<SetAsideCopy> oldestFirst = new ArrayDeque<>();
+  private final BitSet numbers = new BitSet();
+  private long bytes;
+  private long hour;
+  private long hourBeganNanos;
+
+  public SetAsideCopies(Log log, Clock clock, Metrics metrics) {
+    this.log = log;
+    this.clock = clock;
+    this.timer = clock.timer(this::onHour);
+    this.hours = log.ledger(Log.Namespace.SERVER, SetAsideCopy.HOURS_LEDGER);
+    this.added = metrics.counter("replicas_set_aside_total", "Erased replicas whose log was kept.");
+    this.droppedEarly =
+        metrics.counter("set_aside_dropped_early_total", "Copies dropped before their week's end.");
+    metrics.gauge("set_aside_copies", "Erased replicas that are still kept.", oldestFirst::size);
+    metrics.gauge("set_aside_bytes", "The size of those copies.", () -> bytes);
+    byte[] state = hours.state();
+    hour = state == null ? 0 : new Decoder(state).number();
+    SetAsideCopy.allIn(log).stream()
+        .sorted(Comparator.comparingLong(SetAsideCopy::hour))
+        .forEach(this::track);
+  }
+
+  /** Copies the group's ledger, which the caller then erases. It waits to read the disk. */
+  public void add(GroupId group, String name, SetAsideCopy.Cause cause) {
+    var content = new Encoder();
+    try {
+      SetAsideCopy.copy(log.ledger(Log.Namespace.GROUP, group.number()), content);
+    } catch (UnreadableLogException e) {
+      LOG.error("The log of board {} is damaged; only what comes before is set aside", name);
+    }
+    int number = numbers.nextClearBit(1);
+    var copy =
+        new SetAsideCopy(number, group, name, cause, clock.wallMillis(), hour, content.size());
+    var description = new Encoder();
+    copy.write(description);
+    // In this order, since a ledger without a checkpoint is not taken for a copy.
+    Ledger ledger = SetAsideCopy.ledgerOf(number, log);
+    ledger.erase();
+    ledger.putState(description.toBytes());
+    ledger.replace(1, content.toBytes(), List.of());
+    track(copy);
+    added.increment();
+    LOG.info("The replica of board {} is set aside as copy {} ({})", name, number, cause);
+    dropWhatIsDue();
+  }
+
+  private void track(SetAsideCopy copy) {
+    if (oldestFirst.isEmpty()) {
+      hourBeganNanos = clock.nanos();
+      timer.setAfter(HOUR_NANOS);
+    }
+    oldestFirst.add(copy);
+    numbers.set(copy.number());
+    bytes += copy.bytes();
+    hour = Math.max(hour, copy.hour());
+    Ledger ledger = SetAsideCopy.ledgerOf(copy.number(), log);
+    ledger.onCheckpointWanted(ledger::carryForward);
+  }
+
+  private void onHour() {
+    long passed = (clock.nanos() - hourBeganNanos) / HOUR_NANOS;
+    hour += passed;
+    hourBeganNanos += passed * HOUR_NANOS;
+    hours.putState(new Encoder().number(hour).toBytes());
+    dropWhatIsDue();
+    if (!oldestFirst.isEmpty()) {
+      timer.setAfter(hourBeganNanos + HOUR_NANOS - clock.nanos());
+    }
+  }
+
+  private void dropWhatIsDue() {
+    while (!oldestFirst.isEmpty()) {
+      SetAsideCopy oldest = oldestFirst.getFirst();
+      long wholeHours = hour - oldest.hour() - 1;
+      if (wholeHours < KEPT_HOURS) {
+        if (oldestFirst.size() <= MAX_COPIES
+            && (bytes <= BUDGET_BYTES || wholeHours < LEAST_HOURS)) {
+          return;
+        }
+        droppedEarly.increment();
+        LOG.warn("The copy of board {} is dropped early, for want of room", oldest.name());
+      }
+      oldestFirst.removeFirst();
+      numbers.clear(oldest.number());
+      bytes -= oldest.bytes();
+      SetAsideCopy.ledgerOf(oldest.number(), log).erase();
+    }
+  }
+}

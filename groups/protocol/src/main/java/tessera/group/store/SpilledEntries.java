@@ -1,0 +1,93 @@
+package tessera.group.store;
+
+import java.util.List;
+import tessera.base.Counter;
+import tessera.base.Decoder;
+import tessera.group.message.LogEntry;
+import tessera.group.message.Multicast;
+import tessera.group.schedule.MemoryBudget;
+import tessera.log.Ledger;
+import tessera.log.UnreadableLogException;
+
+/**
+ * The run of a {@link GroupLog}'s undelivered entries whose payloads are on disk only. Each keeps
+ * its place, view and sender in memory, which is all that a view change asks of it.
+ */
+final class SpilledEntries {
+  private static final byte[] STOWED = new byte[0];
+
+  private final RingBuffer<LogEntry> entries;
+  private final Ledger ledger;
+  private final MemoryBudget memory;
+  private final Counter stowed;
+  private long first = 1;
+  private long last;
+  private boolean isReading;
+
+  SpilledEntries(RingBuffer<LogEntry> entries, Ledger ledger, MemoryBudget memory, Counter stowed) {
+    this.entries = entries;
+    this.ledger = ledger;
+    this.memory = memory;
+    this.stowed = stowed;
+  }
+
+  boolean has(long position) {
+    return first <= position && position <= last;
+  }
+
+  boolean hasAnyAfter(long position) {
+    return Math.max(first, position + 1) <= last;
+  }
+
+  /** Makes the run reach the log's end. If there is none yet, it begins after the position. */
+  void stowAfter(long position) {
+    if (first > last) {
+      first = position + 1;
+      last = position;
+    }
+    while (last < entries.last()) {
+      if (entries.get(++last) instanceof LogEntry.Message message) {
+        var bare = new Multicast(message.multicast().seq(), message.multicast().audience(), STOWED);
+        replace(new LogEntry.Message(last, message.viewNumber(), message.sender(), bare));
+        stowed.increment();
+      }
+    }
+  }
+
+  /** Reads some of the run back. Only safe entries are sure to be the same when the read ends. */
+  void readBack(long safePosition, int maxBytes, Runnable done) {
+    long from = first;
+    if (!isReading && has(from) && from <= safePosition) {
+      isReading = true;
+      ledger.read(
+          from,
+          maxBytes,
+          records -> {
+            isReading = false;
+            if (first == from && has(from)) {
+              restore(records, Math.min(safePosition, last));
+            }
+            done.run();
+          });
+    }
+  }
+
+  void onDroppedFrom(long position) {
+    last = Math.min(last, position - 1);
+  }
+
+  private void restore(List<byte[]> records, long through) {
+    if (records.isEmpty()) {
+      // It may have been acknowledged. Only a recovery can take that back, by a new incarnation.
+      throw new UnreadableLogException(
+          "the disk has damaged an entry that is not in memory; start the server again to mend it");
+    }
+    for (int i = 0; i < records.size() && first <= through; i++, first++) {
+      replace(LogEntry.read(new Decoder(records.get(i))));
+    }
+  }
+
+  private void replace(LogEntry entry) {
+    memory.add(entry.weight() - entries.set(entry.position(), entry).weight());
+  }
+}

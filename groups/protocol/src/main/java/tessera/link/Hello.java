@@ -1,0 +1,82 @@
+package tessera.link;
+
+import static tessera.base.Invariants.invariant;
+
+import java.util.Arrays;
+import java.util.OptionalInt;
+import tessera.base.Address;
+import tessera.base.Decoder;
+import tessera.base.Encoder;
+import tessera.base.Formats;
+import tessera.base.Member;
+
+/**
+ * The handshake's one message. A later version may only add fields, in the padding.
+ *
+ * @param versions of the wire, that the sender can speak
+ * @param cluster zero if the sender does not know its cluster yet
+ * @param challenge what the recipient must echo to begin a session with the sender
+ * @param greeting which of the sender's seeds this went to, counted from 1, or zero
+ * @param echo of the hello that this one answers
+ * @param inSession whether the sender has a session with the incarnation that it echoes
+ * @param nameTaken whether the sender turns that incarnation away, as another of its name runs
+ */
+record Hello(
+    Formats.Range versions,
+    Member sender,
+    Address advertised,
+    long cluster,
+    long challenge,
+    int greeting,
+    Echo echo,
+    boolean inSession,
+    boolean nameTaken) {
+
+  /** Every hello is padded to this size, so the answer to a replayed one amplifies nothing. */
+  static final int DATAGRAM_BYTES = 448;
+
+  /** The parts of a hello that its answer repeats. */
+  record Echo(long incarnation, long challenge, int greeting) {
+    static final Echo NONE = new Echo(0, 0, 0);
+  }
+
+  static Hello read(byte[] datagram) {
+    int length = datagram.length - DatagramHeader.PREFIX_BYTES - DatagramHeader.TAG_BYTES;
+    var in = new Decoder(datagram, DatagramHeader.PREFIX_BYTES, length);
+    return new Hello(
+        Formats.Range.read(in),
+        Member.read(in),
+        Address.read(in),
+        in.fixed64(),
+        in.fixed64(),
+        in.int31(),
+        new Echo(in.fixed64(), in.fixed64(), in.int31()),
+        in.flag(),
+        in.flag());
+  }
+
+  /** The newest that both the sender and this server speak. */
+  OptionalInt sharedVersion() {
+    return Formats.WIRE.newestSharedWith(versions);
+  }
+
+  Echo toEcho() {
+    return new Echo(sender.incarnation(), challenge, greeting);
+  }
+
+  /** The datagram, still to be signed. */
+  byte[] toDatagram() {
+    var out =
+        new Encoder(DATAGRAM_BYTES).number(DatagramHeader.VERSION).number(DatagramHeader.HELLO);
+    versions.write(out);
+    sender.write(out);
+    advertised.write(out);
+    out.fixed64(cluster).fixed64(challenge).number(greeting);
+    out.fixed64(echo.incarnation()).fixed64(echo.challenge()).number(echo.greeting());
+    out.flag(inSession).flag(nameTaken);
+    invariant(
+        out.size() + DatagramHeader.TAG_BYTES <= DATAGRAM_BYTES,
+        "a name and address fit in a hello");
+    return Arrays.copyOf(out.toBytes(), DATAGRAM_BYTES);
+  }
+}

@@ -1,0 +1,333 @@
+package tessera.link;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tessera.base.Address;
+import tessera.base.MalformedException;
+import tessera.base.Member;
+import tessera.link.SendBuffer.Sent;
+import tessera.runtime.Clock;
+
+/** Fills and empties the datagrams between two incarnations. It is never reset. */
+final class LinkSession {
+  /** Whether the next datagram is to carry a signal. */
+  enum Signal {
+    NONE,
+    /** If one leaves anyway. */
+    OFFERED,
+    /** Alone, if need be. */
+    DUE
+  }
+
+  /** With less room than this, a datagram counts as full. */
+  private static final int MIN_PIECE_BYTES = 32;
+
+  /** Longer than a round trip between regions, or the turn of a server that is merely busy. */
+  private static final long BEHIND_NANOS = MILLISECONDS.toNanos(150);
+
+  private final Member peer;
+  private final Address address;
+  private final int version;
+  private final LocalEndpoint endpoint;
+  private final LinkListeners listeners;
+  private final ReplayWindow replayWindow;
+  private final CongestionWindow window = new CongestionWindow();
+  private final LossDetector lossDetector = new LossDetector(window);
+  private final ReceiveBuffer receiveBuffer;
+  private final SendBuffer sendBuffer;
+
+  private List<SessionCipher> ciphers;
+  private long peerCluster;
+  private long nextNumber;
+  private long highestPrompted;
+  private long unansweredSinceNanos = Clock.NEVER;
+  private long heldUntilNanos = Clock.NEVER;
+  private long sentNanos;
+  private long peersGapNanos;
+  private long gapEndNanos = Clock.NEVER;
+  private Signal signal = Signal.NONE;
+
+  LinkSession(
+      Member peer,
+      Address address,
+      int version,
+      long peerCluster,
+      IdleSession.Marks from,
+      List<SessionCipher> ciphers,
+      DeficitRoundRobin scheduler,
+      LocalEndpoint endpoint,
+      LinkListeners listeners) {
+    this.peer = peer;
+    this.address = address;
+    this.peerCluster = peerCluster;
+    this.version = version;
+    this.ciphers = ciphers;
+    this.endpoint = endpoint;
+    this.listeners = listeners;
+    this.nextNumber = from.nextNumber();
+    this.highestPrompted = from.highestPrompted();
+    this.replayWindow = new ReplayWindow(from.highestArrived());
+    this.sendBuffer = new SendBuffer(from.nextFrame(), peer, scheduler, endpoint.metrics.heldBytes);
+    this.receiveBuffer =
+        new ReceiveBuffer(
+            from.deliveredBelow(),
+            message -> listeners.onMessage(peer, message),
+            endpoint.metrics.malformedMessages);
+  }
+
+  /** One for each secret, each with an id of its own. The first seals. */
+  List<SessionCipher> ciphers() {
+    return ciphers;
+  }
+
+  /** Datagrams go on being numbered as they were, so no key meets a nonce twice if it returns. */
+  void rekey(List<SessionCipher> next) {
+    ciphers = next;
+  }
+
+  /** The wire version that both ends chose, each from the other's hello. */
+  int version() {
+    return version;
+  }
+
+  /** Null while anything is under way. Otherwise these are all that it takes to go on. */
+  IdleSession.@Nullable Marks marksAtRest() {
+    return sendBuffer.isEmpty() && receiveBuffer.isEmpty() && dueNanos() == Clock.NEVER
+        ? new IdleSession.Marks(
+            nextNumber,
+            replayWindow.highest(),
+            Math.max(highestPrompted, lossDetector.highestAcked()),
+            sendBuffer.nextFrame(),
+            receiveBuffer.deliveredBelow())
+        : null;
+  }
+
+  long peerCluster() {
+    return peerCluster;
+  }
+
+  Member peer() {
+    return peer;
+  }
+
+  Address address() {
+    return address;
+  }
+
+  boolean isForeign() {
+    return endpoint.isForeign(peerCluster);
+  }
+
+  /** The session is over, and all that it held is let go. */
+  void end() {
+    endpoint.metrics.heldBytes.add(-sendBuffer.heldBytes());
+  }
+
+  /** When the first frame or signal left after the peer was last heard, if any has. */
+  long unansweredSinceNanos() {
+    return unansweredSinceNanos;
+  }
+
+  /** Whether the peer is late in acknowledging, or its path takes less than there is to send. */
+  boolean isBehind(long nowNanos) {
+    return lossDetector.oldestSentNanos() <= nowNanos - BEHIND_NANOS
+        || window.isCongested()
+        || heldUntilNanos != Clock.NEVER;
+  }
+
+  /** When {@link #flush} will have something to do by the mere passing of time. */
+  long dueNanos() {
+    return Math.min(
+        Math.min(replayWindow.ackDueNanos(), lossDetector.dueNanos()),
+        Math.min(heldUntilNanos, gapEndNanos));
+  }
+
+  void ask(Signal wanted) {
+    if (wanted.compareTo(signal) > 0) {
+      signal = wanted;
+    }
+  }
+
+  /** Whether a prompt is about a datagram that may really have gone unread, and is no replay. */
+  boolean acceptPrompt(long number) {
+    if (number <= Math.max(highestPrompted, lossDetector.highestAcked()) || number >= nextNumber) {
+      return false;
+    }
+    highestPrompted = number;
+    return true;
+  }
+
+  /** False if the datagram was dropped. */
+  boolean onDatagram(byte[] datagram, long nowNanos) {
+    long number = DatagramHeader.number(datagram);
+    if (!replayWindow.isNew(number)) {
+      return drop(DropReason.REPLAYED);
+    }
+    int length = cipherOf(datagram).open(datagram, endpoint.plaintext);
+    if (length < 0) {
+      return drop(DropReason.UNAUTHENTIC);
+    }
+    DatagramPayload payload;
+    try {
+      payload = DatagramPayload.read(endpoint.plaintext, length);
+    } catch (MalformedException e) {
+      return drop(DropReason.MALFORMED);
+    }
+    if (payload.cluster() != 0) {
+      peerCluster = payload.cluster();
+    }
+    if (isForeign()) {
+      return drop(DropReason.FOREIGN);
+    }
+    if (!isPossible(payload)) {
+      return drop(DropReason.MALFORMED);
+    }
+    accept(number, payload, nowNanos);
+    return true;
+  }
+
+  /**
+   * Sends all that the congestion window has room for, and any probe, signal or ack that is due.
+   */
+  void flush(long nowNanos) {
+    gapEndNanos = sentNanos + Math.max(endpoint.pacer.gapNanos(), peersGapNanos);
+    if (signal != Signal.DUE && dueNanos() > nowNanos) {
+      return; // Nothing is overdue, and what there is can wait for company.
+    }
+    gapEndNanos = Clock.NEVER;
+    lossDetector.detectLosses(nowNanos);
+    heldUntilNanos = Clock.NEVER;
+    while (window.hasRoom()) {
+      if (lossDetector.pacedUntilNanos() > nowNanos) {
+        heldUntilNanos = lossDetector.pacedUntilNanos();
+        break;
+      }
+      List<Sent> frames = fill(nowNanos);
+      if (frames.isEmpty()) {
+        break;
+      }
+      // A sender that must now wait for the ack does not want it delayed.
+      send(
+          frames,
+          window.wouldFill(endpoint.writer.size() + DatagramHeader.MIN_DATAGRAM_BYTES),
+          nowNanos);
+    }
+    if (lossDetector.isProbeDue(nowNanos)) {
+      probe(nowNanos);
+    }
+    if (signal == Signal.DUE || replayWindow.ackDueNanos() <= nowNanos) {
+      if (signal == Signal.NONE) {
+        endpoint.metrics.acksSent.increment();
+      }
+      begin(nowNanos);
+      send(List.of(), false, nowNanos);
+    }
+  }
+
+  private SessionCipher cipherOf(byte[] datagram) {
+    int index = ciphers.size() - 1;
+    while (index > 0 && ciphers.get(index).id() != DatagramHeader.session(datagram)) {
+      index--;
+    }
+    return ciphers.get(index);
+  }
+
+  private boolean isPossible(DatagramPayload payload) {
+    for (StreamFrame frame : payload.frames()) {
+      if (!receiveBuffer.hasRoomFor(frame)) {
+        return false;
+      }
+    }
+    Ack ack = payload.ack();
+    return ack.highest() < nextNumber && sendBuffer.hasSentFramesBelow(ack.framesBelow());
+  }
+
+  private void accept(long number, DatagramPayload payload, long nowNanos) {
+    unansweredSinceNanos = Clock.NEVER;
+    peersGapNanos =
+        Math.min(MICROSECONDS.toNanos(payload.gapMicros()), DatagramPacer.MAX_GAP_NANOS);
+    replayWindow.add(number, payload.callsForAck(), payload.ackNow(), nowNanos);
+    lossDetector.onAck(payload.ack(), nowNanos);
+    sendBuffer.release(payload.ack().framesBelow());
+    if (payload.signal() != null) {
+      listeners.onSignal(peer, payload.signal());
+    }
+    for (StreamFrame frame : payload.frames()) {
+      receiveBuffer.onFrame(frame);
+    }
+  }
+
+  /** Writes repairs, and then new frames, for as long as there are any and they fit. */
+  private List<Sent> fill(long nowNanos) {
+    PayloadWriter writer = begin(nowNanos);
+    var frames = new ArrayList<Sent>();
+    while (writer.room() >= MIN_PIECE_BYTES) {
+      boolean repairing = lossDetector.hasRepairs();
+      Sent sent =
+          repairing ? lossDetector.nextRepair(writer.room()) : sendBuffer.next(writer.room());
+      if (sent == null) {
+        break;
+      }
+      if (repairing) {
+        endpoint.metrics.resentBytes.add(sent.frame.length());
+      }
+      writer.frame(sent.frame);
+      frames.add(sent);
+    }
+    return frames;
+  }
+
+  private void probe(long nowNanos) {
+    PayloadWriter writer = begin(nowNanos);
+    var frames = new ArrayList<Sent>();
+    for (Sent sent : lossDetector.probe(nowNanos)) {
+      if (!sent.acked && sent.frame.length() <= writer.room()) {
+        endpoint.metrics.resentBytes.add(sent.frame.length());
+        writer.frame(sent.frame);
+        frames.add(sent);
+      }
+    }
+    endpoint.metrics.probesSent.increment();
+    send(frames, true, nowNanos);
+  }
+
+  private PayloadWriter begin(long nowNanos) {
+    endpoint.writer.begin(
+        endpoint.cluster(), replayWindow.ack(receiveBuffer.deliveredBelow(), nowNanos));
+    return endpoint.writer;
+  }
+
+  private void send(List<Sent> frames, boolean ackNow, long nowNanos) {
+    PayloadWriter writer = endpoint.writer;
+    if (ackNow || signal != Signal.NONE || !frames.isEmpty()) {
+      unansweredSinceNanos = Math.min(unansweredSinceNanos, nowNanos);
+    }
+    if (signal != Signal.NONE) {
+      signal = Signal.NONE;
+      writer.signal(listeners.composeSignal(peer));
+    }
+    if (ackNow) {
+      writer.ackNow();
+    }
+    if (endpoint.pacer.gapNanos() > 0) {
+      writer.gap(endpoint.pacer.gapNanos());
+    }
+    sentNanos = nowNanos;
+    long number = nextNumber++;
+    byte[] datagram = writer.seal(ciphers.get(0), number);
+    if (!frames.isEmpty()) {
+      lossDetector.onSent(number, datagram.length, frames, ackNow, nowNanos);
+    }
+    replayWindow.onAckSent();
+    endpoint.send(address, datagram);
+  }
+
+  private boolean drop(DropReason reason) {
+    endpoint.metrics.count(reason);
+    return false;
+  }
+}

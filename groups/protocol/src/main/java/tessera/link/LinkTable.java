@@ -1,0 +1,239 @@
+package tessera.link;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static tessera.base.Invariants.invariant;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+import tessera.base.Address;
+import tessera.base.Member;
+import tessera.base.ServerId;
+import tessera.runtime.Clock;
+
+/** The table of links, by name and by session, and the queue of those that have work. */
+final class LinkTable {
+  /** A peer is never quite forgotten, since it has a challenge. Handshakes add none beyond this. */
+  static final int MAX_PEERS = 1 << 14;
+
+  /** A link is put away after between one and two of these without a datagram. */
+  private static final long SWEEP_NANOS = MILLISECONDS.toNanos(400);
+
+  /** Makes a session, or the same one again. */
+  interface Opener {
+    LinkSession open(
+        Member peer,
+        Address address,
+        int version,
+        long cluster,
+        IdleSession.Marks from,
+        DeficitRoundRobin scheduler);
+  }
+
+  private final Map<ServerId, Link> byName = new LinkedHashMap<>();
+  private final Long2ObjectHashMap<Link> bySession = new Long2ObjectHashMap<>();
+  private final ArrayDeque<Link> ready = new ArrayDeque<>();
+  private final Map<ServerId, IdleSession> dormantByName = new LinkedHashMap<>();
+  private final Long2ObjectHashMap<IdleSession> dormantBySession = new Long2ObjectHashMap<>();
+  private final Opener opener;
+  private final LinkListeners listeners;
+  private final Clock.Timer sweeper;
+  private final long firstChallenge;
+  private final Clock clock;
+  private final BiConsumer<Link, Address> sayHello;
+  private Function<ServerId, @Nullable Address> addressBook = unused -> null;
+  private int sessions;
+
+  LinkTable(
+      long firstChallenge,
+      Clock clock,
+      BiConsumer<Link, Address> sayHello,
+      Opener opener,
+      LinkListeners listeners) {
+    this.opener = opener;
+    this.listeners = listeners;
+    this.sweeper = clock.timer(this::sweep);
+    this.firstChallenge = firstChallenge;
+    this.clock = clock;
+    this.sayHello = sayHello;
+  }
+
+  /** The challenge for every peer that has had no session, so strangers need no entry. */
+  long firstChallenge() {
+    return firstChallenge;
+  }
+
+  void useAddressBook(Function<ServerId, @Nullable Address> book) {
+    addressBook = book;
+  }
+
+  Link linkTo(ServerId peer) {
+    Link link = find(peer);
+    if (link == null) {
+      link = new Link(firstChallenge, clock, ready, sayHello);
+      byName.put(peer, link);
+      lookUp(peer);
+    }
+    return link;
+  }
+
+  /** Has the link to a peer, if there is one, learn what the address book says. */
+  void lookUp(ServerId peer) {
+    Link link = byName.get(peer);
+    Address address = link == null ? null : addressBook.apply(peer);
+    if (link != null && address != null) {
+      link.learn(address);
+    }
+  }
+
+  /** Wakes a dormant link, as do all the ways of getting one. */
+  @Nullable Link find(ServerId peer) {
+    Link link = byName.get(peer);
+    return link != null ? link : wake(dormantByName.get(peer));
+  }
+
+  @Nullable Link findBySession(long id) {
+    Link link = bySession.get(id);
+    return link != null ? link : wake(dormantBySession.get(id));
+  }
+
+  void wakeAll() {
+    List.copyOf(dormantByName.values()).forEach(this::wake);
+  }
+
+  /** Whom the session is with, dormant or not. */
+  @Nullable Member incarnationOf(ServerId peer) {
+    LinkSession session = sessionWith(peer);
+    if (session != null) {
+      return session.peer();
+    }
+    IdleSession dormant = dormantByName.get(peer);
+    return dormant == null ? null : dormant.peer();
+  }
+
+  /** Null for a dormant one too. */
+  @Nullable LinkSession sessionWith(ServerId peer) {
+    Link link = byName.get(peer);
+    return link == null ? null : link.session();
+  }
+
+  Iterable<Link> all() {
+    return byName.values();
+  }
+
+  boolean isFull() {
+    return byName.size() + dormant() >= MAX_PEERS;
+  }
+
+  int sessions() {
+    return sessions;
+  }
+
+  int dormant() {
+    return dormantByName.size();
+  }
+
+  void begin(Link link, LinkSession session, long nextChallenge) {
+    invariant(!link.isInSessionWith(session.peer()), "a session is never reset");
+    endSession(link);
+    link.begin(session, nextChallenge);
+    index(link, session);
+  }
+
+  private void index(Link link, LinkSession session) {
+    session.ciphers().forEach(cipher -> bySession.put(cipher.id(), link));
+    sessions++;
+    sweeper.setWithin(SWEEP_NANOS);
+  }
+
+  /** Gives every session new ciphers. Nothing that is sealed under another is heard again. */
+  void rekey(Function<Member, List<SessionCipher>> ciphersWith) {
+    wakeAll();
+    bySession.clear();
+    for (Link link : byName.values()) {
+      LinkSession session = link.session();
+      if (session != null) {
+        session.rekey(ciphersWith.apply(session.peer()));
+        session.ciphers().forEach(cipher -> bySession.put(cipher.id(), link));
+      }
+    }
+  }
+
+  void endSession(Link link) {
+    LinkSession session = link.session();
+    if (session != null) {
+      session.ciphers().forEach(cipher -> bySession.remove(cipher.id()));
+      sessions--;
+      link.end(session);
+    }
+  }
+
+  boolean wantsFlush() {
+    return !ready.isEmpty();
+  }
+
+  void flush() {
+    if (!ready.isEmpty() && !bySession.isEmpty()) {
+      sweeper.setWithin(SWEEP_NANOS);
+    }
+    while (!ready.isEmpty()) {
+      ready.removeFirst().flush();
+    }
+  }
+
+  /**
+   * A link that was not used and still cannot be put away, as with half a message from a dead peer,
+   * stays so until its next flush. The sweeps rest until then.
+   */
+  private void sweep() {
+    boolean wasAnyUsed = false;
+    for (Link link : List.copyOf(byName.values())) {
+      wasAnyUsed |= link.wasUsed();
+      IdleSession dormant = link.putAwayIfIdle();
+      if (dormant != null) {
+        ServerId peer = dormant.peer().server();
+        link.scheduler().retire(() -> linkTo(peer).scheduler());
+        byName.remove(peer);
+        sessions--;
+        dormantByName.put(peer, dormant);
+        for (long id : dormant.sessionIds()) {
+          bySession.remove(id);
+          dormantBySession.put(id, dormant);
+        }
+        listeners.onDormant(peer);
+      }
+    }
+    if (wasAnyUsed && !bySession.isEmpty()) {
+      sweeper.setAfter(SWEEP_NANOS);
+    }
+  }
+
+  private @Nullable Link wake(@Nullable IdleSession dormant) {
+    if (dormant == null) {
+      return null;
+    }
+    ServerId peer = dormant.peer().server();
+    dormantByName.remove(peer);
+    Arrays.stream(dormant.sessionIds()).forEach(dormantBySession::remove);
+    var link = new Link(dormant.challenge(), clock, ready, sayHello);
+    LinkSession session =
+        opener.open(
+            dormant.peer(),
+            dormant.address(),
+            dormant.version(),
+            dormant.peerCluster(),
+            dormant.marks(),
+            link.scheduler());
+    link.resume(dormant, session);
+    byName.put(peer, link);
+    index(link, session);
+    lookUp(peer);
+    return link;
+  }
+}

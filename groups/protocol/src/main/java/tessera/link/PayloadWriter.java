@@ -1,0 +1,94 @@
+package tessera.link;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import tessera.link.DatagramPayload.Item;
+import tessera.runtime.Network;
+
+/**
+ * Writes one {@link DatagramPayload} after another into the same buffer, in the encoding of
+ * Decoder.
+ */
+final class PayloadWriter {
+  private static final int MAX_BYTES =
+      Network.MAX_DATAGRAM_BYTES - DatagramHeader.MIN_DATAGRAM_BYTES;
+
+  /**
+   * Kept back from frames for the items that follow them: a signal, a request for an ack, a gap.
+   */
+  private static final int TRAILER_BYTES = SignalHandler.MAX_SIGNAL_BYTES + 6;
+
+  /** Kept back from the largest frame, so that it fits beside the ack of any later datagram. */
+  private static final int LEADER_BYTES = 44 + 8 * Ack.MAX_RANGES;
+
+  static final int MAX_FRAME_CONTENT_BYTES =
+      MAX_BYTES - LEADER_BYTES - TRAILER_BYTES - StreamFrame.MAX_OVERHEAD_BYTES;
+
+  private final byte[] buffer = new byte[MAX_BYTES];
+  private int size;
+
+  void begin(long cluster, Ack ack) {
+    size = 0;
+    for (int shift = 0; shift < Long.SIZE; shift += Byte.SIZE) {
+      buffer[size++] = (byte) (cluster >>> shift);
+    }
+    long[] ranges = ack.ranges();
+    number(ranges.length / 2);
+    for (int i = 0; i < ranges.length; i++) {
+      number(i == 0 ? ranges[0] : ranges[i - 1] - ranges[i]);
+    }
+    number(ack.highest() - ack.timed());
+    number(ack.heldMicros());
+    number(ack.framesBelow());
+  }
+
+  /** How much content one more frame may have. Negative if not even an empty one fits. */
+  int room() {
+    int free = MAX_BYTES - size - TRAILER_BYTES - StreamFrame.MAX_OVERHEAD_BYTES;
+    return Math.min(free, MAX_FRAME_CONTENT_BYTES);
+  }
+
+  void frame(StreamFrame frame) {
+    number((frame.last() ? Item.LAST_FRAME : Item.PARTIAL_FRAME).ordinal());
+    number(frame.number());
+    number(frame.previous() == 0 ? 0 : frame.number() - frame.previous());
+    number(frame.stream());
+    bytes(frame.bytes(), frame.offset(), frame.length());
+  }
+
+  void signal(byte[] signal) {
+    number(Item.SIGNAL.ordinal());
+    bytes(signal, 0, signal.length);
+  }
+
+  void ackNow() {
+    number(Item.ACK_NOW.ordinal());
+  }
+
+  void gap(long nanos) {
+    number(Item.GAP.ordinal());
+    number(NANOSECONDS.toMicros(nanos));
+  }
+
+  int size() {
+    return size;
+  }
+
+  byte[] seal(SessionCipher cipher, long number) {
+    return cipher.seal(number, buffer, size);
+  }
+
+  private void bytes(byte[] bytes, int offset, int length) {
+    number(length);
+    System.arraycopy(bytes, offset, buffer, size, length);
+    size += length;
+  }
+
+  private void number(long value) {
+    while ((value & ~0x7fL) != 0) {
+      buffer[size++] = (byte) (value | 0x80);
+      value >>>= 7;
+    }
+    buffer[size++] = (byte) value;
+  }
+}

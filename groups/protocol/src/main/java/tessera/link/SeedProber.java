@@ -1,0 +1,111 @@
+package tessera.link;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import tessera.base.Address;
+import tessera.base.ServerId;
+import tessera.runtime.Clock;
+
+/** Greets addresses whose servers are not known by name, and remembers who answered where. */
+final class SeedProber {
+  /** Who answered at an address. */
+  record Occupant(ServerId server, long cluster) {}
+
+  private record Seed(Address address, HandshakeBackoff hellos) {}
+
+  /** How long after its start a server holds out for the word of a majority of its seeds. */
+  private static final long GRACE_NANOS = SECONDS.toNanos(1);
+
+  private final List<Seed> seeds = new ArrayList<>();
+  private final Map<Address, Occupant> occupants = new HashMap<>();
+
+  /** What each server said last, for one that has learned its cluster since it was greeted. */
+  private final Map<ServerId, Long> clusters = new HashMap<>();
+
+  private final Clock clock;
+  private final Clock.Timer timer;
+  private final Predicate<Occupant> isMet;
+  private final ObjIntConsumer<Address> sayHello;
+
+  /** A seed is greeted, under its number, until its occupant {@code isMet}. */
+  SeedProber(Clock clock, Predicate<Occupant> isMet, ObjIntConsumer<Address> sayHello) {
+    this.clock = clock;
+    this.isMet = isMet;
+    this.sayHello = sayHello;
+    this.timer = clock.timer(this::greetUnmet);
+  }
+
+  void add(Address address) {
+    if (seeds.stream().noneMatch(seed -> seed.address().equals(address))) {
+      seeds.add(new Seed(address, new HandshakeBackoff()));
+      review();
+    }
+  }
+
+  /** To be called when an occupant may no longer be met. */
+  void review() {
+    timer.setWithin(0);
+  }
+
+  @Nullable Occupant occupantOf(Address address) {
+    return occupants.get(address);
+  }
+
+  /** Records the sender of a hello that was caused by our greeting of that number, if not zero. */
+  void onAnswer(Hello hello, int greeting) {
+    var occupant = new Occupant(hello.sender().server(), hello.cluster());
+    if (occupants.size() < LinkTable.MAX_PEERS || occupants.containsKey(hello.advertised())) {
+      occupants.put(hello.advertised(), occupant);
+      clusters.put(occupant.server(), occupant.cluster());
+    }
+    if (greeting >= 1 && greeting <= seeds.size()) {
+      occupants.put(seeds.get(greeting - 1).address(), occupant);
+    }
+  }
+
+  /**
+   * Whether a server that does not know its cluster may take it to be this one. Every cluster
+   * numbers its groups alike, so a stray folder of another would fill an empty disk with wrong
+   * replicas. A majority of the seeds settles it; failing that, the most of those that answer.
+   */
+  boolean vouchFor(long cluster) {
+    var votes = new HashMap<Long, Integer>();
+    for (Seed seed : seeds) {
+      Occupant occupant = occupants.get(seed.address());
+      if (occupant != null) {
+        votes.merge(clusters.getOrDefault(occupant.server(), 0L), 1, Integer::sum);
+      }
+    }
+    int inFavour = votes.getOrDefault(cluster, 0);
+    votes.remove(cluster);
+    votes.remove(0L);
+    int against = votes.values().stream().max(Integer::compare).orElse(0);
+    return seeds.isEmpty()
+        || inFavour > seeds.size() / 2
+        || (inFavour > against && clock.nanos() >= GRACE_NANOS);
+  }
+
+  void onOwnAddress(Address address, ServerId self) {
+    occupants.put(address, new Occupant(self, 0));
+  }
+
+  private void greetUnmet() {
+    for (int i = 0; i < seeds.size(); i++) {
+      Seed seed = seeds.get(i);
+      Occupant occupant = occupants.get(seed.address());
+      if (occupant == null || !isMet.test(occupant)) {
+        if (seed.hellos().tryNow(clock.nanos())) {
+          sayHello.accept(seed.address(), i + 1);
+        }
+        timer.setWithin(seed.hellos().dueNanos() - clock.nanos());
+      }
+    }
+  }
+}

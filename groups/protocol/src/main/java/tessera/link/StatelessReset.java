@@ -1,0 +1,59 @@
+package tessera.link;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import tessera.base.Address;
+import tessera.runtime.Clock;
+
+/**
+ * Lets a restarted server be found within a round trip. It can't read what is sent to its earlier
+ * incarnation, nor tell who sent it, so it returns the header to where the datagram came from, and
+ * the sender starts a handshake. A prompt is only a hint: it ends no session.
+ */
+final class StatelessReset {
+  private static final long PERIOD_NANOS = MILLISECONDS.toNanos(10);
+  private static final int MAX_PER_PERIOD = 32;
+
+  private final LocalEndpoint endpoint;
+  private final Keyring keys;
+  private final LinkTable linkTable;
+  private final Clock clock;
+  private long periodEndNanos;
+  private int sentInPeriod;
+
+  StatelessReset(LocalEndpoint endpoint, Keyring keys, LinkTable linkTable, Clock clock) {
+    this.endpoint = endpoint;
+    this.keys = keys;
+    this.linkTable = linkTable;
+    this.clock = clock;
+  }
+
+  void onUnknownSession(Address from, byte[] datagram) {
+    endpoint.metrics.count(DropReason.UNKNOWN_SESSION);
+    if (clock.nanos() >= periodEndNanos) {
+      periodEndNanos = clock.nanos() + PERIOD_NANOS;
+      sentInPeriod = 0;
+    }
+    if (sentInPeriod < MAX_PER_PERIOD) {
+      sentInPeriod++;
+      byte[] prompt =
+          DatagramHeader.allocate(
+              DatagramHeader.PROMPT,
+              DatagramHeader.session(datagram),
+              DatagramHeader.number(datagram),
+              0);
+      endpoint.reply(from, keys.sign(prompt));
+    }
+  }
+
+  void onPrompt(byte[] prompt) {
+    Link link = linkTable.findBySession(DatagramHeader.session(prompt));
+    if (link == null) {
+      endpoint.metrics.count(DropReason.UNKNOWN_SESSION);
+    } else if (!keys.isSigned(prompt)) {
+      endpoint.metrics.count(DropReason.UNAUTHENTIC);
+    } else if (!link.onPrompt(DatagramHeader.number(prompt))) {
+      endpoint.metrics.count(DropReason.REPLAYED);
+    }
+  }
+}

@@ -1,0 +1,344 @@
+package tessera.liveness;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.base.Counter;
+import tessera.base.Member;
+import tessera.base.Metrics;
+import tessera.base.ServerId;
+import tessera.link.DatagramLinks;
+import tessera.link.SignalHandler;
+import tessera.runtime.Clock;
+
+/**
+ * Judges a server's neighbours by heartbeats, and the server itself by its disk, on one timer.
+ *
+ * <p>Good news takes effect when it arrives. A verdict gets worse only on a tick, and only if the
+ * ticks have been on time: after a pause of its own, a server would otherwise blame everyone else.
+ */
+public final class FailureDetector implements Liveness {
+  private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
+
+  private static final long TICK_NANOS = HeartbeatMonitor.BEAT_NANOS / 2;
+
+  /** While a beat is overdue. Some nine probes must then fail in a row to raise a suspicion. */
+  private static final long PROBING_TICK_NANOS = TICK_NANOS / 2;
+
+  /** A tick this late shows that this server was paused. */
+  private static final long PAUSE_NANOS = MILLISECONDS.toNanos(100);
+
+  /** How long it then listens before it judges again. */
+  private static final long LISTEN_NANOS = MILLISECONDS.toNanos(250);
+
+  private static final long DISK_STALL_NANOS = SECONDS.toNanos(1);
+
+  private final ServerId self;
+  private final DatagramLinks links;
+  private final DiskHealth disk;
+  private final Clock clock;
+  private final Clock.Timer timer;
+  private final Counter suspicions;
+  private final Counter pauses;
+  private final FlapDamper own = new FlapDamper();
+  private final SlownessDetector slowness = new SlownessDetector();
+  private final List<Consumer<ServerId>> listeners = new ArrayList<>();
+
+  /** One for each link at most. */
+  private final Map<ServerId, HeartbeatMonitor> known = new HashMap<>();
+
+  private final Map<ServerId, HeartbeatMonitor> monitored = new LinkedHashMap<>();
+  private final Set<ServerId> restarted = new LinkedHashSet<>();
+  private long tickDueNanos;
+  private long tickNanos;
+  private long listeningUntilNanos;
+  private boolean hadRoom = true;
+  private long ownLoad;
+
+  public FailureDetector(
+      ServerId self,
+      DatagramLinks links,
+      DiskHealth disk,
+      Clock clock,
+      RandomGenerator random,
+      Metrics metrics) {
+    this.self = self;
+    this.links = links;
+    this.disk = disk;
+    this.clock = clock;
+    this.timer = clock.timer(this::onTick);
+    this.suspicions = metrics.counter("suspicions_total", "Times that a server became suspected.");
+    this.pauses = metrics.counter("pauses_total", "Times that this server found itself paused.");
+    metrics.gauge("neighbours", "Servers that this one monitors.", monitored::size);
+    metrics.gauge(
+        "slow", "1 while this server keeps work away from itself.", () -> isSlow(self) ? 1 : 0);
+    links.register(new Heartbeats());
+    own.onAlive(clock.nanos());
+    // Servers that start together should not beat together.
+    tickAfter(random.nextLong(TICK_NANOS));
+  }
+
+  /** From the next tick on this server is slow, for the rest of its life. */
+  public void leave() {
+    slowness.onLeaving();
+  }
+
+  @Override
+  public void monitor(ServerId server) {
+    if (!server.equals(self) && neighbour(server).monitor(clock.nanos())) {
+      monitored.put(server, neighbour(server));
+      links.sendSignal(server);
+    }
+  }
+
+  @Override
+  public void release(ServerId server) {
+    if (!server.equals(self) && neighbour(server).release(clock.nanos())) {
+      monitored.remove(server);
+    }
+  }
+
+  @Override
+  public Verdict verdict(ServerId server) {
+    HeartbeatMonitor neighbour = known.get(server);
+    if (neighbour != null) {
+      return neighbour.flapDamper().verdict();
+    }
+    return server.equals(self) ? own.verdict() : Verdict.UNKNOWN;
+  }
+
+  @Override
+  public boolean isSteady(ServerId server) {
+    HeartbeatMonitor neighbour = known.get(server);
+    if (neighbour != null) {
+      return neighbour.flapDamper().isSteady() && !neighbour.isSlow();
+    }
+    return server.equals(self) && own.isSteady() && !slowness.isSlow();
+  }
+
+  @Override
+  public boolean isSlow(ServerId server) {
+    HeartbeatMonitor neighbour = known.get(server);
+    return neighbour != null ? neighbour.isSlow() : server.equals(self) && slowness.isSlow();
+  }
+
+  /** Whether a neighbour is falling behind what this server sends it, and may soon be slow. */
+  public boolean isOutrunningANeighbour() {
+    return slowness.isOutrunning();
+  }
+
+  @Override
+  public boolean isSwamped() {
+    return slowness.isSwamped(clock.nanos());
+  }
+
+  @Override
+  public boolean isOverdue(ServerId server) {
+    HeartbeatMonitor neighbour = known.get(server);
+    return neighbour != null && neighbour.isOverdue(clock.nanos());
+  }
+
+  @Override
+  public void announceLoad(long load) {
+    ownLoad = load;
+  }
+
+  @Override
+  public void announceReturning(boolean isReturning) {
+    slowness.setReturning(isReturning);
+  }
+
+  @Override
+  public long load(ServerId server) {
+    HeartbeatMonitor neighbour = known.get(server);
+    if (neighbour != null) {
+      return neighbour.load();
+    }
+    return server.equals(self) ? ownLoad : 0;
+  }
+
+  @Override
+  public boolean hasRoom(ServerId server) {
+    HeartbeatMonitor neighbour = known.get(server);
+    if (neighbour != null) {
+      return neighbour.hasRoom();
+    }
+    // The value at the last tick. Nobody would be told of the end of a lack between two ticks.
+    return !server.equals(self) || hadRoom;
+  }
+
+  @Override
+  public OptionalLong wallMillis(ServerId server) {
+    if (verdict(server) != Verdict.ALIVE) {
+      return OptionalLong.empty();
+    }
+    return server.equals(self)
+        ? OptionalLong.of(clock.wallMillis())
+        : neighbour(server).wallMillis(clock.nanos());
+  }
+
+  @Override
+  public long latestStampNanos(ServerId server) {
+    HeartbeatMonitor neighbour = known.get(server);
+    return neighbour == null ? 0 : neighbour.latestStampNanos();
+  }
+
+  @Override
+  public void addListener(Consumer<ServerId> listener) {
+    listeners.add(listener);
+  }
+
+  private void onTick() {
+    long nowNanos = clock.nanos();
+    if (nowNanos - tickDueNanos >= PAUSE_NANOS) {
+      pauses.increment();
+      listeningUntilNanos = nowNanos + LISTEN_NANOS;
+    }
+    var changed = new LinkedHashSet<>(restarted);
+    restarted.clear();
+    boolean ownNews = false;
+    if (nowNanos - tickDueNanos >= HeartbeatMonitor.SUSPECT_AFTER_NANOS) {
+      // The others hold such a pause against this server, so it should not put itself forward.
+      ownNews = own.flap(nowNanos);
+      slowness.onWoken(nowNanos);
+    }
+    ownNews |= judgeSelf();
+    if (ownNews) {
+      changed.add(self);
+    }
+    boolean probing = false;
+    for (HeartbeatMonitor neighbour : monitored.values()) {
+      if (judge(neighbour)) {
+        changed.add(neighbour.server());
+      }
+      if (neighbour.onTick(nowNanos, PROBING_TICK_NANOS / 2) || ownNews) {
+        links.sendSignal(neighbour.server());
+      } else {
+        links.offerSignal(neighbour.server());
+      }
+      probing |= neighbour.isInQuestion(nowNanos);
+    }
+    tickAfter(probing ? PROBING_TICK_NANOS : TICK_NANOS);
+    // Last, so that listeners see all of this tick's verdicts, and may monitor and release.
+    changed.forEach(this::announce);
+  }
+
+  private boolean judgeSelf() {
+    boolean roomChanged = hadRoom != disk.hasRoom();
+    hadRoom ^= roomChanged;
+    boolean paceChanged = slowness.judge(monitored.values(), clock.nanos());
+
+    boolean stalled = disk.pendingForNanos() >= DISK_STALL_NANOS;
+    boolean judged = stalled ? miss(self, own) : credit(self, own);
+    return judged || roomChanged || paceChanged;
+  }
+
+  private boolean judge(HeartbeatMonitor neighbour) {
+    long nowNanos = clock.nanos();
+    FlapDamper flapDamper = neighbour.flapDamper();
+    neighbour
+        .lag()
+        .observe(
+            flapDamper.verdict() == Verdict.ALIVE && links.isBehind(neighbour.server()), tickNanos);
+    boolean stumbled =
+        nowNanos >= listeningUntilNanos && flapDamper.setLate(neighbour.isLate(nowNanos), nowNanos);
+    boolean judged =
+        neighbour.isMissed(nowNanos)
+            ? miss(neighbour.server(), flapDamper)
+            : neighbour.isAlive(nowNanos) && credit(neighbour.server(), flapDamper);
+    return stumbled || judged;
+  }
+
+  private boolean credit(ServerId server, FlapDamper flapDamper) {
+    if (flapDamper.verdict() == Verdict.SUSPECTED || flapDamper.verdict() == Verdict.GONE) {
+      LOG.info("{} finds {} alive", self, server);
+    }
+    return flapDamper.onAlive(clock.nanos());
+  }
+
+  private boolean miss(ServerId server, FlapDamper flapDamper) {
+    if (clock.nanos() < listeningUntilNanos || !flapDamper.onMissed(clock.nanos())) {
+      return false;
+    }
+    if (flapDamper.verdict() == Verdict.SUSPECTED) {
+      suspicions.increment();
+    }
+    LOG.info("{} finds {} {}", self, server, flapDamper.verdict());
+    return true;
+  }
+
+  private void tickAfter(long delayNanos) {
+    tickDueNanos = clock.nanos() + delayNanos;
+    tickNanos = delayNanos;
+    timer.setAfter(delayNanos);
+  }
+
+  private HeartbeatMonitor neighbour(ServerId server) {
+    return known.computeIfAbsent(server, HeartbeatMonitor::new);
+  }
+
+  private void announce(ServerId server) {
+    for (Consumer<ServerId> listener : List.copyOf(listeners)) {
+      listener.accept(server);
+    }
+  }
+
+  /** The detector's side of the links' signals. */
+  private final class Heartbeats implements SignalHandler {
+    @Override
+    public void onSession(Member peer) {
+      HeartbeatMonitor neighbour = neighbour(peer.server());
+      // Told on the next tick, not now: the other layers have yet to hear of this session.
+      if (neighbour.onSession(clock.nanos())) {
+        restarted.add(peer.server());
+      }
+      if (neighbour.isMonitored()) {
+        links.sendSignal(peer.server());
+      }
+    }
+
+    @Override
+    public void onDormant(ServerId peer) {
+      if (!monitored.containsKey(peer)) {
+        known.remove(peer);
+      }
+    }
+
+    @Override
+    public byte[] compose(Member peer) {
+      boolean stalled = own.verdict() != Verdict.ALIVE;
+      return neighbour(peer.server())
+          .compose(clock.nanos(), clock.wallMillis(), stalled, disk.hasRoom(), ownLoad, slowness)
+          .toBytes();
+    }
+
+    @Override
+    public void onSignal(Member from, byte[] signal) {
+      HeartbeatMonitor neighbour = neighbour(from.server());
+      boolean neighbourHadRoom = neighbour.hasRoom();
+      boolean wasSlow = neighbour.isSlow();
+      if (neighbour.onHeartbeat(Heartbeat.read(signal), clock.nanos())) {
+        links.sendSignal(from.server());
+      }
+      boolean improved =
+          neighbour.isMonitored()
+              && neighbour.isAlive(clock.nanos())
+              && credit(from.server(), neighbour.flapDamper());
+      if (improved || neighbourHadRoom != neighbour.hasRoom() || wasSlow != neighbour.isSlow()) {
+        announce(from.server());
+      }
+    }
+  }
+}

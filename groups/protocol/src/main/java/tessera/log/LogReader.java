@@ -1,0 +1,174 @@
+package tessera.log;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.base.Counter;
+import tessera.base.Metrics;
+import tessera.runtime.Disk;
+
+/** Fetches payloads by their places: from the disk, or from batches that have yet to reach it. */
+final class LogReader {
+  private static final Logger LOG = LoggerFactory.getLogger(LogReader.class);
+
+  /** Skipping a page of other ledgers' frames is cheaper than asking the disk again. */
+  private static final int MAX_GAP_BYTES = 4 << 10;
+
+  private static final int MAX_SPAN_BYTES = 256 << 10;
+
+  /** A stretch of one segment that is read at once, and the frames wanted from it. */
+  private static final class Span {
+    final long start;
+    final boolean synced;
+    long end;
+    int frames;
+    byte[] bytes = LedgerOperation.NO_PAYLOAD;
+
+    Span(long start, boolean synced) {
+      this.start = start;
+      this.synced = synced;
+    }
+
+    int length() {
+      return (int) (end - start);
+    }
+  }
+
+  private final Disk disk;
+  private final SegmentAllocator segments;
+  private final GroupCommitWriter writer;
+  private final Checksum checksum;
+  private final Counter failures;
+
+  /** Reads that needed no disk, until the end of the turn. */
+  private final ArrayDeque<Runnable> finished = new ArrayDeque<>();
+
+  LogReader(
+      Disk disk, SegmentAllocator segments, GroupCommitWriter writer, long salt, Metrics metrics) {
+    this.disk = disk;
+    this.segments = segments;
+    this.writer = writer;
+    this.checksum = new Checksum(salt);
+    this.failures =
+        metrics.counter("log_read_failures_total", "Reads that met a bad checksum while running.");
+  }
+
+  /** Gives the payloads later, up to the first that is damaged. */
+  void read(List<long[]> wanted, Consumer<List<byte[]>> done) {
+    var read = new Read(wanted);
+    for (Span span : read.onDisk) {
+      disk.read(
+          LogOffset.segment(span.start),
+          LogOffset.offset(span.start),
+          span.length(),
+          bytes -> {
+            span.bytes = bytes;
+            if (++read.arrived == read.onDisk.size()) {
+              done.accept(read.payloads());
+            }
+          });
+    }
+    if (read.onDisk.isEmpty()) {
+      finished.add(() -> done.accept(read.payloads()));
+    }
+  }
+
+  List<byte[]> readNow(List<long[]> wanted) {
+    var read = new Read(wanted);
+    for (Span span : read.onDisk) {
+      span.bytes =
+          disk.readNow(LogOffset.segment(span.start), LogOffset.offset(span.start), span.length());
+    }
+    List<byte[]> payloads = read.payloads();
+    if (payloads.size() < wanted.size()) {
+      throw new UnreadableLogException("the disk gave different bytes for the same record twice");
+    }
+    return payloads;
+  }
+
+  boolean wantsFlush() {
+    return !finished.isEmpty();
+  }
+
+  void flush() {
+    for (int left = finished.size(); left > 0; left--) {
+      finished.remove().run();
+    }
+  }
+
+  private void onFailure(long position) {
+    failures.increment();
+    if (Long.bitCount(failures.value()) == 1) {
+      LOG.error(
+          "The log is damaged in segment {} at offset {} ({} failed reads so far)",
+          LogOffset.segment(position),
+          LogOffset.offset(position),
+          failures.value());
+    }
+  }
+
+  /** One request. It fixes its positions at the start, so later changes don't affect it. */
+  private final class Read {
+    final List<long[]> wanted;
+    final long oldestSegment = segments.oldest();
+    final ArrayDeque<Span> spans = new ArrayDeque<>();
+    final List<Span> onDisk = new ArrayList<>();
+    int arrived;
+
+    Read(List<long[]> wanted) {
+      this.wanted = wanted;
+      for (long[] places : wanted) {
+        for (long place : places) {
+          cover(FrameLocation.position(place, oldestSegment), FrameLocation.length(place));
+        }
+      }
+    }
+
+    private void cover(long position, int length) {
+      boolean synced = writer.isSynced(position);
+      Span span = spans.peekLast();
+      if (span == null
+          || !synced
+          || position - span.end > MAX_GAP_BYTES
+          || span.length() > MAX_SPAN_BYTES) {
+        span = new Span(position, synced);
+        spans.add(span);
+        if (span.synced) {
+          onDisk.add(span);
+        } else {
+          span.bytes = writer.copyUnsynced(position, length);
+        }
+      }
+      span.end = position + length;
+      span.frames++;
+    }
+
+    List<byte[]> payloads() {
+      var payloads = new ArrayList<byte[]>(wanted.size());
+      for (long[] places : wanted) {
+        byte[] payload = new byte[FrameLocation.payloadBytes(places)];
+        int filled = 0;
+        for (long place : places) {
+          Span span = spans.element();
+          if (--span.frames == 0) {
+            spans.remove();
+          }
+          long position = FrameLocation.position(place, oldestSegment);
+          var frame = new LogFrame(span.bytes, (int) (position - span.start));
+          if (!frame.isSound(checksum, position, span.length())
+              || frame.length() != FrameLocation.length(place)) {
+            onFailure(position);
+            return payloads;
+          }
+          frame.copyPayload(payload, filled);
+          filled += frame.payloadBytes();
+        }
+        payloads.add(payload);
+      }
+      return payloads;
+    }
+  }
+}

@@ -1,0 +1,217 @@
+package tessera.log;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.base.Metrics;
+import tessera.log.LedgerOperation.Kind;
+import tessera.log.Log.Namespace;
+
+/**
+ * Rebuilds the ledgers from the frames and flaws that the {@link LogScanner} finds.
+ *
+ * <p>A flaw <em>freezes</em> its ledger: later changes may rest on what was lost, so they are
+ * skipped, and the ledger keeps what it held before. It thaws at a base, which rests on nothing, or
+ * where an earlier recovery met the same flaw and {@linkplain Kind#RESUME resumed} from the same
+ * contents. History does the reverse, and keeps what comes after the flaw.
+ */
+final class LogRecovery implements LogScanner.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(LogRecovery.class);
+
+  /** One ledger, as far as the log has been read. */
+  static final class Recovered {
+    private final long key;
+    private LedgerContents contents = new LedgerContents();
+    private long lastChange = LogOffset.NONE;
+    private boolean flawed;
+
+    private Recovered(long key) {
+      this.key = key;
+    }
+
+    long key() {
+      return key;
+    }
+
+    LedgerContents contents() {
+      return contents;
+    }
+
+    /** The position of the last change that the contents include. */
+    long lastChange() {
+      return lastChange;
+    }
+
+    /** Whether it has damage that no earlier recovery has put on record. */
+    boolean isFlawed() {
+      return flawed;
+    }
+
+    private boolean isHistory() {
+      return LedgerKey.isOn(key, Namespace.HISTORY);
+    }
+
+    private void onChange(List<LedgerOperation> parts, long position) {
+      LedgerOperation first = parts.get(0);
+      if (first.kind().opensBase()) {
+        if (flawed && !isHistory()) {
+          contents.records().clear();
+        }
+        flawed = false;
+      } else if (first.kind() == Kind.RESUME) {
+        flawed = first.index() != lastChange;
+      }
+      if (!flawed || isHistory()) {
+        for (LedgerOperation part : parts) {
+          contents.apply(part, position);
+        }
+        lastChange = position;
+      }
+    }
+
+    private void onFlaw() {
+      flawed = true;
+      if (isHistory()) {
+        contents.records().clear();
+      }
+    }
+
+    private void finish(boolean headMissing) {
+      boolean hasBase = contents.basePosition() != LogOffset.NONE;
+      if (!hasBase && !isHistory()) {
+        contents = new LedgerContents();
+      }
+      // History needs no base, so its lack of one says nothing.
+      flawed |= !hasBase && (headMissing || !isHistory());
+      if (flawed) {
+        contents.markDamaged();
+      }
+    }
+  }
+
+  private final Long2ObjectHashMap<Recovered> ledgers = new Long2ObjectHashMap<>();
+  private final List<LedgerOperation> parts = new ArrayList<>();
+  private long changeStart = LogOffset.NONE;
+  private boolean partContinues;
+  private int flaws;
+  private int blindFlaws;
+  private boolean headMissing;
+  private boolean tornTail;
+
+  @Override
+  public void onFrame(LogFrame frame, long position) {
+    if (frame.has(LogFrame.OPENS)) {
+      abandonChange(); // If one was under way, a crash cut it short.
+      if (frame.has(LogFrame.CLOSES)) {
+        ledger(frame.key()).onChange(List.of(toPart(frame, position)), position);
+        return;
+      }
+      changeStart = position;
+    } else if (changeStart == LogOffset.NONE) {
+      return; // Its start was reclaimed or damaged.
+    }
+    LedgerOperation part = toPart(frame, position);
+    parts.add(partContinues ? join(parts.remove(parts.size() - 1), part) : part);
+    partContinues = frame.has(LogFrame.CONTINUES);
+    if (frame.has(LogFrame.CLOSES)) {
+      ledger(frame.key()).onChange(parts, changeStart);
+      abandonChange();
+    }
+  }
+
+  private static LedgerOperation toPart(LogFrame frame, long position) {
+    Kind kind = frame.kind();
+    if (kind != Kind.RESUME && (frame.index() < 0 || frame.index() == Long.MAX_VALUE)) {
+      throw UnreadableLogException.impossible("a record's index");
+    }
+    byte[] payload = LedgerOperation.NO_PAYLOAD;
+    if (kind == Kind.STATE) {
+      payload = new byte[frame.payloadBytes()];
+      frame.copyPayload(payload, 0);
+    }
+    return new LedgerOperation(
+        kind, frame.index(), new long[] {FrameLocation.of(position, frame.length())}, payload);
+  }
+
+  private static LedgerOperation join(LedgerOperation start, LedgerOperation piece) {
+    long[] places = Arrays.copyOf(start.places(), start.places().length + 1);
+    places[places.length - 1] = piece.places()[0];
+    int length = start.payload().length;
+    byte[] payload = Arrays.copyOf(start.payload(), length + piece.payload().length);
+    System.arraycopy(piece.payload(), 0, payload, length, piece.payload().length);
+    return new LedgerOperation(start.kind(), start.index(), places, payload);
+  }
+
+  private void abandonChange() {
+    parts.clear();
+    partContinues = false;
+    changeStart = LogOffset.NONE;
+  }
+
+  @Override
+  public void onFlaw(long key) {
+    flaws++;
+    abandonChange();
+    ledger(key).onFlaw();
+  }
+
+  @Override
+  public void onBlindFlaw() {
+    blindFlaws++;
+    abandonChange();
+    ledgers.values().forEach(Recovered::onFlaw);
+  }
+
+  @Override
+  public void onHeadMissing() {
+    headMissing = true;
+    blindFlaws++;
+  }
+
+  @Override
+  public void onTornTail() {
+    tornTail = true;
+  }
+
+  private Recovered ledger(long key) {
+    Recovered ledger = ledgers.get(key);
+    if (ledger == null) {
+      ledger = new Recovered(key);
+      ledger.flawed = blindFlaws > 0; // It may have begun in what was lost.
+      ledgers.put(key, ledger);
+    }
+    return ledger;
+  }
+
+  /** Reports what was found, and returns the ledgers, oldest base first. */
+  List<Recovered> finish(Metrics metrics) {
+    var all = new ArrayList<>(ledgers.values());
+    all.forEach(ledger -> ledger.finish(headMissing));
+    all.sort(
+        Comparator.comparingLong((Recovered ledger) -> ledger.contents.basePosition())
+            .thenComparingLong(Recovered::key));
+    long damaged = all.stream().filter(Recovered::isFlawed).count();
+    metrics
+        .counter("log_torn_tails_total", "Unfinished writes that recovery cut off.")
+        .add(tornTail ? 1 : 0);
+    metrics
+        .counter("log_flaws_total", "Places where recovery found synced bytes lost.")
+        .add(flaws + blindFlaws);
+    metrics
+        .counter("log_damaged_ledgers_total", "Ledgers that recovery found newly damaged.")
+        .add(damaged);
+    if (damaged + flaws + blindFlaws > 0) {
+      LOG.warn(
+          "The log has {} bad frames and {} unreadable stretches; {} of {} ledgers newly lost data",
+          flaws,
+          blindFlaws,
+          damaged,
+          all.size());
+    }
+    return all;
+  }
+}

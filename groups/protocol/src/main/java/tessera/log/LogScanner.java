@@ -1,0 +1,288 @@
+package tessera.log;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tessera.runtime.Disk;
+
+/**
+ * Reads the whole log once, and tells a torn tail from damage (Alagappan et al., FAST 2018).
+ *
+ * <p>Each batch is judged when the next is found. If that one calls it synced, whatever is wrong
+ * with it is damage, and the manifest says whose. If none does, it was never acknowledged: it
+ * counts if it is whole, and is cut off otherwise.
+ */
+final class LogScanner {
+  /** Told what the log holds, in order. */
+  interface Listener {
+    void onFrame(LogFrame frame, long position);
+
+    /** One frame of this ledger's is lost. */
+    void onFlaw(long key);
+
+    /** Something is lost here, and it may have been anybody's. */
+    void onBlindFlaw();
+
+    /** The oldest segments are gone too soon. Told last, though it comes before all the rest. */
+    void onHeadMissing();
+
+    void onTornTail();
+  }
+
+  private final Disk disk;
+  private final Listener listener;
+  private final List<Long> segments;
+  private final BatchManifest manifest = new BatchManifest();
+  private boolean manifestIsKnown;
+  private long judgedSerial = -1;
+  private long floor;
+
+  /** The batch that waits to be judged. */
+  private @Nullable ScannedBatch latest;
+
+  /** The one after it, which may yet turn out to have been replaced. */
+  private @Nullable ScannedBatch newest;
+
+  private boolean debrisAtEnd;
+
+  LogScanner(Disk disk, Listener listener) {
+    this.disk = disk;
+    this.listener = listener;
+    this.segments = disk.segments();
+  }
+
+  /** Scans. The arguments are for a log that turns out to be new. */
+  LogTail scan(long newSalt, int newSegmentBytes) {
+    OptionalLong salt = findSalt();
+    if (salt.isEmpty()) {
+      long start = segmentAfterHoles(oldestSegment(), newSegmentBytes);
+      if (start > 0) {
+        listener.onBlindFlaw();
+      }
+      return tail(newSalt, newSegmentBytes, LogOffset.of(start, 0), LogOffset.NONE);
+    }
+    var checksum = new Checksum(salt.getAsLong());
+    Supplier<byte[]> next = disk.readAhead(oldestSegment());
+    for (int i = 0; i < segments.size(); i++) {
+      byte[] bytes = next.get();
+      if (i + 1 < segments.size()) {
+        next = disk.readAhead(segments.get(i + 1));
+      }
+      scanSegment(segments.get(i), bytes, salt.getAsLong(), checksum);
+    }
+    onBatch(Objects.requireNonNull(newest), checksum);
+    return judgeLast(Objects.requireNonNull(latest));
+  }
+
+  /** Only a header at the start of a segment is certain not to be some payload's imitation. */
+  private OptionalLong findSalt() {
+    long[] salts =
+        segments.stream()
+            .filter(segment -> disk.sizeOf(segment) >= BatchHeader.BYTES)
+            .map(segment -> saltAt(disk.readNow(segment, 0, BatchHeader.BYTES), segment, 0))
+            .filter(Objects::nonNull)
+            .mapToLong(Long::longValue)
+            .distinct()
+            .toArray();
+    if (salts.length > 1) {
+      throw new UnreadableLogException("the data directory mixes segments of different logs");
+    }
+    return salts.length == 1 ? OptionalLong.of(salts[0]) : searchForSalt();
+  }
+
+  private OptionalLong searchForSalt() {
+    for (long segment : segments) {
+      byte[] bytes = disk.readNow(segment, 0, disk.sizeOf(segment));
+      for (int offset = skipZeros(bytes, 0);
+          offset < bytes.length;
+          offset = skipZeros(bytes, offset + 1)) {
+        Long salt = saltAt(bytes, segment, offset);
+        if (salt != null) {
+          return OptionalLong.of(salt);
+        }
+      }
+    }
+    return OptionalLong.empty();
+  }
+
+  private void scanSegment(long segment, byte[] bytes, long salt, Checksum checksum) {
+    for (int offset = skipZeros(bytes, 0); offset < bytes.length; ) {
+      Long found = saltAt(bytes, segment, offset);
+      if (found != null && found == salt) {
+        ScannedBatch batch = ScannedBatch.read(bytes, LogOffset.of(segment, offset), checksum);
+        onFound(batch, checksum);
+        offset = skipZeros(bytes, LogOffset.offset(batch.end()));
+      } else {
+        debrisAtEnd = true;
+        offset = skipZeros(bytes, offset + 1);
+      }
+    }
+  }
+
+  /** A batch whose serial is used again was cut off by an earlier recovery, and is no witness. */
+  private void onFound(ScannedBatch batch, Checksum checksum) {
+    if (newest != null && newest.serial() != batch.serial()) {
+      onBatch(newest, checksum);
+    }
+    newest = batch;
+    debrisAtEnd = false;
+  }
+
+  private void onBatch(ScannedBatch next, Checksum checksum) {
+    if (next.serial() <= judgedSerial) {
+      return; // Stale: the log has since gone on from an earlier place.
+    }
+    long syncedThrough = next.header().syncedThrough();
+    if (latest == null) {
+      boolean previousIsGone = LogOffset.segment(syncedThrough) < oldestSegment();
+      judgedSerial = next.serial() - (previousIsGone ? 1 : 2);
+    } else if (syncedThrough == latest.end()
+        || (latest.isWhole() && next.serial() > latest.serial() + 1)) {
+      accept(latest);
+    }
+    if (judgedSerial < next.serial() - 2) {
+      loseBlindly();
+    }
+    if (judgedSerial < next.serial() - 1) {
+      salvage(next.manifest(), syncedThrough, checksum);
+    }
+    judgedSerial = next.serial() - 1;
+    latest = next;
+  }
+
+  /** Takes a batch's frames if all are sound. If not, it is left to be salvaged. */
+  private void accept(ScannedBatch batch) {
+    List<LogFrame> frames = batch.frames();
+    if (frames == null) {
+      return;
+    }
+    startManifest(LogOffset.offset(batch.position()));
+    for (LogFrame frame : frames) {
+      manifest.add(frame.key(), frame.length());
+      listener.onFrame(frame, LogOffset.of(LogOffset.segment(batch.position()), frame.offset()));
+    }
+    judgedSerial = batch.serial();
+    floor = batch.header().floor();
+  }
+
+  /** Reads a damaged batch frame by frame, by the manifest that its successor holds. */
+  private void salvage(byte @Nullable [] encoded, long end, Checksum checksum) {
+    if (encoded == null || Arrays.equals(encoded, BatchManifest.UNKNOWN)) {
+      loseBlindly();
+      return;
+    }
+    BatchManifest.Listing listing = BatchManifest.read(encoded);
+    long start = LogOffset.of(LogOffset.segment(end), listing.batchOffset());
+    if (latest == null && start > LogOffset.of(oldestSegment(), 0)) {
+      loseBlindly(); // No earlier serial shows it, but more than this batch is missing.
+    }
+    long framesBytes = listing.lines().stream().mapToLong(BatchManifest.Line::length).sum();
+    if (framesBytes > LogOffset.offset(end)) {
+      throw UnreadableLogException.impossible("a manifest");
+    }
+    long position = end - framesBytes;
+    startManifest(listing.batchOffset());
+    for (BatchManifest.Line line : listing.lines()) {
+      var frame = new LogFrame(readIfThere(position, line.length()), 0);
+      if (frame.isSound(checksum, position, frame.bytes().length)
+          && frame.key() == line.key()
+          && frame.length() == line.length()) {
+        listener.onFrame(frame, position);
+      } else {
+        listener.onFlaw(line.key());
+      }
+      manifest.add(line.key(), line.length());
+      position += line.length();
+    }
+  }
+
+  private LogTail judgeLast(ScannedBatch last) {
+    BatchHeader header = last.header();
+    if (last.isWhole()) {
+      accept(last);
+    }
+    if (!last.isWhole() || debrisAtEnd) {
+      listener.onTornTail();
+    }
+    // Writing over a torn batch might, in another crash, supply just the bytes that it lacked.
+    long position = last.end();
+    long sound = segmentAfterHoles(LogOffset.segment(position), header.segmentBytes());
+    if (sound > LogOffset.segment(position)) {
+      // The skipped serial shows this flaw to later recoveries, which will look at another tail.
+      loseBlindly();
+      judgedSerial++;
+      position = LogOffset.of(sound, 0);
+    }
+    if (last.isWhole() && header.floor() < oldestSegment()) {
+      listener.onHeadMissing();
+    }
+    long syncedThrough = last.isWhole() ? last.end() : header.syncedThrough();
+    return tail(header.salt(), header.segmentBytes(), position, syncedThrough);
+  }
+
+  /** The first segment, from this one on, after which none is missing or cut short. */
+  private long segmentAfterHoles(long from, int segmentBytes) {
+    long sound = from;
+    for (long segment = from; segment < endSegment(); segment++) {
+      if (!segments.contains(segment) || disk.sizeOf(segment) != segmentBytes) {
+        sound = segment + 1;
+      }
+    }
+    return sound;
+  }
+
+  private LogTail tail(long salt, int segmentBytes, long position, long syncedThrough) {
+    return new LogTail(
+        salt,
+        segmentBytes,
+        oldestSegment(),
+        endSegment(),
+        position,
+        judgedSerial + 1,
+        syncedThrough,
+        manifestIsKnown ? manifest.toBytes() : BatchManifest.UNKNOWN,
+        floor);
+  }
+
+  private void startManifest(int batchOffset) {
+    manifest.start(batchOffset);
+    manifestIsKnown = true;
+  }
+
+  private void loseBlindly() {
+    manifestIsKnown = false;
+    listener.onBlindFlaw();
+  }
+
+  private long oldestSegment() {
+    return segments.isEmpty() ? 0 : segments.get(0);
+  }
+
+  private long endSegment() {
+    return segments.isEmpty() ? 0 : segments.get(segments.size() - 1) + 1;
+  }
+
+  private byte[] readIfThere(long position, int length) {
+    long segment = LogOffset.segment(position);
+    int offset = LogOffset.offset(position);
+    return segments.contains(segment) && offset + length <= disk.sizeOf(segment)
+        ? disk.readNow(segment, offset, length)
+        : LedgerOperation.NO_PAYLOAD;
+  }
+
+  private static @Nullable Long saltAt(byte[] bytes, long segment, int offset) {
+    return BatchHeader.saltAt(bytes, offset, LogOffset.of(segment, offset));
+  }
+
+  private static int skipZeros(byte[] bytes, int from) {
+    if (from >= bytes.length || bytes[from] != 0) {
+      return from;
+    }
+    // The run ends where a byte first differs from the next, which the JVM finds many at a time.
+    int last = Arrays.mismatch(bytes, from, bytes.length - 1, bytes, from + 1, bytes.length);
+    return last < 0 ? bytes.length : from + last + 1;
+  }
+}

@@ -1,0 +1,80 @@
+package tessera.log;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+/**
+ * The log's sizes and paces.
+ *
+ * @param segmentBytes the size of a new log's segments; an existing log keeps the size that it has
+ * @param batchBytes the most that one write carries, and never over a quarter of a segment
+ * @param spareSegments how many are made ahead of need: the reserve for when the disk is full
+ * @param budgetBytes the size above which history is given up. The log outgrows it only to keep
+ *     twice the size of all checkpoints, or while an owner declines to make one
+ * @param backlogBytes how much may wait to be synced before {@link Log#hasRoom} is false
+ * @param lingerNanos how long a history record, or the seal of the last batch, waits for company
+ * @param reclaimPauseNanos the time between two small steps of reclaiming
+ * @param retryNanos when to try again after a full disk, or an owner that made no checkpoint
+ */
+public record LogSettings(
+    int segmentBytes,
+    int batchBytes,
+    int spareSegments,
+    long budgetBytes,
+    long backlogBytes,
+    long lingerNanos,
+    long reclaimPauseNanos,
+    long retryNanos) {
+
+  private static final int MIN_BATCH_BYTES = 128;
+  private static final int MAX_BATCH_BYTES = 1 << 20;
+
+  static final int MIN_SEGMENT_BYTES = 4 * MIN_BATCH_BYTES;
+
+  public static final LogSettings DEFAULT =
+      new LogSettings(
+          16 << 20,
+          MAX_BATCH_BYTES,
+          3,
+          4L << 30,
+          32 << 20,
+          MILLISECONDS.toNanos(100),
+          MILLISECONDS.toNanos(2),
+          MILLISECONDS.toNanos(1000));
+
+  public LogSettings {
+    if (batchBytes < MIN_BATCH_BYTES || batchBytes > MAX_BATCH_BYTES) {
+      throw new IllegalArgumentException("a batch takes 128 bytes to 1 MiB");
+    }
+    if (segmentBytes < 4 * batchBytes || segmentBytes > FrameLocation.MAX_SEGMENT_BYTES) {
+      throw new IllegalArgumentException("a segment takes four batches or more, up to 64 MiB");
+    }
+    if (spareSegments < 1 || budgetBytes < (spareSegments + 2L) * segmentBytes) {
+      throw new IllegalArgumentException("the budget must hold the spare segments and two more");
+    }
+  }
+
+  /** Tiny segments and budget, so that a short simulation splits records, rolls and reclaims. */
+  public static LogSettings small() {
+    return new LogSettings(
+        16 << 10,
+        2 << 10,
+        3,
+        128 << 10,
+        256 << 10,
+        MILLISECONDS.toNanos(20),
+        MILLISECONDS.toNanos(2),
+        MILLISECONDS.toNanos(200));
+  }
+
+  public LogSettings withBudgetBytes(long bytes) {
+    return new LogSettings(
+        segmentBytes,
+        batchBytes,
+        spareSegments,
+        bytes,
+        backlogBytes,
+        lingerNanos,
+        reclaimPauseNanos,
+        retryNanos);
+  }
+}

@@ -1,0 +1,120 @@
+package tessera.log;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The places of one ledger's consecutive records. Later records lie later in the log.
+ *
+ * <p>They are kept in small chunks. One array would be copied at each growth, by us and then by the
+ * collector, and a server's indexes come to a hundred megabytes.
+ */
+final class RecordIndex {
+  private static final int CHUNK = 32;
+  private static final long[] NONE = {};
+
+  /** The place of each record's first frame. Record {@code i} is in slot {@code i % CHUNK}. */
+  private final List<long[]> chunks = new ArrayList<>();
+
+  private long[] lastChunk = NONE;
+
+  /** All the places of the rare record that has several. */
+  private @Nullable TreeMap<Long, long[]> split;
+
+  private long first;
+  private int size;
+
+  boolean isEmpty() {
+    return size == 0;
+  }
+
+  long first() {
+    return first;
+  }
+
+  long last() {
+    return first + size - 1;
+  }
+
+  boolean has(long index) {
+    return index >= first && index <= last();
+  }
+
+  long[] placesOf(long index) {
+    long[] places = split == null ? null : split.get(index);
+    return places != null ? places : new long[] {firstPlaceOf(index)};
+  }
+
+  void put(long index, long[] places) {
+    endAt(index - 1);
+    if (size == 0) {
+      first = index;
+    }
+    if (size == 0 || slotOf(index) == 0) {
+      lastChunk = new long[CHUNK];
+      chunks.add(lastChunk);
+    }
+    lastChunk[slotOf(index)] = places[0];
+    size++;
+    if (places.length > 1) {
+      if (split == null) {
+        split = new TreeMap<>();
+      }
+      split.put(index, places);
+    }
+  }
+
+  /** Drops the records after this index, or all of them if they don't lead up to it. */
+  void endAt(long index) {
+    if (!has(index)) {
+      clear();
+    } else if (index < last()) {
+      size = (int) (index - first + 1);
+      lastChunk = chunks.get(chunkOf(index));
+      chunks.subList(chunkOf(index) + 1, chunks.size()).clear();
+      if (split != null) {
+        split.tailMap(index, false).clear();
+      }
+    }
+  }
+
+  /** Drops the records that start before the segment. None starts before {@code oldest}. */
+  void dropBefore(long segment, long oldest) {
+    long kept = first;
+    while (has(kept)
+        && LogOffset.segment(FrameLocation.position(firstPlaceOf(kept), oldest)) < segment) {
+      kept++;
+    }
+    if (!has(kept)) {
+      clear();
+    } else if (kept > first) {
+      chunks.subList(0, chunkOf(kept)).clear();
+      size -= (int) (kept - first);
+      first = kept;
+      if (split != null) {
+        split.headMap(first).clear();
+      }
+    }
+  }
+
+  void clear() {
+    chunks.clear();
+    lastChunk = NONE;
+    split = null;
+    size = 0;
+  }
+
+  private long firstPlaceOf(long index) {
+    return chunks.get(chunkOf(index))[slotOf(index)];
+  }
+
+  private int chunkOf(long index) {
+    return (int) (index / CHUNK - first / CHUNK);
+  }
+
+  private static int slotOf(long index) {
+    return (int) (index % CHUNK);
+  }
+}

@@ -1,0 +1,145 @@
+package tessera.log;
+
+import static tessera.base.Invariants.invariant;
+
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.runtime.Clock;
+import tessera.runtime.Disk;
+
+/**
+ * The run of segments on disk. Some are always made ahead of need, so a full disk shows itself
+ * while there is still a reserve to write view changes and checkpoints to.
+ */
+final class SegmentAllocator {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentAllocator.class);
+
+  private final Disk disk;
+  private final int segmentBytes;
+  private final LogSettings settings;
+  private final Runnable onCreationEnded;
+  private final Clock.Timer retry;
+  private long oldest;
+  private long reached;
+  private long end;
+  private boolean creating;
+  private boolean full;
+  private boolean starved;
+  private boolean deletingHelps = true;
+
+  /** The listener is told of a new spare as of a refused one: either may call for reclaiming. */
+  SegmentAllocator(
+      Disk disk, LogTail tail, LogSettings settings, Runnable onCreationEnded, Clock clock) {
+    this.disk = disk;
+    this.segmentBytes = tail.segmentBytes();
+    this.settings = settings;
+    this.onCreationEnded = onCreationEnded;
+    this.retry = clock.timer(this::createSpare);
+    this.oldest = tail.oldestSegment();
+    this.end = tail.endSegment();
+  }
+
+  /** The log has grown into this segment, whether it exists yet or not. */
+  void onReached(long segment) {
+    invariant(
+        segment - oldest < FrameLocation.MAX_SEGMENTS - SegmentReclaimer.SWEEP_SEGMENTS - 1,
+        "the index can tell all segments apart");
+    reached = segment;
+    createSpare();
+  }
+
+  private void createSpare() {
+    if (!creating && !retry.isSet() && lacksSpare()) {
+      creating = true;
+      disk.create(end, segmentBytes, this::onCreated);
+    }
+  }
+
+  private boolean lacksSpare() {
+    return end <= reached + settings.spareSegments();
+  }
+
+  private void onCreated(boolean made) {
+    creating = false;
+    starved = !made;
+    if (made) {
+      end++;
+      deletingHelps = true;
+      if (full && !lacksSpare()) {
+        full = false;
+        LOG.info("The disk has room again");
+      }
+      createSpare();
+    } else {
+      if (!full) {
+        full = true;
+        LOG.warn("The disk is full: refusing edits, and giving up history to make room");
+      }
+      retry.setAfter(settings.retryNanos());
+    }
+    onCreationEnded.run();
+  }
+
+  void deleteOldest() {
+    starved = false;
+    disk.delete(oldest++, this::onDeleted);
+  }
+
+  /** If others take the room that we make, history is given up only at the pace of the retries. */
+  private void onDeleted() {
+    if (retry.isSet() && deletingHelps) {
+      deletingHelps = false;
+      retry.setAfter(0);
+    }
+  }
+
+  boolean exists(long segment) {
+    return segment < end;
+  }
+
+  /**
+   * Recovery knows that a segment is missing only by a later one. So the newest stays empty, unless
+   * the disk is full and it is all that is left of the reserve.
+   */
+  boolean isWritable(long segment) {
+    return exists(full ? segment : segment + 1);
+  }
+
+  long oldest() {
+    return oldest;
+  }
+
+  long count() {
+    return end - oldest;
+  }
+
+  int segmentBytes() {
+    return segmentBytes;
+  }
+
+  /** How much can be written after this position without another segment. */
+  long roomAfter(long position) {
+    return (end - LogOffset.segment(position)) * segmentBytes - LogOffset.offset(position);
+  }
+
+  /**
+   * Whether the log has gone more than a segment into its reserve while a spare is being created.
+   * That creation may yet be refused, and reclaiming would then have nothing left to write to.
+   */
+  boolean isOutrun() {
+    boolean hasHadReserve = end > settings.spareSegments();
+    return hasHadReserve && end < reached + settings.spareSegments();
+  }
+
+  /** From a refused creation until the reserve is whole again; or near the index's limit. */
+  boolean isFull() {
+    return full || count() > FrameLocation.MAX_SEGMENTS / 2;
+  }
+
+  /** Whether a segment should go, for the budget's sake or to make room for a spare. */
+  boolean hasTooMany() {
+    return starved
+        || count() * segmentBytes > settings.budgetBytes()
+        || count() > FrameLocation.MAX_SEGMENTS / 4;
+  }
+}

@@ -1,0 +1,129 @@
+package tessera.log;
+
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.agrona.collections.Long2ObjectHashMap;
+import tessera.base.Metrics;
+import tessera.log.LogRecovery.Recovered;
+import tessera.runtime.Clock;
+import tessera.runtime.Disk;
+
+/** The {@link Log} on a {@link Disk}. Its owner calls {@link #flush} at the end of each turn. */
+public final class SegmentedLog implements Log {
+  private final LogSettings settings;
+
+  /** One for each ledger that was recovered or asked for. */
+  private final Long2ObjectHashMap<StoredLedger> ledgers = new Long2ObjectHashMap<>();
+
+  private final SegmentPins pins = new SegmentPins();
+  private final SegmentAllocator segments;
+  private final GroupCommitWriter writer;
+  private final LogReader reader;
+  private final SegmentReclaimer reclaimer;
+
+  private SegmentedLog(
+      Disk disk, LogTail tail, LogSettings settings, Clock clock, Metrics metrics) {
+    this.settings = settings;
+    segments = new SegmentAllocator(disk, tail, settings, this::wakeReclaimer, clock);
+    writer =
+        new GroupCommitWriter(
+            disk,
+            segments,
+            tail,
+            settings,
+            pins::oldestSegment,
+            this::wakeReclaimer,
+            clock,
+            metrics);
+    reader = new LogReader(disk, segments, writer, tail.salt(), metrics);
+    reclaimer = new SegmentReclaimer(segments, writer, pins, settings, clock, metrics);
+    metrics.gauge("log_segments", "Segments on disk, spare ones included.", segments::count);
+    metrics.gauge("log_backlog_bytes", "Bytes that wait to be synced.", writer::backlogBytes);
+    metrics.gauge("log_disk_full", "1 while the disk is full.", () -> segments.isFull() ? 1 : 0);
+  }
+
+  /**
+   * Opens the log that is on the disk, or a new one. All that it then holds is synced.
+   *
+   * @throws UnreadableLogException if a later release wrote it, or it is a mix of several logs
+   */
+  public static SegmentedLog recover(
+      Disk disk, LogSettings settings, Clock clock, RandomGenerator random, Metrics metrics) {
+    var recovery = new LogRecovery();
+    LogTail tail = new LogScanner(disk, recovery).scan(random.nextLong(), settings.segmentBytes());
+    var log = new SegmentedLog(disk, tail, settings, clock, metrics);
+    log.start(recovery.finish(metrics));
+    return log;
+  }
+
+  private void start(List<Recovered> recovered) {
+    for (Recovered found : recovered) {
+      open(found.key(), found.contents()).updatePin();
+    }
+    writer.start(pins.oldestSegment());
+    for (Recovered found : recovered) {
+      if (found.isFlawed()) {
+        ledger(found.key()).recordDamage(found.lastChange());
+      }
+    }
+    reclaimer.wake();
+  }
+
+  @Override
+  public List<Integer> ledgers(Namespace namespace) {
+    return ledgers.values().stream()
+        .filter(ledger -> LedgerKey.isOn(ledger.key(), namespace) && !ledger.isBlank())
+        .map(ledger -> LedgerKey.number(ledger.key()))
+        .sorted()
+        .toList();
+  }
+
+  @Override
+  public Ledger ledger(Namespace namespace, int number) {
+    return ledger(LedgerKey.of(namespace, number));
+  }
+
+  private StoredLedger ledger(long key) {
+    StoredLedger ledger = ledgers.get(key);
+    return ledger != null ? ledger : open(key, new LedgerContents());
+  }
+
+  private StoredLedger open(long key, LedgerContents contents) {
+    var ledger = new StoredLedger(key, contents, writer, reader, pins, segments);
+    ledgers.put(key, ledger);
+    reclaimer.onOpened(ledger);
+    return ledger;
+  }
+
+  @Override
+  public void afterSync(Runnable action) {
+    writer.afterSync(action);
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return !segments.isFull()
+        && !segments.isOutrun()
+        && writer.backlogBytes() <= settings.backlogBytes();
+  }
+
+  /** Runs the callbacks that are due, and starts a write if one is needed and none is in flight. */
+  public void flush() {
+    reader.flush();
+    writer.flush();
+  }
+
+  /** Whether {@link #flush} has work now. */
+  public boolean wantsFlush() {
+    return reader.wantsFlush() || writer.wantsFlush();
+  }
+
+  /** How long the write in flight has taken so far; 0 if there is none. */
+  public long pendingForNanos() {
+    return writer.pendingForNanos();
+  }
+
+  private void wakeReclaimer() {
+    reclaimer.wake();
+  }
+}

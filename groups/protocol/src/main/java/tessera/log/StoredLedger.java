@@ -1,0 +1,307 @@
+package tessera.log;
+
+import static tessera.base.Invariants.invariant;
+import static tessera.log.LedgerOperation.NO_PAYLOAD;
+import static tessera.log.LogFrame.CLOSES;
+import static tessera.log.LogFrame.OPENS;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.base.Encoder;
+import tessera.log.LedgerOperation.Kind;
+import tessera.log.Log.Namespace;
+
+/**
+ * Turns a ledger's operations into changes in the log.
+ *
+ * <p>Its first change, and each checkpoint, is a <em>base</em>: all that the ledger must keep,
+ * state included. Nothing before the latest base is needed, and no damage before it matters.
+ */
+final class StoredLedger implements Ledger {
+  private static final int REPLAY_BYTES = 1 << 20;
+
+  private final long key;
+  private final LedgerContents contents;
+  private final GroupCommitWriter writer;
+  private final LogReader reader;
+  private final SegmentPins pins;
+  private final SegmentAllocator segments;
+  private @Nullable Runnable checkpointer;
+  private long partsWritten;
+
+  /** The log's oldest when the index last forgot what was reclaimed. */
+  private long oldestSegment;
+
+  StoredLedger(
+      long key,
+      LedgerContents contents,
+      GroupCommitWriter writer,
+      LogReader reader,
+      SegmentPins pins,
+      SegmentAllocator segments) {
+    this.key = key;
+    this.contents = contents;
+    this.writer = writer;
+    this.reader = reader;
+    this.pins = pins;
+    this.segments = segments;
+    this.oldestSegment = segments.oldest();
+  }
+
+  @Override
+  public boolean wasDamaged() {
+    return contents.isDamaged();
+  }
+
+  @Override
+  public byte @Nullable [] state() {
+    return contents.state();
+  }
+
+  @Override
+  public void putState(byte[] state) {
+    if (needsCheckpointToMove()) {
+      write(Kind.STATE, OPENS | CLOSES, 0, state);
+    } else {
+      writeBareBase(state, false);
+    }
+  }
+
+  @Override
+  public long firstIndex() {
+    forgetReclaimed();
+    return contents.records().isEmpty() ? lastIndex() + 1 : contents.records().first();
+  }
+
+  @Override
+  public long lastIndex() {
+    if (isHistory()) {
+      forgetReclaimed(); // Any other ledger's last index is pinned.
+    }
+    return contents.records().isEmpty() ? contents.checkpointIndex() : contents.records().last();
+  }
+
+  @Override
+  public void append(long index, byte[] record) {
+    append(index, record, record.length);
+  }
+
+  @Override
+  public void append(long index, Encoder record) {
+    append(index, record.buffer(), record.size());
+  }
+
+  private void append(long index, byte[] record, int length) {
+    if (!isHistory()) {
+      invariant(index > contents.checkpointIndex(), "a record goes after the checkpoint");
+      invariant(index <= lastIndex() + 1, "records leave no gap");
+    }
+    if (isHistory() || needsCheckpointToMove()) {
+      write(Kind.RECORD, OPENS | CLOSES, index, record, length);
+    } else {
+      openBase(Kind.ERASE, state(), wasDamaged());
+      write(Kind.RECORD, 0, index, record, length);
+      closeBase();
+    }
+  }
+
+  @Override
+  public void checkpoint(long index, byte[] checkpoint, List<byte[]> recordsAfter) {
+    writeCheckpoint(Kind.REBASE, index, checkpoint, recordsAfter);
+  }
+
+  @Override
+  public void replace(long index, byte[] checkpoint, List<byte[]> recordsAfter) {
+    writeCheckpoint(Kind.ERASE, index, checkpoint, recordsAfter);
+  }
+
+  @Override
+  public void erase() {
+    openBase(Kind.ERASE, null, false);
+    closeBase();
+  }
+
+  @Override
+  public void onCheckpointWanted(Runnable checkpointer) {
+    this.checkpointer = checkpointer;
+  }
+
+  @Override
+  public void carryForward() {
+    long[] checkpoint = contents.checkpoint();
+    List<long[]> wanted = placesFrom(contents.checkpointIndex() + 1, Integer.MAX_VALUE);
+    if (checkpoint != null) {
+      wanted.add(0, checkpoint);
+    }
+    long bytes = wanted.stream().flatMapToLong(Arrays::stream).map(FrameLocation::length).sum();
+    long partsBefore = partsWritten;
+    reader.read(
+        wanted,
+        read -> {
+          if (partsWritten != partsBefore
+              || read.size() < wanted.size()
+              || !writer.canAfford(bytes)) {
+            return;
+          }
+          if (checkpoint == null) {
+            openBase(Kind.ERASE, state(), wasDamaged());
+            closeBase(0, read);
+          } else {
+            checkpoint(contents.checkpointIndex(), read.get(0), read.subList(1, read.size()));
+          }
+        });
+  }
+
+  @Override
+  public void readCheckpoint(Consumer<Optional<byte[]>> done) {
+    long[] places = contents.checkpoint();
+    reader.read(
+        places == null ? List.of() : List.of(places),
+        read -> done.accept(read.stream().findFirst()));
+  }
+
+  @Override
+  public void read(long index, int maxBytes, Consumer<List<byte[]>> done) {
+    reader.read(placesFrom(index, maxBytes), done);
+  }
+
+  @Override
+  public void replay(Consumer<byte[]> checkpoint, Consumer<byte[]> records) {
+    long[] places = contents.checkpoint();
+    if (places != null) {
+      reader.readNow(List.of(places)).forEach(checkpoint);
+    }
+    long last = lastIndex();
+    for (long index = isHistory() ? firstIndex() : contents.checkpointIndex() + 1;
+        index <= last; ) {
+      List<byte[]> some = reader.readNow(placesFrom(index, REPLAY_BYTES));
+      if (some.isEmpty()) {
+        throw UnreadableLogException.impossible("a gap after a checkpoint");
+      }
+      some.forEach(records);
+      index += some.size();
+    }
+  }
+
+  private List<long[]> placesFrom(long index, int maxBytes) {
+    forgetReclaimed();
+    var wanted = new ArrayList<long[]>();
+    long bytes = 0;
+    while (contents.records().has(index) && (wanted.isEmpty() || bytes < maxBytes)) {
+      long[] places = contents.records().placesOf(index++);
+      wanted.add(places);
+      bytes += FrameLocation.payloadBytes(places);
+    }
+    return wanted;
+  }
+
+  /** Tries to move the base to the log's end. The owner may decline. */
+  void moveForward() {
+    if (!needsCheckpointToMove()) {
+      writeBareBase(state(), wasDamaged());
+    } else if (checkpointer != null) {
+      checkpointer.run();
+    }
+  }
+
+  /** Tells later recoveries what this one made of a flaw, so that they come to the same. */
+  void recordDamage(long lastChangeKept) {
+    if (needsCheckpointToMove()) {
+      write(Kind.RESUME, OPENS | CLOSES, lastChangeKept, NO_PAYLOAD);
+    } else {
+      writeBareBase(state(), true);
+    }
+  }
+
+  void updatePin() {
+    if (needsCheckpointToMove() || state() != null || wasDamaged()) {
+      // One whose base was lost holds on to the evidence of that, until its damage is on record.
+      long base = contents.basePosition();
+      pins.pin(this, base == LogOffset.NONE ? 0 : LogOffset.segment(base), contents.baseBytes());
+    } else {
+      pins.unpin(this);
+    }
+  }
+
+  /**
+   * Brings the index up to date. It is done when needed, as a segment holds thousands of ledgers.
+   */
+  void forgetReclaimed() {
+    if (oldestSegment < segments.oldest()) {
+      contents.records().dropBefore(segments.oldest(), oldestSegment);
+      oldestSegment = segments.oldest();
+    }
+  }
+
+  boolean isBlank() {
+    forgetReclaimed();
+    return state() == null
+        && !wasDamaged()
+        && contents.checkpoint() == null
+        && contents.records().isEmpty();
+  }
+
+  long key() {
+    return key;
+  }
+
+  long baseBytes() {
+    return contents.baseBytes();
+  }
+
+  private boolean isHistory() {
+    return LedgerKey.isOn(key, Namespace.HISTORY);
+  }
+
+  private boolean needsCheckpointToMove() {
+    return !isHistory() && (contents.checkpoint() != null || !contents.records().isEmpty());
+  }
+
+  private void writeCheckpoint(Kind kind, long index, byte[] checkpoint, List<byte[]> records) {
+    invariant(!isHistory(), "the history shelf has no checkpoints");
+    openBase(kind, state(), wasDamaged());
+    write(Kind.CHECKPOINT, 0, index, checkpoint);
+    closeBase(index, records);
+  }
+
+  private void writeBareBase(byte @Nullable [] state, boolean damaged) {
+    openBase(isHistory() ? Kind.REBASE : Kind.ERASE, state, damaged);
+    closeBase();
+  }
+
+  private void openBase(Kind kind, byte @Nullable [] state, boolean damaged) {
+    write(kind, OPENS, 0, NO_PAYLOAD);
+    if (state != null) {
+      write(Kind.STATE, 0, 0, state);
+    }
+    if (damaged) {
+      write(Kind.DAMAGED, 0, 0, NO_PAYLOAD);
+    }
+  }
+
+  private void closeBase(long index, List<byte[]> recordsAfter) {
+    for (byte[] record : recordsAfter) {
+      write(Kind.RECORD, 0, ++index, record);
+    }
+    closeBase();
+  }
+
+  private void closeBase() {
+    write(Kind.END, CLOSES, 0, NO_PAYLOAD);
+    updatePin();
+  }
+
+  private void write(Kind kind, int bounds, long index, byte[] payload) {
+    write(kind, bounds, index, payload, payload.length);
+  }
+
+  private void write(Kind kind, int bounds, long index, byte[] payload, int length) {
+    partsWritten++;
+    LedgerOperation part = writer.add(key, kind, bounds, index, payload, length);
+    contents.apply(part, writer.changeStart());
+  }
+}

@@ -1,0 +1,75 @@
+package tessera.group.schedule;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tessera.runtime.Clock;
+
+final class CatchUpLimiterTest {
+  private static final int REPLICAS = 1_000;
+
+  private final Clock clock = new Clock();
+  private final CatchUpLimiter limiter = new CatchUpLimiter(64, clock);
+  private final StepScheduler scheduler = new StepScheduler(limiter, 1024, clock);
+  private final List<Long> begunNanos = new ArrayList<>();
+
+  @Test
+  void catchUpsThatFetchMuchBeginApart() {
+    catchUpAll(32 << 10);
+
+    assertThat(begunNanos).hasSize(REPLICAS);
+    assertThat(clock.nanos()).isBetween(MILLISECONDS.toNanos(900), MILLISECONDS.toNanos(1_100));
+    for (int i = 100; i < REPLICAS; i++) {
+      assertThat(begunNanos.get(i)).isGreaterThan(begunNanos.get(i - 1));
+    }
+  }
+
+  @Test
+  void thoseThatFetchNothingDoNotWait() {
+    catchUpAll(0);
+
+    assertThat(begunNanos).hasSize(REPLICAS).containsOnly(0L);
+  }
+
+  /** Each takes no time, so that only the permits' own timer moves things on. */
+  private void catchUpAll(long bytes) {
+    for (int i = 0; i < REPLICAS; i++) {
+      new CatchUp(bytes).trigger.wake();
+    }
+    while (true) {
+      while (!scheduler.isEmpty()) {
+        scheduler.run();
+      }
+      if (clock.nextDueNanos() == Clock.NEVER) {
+        return;
+      }
+      clock.advance(clock.nextDueNanos(), 0);
+      clock.runDueTimers();
+    }
+  }
+
+  private final class CatchUp implements StepTrigger.Steppable {
+    final StepTrigger trigger = new StepTrigger(clock, scheduler, this);
+    private final long bytes;
+
+    CatchUp(long bytes) {
+      this.bytes = bytes;
+    }
+
+    @Override
+    public boolean isPressed() {
+      return false;
+    }
+
+    @Override
+    public void step() {
+      if (limiter.tryAcquire(trigger)) {
+        begunNanos.add(clock.nanos());
+        limiter.release(bytes);
+      }
+    }
+  }
+}

@@ -1,0 +1,42 @@
+package tessera.group.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.reflect.Proxy;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tessera.base.Encoder;
+import tessera.base.ServerId;
+import tessera.group.api.Roster;
+import tessera.group.message.LogTrust;
+import tessera.log.Ledger;
+
+class HardStateTest {
+  /** Disk format 6 ends the state before the flag for a replica that was declared lost. */
+  @Test
+  void theStateOfDiskFormat6IsRead() {
+    var roster = new Roster(101, List.of(new ServerId("s1")), false);
+    var state = new Encoder();
+    roster.write(state);
+    state.number(9).flag(true);
+
+    var hardState = new HardState(ledgerWith(state.toBytes()), new Tombstone(roster, 0, 0));
+
+    assertThat(hardState.promise()).isEqualTo(9);
+    assertThat(hardState.trust()).isEqualTo(LogTrust.INTACT);
+    assertThat(hardState.isDeclaredLost()).isFalse();
+  }
+
+  private static Ledger ledgerWith(byte[] state) {
+    return (Ledger)
+        Proxy.newProxyInstance(
+            Ledger.class.getClassLoader(),
+            new Class<?>[] {Ledger.class},
+            (proxy, method, arguments) ->
+                switch (method.getName()) {
+                  case "state" -> state;
+                  case "wasDamaged" -> false;
+                  default -> throw new UnsupportedOperationException(method.getName());
+                });
+  }
+}

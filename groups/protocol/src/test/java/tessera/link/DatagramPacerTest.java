@@ -1,0 +1,49 @@
+package tessera.link;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** One server with a budget, and eight peers without, each way a small message a millisecond. */
+class DatagramPacerTest {
+  private static final int BUDGET = 4_000;
+
+  private final TestNetwork network = new TestNetwork(1);
+  private final TestServer hub = network.start("hub");
+  private final List<TestServer> spokes =
+      IntStream.range(0, 8).mapToObj(i -> network.start("spoke" + i)).toList();
+
+  private void chatterForASecond() {
+    network.sent.clear();
+    for (int millis = 0; millis < 1_000; millis++) {
+      for (TestServer spoke : spokes) {
+        hub.send(spoke, 1, new byte[100]);
+        spoke.send(hub, 1, new byte[20]);
+      }
+      network.runMillis(1);
+    }
+  }
+
+  @Test
+  void itKeepsToItBothWaysAndLosesNothing() {
+    hub.links.setBudget(BUDGET);
+    chatterForASecond();
+
+    chatterForASecond();
+
+    assertThat(network.sent).filteredOn(it -> it.isFrom(hub)).hasSizeLessThan(BUDGET * 11 / 10);
+    assertThat(network.sent).filteredOn(it -> it.isTo(hub)).hasSizeLessThan(BUDGET * 11 / 10);
+    network.runUntil(() -> hub.received.size() == 2 * 8 * 1_000, 5);
+  }
+
+  @Test
+  void withinItsBudgetNothingWaits() {
+    hub.links.setBudget(4 * BUDGET);
+    chatterForASecond();
+
+    assertThat(hub.metric("link_gap_nanos")).isZero();
+    assertThat(hub.received).hasSize(8 * 1_000);
+  }
+}

@@ -1,0 +1,118 @@
+package tessera.server.cli;
+
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tessera.server.gateway.json.NameSyntax;
+import tessera.server.runtime.StartupException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The options by which a command reaches a cluster, and its way of asking and showing. */
+final class RemoteOptions {
+  /** For a refusal that may pass, such as the directory's failover. */
+  private static final Duration PATIENCE = Duration.ofSeconds(8);
+
+  private static final long POLL_MILLIS = 500;
+
+  @Option(
+      names = "--url",
+      defaultValue = "${env:TESSERA_URL}",
+      description = "Any server, as http://HOST:PORT; or set TESSERA_URL.")
+  @Nullable URI url;
+
+  @Option(
+      names = "--secret-file",
+      paramLabel = "FILE",
+      defaultValue = "${env:TESSERA_SECRET_FILE}",
+      description = "The cluster's secret; or set TESSERA_SECRET_FILE.")
+  @Nullable Path secretFile;
+
+  @Option(
+      names = "--token",
+      defaultValue = "${env:TESSERA_TOKEN}",
+      description = "An admin's token, in place of the secret; or set TESSERA_TOKEN.")
+  @Nullable String token;
+
+  @Mixin CaFile authorities = new CaFile();
+
+  @Option(names = "--json", description = "Prints the server's JSON, for scripts.")
+  boolean json;
+
+  static ObjectNode object() {
+    return JsonMapper.shared().createObjectNode();
+  }
+
+  /** A board's id or a server's name, checked before it becomes part of a path. */
+  static String name(String name) {
+    if (!NameSyntax.isValid(name) && !name.equals(".directory")) {
+      throw new StartupException("'" + name + "' is not a name; names match " + NameSyntax.PATTERN);
+    }
+    return name;
+  }
+
+  URI url() {
+    if (url == null
+        || !String.valueOf(url.getScheme()).matches("https?")
+        || url.getHost() == null) {
+      throw new StartupException("name a server with --url, such as http://127.0.0.1:7400");
+    }
+    authorities.trust();
+    return url;
+  }
+
+  /** An entry of {@code /v1/cluster}, under the operator's scheme: a token must not leave TLS. */
+  URI urlOf(JsonNode server) {
+    return URI.create(server.path("url").asString().replaceFirst("^https?", url().getScheme()));
+  }
+
+  String token() {
+    if (secretFile != null) {
+      return TokenCommand.adminToken(SecretFile.read(secretFile), "operator", Duration.ofDays(1));
+    } else if (token != null) {
+      return token;
+    }
+    throw new StartupException("give --secret-file, or an admin's --token");
+  }
+
+  JsonNode get(String path) throws InterruptedException {
+    return send("GET", path, object());
+  }
+
+  JsonNode send(String method, String path, JsonNode body) throws InterruptedException {
+    return new AdminClient(url(), token(), PATIENCE, obstacle -> {})
+        .send(method, path, body.toString())
+        .body();
+  }
+
+  void show(JsonNode answer, Consumer<JsonNode> forPeople) {
+    if (json) {
+      System.out.println(answer);
+    } else {
+      forPeople.accept(answer);
+    }
+  }
+
+  void say(JsonNode answer, String line) {
+    show(answer, unused -> System.out.println(line));
+  }
+
+  /** Asks again and again, and tells what is left whenever that changes, until nothing is. */
+  void follow(String path, Function<JsonNode, Optional<String>> left) throws InterruptedException {
+    Optional<String> told = Optional.empty();
+    for (var now = left.apply(get(path)); now.isPresent(); now = left.apply(get(path))) {
+      if (!now.equals(told) && !json) {
+        System.out.println(now.get());
+      }
+      told = now;
+      Thread.sleep(POLL_MILLIS);
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package tessera.server.cli;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.node.GracefulShutdown;
+import tessera.server.gateway.Gateway;
+import tessera.server.runtime.ServiceThread;
+
+/** What SIGTERM and Ctrl-C do while this is open: hand over tokens and clients, and exit with 0. */
+final class ShutdownHook implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger("Server");
+
+  /** A protocol thread that is stuck must not keep the process alive. */
+  private static final long PATIENCE_NANOS = GracefulShutdown.PATIENCE_NANOS + SECONDS.toNanos(1);
+
+  private final Thread hook;
+
+  ShutdownHook(
+      GracefulShutdown gracefulShutdown, ServiceThread protocol, Gateway gateway, Duration notice) {
+    hook = new Thread(() -> stop(gracefulShutdown, protocol, gateway, notice), "stop");
+    Runtime.getRuntime().addShutdownHook(hook);
+  }
+
+  private static void stop(
+      GracefulShutdown gracefulShutdown, ServiceThread protocol, Gateway gateway, Duration notice) {
+    try {
+      LOG.info("Told to stop: handing over tokens and clients");
+      protocol.execute(gracefulShutdown::begin);
+      gateway.seeClientsOff(notice);
+      // Last, so that it also covers a token that a view change has brought here meanwhile.
+      var relieved = new CountDownLatch(1);
+      protocol.execute(() -> gracefulShutdown.finish(relieved::countDown));
+      if (!relieved.await(PATIENCE_NANOS, NANOSECONDS)) {
+        LOG.warn("Stopping without a word from the protocol's thread");
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    Logging.finish();
+    Runtime.getRuntime().halt(0);
+  }
+
+  /** A server that ends for a reason of its own keeps its exit code. */
+  @Override
+  public void close() {
+    Runtime.getRuntime().removeShutdownHook(hook);
+  }
+}

@@ -1,0 +1,53 @@
+package tessera.server.cli;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+import tools.jackson.databind.JsonNode;
+
+/** Rows of text in columns that line up. */
+final class TextTable {
+  private final List<List<String>> rows = new ArrayList<>();
+
+  TextTable(String... headings) {
+    rows.add(List.of(headings));
+  }
+
+  /** An array becomes a list with commas, and what is missing a dash. */
+  static String text(JsonNode value) {
+    String text =
+        value.isArray()
+            ? value.valueStream().map(JsonNode::asString).collect(Collectors.joining(","))
+            : value.isNull() ? "" : value.asString("");
+    return text.isEmpty() ? "-" : text;
+  }
+
+  void add(Object... cells) {
+    rows.add(
+        Arrays.stream(cells)
+            .map(cell -> cell instanceof JsonNode value ? text(value) : cell.toString())
+            .toList());
+  }
+
+  void addFields(JsonNode object, String... names) {
+    add(Arrays.stream(names).map(object::path).toArray());
+  }
+
+  void print() {
+    var widths = new int[rows.get(0).size()];
+    for (List<String> row : rows) {
+      Arrays.setAll(widths, column -> Math.max(widths[column], row.get(column).length()));
+    }
+    var out = new StringBuilder();
+    for (List<String> row : rows) {
+      var line = new StringBuilder();
+      for (int column = 0; column < widths.length; column++) {
+        line.append(row.get(column))
+            .append(" ".repeat(widths[column] + 2 - row.get(column).length()));
+      }
+      out.append(line.toString().stripTrailing()).append('\n');
+    }
+    System.out.print(out);
+  }
+}

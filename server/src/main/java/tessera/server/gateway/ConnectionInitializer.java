@@ -1,0 +1,67 @@
+package tessera.server.gateway;
+
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import tessera.api.StallDetector;
+import tessera.server.gateway.connection.GatewayResources;
+import tessera.server.gateway.connection.SecurityConfig;
+import tessera.server.gateway.connection.ServiceBridge;
+import tessera.server.gateway.connection.SlowReaderGuard;
+import tessera.server.gateway.connection.SlowSenderGuard;
+import tessera.server.gateway.http.HttpConnection;
+import tessera.server.gateway.http.HttpRequestReader;
+import tessera.server.gateway.http.HttpRoutes;
+import tessera.server.gateway.http.OriginPolicy;
+import tessera.server.gateway.http.StaticFiles;
+import tessera.server.gateway.websocket.WebSocketConnection;
+import tessera.server.runtime.ServiceThread;
+
+/** Gives each of one event loop's new connections its handlers. Owned by the loop. */
+final class ConnectionInitializer {
+  private final SecurityConfig securityConfig;
+  private final OriginPolicy origins;
+  private final GatewayResources resources;
+  private final StallDetector stalls;
+  private final ServiceBridge bridge;
+  private final HttpRoutes routes;
+  private final SlowSenderGuard slowSenders;
+
+  ConnectionInitializer(
+      EventLoop loop,
+      SecurityConfig securityConfig,
+      OriginPolicy origins,
+      StaticFiles page,
+      ServiceThread thread,
+      GatewayResources resources,
+      StallDetector stalls) {
+    this.securityConfig = securityConfig;
+    this.origins = origins;
+    this.resources = resources;
+    this.stalls = stalls;
+    this.bridge = new ServiceBridge(thread, loop, resources);
+    this.routes = new HttpRoutes(securityConfig, bridge, page);
+    this.slowSenders = new SlowSenderGuard(resources, resources.maxArrivingBytesPerLoop);
+  }
+
+  void admit(Channel channel) {
+    var decoder = new HttpRequestReader();
+    StallDetector.Stamper stamper = stalls.newStamper();
+    channel.config().setWriteBufferWaterMark(SlowReaderGuard.WATER_MARK);
+    channel
+        .pipeline()
+        .addLast(
+            new SlowReaderGuard(resources),
+            new HttpResponseEncoder(),
+            decoder,
+            new HttpConnection(
+                routes,
+                origins,
+                decoder,
+                slowSenders.intakeOf(channel),
+                resources.unsent.newAccount(),
+                stamper,
+                () ->
+                    new WebSocketConnection(channel, securityConfig, bridge, resources, stamper)));
+  }
+}

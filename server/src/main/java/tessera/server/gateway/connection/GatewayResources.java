@@ -1,0 +1,99 @@
+package tessera.server.gateway.connection;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.util.concurrent.ImmediateEventExecutor;
+import java.lang.management.ManagementFactory;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import tessera.base.Metrics;
+
+/** The limits and counts that all of a gateway's connections share. */
+public final class GatewayResources {
+  /** One WebSocket may have this many watches. */
+  public static final int MAX_WATCHES = 50_000;
+
+  /** One watch takes about this much memory, in the gateway and the service together. */
+  public static final int WATCH_BYTES = 512;
+
+  /** A WebSocket frame may be this long. */
+  public static final int MAX_FRAME_BYTES = 8 << 20;
+
+  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
+  /** What a connection may take without being charged for it, with room to spare. */
+  private static final long CONNECTION_BYTES = 16 << 10;
+
+  /**
+   * Clients must leave some file descriptors: a log that cannot open a segment stops the server.
+   */
+  private static final long SPARE_FILES = 1024;
+
+  public static final long MAX_CONNECTIONS =
+      Math.min(Math.min(65_536, HEAP_BYTES / CONNECTION_BYTES), filesForClients());
+
+  public final AtomicInteger connections = new AtomicInteger();
+
+  /** Requests that the service has yet to answer. Without room, new ones are refused. */
+  public final ConnectionMemoryBudget inFlight =
+      new ConnectionMemoryBudget(32 << 20, Math.min(512 << 20, HEAP_BYTES / 8), connections::get);
+
+  /** Answers and events that clients have yet to read. Without room, a connection is closed. */
+  public final ConnectionMemoryBudget unsent =
+      new ConnectionMemoryBudget(64 << 20, Math.min(1 << 30, HEAP_BYTES / 4), connections::get);
+
+  /** Watches, by a round figure for each. Without room, new ones are refused. */
+  public final ConnectionMemoryBudget watches =
+      new ConnectionMemoryBudget(
+          (long) MAX_WATCHES * WATCH_BYTES, HEAP_BYTES / 16, connections::get);
+
+  /** Of requests that have yet to arrive whole. Without room, the slowest sender is closed. */
+  public final long maxArrivingBytesPerLoop;
+
+  public final LongAdder arrivingBytes = new LongAdder();
+
+  public final ChannelGroup channels = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
+  public final ConnectionDrainer drainer = new ConnectionDrainer(channels);
+  public final LongAdder overloads = new LongAdder();
+  public final AtomicLong slowReaders = new AtomicLong();
+  final LongAdder slowSenders = new LongAdder();
+
+  public GatewayResources(int loops) {
+    maxArrivingBytesPerLoop = Math.max(2L * MAX_FRAME_BYTES, HEAP_BYTES / 8 / loops);
+  }
+
+  private static long filesForClients() {
+    if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix) {
+      long files = unix.getMaxFileDescriptorCount();
+      return files > 0 ? Math.max(files / 2, files - SPARE_FILES) : Long.MAX_VALUE;
+    }
+    return Long.MAX_VALUE;
+  }
+
+  public void report(Metrics metrics) {
+    metrics.gauge("gateway_connections", "Clients' open connections.", connections::get);
+    metrics.gauge("gateway_max_connections", "How many there is room for.", () -> MAX_CONNECTIONS);
+    metrics.gauge(
+        "gateway_arriving_bytes", "Requests that have yet to arrive whole.", arrivingBytes::sum);
+    metrics.gauge(
+        "gateway_watch_bytes", "What clients' watches are reckoned to take.", watches::usedBytes);
+    metrics.gauge(
+        "gateway_in_flight_bytes", "WebSocket requests awaiting an answer.", inFlight::usedBytes);
+    metrics.gauge(
+        "gateway_unsent_bytes", "Answers and events not yet read by clients.", unsent::usedBytes);
+    metrics.gauge(
+        "gateway_overloads_total",
+        "Requests and connections that the gateway had no room for.",
+        overloads::sum);
+    metrics.gauge(
+        "gateway_slow_readers_total",
+        "WebSockets closed because the client read too slowly.",
+        slowReaders::get);
+    metrics.gauge(
+        "gateway_slow_senders_total",
+        "Connections closed because a request took too long to arrive.",
+        slowSenders::sum);
+  }
+}

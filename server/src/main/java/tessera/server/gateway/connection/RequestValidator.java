@@ -1,0 +1,239 @@
+package tessera.server.gateway.connection;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static tessera.server.gateway.json.ClientRequest.ABSENT;
+import static tessera.server.gateway.json.RequestDeniedException.malformed;
+import static tessera.server.gateway.json.RequestDeniedException.quote;
+
+import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
+import tessera.api.Presence;
+import tessera.api.Request;
+import tessera.api.StallDetector;
+import tessera.base.ServerId;
+import tessera.server.auth.BadTokenException;
+import tessera.server.auth.Rights;
+import tessera.server.auth.Tokens;
+import tessera.server.gateway.json.ClientRequest;
+import tessera.server.gateway.json.NameSyntax;
+import tessera.server.gateway.json.RequestDeniedException;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.SerializationFeature;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Makes {@link Request}s of one bearer's {@link ClientRequest}s, or throws a {@link
+ * RequestDeniedException}. HTTP and WebSocket both come through here, so they can't differ on form
+ * or on rights.
+ */
+public record RequestValidator(Rights rights) {
+  /** What {@link #timeoutMillis} gives for a request that names no timeout. */
+  static final long USUAL_MILLIS = timeoutMillis(new ClientRequest());
+
+  private static final int MAX_BOARDS = 8;
+  private static final int MAX_CLIENT_CHARS = 64;
+  private static final int MAX_AFFINITY_CHARS = 256;
+  private static final long MAX_AHEAD_MILLIS = 60_000;
+  private static final int MIN_REPLICAS = 3;
+  private static final int MAX_REPLICAS = 9;
+  private static final int DEFAULT_HISTORY_EVENTS = 1_000;
+  private static final int MAX_HISTORY_EVENTS = 100_000;
+  private static final long DEFAULT_TIMEOUT_MILLIS = 5_000;
+  private static final long MAX_TIMEOUT_MILLIS = 300_000;
+
+  private static final JsonMapper SORTER =
+      JsonMapper.builder()
+          .enable(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
+          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+          .build();
+
+  public static RequestValidator of(Tokens tokens, String token) {
+    try {
+      return new RequestValidator(tokens.verify(token, System.currentTimeMillis()));
+    } catch (BadTokenException e) {
+      String why = String.valueOf(e.getMessage());
+      throw e.mayPass()
+          ? RequestDeniedException.forNow(why)
+          : RequestDeniedException.unauthorized(why);
+    }
+  }
+
+  /** How long the service may take: some of the client's time is kept for the way back. */
+  public static long timeoutMillis(ClientRequest message) {
+    long asked = message.timeoutMillis == ABSENT ? DEFAULT_TIMEOUT_MILLIS : message.timeoutMillis;
+    require(asked > 0, "\"timeoutMs\" must be 1 or more");
+    long granted = Math.min(asked, MAX_TIMEOUT_MILLIS);
+    return granted - Math.min(granted, DEFAULT_TIMEOUT_MILLIS) / 20;
+  }
+
+  public Request.Edit edit(ClientRequest message, long nowMillis, StallDetector.Stamper stamper) {
+    String client = message.client;
+    if (client == null || client.isEmpty() || !isText(client, MAX_CLIENT_CHARS)) {
+      throw malformed("an edit needs \"client\", a random string of 1 to 64 characters");
+    }
+    require(message.n >= 1, "an edit needs \"n\", which counts the client's edits from 1");
+    if (message.at > nowMillis + MAX_AHEAD_MILLIS) {
+      throw malformed(
+          "\"at\" is over a minute ahead of the server's clock, which reads "
+              + nowMillis
+              + " in Unix milliseconds");
+    }
+    List<Request.Part> parts = message.parts;
+    require(
+        !parts.isEmpty() && parts.size() <= MAX_BOARDS,
+        "an edit needs \"boards\", an object that gives 1 to 8 boards an array of operations each");
+    for (int i = 0; i < parts.size(); i++) {
+      String board = boardId(parts.get(i).board());
+      for (int earlier = 0; earlier < i; earlier++) {
+        require(!parts.get(earlier).board().equals(board), "\"boards\" must name each board once");
+      }
+      if (!rights.mayWrite(board)) {
+        throw forbidden("edit " + board, "--write");
+      }
+    }
+    long atMillis =
+        message.at == ABSENT
+            ? stamper
+                .stamp(System.nanoTime(), nowMillis)
+                .orElseThrow(RequestDeniedException::stalled)
+            : message.at;
+    return new Request.Edit(
+        rights.subject(),
+        client,
+        message.n,
+        atMillis,
+        Math.max(0, message.settled),
+        parts,
+        message.at == ABSENT);
+  }
+
+  public Request.Read read(ClientRequest message) {
+    return new Request.Read(readable(message.board), optional(message.atLeast));
+  }
+
+  /** {@code POST /v1/reads}. */
+  public Request.ReadCut cut(ClientRequest message) {
+    List<String> boards = message.boards;
+    require(
+        !boards.isEmpty() && boards.size() <= MAX_BOARDS,
+        "a read needs \"boards\", an array of 1 to 8 ids");
+    boards.forEach(this::readable);
+    return new Request.ReadCut(boards.stream().distinct().toList());
+  }
+
+  public Request.History history(ClientRequest message) {
+    String board = readable(message.board);
+    require(message.limit != 0, "\"limit\" must be 1 or more");
+    long limit = message.limit == ABSENT ? DEFAULT_HISTORY_EVENTS : message.limit;
+    return new Request.History(
+        board, Math.max(0, message.after), (int) Math.min(limit, MAX_HISTORY_EVENTS));
+  }
+
+  /** Whoever may watch a board may be seen on it. */
+  public Presence presence(ClientRequest message) {
+    String board = readable(message.board);
+    String client = message.client;
+    if (client == null || client.isEmpty() || !isText(client, MAX_CLIENT_CHARS)) {
+      throw malformed("presence needs \"client\", a random string of 1 to 64 characters");
+    }
+    if (message.dataJson != null && message.dataJson.length > Presence.MAX_DATA_BYTES) {
+      throw new RequestDeniedException(
+          Answer.Invalid.Reason.TOO_LARGE, "presence takes up to 1 KiB of \"data\"");
+    }
+    return new Presence(board, rights.subject(), client, message.dataJson);
+  }
+
+  public Request.CreateBoard create(ClientRequest message) {
+    requireAdmin("make boards");
+    String board = boardId(message.board);
+    String app = message.app;
+    if (app == null || !NameSyntax.isValid(app)) {
+      throw malformed("a board needs \"app\", such as \"berth-plan\"");
+    }
+    List<String> servers = message.servers;
+    long replicas =
+        message.replicas != ABSENT
+            ? message.replicas
+            : servers.isEmpty() ? MIN_REPLICAS : servers.size();
+    require(replicas >= MIN_REPLICAS && replicas <= MAX_REPLICAS, "\"replicas\" must be 3 to 9");
+    require(
+        servers.isEmpty()
+            || (servers.size() == replicas
+                && servers.stream().filter(NameSyntax::isValid).distinct().count() == replicas),
+        "\"servers\" must name as many different servers as there are \"replicas\"");
+    String affinity = message.affinity == null ? "" : message.affinity;
+    require(isText(affinity, MAX_AFFINITY_CHARS), "\"affinity\" takes up to 256 characters");
+    return new Request.CreateBoard(
+        board,
+        app,
+        (int) replicas,
+        affinity,
+        servers.stream().map(ServerId::new).toList(),
+        message.initJson == null ? "{}".getBytes(UTF_8) : withSortedKeys(message.initJson));
+  }
+
+  public String readable(@Nullable String id) {
+    String board = boardId(id);
+    if (!rights.mayRead(board)) {
+      throw forbidden("read " + board, "--read");
+    }
+    return board;
+  }
+
+  public void requireAdmin(String action) {
+    if (!rights.admin()) {
+      throw forbidden(action, "--admin");
+    }
+  }
+
+  public static OptionalLong optional(long number) {
+    return number == ABSENT ? OptionalLong.empty() : OptionalLong.of(number);
+  }
+
+  public static String boardId(@Nullable String id) {
+    if (id == null) {
+      throw malformed("this request needs \"board\", a board's id");
+    }
+    if (!NameSyntax.isValid(id)) {
+      throw malformed(quote(id) + " is not a board's id; ids match " + NameSyntax.PATTERN);
+    }
+    return id;
+  }
+
+  /** Half a surrogate pair has no UTF-8, so two clients that differed there would become one. */
+  private static boolean isText(String text, int maxChars) {
+    int chars = 0;
+    for (int i = 0; i < text.length(); chars++) {
+      int codePoint = text.codePointAt(i);
+      if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
+        return false;
+      }
+      i += Character.charCount(codePoint);
+    }
+    return chars <= maxChars;
+  }
+
+  private static byte[] withSortedKeys(byte[] json) {
+    try {
+      return SORTER.writeValueAsBytes(SORTER.readValue(json, Object.class));
+    } catch (JacksonException | NumberFormatException e) {
+      throw malformed("\"init\" holds a number or a string that cannot be represented");
+    }
+  }
+
+  private RequestDeniedException forbidden(String action, String flag) {
+    return new RequestDeniedException(
+        Answer.Invalid.Reason.FORBIDDEN,
+        "%s's token may not %s; that takes one made with %s"
+            .formatted(rights.subject(), action, flag));
+  }
+
+  private static void require(boolean holds, String advice) {
+    if (!holds) {
+      throw malformed(advice);
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package tessera.server.gateway.connection;
+
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.WriteBufferWaterMark;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Takes memory back from a client that has stopped reading, when others need it. Nothing else
+ * would: a connection is found too slow only as more is sent to it, and its board may be quiet.
+ */
+@SuppressWarnings("FutureReturnValueIgnored")
+public // Nothing is to be done about a failed close.
+final class SlowReaderGuard extends ChannelInboundHandlerAdapter {
+  /** Asks a connection to say why it closes. If the client does not read that either, it is cut. */
+  public static final Object STALLED = new Object();
+
+  /** Low, since what a writable channel holds is charged to nobody. */
+  public static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(4 << 10, 8 << 10);
+
+  static final int PATIENCE_SECONDS = 3;
+
+  private final GatewayResources resources;
+  private boolean isWatched;
+  private boolean hasDrained;
+  private boolean wasTold;
+
+  public SlowReaderGuard(GatewayResources resources) {
+    this.resources = resources;
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (context.channel().isWritable()) {
+      hasDrained = true;
+    } else if (!isWatched) {
+      watch(context);
+    }
+    context.fireChannelWritabilityChanged();
+  }
+
+  private void watch(ChannelHandlerContext context) {
+    isWatched = true;
+    hasDrained = false;
+    context.executor().schedule(() -> review(context), PATIENCE_SECONDS, TimeUnit.SECONDS);
+  }
+
+  private void review(ChannelHandlerContext context) {
+    isWatched = false;
+    if (context.channel().isWritable() || !context.channel().isOpen()) {
+      return;
+    }
+    boolean isInTheWay = !hasDrained && resources.unsent.isTight();
+    watch(context);
+    if (isInTheWay && wasTold) {
+      context.close();
+    } else if (isInTheWay) {
+      wasTold = true;
+      context.fireUserEventTriggered(STALLED);
+    }
+  }
+}

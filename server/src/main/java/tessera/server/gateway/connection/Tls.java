@@ -1,0 +1,135 @@
+package tessera.server.gateway.connection;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelPipeline;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.ByteArrayInputStream;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
+
+/** Encrypts clients' connections, under a certificate that can be replaced while they last. */
+public final class Tls {
+  private static final String INSIDE = "inside-tls";
+
+  /** All are forward secret, and authenticate what they encrypt. */
+  private static final List<String> CIPHERS =
+      List.of(
+          "TLS_AES_128_GCM_SHA256",
+          "TLS_AES_256_GCM_SHA384",
+          "TLS_CHACHA20_POLY1305_SHA256",
+          "TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256",
+          "TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256",
+          "TLS_ECDHE_ECDSA_WITH_AES_256_GCM_SHA384",
+          "TLS_ECDHE_RSA_WITH_AES_256_GCM_SHA384");
+
+  private static final int HANDSHAKE_THREADS = 2;
+
+  /** One more is closed at once: it would wait for longer than its client does. */
+  private static final int MAX_WAITING_HANDSHAKES = 4096;
+
+  private static final int REHEARSAL_BYTES = 128 << 10;
+  private static final int REHEARSAL_STEPS = 32;
+
+  /** A handshake's signatures take milliseconds, for which no edit on the same loop should wait. */
+  private final Executor handshakes =
+      new ThreadPoolExecutor(
+          HANDSHAKE_THREADS,
+          HANDSHAKE_THREADS,
+          0,
+          TimeUnit.SECONDS,
+          new ArrayBlockingQueue<>(MAX_WAITING_HANDSHAKES),
+          new DefaultThreadFactory("tls", true));
+
+  private volatile SslContext context;
+
+  /** Both are PEM: the certificate, followed by any intermediates, and its key in PKCS #8. */
+  public Tls(String chain, String key) throws SSLException {
+    context = contextOf(chain, key);
+  }
+
+  /** For later connections. If it throws, the present certificate stays. */
+  public void renew(String chain, String key) throws SSLException {
+    context = contextOf(chain, key);
+  }
+
+  public void protect(Channel channel) {
+    channel
+        .pipeline()
+        .addFirst(INSIDE, new ChannelInboundHandlerAdapter())
+        .addFirst(context.newHandler(channel.alloc(), handshakes));
+  }
+
+  /** The last place at which bytes can be written, past every encoder, and still be encrypted. */
+  static ChannelHandlerContext nearestToSocket(ChannelPipeline pipeline) {
+    ChannelHandlerContext inside = pipeline.context(INSIDE);
+    return inside != null ? inside : pipeline.firstContext();
+  }
+
+  private static SslContext contextOf(String chain, String key) throws SSLException {
+    try {
+      SslContext context =
+          SslContextBuilder.forServer(
+                  new ByteArrayInputStream(chain.getBytes(ISO_8859_1)),
+                  new ByteArrayInputStream(key.getBytes(ISO_8859_1)))
+              .protocols("TLSv1.3", "TLSv1.2")
+              .ciphers(CIPHERS)
+              .build();
+      rehearse(context);
+      return context;
+    } catch (IllegalArgumentException e) {
+      throw new SSLException(e.getMessage());
+    }
+  }
+
+  /**
+   * Shakes hands with itself, in memory. Nothing else tells that a key is not the certificate's, as
+   * it is not between the two writes of a renewal.
+   */
+  private static void rehearse(SslContext context) throws SSLException {
+    SSLEngine server = context.newEngine(ByteBufAllocator.DEFAULT);
+    SSLEngine client =
+        SslContextBuilder.forClient()
+            .trustManager(InsecureTrustManagerFactory.INSTANCE)
+            .endpointIdentificationAlgorithm(null)
+            .build()
+            .newEngine(ByteBufAllocator.DEFAULT);
+    var toServer = ByteBuffer.allocate(REHEARSAL_BYTES);
+    var toClient = ByteBuffer.allocate(REHEARSAL_BYTES);
+    client.beginHandshake();
+    server.beginHandshake();
+    try {
+      for (int step = 0; step < REHEARSAL_STEPS; step++) {
+        step(client, toClient, toServer);
+        step(server, toServer, toClient);
+      }
+    } catch (SSLException e) {
+      throw new SSLException("the key is not the certificate's, or is of no use for TLS");
+    }
+  }
+
+  private static void step(SSLEngine engine, ByteBuffer in, ByteBuffer out) throws SSLException {
+    switch (engine.getHandshakeStatus()) {
+      case NEED_TASK -> engine.getDelegatedTask().run();
+      case NEED_WRAP -> engine.wrap(ByteBuffer.allocate(0), out);
+      case NEED_UNWRAP -> {
+        engine.unwrap(in.flip(), ByteBuffer.allocate(REHEARSAL_BYTES));
+        in.compact();
+      }
+      default -> {}
+    }
+  }
+}

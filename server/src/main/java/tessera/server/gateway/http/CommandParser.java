@@ -1,0 +1,77 @@
+package tessera.server.gateway.http;
+
+import static tessera.server.gateway.json.RequestDeniedException.malformed;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tessera.api.BackupRequest;
+import tessera.api.Command;
+import tessera.base.Decoder;
+import tessera.base.MalformedException;
+import tessera.base.ServerId;
+import tessera.server.gateway.connection.RequestValidator;
+import tessera.server.gateway.json.ClientRequest;
+import tessera.server.gateway.json.NameSyntax;
+
+/**
+ * Makes {@link Command}s of an admin's requests, or throws a {@link
+ * tessera.server.gateway.json.RequestDeniedException}.
+ */
+public final class CommandParser {
+  /** The one name outside the pattern of ids that an operator may use. */
+  private static final String DIRECTORY = ".directory";
+
+  private static final int MAX_LOST_SERVERS = 4_096;
+
+  private CommandParser() {}
+
+  static String board(@Nullable String id) {
+    return DIRECTORY.equals(id) ? DIRECTORY : RequestValidator.boardId(id);
+  }
+
+  static ServerId server(@Nullable String name) {
+    if (name == null || !NameSyntax.isValid(name)) {
+      throw malformed("a server's name must match " + NameSyntax.PATTERN);
+    }
+    return new ServerId(name);
+  }
+
+  public static Command resize(ClientRequest message) {
+    if (message.replicas == ClientRequest.ABSENT) {
+      throw malformed("say how many with \"replicas\"");
+    }
+    return new Command.Resize(
+        board(message.board), (int) Math.min(message.replicas, Integer.MAX_VALUE));
+  }
+
+  public static Command vouch(ClientRequest message) {
+    if (message.servers.size() != 1) {
+      throw malformed("\"servers\" must name the one server whose disk you vouch for");
+    }
+    return new Command.Vouch(server(message.servers.get(0)), scope(message), message.confirm);
+  }
+
+  public static Command acceptLoss(ClientRequest message) {
+    if (message.servers.isEmpty() || message.servers.size() > MAX_LOST_SERVERS) {
+      throw malformed("\"servers\" must name the servers whose disks are lost");
+    }
+    List<ServerId> lost = message.servers.stream().distinct().map(CommandParser::server).toList();
+    return new Command.AcceptLoss(lost, scope(message), message.confirm);
+  }
+
+  static BackupRequest archival(byte[] body) {
+    try {
+      BackupRequest request = BackupRequest.read(new Decoder(body));
+      if (!(request instanceof BackupRequest.ListBoards)) {
+        RequestValidator.boardId(request.board());
+      }
+      return request;
+    } catch (MalformedException e) {
+      throw malformed("this route is for `tessera backup` and `tessera restore`");
+    }
+  }
+
+  private static String scope(ClientRequest message) {
+    return message.board == null ? Command.ALL_BOARDS : board(message.board);
+  }
+}

@@ -1,0 +1,338 @@
+package tessera.server.gateway.http;
+
+import static io.netty.handler.codec.http.HttpHeaderNames.CONNECTION;
+import static io.netty.handler.codec.http.HttpHeaderNames.SEC_WEBSOCKET_KEY;
+import static io.netty.handler.codec.http.HttpHeaderNames.SEC_WEBSOCKET_VERSION;
+import static io.netty.handler.codec.http.HttpHeaderNames.UPGRADE;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.handler.codec.http.TooLongHttpLineException;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameDecoder;
+import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.api.StallDetector;
+import tessera.server.gateway.connection.ConnectionDrainer;
+import tessera.server.gateway.connection.ConnectionMemoryBudget;
+import tessera.server.gateway.connection.SlowReaderGuard;
+import tessera.server.gateway.connection.SlowSenderGuard;
+import tessera.server.gateway.json.ClientRequest;
+import tessera.server.gateway.json.RequestDeniedException;
+import tessera.server.gateway.websocket.FrameDecoder;
+
+/**
+ * One HTTP/1.1 connection, until it closes or becomes a WebSocket.
+ *
+ * <p>Pipelined requests are served one after another, each once the last response is written. That
+ * keeps responses in order, and bounds a connection's memory to one read and one response.
+ */
+@SuppressWarnings("FutureReturnValueIgnored")
+public // A failed write closes the channel.
+final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
+    implements SlowSenderGuard.Holder, ConnectionDrainer.ClosesAfterLastAnswer {
+  private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
+
+  /** Longer than any request may take. */
+  private static final int MAX_IDLE_SECONDS = 600;
+
+  /** An oversize body is read on to this much: a client that is cut off never sees the 413. */
+  private static final long MAX_DISCARDED_BYTES = 128 << 20;
+
+  /** A request, as far as it has arrived. */
+  private static final class Incoming {
+    final HttpRequest head;
+    final long headBytes;
+    final ByteArrayOutputStream body = new ByteArrayOutputStream();
+    long bytes;
+    boolean keepAlive;
+    @Nullable RequestDeniedException denial;
+
+    Incoming(HttpRequest head) {
+      this.head = head;
+      this.headBytes = HttpRequestReader.heldBytes(head);
+      this.keepAlive = HttpUtil.isKeepAlive(head);
+    }
+
+    /** The body's buffer grows by doubling. */
+    long heldBytes() {
+      return headBytes + 2L * body.size();
+    }
+  }
+
+  private final HttpRoutes routes;
+  private final OriginPolicy origins;
+  private final HttpRequestReader decoder;
+  private final SlowSenderGuard.Intake intake;
+  private final ConnectionMemoryBudget.Account unsent;
+  private final StallDetector.Stamper stamper;
+  private final Supplier<ChannelHandler> webSocket;
+  private final Queue<Incoming> waiting = new ArrayDeque<>();
+  private @Nullable Incoming arriving;
+  private boolean serving;
+
+  /** What the requests that wait or are being served hold. */
+  private long arrivedBytes;
+
+  /** When reading was last turned off, because pipelined requests were waiting. */
+  private long heldBackSinceNanos;
+
+  private boolean inputEnded;
+  private boolean leaving;
+
+  public HttpConnection(
+      HttpRoutes routes,
+      OriginPolicy origins,
+      HttpRequestReader decoder,
+      SlowSenderGuard.Intake intake,
+      ConnectionMemoryBudget.Account unsent,
+      StallDetector.Stamper stamper,
+      Supplier<ChannelHandler> webSocket) {
+    this.routes = routes;
+    this.origins = origins;
+    this.decoder = decoder;
+    this.intake = intake;
+    this.unsent = unsent;
+    this.stamper = stamper;
+    this.webSocket = webSocket;
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    context.pipeline().addFirst(new IdleStateHandler(0, 0, MAX_IDLE_SECONDS));
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
+    if (inputEnded) {
+      return;
+    }
+    if (part instanceof HttpRequest head) {
+      arriving = new Incoming(head);
+    }
+    Incoming request = arriving;
+    if (request == null) {
+      return;
+    }
+    if (part.decoderResult().isFailure()) {
+      giveUp(context, request, unreadable(part.decoderResult().cause()));
+    } else if (part instanceof HttpContent content) {
+      onContent(context, request, content);
+    } else if (HttpUtil.is100ContinueExpected(request.head)) {
+      if (HttpUtil.getContentLength(request.head, 0L) > ClientRequest.MAX_BYTES) {
+        giveUp(context, request, RequestDeniedException.tooLarge());
+      } else if (!serving && waiting.isEmpty()) {
+        context.writeAndFlush(
+            new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+      }
+    }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    account();
+  }
+
+  private void account() {
+    intake.hold(
+        decoder.heldBytes() + arrivedBytes + (arriving == null ? 0 : arriving.heldBytes()),
+        !serving && waiting.isEmpty() && (arriving != null || decoder.isInsideRequest()));
+  }
+
+  private void onContent(ChannelHandlerContext context, Incoming request, HttpContent content) {
+    ByteBuf bytes = content.content();
+    request.bytes += bytes.readableBytes();
+    if (request.bytes <= ClientRequest.MAX_BYTES) {
+      request.body.writeBytes(ByteBufUtil.getBytes(bytes));
+    } else {
+      request.denial = RequestDeniedException.tooLarge();
+    }
+    if (content instanceof LastHttpContent) {
+      enqueue(context, request);
+    } else if (request.bytes > MAX_DISCARDED_BYTES) {
+      giveUp(context, request, RequestDeniedException.tooLarge());
+    }
+  }
+
+  private static RequestDeniedException unreadable(Throwable cause) {
+    return RequestDeniedException.malformed(
+        cause instanceof TooLongHttpLineException || cause instanceof TooLongHttpHeaderException
+            ? "the URL is over 4 KiB, or the headers are over 32 KiB"
+            : "this is not HTTP/1.1; check the request's first line, its headers and its length");
+  }
+
+  /** Answers, and closes: there is no telling where the next request would begin. */
+  private void giveUp(
+      ChannelHandlerContext context, Incoming request, RequestDeniedException denial) {
+    request.denial = denial;
+    request.keepAlive = false;
+    enqueue(context, request);
+  }
+
+  private void enqueue(ChannelHandlerContext context, Incoming request) {
+    arriving = null;
+    inputEnded |= !request.keepAlive;
+    waiting.add(request);
+    arrivedBytes += request.heldBytes();
+    intake.onRequestFinished();
+    serveNext(context);
+  }
+
+  private void serveNext(ChannelHandlerContext context) {
+    Incoming request = serving ? null : waiting.poll();
+    setReading(context, waiting.isEmpty());
+    if (request == null) {
+      if (inputEnded && !serving) {
+        context.close();
+      }
+      return;
+    }
+    serving = true;
+    if (request.denial != null) {
+      respond(context, request, HttpResponses.of(request.denial));
+    } else if (!origins.permit(request.head)) {
+      respond(context, request, HttpResponses.of(OriginPolicy.denial(request.head)));
+    } else if (OriginPolicy.isPreflight(request.head)) {
+      respond(context, request, OriginPolicy.preflight());
+    } else if (leaving && HttpRoutes.asksReadiness(request.head)) {
+      respond(context, request, HttpResponses.of(ConnectionDrainer.REFUSAL));
+    } else if (isUpgrade(request.head)) {
+      upgrade(context, request.head);
+    } else {
+      byte[] body = request.body.toByteArray();
+      routes.serve(request.head, body, stamper, response -> respond(context, request, response));
+    }
+  }
+
+  /** While reading is off, the client's later requests wait in the socket. */
+  private void setReading(ChannelHandlerContext context, boolean isReading) {
+    if (isReading && context.channel().config().isAutoRead()) {
+      return;
+    }
+    long nowNanos = System.nanoTime();
+    if (!context.channel().config().isAutoRead()) {
+      stamper.onHeldBack(nowNanos - heldBackSinceNanos);
+    }
+    heldBackSinceNanos = nowNanos;
+    context.channel().config().setAutoRead(isReading);
+  }
+
+  private void respond(ChannelHandlerContext context, Incoming request, FullHttpResponse response) {
+    origins.share(request.head, response);
+    if ((leaving || stamper.hasRefused()) && waiting.isEmpty()) {
+      // The client's next connection may be balanced to another server, and holds no old bytes.
+      request.keepAlive = false;
+      inputEnded = true;
+    }
+    if (!request.keepAlive) {
+      response.headers().set(CONNECTION, HttpHeaderValues.CLOSE);
+    } else if (!request.head.protocolVersion().isKeepAliveDefault()) {
+      response.headers().set(CONNECTION, HttpHeaderValues.KEEP_ALIVE);
+    }
+    if (request.head.method().equals(HttpMethod.HEAD)) {
+      response.content().clear();
+    }
+    arrivedBytes -= request.heldBytes();
+    int bytes = response.content().readableBytes();
+    unsent.charge(bytes);
+    context
+        .writeAndFlush(response)
+        .addListener(written -> unsent.release(bytes))
+        .addListener(written -> onWritten(context, written.isSuccess()));
+  }
+
+  private void onWritten(ChannelHandlerContext context, boolean success) {
+    if (!success) {
+      context.close();
+    } else if (waiting.isEmpty()) {
+      resume(context);
+    } else {
+      // Later, or a long pipeline of requests that are answered at once would overflow the stack.
+      context.executor().execute(() -> resume(context));
+    }
+  }
+
+  private void resume(ChannelHandlerContext context) {
+    serving = false;
+    account();
+    serveNext(context);
+  }
+
+  private static boolean isUpgrade(HttpRequest head) {
+    HttpHeaders headers = head.headers();
+    return headers.contains(UPGRADE, HttpHeaderValues.WEBSOCKET, true)
+        && headers.containsValue(CONNECTION, HttpHeaderValues.UPGRADE, true)
+        && headers.contains(SEC_WEBSOCKET_VERSION, "13", false)
+        && headers.contains(SEC_WEBSOCKET_KEY)
+        && head.method().equals(HttpMethod.GET)
+        && new QueryStringDecoder(head.uri()).rawPath().equals(HttpRoutes.WEBSOCKET_PATH);
+  }
+
+  private void upgrade(ChannelHandlerContext context, HttpRequest head) {
+    var request =
+        new DefaultFullHttpRequest(
+            head.protocolVersion(), head.method(), head.uri(), Unpooled.EMPTY_BUFFER);
+    request.headers().set(head.headers());
+    context.channel().config().setAutoRead(true);
+    context.pipeline().remove(IdleStateHandler.class);
+    context.pipeline().remove(this).addLast(webSocket.get());
+    new WebSocketServerHandshaker13(HttpRoutes.WEBSOCKET_PATH, null, false, 0) {
+      @Override
+      protected WebSocketFrameDecoder newWebsocketDecoder() {
+        return new FrameDecoder(intake);
+      }
+    }.handshake(context.channel(), request);
+    intake.hold(0, false);
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof IdleStateEvent || event.equals(SlowReaderGuard.STALLED)) {
+      context.close();
+    } else if (event == ConnectionDrainer.Stage.LEAVING) {
+      leaving = true;
+    } else if (event instanceof ChannelInputShutdownEvent
+        || event instanceof ConnectionDrainer.Stage) {
+      inputEnded = true;
+      serveNext(context);
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    // What TLS could not decode is the client's mistake, and quoting it could log a token.
+    if (!(cause instanceof IOException || cause instanceof DecoderException)) {
+      LOG.error("Closing the connection from {}", context.channel().remoteAddress(), cause);
+    }
+    context.close();
+  }
+}

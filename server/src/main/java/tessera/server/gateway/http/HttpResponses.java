@@ -1,0 +1,75 @@
+package tessera.server.gateway.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import java.util.function.Consumer;
+import tessera.api.Answer;
+import tessera.api.AnswerCodec;
+import tessera.api.Reply;
+import tessera.base.Encoder;
+import tessera.server.gateway.json.JsonWriter;
+import tessera.server.gateway.json.RequestDeniedException;
+import tessera.server.gateway.json.ResponseJson;
+
+/** Makes HTTP responses. */
+public final class HttpResponses {
+  private HttpResponses() {}
+
+  public static FullHttpResponse of(Reply reply) {
+    return json(ResponseJson.status(reply.answer()), json -> ResponseJson.reply(json, reply));
+  }
+
+  static FullHttpResponse of(RequestDeniedException denial) {
+    FullHttpResponse response = of(new Reply(denial.answer(), null));
+    if (response.status().equals(HttpResponseStatus.UNAUTHORIZED)) {
+      response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+    }
+    return response;
+  }
+
+  /** An error that only HTTP knows. */
+  static FullHttpResponse invalid(HttpResponseStatus status, String reason, String message) {
+    return json(status, json -> ResponseJson.error(json, "invalid", reason, message));
+  }
+
+  static FullHttpResponse ok(Consumer<JsonWriter> fields) {
+    return json(HttpResponseStatus.OK, fields);
+  }
+
+  static FullHttpResponse text(String contentType, String text) {
+    return response(
+        HttpResponseStatus.OK, contentType, ByteBufUtil.writeUtf8(ByteBufAllocator.DEFAULT, text));
+  }
+
+  /** Any answer, as it would travel between servers. */
+  static FullHttpResponse encoded(Answer answer) {
+    var out = new Encoder();
+    AnswerCodec.write(answer, out);
+    return response(
+        HttpResponseStatus.OK, "application/octet-stream", Unpooled.wrappedBuffer(out.toBytes()));
+  }
+
+  private static FullHttpResponse json(HttpResponseStatus status, Consumer<JsonWriter> fields) {
+    byte[] json = new JsonWriter().object(fields);
+    ByteBuf body = ByteBufAllocator.DEFAULT.buffer(json.length + 1).writeBytes(json);
+    return response(status, "application/json", body.writeByte('\n'));
+  }
+
+  private static FullHttpResponse response(
+      HttpResponseStatus status, String contentType, ByteBuf body) {
+    var response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, body);
+    response
+        .headers()
+        .set(HttpHeaderNames.CONTENT_TYPE, contentType)
+        .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
+        .setInt(HttpHeaderNames.CONTENT_LENGTH, body.readableBytes());
+    return response;
+  }
+}

@@ -1,0 +1,132 @@
+package tessera.server.gateway.http;
+
+import static io.netty.handler.codec.http.HttpHeaderNames.ACCEPT_ENCODING;
+import static io.netty.handler.codec.http.HttpHeaderNames.CACHE_CONTROL;
+import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_ENCODING;
+import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_LENGTH;
+import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_SECURITY_POLICY;
+import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_TYPE;
+import static io.netty.handler.codec.http.HttpHeaderNames.VARY;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The planners' page, as {@code web/board} builds it.
+ *
+ * <p>Its files are read once, at the start. A request only looks its path up in that table, so no
+ * path can reach any other file, and no gateway thread waits for a disk.
+ */
+public final class StaticFiles {
+  public static final StaticFiles NONE = new StaticFiles(Map.of(), "");
+
+  private static final String INDEX = "/index.html";
+
+  /** Files in here are named for their content, so they never change. */
+  private static final String HASHED = "/assets/";
+
+  private static final Map<String, String> TYPES =
+      Map.of(
+          "html", "text/html; charset=utf-8",
+          "js", "text/javascript; charset=utf-8",
+          "css", "text/css; charset=utf-8",
+          "svg", "image/svg+xml",
+          "woff2", "font/woff2");
+
+  private record Asset(String type, byte[] plain, byte @Nullable [] gzipped) {}
+
+  private final Map<String, Asset> assets;
+  private final String policy;
+
+  private StaticFiles(Map<String, Asset> assets, String policy) {
+    this.assets = assets;
+    this.policy = policy;
+  }
+
+  /**
+   * Reads the page, and writes into it what it must know of this cluster.
+   *
+   * @param fallbacks the servers that the page turns to when this one fails
+   * @param devControls where {@code tessera dev} takes orders, if it started this server
+   */
+  public static StaticFiles read(Path folder, List<String> fallbacks, @Nullable String devControls)
+      throws IOException {
+    Path root = folder.toRealPath();
+    Map<String, Asset> assets = new HashMap<>();
+    try (Stream<Path> files = Files.walk(root)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        String path = "/" + root.relativize(file);
+        String type = TYPES.get(path.substring(path.lastIndexOf('.') + 1));
+        if (type != null) {
+          Path packed = Path.of(file + ".gz");
+          byte[] gzipped = Files.exists(packed) ? Files.readAllBytes(packed) : null;
+          assets.put(path, new Asset(type, Files.readAllBytes(file), gzipped));
+        }
+      }
+    }
+    Asset index = assets.remove(INDEX);
+    if (index == null) {
+      throw new IOException("there is no index.html in " + root);
+    }
+    String html =
+        new String(index.plain(), UTF_8)
+            .replace("{{servers}}", String.join(" ", fallbacks))
+            .replace("{{dev-controls}}", devControls == null ? "" : devControls);
+    assets.put("/", new Asset(index.type(), html.getBytes(UTF_8), null));
+    return new StaticFiles(
+        assets, policy(Stream.concat(fallbacks.stream(), Stream.ofNullable(devControls))));
+  }
+
+  /** Even a script that got in could load nothing, and send the token only to the cluster. */
+  private static String policy(Stream<String> urls) {
+    String others =
+        urls.map(url -> url.replaceFirst("\\[.*]", "*")) // A policy cannot name an IPv6 address.
+            .map(url -> " " + url + " " + url.replaceFirst("^http", "ws"))
+            .collect(joining());
+    return "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; style-src 'self'; img-src 'self';"
+        + " font-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
+        + " connect-src 'self'"
+        + others;
+  }
+
+  /** Null if the page has no such file. */
+  @Nullable FullHttpResponse serve(HttpRequest request, String path) {
+    Asset asset = assets.get(path);
+    if (asset == null) {
+      return null;
+    }
+    byte[] gzipped =
+        request.headers().containsValue(ACCEPT_ENCODING, "gzip", true) ? asset.gzipped() : null;
+    byte[] body = gzipped != null ? gzipped : asset.plain();
+    var response =
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1, HttpResponseStatus.OK, Unpooled.wrappedBuffer(body));
+    response
+        .headers()
+        .set(CONTENT_TYPE, asset.type())
+        .setInt(CONTENT_LENGTH, body.length)
+        .set(CACHE_CONTROL, path.startsWith(HASHED) ? "max-age=31536000, immutable" : "no-cache")
+        .set(VARY, ACCEPT_ENCODING)
+        .set(CONTENT_SECURITY_POLICY, policy)
+        .set("x-content-type-options", "nosniff")
+        .set("referrer-policy", "no-referrer");
+    if (gzipped != null) {
+      response.headers().set(CONTENT_ENCODING, "gzip");
+    }
+    return response;
+  }
+}

@@ -1,0 +1,64 @@
+package tessera.server.gateway.json;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Request;
+
+/**
+ * The fields of one request as a client sent them, by HTTP or WebSocket, with only their types
+ * checked. JSON's fields come in any order, so what they mean is left to {@link
+ * tessera.server.gateway.connection.RequestValidator}.
+ */
+public final class ClientRequest {
+  public static final int MAX_BYTES = 256 << 10;
+
+  /** For numbers, none of which may be negative. */
+  public static final long ABSENT = -1;
+
+  public int bytes;
+
+  public @Nullable String type;
+
+  /** A JSON number, repeated as it was written. */
+  public @Nullable String ref;
+
+  public @Nullable String token;
+  public long timeoutMillis = ABSENT;
+
+  public @Nullable String client;
+  public long n = ABSENT;
+  public long at = ABSENT;
+  public long settled = ABSENT;
+  public List<Request.Part> parts = List.of();
+
+  public @Nullable String board;
+  public List<String> boards = List.of();
+  public long atLeast = ABSENT;
+  public long after = ABSENT;
+  public long limit = ABSENT;
+  public boolean local;
+  public byte @Nullable [] dataJson;
+
+  public @Nullable String app;
+  public long replicas = ABSENT;
+  public @Nullable String affinity;
+  public List<String> servers = List.of();
+  public byte @Nullable [] initJson;
+
+  public boolean confirm;
+
+  private @Nullable RequestDeniedException flaw;
+
+  /** Keeps the first flaw and lets reading go on: the {@code ref} to answer may be yet to come. */
+  void flaw(RequestDeniedException denial) {
+    if (flaw == null) {
+      flaw = denial;
+    }
+  }
+
+  public void requireSound() {
+    if (flaw != null) {
+      throw flaw;
+    }
+  }
+}

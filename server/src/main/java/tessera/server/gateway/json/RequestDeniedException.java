@@ -1,0 +1,55 @@
+package tessera.server.gateway.json;
+
+import tessera.api.Answer;
+import tessera.api.StallDetector;
+
+/** A request that the gateway turns down by itself. The message says what to change. */
+public final class RequestDeniedException extends RuntimeException {
+  /** The gateway advises this pause in the refusals that it makes itself. */
+  public static final int RETRY_AFTER_MILLIS = 100;
+
+  private final transient Answer answer;
+
+  public RequestDeniedException(Answer.Invalid.Reason reason, String message) {
+    this(new Answer.Invalid(reason, message), message);
+  }
+
+  private RequestDeniedException(Answer answer, String message) {
+    super(message, null, false, false);
+    this.answer = answer;
+  }
+
+  /** For a request that may be sound, but that this server can't judge yet. */
+  public static RequestDeniedException forNow(String message) {
+    return new RequestDeniedException(
+        new Answer.Refused(Answer.Refused.Reason.CATCHING_UP, message, RETRY_AFTER_MILLIS),
+        message);
+  }
+
+  public static RequestDeniedException malformed(String message) {
+    return new RequestDeniedException(Answer.Invalid.Reason.MALFORMED, message);
+  }
+
+  public static RequestDeniedException unauthorized(String message) {
+    return new RequestDeniedException(Answer.Invalid.Reason.UNAUTHORIZED, message);
+  }
+
+  public static RequestDeniedException stalled() {
+    return new RequestDeniedException(StallDetector.REFUSAL, StallDetector.REFUSAL.message());
+  }
+
+  public static RequestDeniedException tooLarge() {
+    return new RequestDeniedException(
+        Answer.Invalid.Reason.TOO_LARGE,
+        "a request is at most 256 KiB; split it into smaller ones");
+  }
+
+  /** Quotes a client's own words back to it, but not at any length. */
+  public static String quote(String text) {
+    return '"' + (text.length() <= 80 ? text : text.substring(0, 80) + "...") + '"';
+  }
+
+  public Answer answer() {
+    return answer;
+  }
+}

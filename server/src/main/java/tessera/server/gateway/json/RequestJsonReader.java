@@ -1,0 +1,209 @@
+package tessera.server.gateway.json;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Request;
+
+/**
+ * Reads clients' JSON into {@link ClientRequest}s in one pass and without a tree. An application's
+ * part (operations, {@code init}) is checked for syntax, and otherwise passed on as the text that
+ * it is.
+ */
+public final class RequestJsonReader {
+  static final int MAX_DEPTH = 64;
+
+  private final JsonScanner json;
+  private ClientRequest message = new ClientRequest();
+  private int messageStart;
+
+  private RequestJsonReader(byte[] utf8) {
+    json = new JsonScanner(utf8);
+  }
+
+  /** Reads an HTTP body, which is one object. */
+  public static ClientRequest readBody(byte[] utf8) {
+    List<ClientRequest> messages = new ArrayList<>();
+    new RequestJsonReader(utf8).readAll(false, messages::add);
+    messages.forEach(ClientRequest::requireSound);
+    return messages.get(0);
+  }
+
+  /** Reads a frame: an object, or an array of them. Broken syntax ends it with a flawed message. */
+  public static void readFrame(byte[] utf8, Consumer<ClientRequest> messages) {
+    new RequestJsonReader(utf8).readAll(true, messages);
+  }
+
+  private void readAll(boolean many, Consumer<ClientRequest> messages) {
+    try {
+      if (many && json.peek() == '[') {
+        for (boolean more = json.enter(); more; more = json.hasMore(']')) {
+          readMessage();
+          messages.accept(message);
+          message = new ClientRequest();
+        }
+        if (expectEnd()) {
+          return;
+        }
+      } else {
+        readMessage();
+        expectEnd();
+      }
+    } catch (RequestDeniedException brokenSyntax) {
+      message.flaw(brokenSyntax);
+    }
+    messages.accept(message);
+  }
+
+  private boolean expectEnd() {
+    boolean atEnd = json.peek() == JsonScanner.END;
+    if (!atEnd) {
+      flaw("send one JSON value, with nothing after it");
+    }
+    return atEnd;
+  }
+
+  private void readMessage() {
+    if (json.peek() != '{') {
+      if (json.peek() != JsonScanner.END) {
+        skip();
+      }
+      flaw("a request must be a JSON object");
+      return;
+    }
+    messageStart = json.offset();
+    for (boolean more = json.enter(); more; more = json.hasMore('}')) {
+      String name = json.name();
+      // Elsewhere null means "left out", but it is a document like any other.
+      if (json.peek() == 'n' && !name.equals("init")) {
+        skip();
+      } else {
+        readField(name);
+      }
+    }
+    message.bytes = json.offset() - messageStart;
+    if (message.bytes > ClientRequest.MAX_BYTES) {
+      message.flaw(RequestDeniedException.tooLarge());
+    }
+  }
+
+  private void readField(String name) {
+    switch (name) {
+      case "type" -> message.type = string(name);
+      case "ref" -> message.ref = number(name);
+      case "token" -> message.token = string(name);
+      case "client" -> message.client = string(name);
+      case "n" -> message.n = count(name);
+      case "at" -> message.at = count(name);
+      case "settled" -> message.settled = count(name);
+      case "timeoutMs" -> message.timeoutMillis = count(name);
+      case "board" -> message.board = string(name);
+      case "atLeast" -> message.atLeast = count(name);
+      case "after" -> message.after = count(name);
+      case "limit" -> message.limit = count(name);
+      case "data" -> message.dataJson = raw();
+      case "local" -> message.local = flag(name);
+      case "confirm" -> message.confirm = flag(name);
+
+      case "app" -> message.app = string(name);
+      case "replicas" -> message.replicas = count(name);
+      case "affinity" -> message.affinity = string(name);
+      case "servers" -> message.servers = strings(name, "an array of names");
+      case "init" -> message.initJson = raw();
+      case "boards" -> {
+        if (json.peek() == '{') {
+          message.parts = parts();
+        } else {
+          message.boards = strings(name, "an object (to edit) or an array of ids (to read)");
+        }
+      }
+      default -> skip();
+    }
+  }
+
+  private List<Request.Part> parts() {
+    List<Request.Part> parts = new ArrayList<>(1);
+    for (boolean more = json.enter(); more; more = json.hasMore('}')) {
+      String board = json.name();
+      boolean isArray = json.peek() == '[';
+      collect(parts, new Request.Part(board, raw()));
+      if (!isArray) {
+        flaw("the operations for " + RequestDeniedException.quote(board) + " must be an array");
+      }
+    }
+    return parts;
+  }
+
+  /** A frame's worth of tiny items would take twenty times its size, only to be turned down. */
+  private <T> void collect(List<T> items, T item) {
+    if (json.offset() - messageStart <= ClientRequest.MAX_BYTES) {
+      items.add(item);
+    }
+  }
+
+  private @Nullable String string(String name) {
+    return expect(json.peek() == '"', name, "a string") ? json.string() : null;
+  }
+
+  private @Nullable String number(String name) {
+    return expect(json.isAtNumber(), name, "a number") ? json.number() : null;
+  }
+
+  private boolean flag(String name) {
+    int first = json.peek();
+    if (expect(first == 't' || first == 'f', name, "true or false")) {
+      skip();
+    }
+    return first == 't';
+  }
+
+  private long count(String name) {
+    String kind = "a whole number, 0 or more";
+    long count = expect(json.isAtNumber(), name, kind) ? json.count() : ClientRequest.ABSENT;
+    if (count < 0) {
+      mistyped(name, kind);
+    }
+    return count;
+  }
+
+  private List<String> strings(String name, String kind) {
+    List<String> strings = new ArrayList<>();
+    if (expect(json.peek() == '[', name, kind)) {
+      for (boolean more = json.enter(); more; more = json.hasMore(']')) {
+        if (expect(json.peek() == '"', name, kind)) {
+          collect(strings, json.string());
+        }
+      }
+    }
+    return strings;
+  }
+
+  private boolean expect(boolean holds, String name, String kind) {
+    if (!holds) {
+      skip();
+      mistyped(name, kind);
+    }
+    return holds;
+  }
+
+  private byte[] raw() {
+    json.peek();
+    int start = json.offset();
+    skip();
+    return json.compactSince(start);
+  }
+
+  private void skip() {
+    json.skipValue(
+        MAX_DEPTH, () -> flaw("the JSON is nested too deeply: at most " + MAX_DEPTH + " levels"));
+  }
+
+  private void mistyped(String name, String kind) {
+    flaw("\"" + name + "\" must be " + kind);
+  }
+
+  private void flaw(String advice) {
+    message.flaw(RequestDeniedException.malformed(advice));
+  }
+}

@@ -1,0 +1,210 @@
+package tessera.server.gateway.json;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Function;
+import tessera.api.Answer;
+import tessera.api.Event;
+import tessera.api.FleetJson;
+import tessera.api.Reply;
+import tessera.api.Report;
+import tessera.api.Service;
+import tessera.base.Address;
+import tessera.base.ServerId;
+
+/** How answers and events look to a client. Each method writes fields into an open object. */
+public final class ResponseJson {
+  /** About what a message takes beside its state or operations, as JSON or as objects. */
+  public static final int ENVELOPE_BYTES = 256;
+
+  private ResponseJson() {}
+
+  public static HttpResponseStatus status(Answer answer) {
+    if (answer instanceof Answer.Invalid invalid) {
+      return switch (invalid.reason()) {
+        case MALFORMED, EXPIRED, SETTLED, NOT_A_REPLICA -> HttpResponseStatus.BAD_REQUEST;
+        case UNAUTHORIZED -> HttpResponseStatus.UNAUTHORIZED;
+        case FORBIDDEN -> HttpResponseStatus.FORBIDDEN;
+        case NO_SUCH_BOARD, NO_SUCH_SERVER -> HttpResponseStatus.NOT_FOUND;
+        case CONFLICT, NOT_POSSIBLE -> HttpResponseStatus.CONFLICT;
+        case APP_FAILED -> HttpResponseStatus.INTERNAL_SERVER_ERROR;
+        case GONE -> HttpResponseStatus.GONE;
+        case TOO_LARGE -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
+      };
+    } else if (answer instanceof Answer.Rejected) {
+      return HttpResponseStatus.CONFLICT;
+    } else if (answer instanceof Answer.Refused) {
+      return HttpResponseStatus.SERVICE_UNAVAILABLE;
+    } else if (answer instanceof Answer.Unknown) {
+      return HttpResponseStatus.GATEWAY_TIMEOUT;
+    } else if (answer instanceof Answer.Created created && created.fresh()) {
+      return HttpResponseStatus.CREATED;
+    }
+    return HttpResponseStatus.OK;
+  }
+
+  public static void reply(JsonWriter json, Reply reply) {
+    Answer answer = reply.answer();
+    if (answer instanceof Answer.Confirmed confirmed) {
+      json.field("status", "confirmed").name("seqs").beginObject();
+      confirmed.seqs().forEach((board, seq) -> json.field(board, seq));
+      json.endObject();
+    } else if (answer instanceof Answer.Rejected rejected) {
+      error(json, "rejected", rejected.reason(), rejected.message());
+      if (rejected.isWorthRetrying()) {
+        json.field("retryAfterMs", retryAfterMillis(rejected));
+      } else {
+        json.field("board", rejected.board()).field("seq", rejected.seq());
+      }
+    } else if (answer instanceof Answer.Refused refused) {
+      error(json, "refused", lowerCase(refused.reason()), refused.message());
+      json.field("retryAfterMs", refused.retryAfterMillis());
+    } else if (answer instanceof Answer.Unknown unknown) {
+      error(json, "unknown", "no_outcome", unknown.message());
+    } else if (answer instanceof Answer.Invalid invalid) {
+      error(json, "invalid", lowerCase(invalid.reason()), invalid.message());
+    } else {
+      success(json.field("status", "ok"), answer);
+    }
+    if (reply.sooner() != null) {
+      json.field("try", reply.sooner().name());
+    }
+  }
+
+  /** A hold lasts a few milliseconds; whatever caused an abort, about as long as a failover. */
+  private static int retryAfterMillis(Answer.Rejected rejected) {
+    return rejected.reason().equals(Answer.Rejected.ABORTED) ? 100 : 5;
+  }
+
+  private static void success(JsonWriter json, Answer answer) {
+    if (answer instanceof Answer.Found found) {
+      board(json, found.snapshot());
+    } else if (answer instanceof Answer.Cut cut) {
+      json.name("boards").beginObject();
+      for (Event.Snapshot snapshot : cut.boards()) {
+        board(json.name(snapshot.board()).beginObject(), snapshot);
+        json.endObject();
+      }
+      json.endObject();
+    } else if (answer instanceof Answer.Edits edits) {
+      json.name("events").beginArray();
+      for (Event.Edit edit : edits.events()) {
+        event(json.beginObject(), edit);
+        json.endObject();
+      }
+      json.endArray();
+    } else if (answer instanceof Answer.Created created) {
+      json.name("created").literal(Boolean.toString(created.fresh()));
+    } else if (answer instanceof Report report) {
+      json.fieldsOf(FleetJson.forClient(report));
+    }
+  }
+
+  public static void error(JsonWriter json, String status, String reason, String message) {
+    json.field("status", status).field("reason", reason).field("message", message);
+  }
+
+  public static void event(JsonWriter json, Event event) {
+    if (event instanceof Event.Edit edit) {
+      json.field("type", "edit").field("board", edit.board()).field("seq", edit.seq());
+      json.field("hash", edit.hash().toString()).field("view", edit.view());
+      json.field("client", edit.client()).field("n", edit.n()).field("subject", edit.subject());
+      json.rawField("ops", edit.opsJson()).name("with").beginArray();
+      edit.with().forEach(json::string);
+      json.endArray();
+    } else if (event instanceof Event.Snapshot snapshot) {
+      board(json.field("type", "snapshot"), snapshot);
+    } else if (event instanceof Event.View view) {
+      json.field("type", "view").field("board", view.board()).field("view", view.view());
+      json.field("seq", view.seq()).field("members", view.members());
+    } else if (event instanceof Event.Pending holds) {
+      pending(json.field("type", "pending").field("board", holds.board()), holds.pending());
+    } else if (event instanceof Event.Stalled stalled) {
+      json.field("type", "stalled").field("board", event.board()).field("reason", stalled.reason());
+    } else if (event instanceof Event.Ended) {
+      json.field("type", "ended").field("board", event.board());
+    } else {
+      json.field("type", "live").field("board", event.board());
+    }
+  }
+
+  private static void pending(JsonWriter json, List<Event.Held> pending) {
+    json.name("pending").beginArray();
+    for (Event.Held held : pending) {
+      json.beginObject().field("client", held.id().client()).field("n", held.id().n());
+      json.field("subject", held.id().subject()).rawField("ops", held.opsJson()).endObject();
+    }
+    json.endArray();
+  }
+
+  private static void board(JsonWriter json, Event.Snapshot snapshot) {
+    json.field("board", snapshot.board()).field("seq", snapshot.seq());
+    json.field("hash", snapshot.hash().toString()).field("view", snapshot.view());
+    pending(json.rawField("state", snapshot.stateJson()), snapshot.pending());
+  }
+
+  public static void servers(
+      JsonWriter json, List<Service.ServerInfo> servers, Function<Address, String> urls) {
+    json.name("servers").beginArray();
+    for (Service.ServerInfo server : servers) {
+      json.beginObject().field("name", server.id().name());
+      json.field("url", urls.apply(server.address())).field("zone", server.zone());
+      json.field("status", server.status()).endObject();
+    }
+    json.endArray();
+  }
+
+  public static void placement(JsonWriter json, Map<String, List<ServerId>> rosters) {
+    json.name("boards").beginObject();
+    rosters.forEach((board, roster) -> json.field(board, roster));
+    json.endObject();
+  }
+
+  public static void replicas(JsonWriter json, List<Service.ReplicaInfo> replicas) {
+    json.name("replicas").beginArray();
+    for (Service.ReplicaInfo replica : replicas) {
+      json.beginObject().field("board", replica.board()).field("view", replica.view());
+      json.field("members", replica.members());
+      if (replica.sequencer() == null) {
+        json.name("sequencer").literal("null");
+      } else {
+        json.field("sequencer", replica.sequencer().name());
+      }
+      json.field("seq", replica.seq()).field("hash", replica.hash().toString());
+      json.field("pending", replica.pending()).field("status", replica.status()).endObject();
+    }
+    json.endArray();
+  }
+
+  public static long bytes(Answer answer) {
+    if (answer instanceof Answer.Found found) {
+      return bytes(found.snapshot());
+    } else if (answer instanceof Answer.Cut cut) {
+      return cut.boards().stream().mapToLong(ResponseJson::bytes).sum();
+    } else if (answer instanceof Answer.Edits edits) {
+      return edits.events().stream().mapToLong(ResponseJson::bytes).sum();
+    }
+    return ENVELOPE_BYTES;
+  }
+
+  public static long bytes(Event event) {
+    if (event instanceof Event.Edit edit) {
+      return (long) ENVELOPE_BYTES + edit.opsJson().length;
+    } else if (event instanceof Event.Snapshot snapshot) {
+      return (long) ENVELOPE_BYTES + snapshot.stateJson().length + bytes(snapshot.pending());
+    } else if (event instanceof Event.Pending holds) {
+      return ENVELOPE_BYTES + bytes(holds.pending());
+    }
+    return ENVELOPE_BYTES;
+  }
+
+  private static long bytes(List<Event.Held> pending) {
+    return pending.stream().mapToLong(held -> (long) ENVELOPE_BYTES + held.opsJson().length).sum();
+  }
+
+  private static String lowerCase(Enum<?> reason) {
+    return reason.name().toLowerCase(Locale.ROOT);
+  }
+}

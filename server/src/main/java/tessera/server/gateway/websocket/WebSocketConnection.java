@@ -1,0 +1,332 @@
+package tessera.server.gateway.websocket;
+
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.api.Reply;
+import tessera.api.Request;
+import tessera.api.Service;
+import tessera.api.StallDetector;
+import tessera.base.ServerId;
+import tessera.server.auth.Rights;
+import tessera.server.gateway.connection.ConnectionDrainer;
+import tessera.server.gateway.connection.ConnectionMemoryBudget;
+import tessera.server.gateway.connection.GatewayResources;
+import tessera.server.gateway.connection.PendingCall;
+import tessera.server.gateway.connection.RequestValidator;
+import tessera.server.gateway.connection.SecurityConfig;
+import tessera.server.gateway.connection.ServiceBridge;
+import tessera.server.gateway.connection.SlowReaderGuard;
+import tessera.server.gateway.json.ClientRequest;
+import tessera.server.gateway.json.RequestDeniedException;
+import tessera.server.gateway.json.RequestJsonReader;
+import tessera.server.gateway.json.ResponseJson;
+
+/**
+ * One WebSocket: who is on it, and what it asks. It never stops reading, so that a ping is answered
+ * at once; a request that there is no room for is refused instead.
+ */
+@SuppressWarnings("FutureReturnValueIgnored")
+public // A failed write closes the channel.
+final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFrame> {
+  /** The event upon which a connection checks its token again. */
+  public static final Object KEYS_CHANGED = new Object();
+
+  private static final Logger LOG = LoggerFactory.getLogger(WebSocketConnection.class);
+  private static final long HELLO_WITHIN_MILLIS = 30_000;
+
+  /** One frame holds thousands of hellos, and each may cost the loop a signature's check. */
+  private static final int MAX_FAILED_HELLOS = 16;
+
+  /** What a request costs the service to remember, beside its own text. */
+  private static final int REQUEST_OVERHEAD_BYTES = 512;
+
+  private final Channel channel;
+  private final SecurityConfig securityConfig;
+  private final ServiceBridge bridge;
+  private final ConnectionMemoryBudget.Account inFlight;
+  private final WebSocketSender sender;
+  private final ConnectionWatches watches;
+  private final PresenceSubscriptions presenceSubscriptions;
+  private final StallDetector.Stamper stamper;
+  private @Nullable RequestValidator bearer;
+  private String token = "";
+  private int hellosFailed;
+  private Future<?> deadline;
+  private boolean closing;
+
+  public WebSocketConnection(
+      Channel channel,
+      SecurityConfig securityConfig,
+      ServiceBridge bridge,
+      GatewayResources resources,
+      StallDetector.Stamper stamper) {
+    this.channel = channel;
+    this.securityConfig = securityConfig;
+    this.bridge = bridge;
+    this.inFlight = resources.inFlight.newAccount();
+    this.sender = new WebSocketSender(channel, bridge, resources, this::closeAsTooSlow);
+    this.watches = new ConnectionWatches(bridge, sender, resources.watches.newAccount());
+    this.presenceSubscriptions = new PresenceSubscriptions(channel, bridge, sender);
+    this.stamper = stamper;
+    this.deadline = closeIn(HELLO_WITHIN_MILLIS, "unauthorized: send a hello with a good token");
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
+    if (frame instanceof TextWebSocketFrame) {
+      RequestJsonReader.readFrame(ByteBufUtil.getBytes(frame.content()), this::onMessage);
+    } else if (frame instanceof PingWebSocketFrame && channel.isWritable()) {
+      channel.writeAndFlush(new PongWebSocketFrame(frame.content().retain()));
+    } else if (frame instanceof CloseWebSocketFrame) {
+      close(WebSocketCloseStatus.NORMAL_CLOSURE, "");
+    } else if (frame instanceof BinaryWebSocketFrame) {
+      close(WebSocketCloseStatus.INVALID_MESSAGE_TYPE, "malformed: send JSON in text frames");
+    }
+  }
+
+  private void onMessage(ClientRequest message) {
+    if (sender.isClosed()) {
+      return;
+    }
+    try {
+      message.requireSound();
+      dispatch(message);
+    } catch (RequestDeniedException denial) {
+      sender.answer(message.ref, new Reply(denial.answer(), null));
+      if (stamper.hasRefused()) {
+        close(
+            WebSocketCloseStatus.TRY_AGAIN_LATER,
+            "stalled: this server was stalled; connect again");
+      }
+    }
+  }
+
+  private void dispatch(ClientRequest message) {
+    String ref = message.ref;
+    if (ref == null) {
+      throw RequestDeniedException.malformed(
+          "a request needs \"ref\", a number that its answer will repeat");
+    }
+    long nowMillis = System.currentTimeMillis();
+    switch (String.valueOf(message.type)) {
+      case "hello" -> onHello(ref, message.token, nowMillis);
+      case "ping" -> sender.ok(ref, json -> json.field("time", nowMillis));
+      case "edit" -> submit(ref, bearer(nowMillis).edit(message, nowMillis, stamper), message);
+      case "read" -> submit(ref, bearer(nowMillis).read(message), message);
+      case "history" -> submit(ref, bearer(nowMillis).history(message), message);
+      case "cluster" -> {
+        bearer(nowMillis);
+        listServers(ref);
+      }
+      case "presence" ->
+          presenceSubscriptions.announce(
+              ref, bearer(nowMillis).presence(message), watches.boards());
+      case "watch" ->
+          watches.watch(
+              ref,
+              bearer(nowMillis).readable(message.board),
+              RequestValidator.optional(message.after),
+              message.local);
+      case "unwatch" -> {
+        bearer(nowMillis);
+        watches.cancel(RequestValidator.boardId(message.board));
+        presenceSubscriptions.leave(RequestValidator.boardId(message.board));
+        sender.ok(ref, json -> {});
+      }
+      default ->
+          throw RequestDeniedException.malformed(
+              "\"type\" must be hello, edit, read, history, watch, unwatch, presence, cluster or ping");
+    }
+  }
+
+  /** A later hello renews the token, and keeps the watches if it may read them all. */
+  private void onHello(String ref, @Nullable String token, long nowMillis) {
+    if (token == null) {
+      throw RequestDeniedException.unauthorized("a hello needs \"token\", from `tessera token`");
+    }
+    if (++hellosFailed > MAX_FAILED_HELLOS) {
+      close(WebSocketCloseStatus.POLICY_VIOLATION, "unauthorized: too many bad tokens");
+      return;
+    }
+    RequestValidator renewed = RequestValidator.of(securityConfig.tokens(), token);
+    hellosFailed = 0;
+    watches.boards().forEach(renewed::readable);
+    presenceSubscriptions.boards().forEach(renewed::readable);
+    bearer = renewed;
+    this.token = token;
+    Rights rights = renewed.rights();
+    deadline.cancel(false);
+    deadline = closeIn(rights.expiresAtMillis() - nowMillis, "unauthorized: the token has expired");
+    sender.ok(
+        ref,
+        json ->
+            json.field("time", nowMillis)
+                .field("subject", rights.subject())
+                .field("expiresAt", rights.expiresAtMillis()));
+  }
+
+  /** Withdrawing a key is the way to revoke its tokens, and must end their watches too. */
+  private void onKeysChanged() {
+    try {
+      if (bearer != null) {
+        RequestValidator.of(securityConfig.tokens(), token);
+      }
+    } catch (RequestDeniedException withdrawn) {
+      close(WebSocketCloseStatus.POLICY_VIOLATION, "unauthorized: the token is no longer good");
+    }
+  }
+
+  private RequestValidator bearer(long nowMillis) {
+    if (bearer == null) {
+      throw RequestDeniedException.unauthorized(
+          "first send {\"type\": \"hello\", \"ref\": 1, \"token\": ...}");
+    }
+    if (bearer.rights().hasExpired(nowMillis)) {
+      throw RequestDeniedException.unauthorized(
+          "the token has expired; get a new one from `tessera token`");
+    }
+    return bearer;
+  }
+
+  private void submit(String ref, Request request, ClientRequest message) {
+    long timeoutMillis = RequestValidator.timeoutMillis(message);
+    if (closing) {
+      sender.answer(ref, ConnectionDrainer.REFUSAL);
+      return;
+    }
+    if (bridge.turnsAway(request)) {
+      sender.answer(ref, bridge.shed());
+      return;
+    }
+    int bytes = message.bytes + REQUEST_OVERHEAD_BYTES;
+    if (!inFlight.hasRoomFor(bytes)) {
+      sender.answer(ref, bridge.overloaded("too many requests are in flight; wait for answers"));
+      return;
+    }
+    inFlight.charge(bytes);
+    PendingCall ticket = bridge.ticket(request, timeoutMillis, late -> sender.answer(ref, late));
+    Consumer<Reply> postAnswer =
+        reply -> {
+          inFlight.release(bytes);
+          sender.postAnswer(ref, ticket, reply);
+        };
+    bridge.call(
+        request,
+        service -> {
+          if (!(request instanceof Request.Edit) && !sender.hasRoomForBoard()) {
+            postAnswer.accept(sender.backlogged());
+          } else {
+            bridge.submitInTime(service, request, timeoutMillis, ticket, postAnswer);
+          }
+        },
+        refusal -> {
+          ticket.redeem();
+          inFlight.release(bytes);
+          sender.answer(ref, refusal);
+        });
+  }
+
+  /** Names this server too, since a client may know it by another URL than it advertises. */
+  private void listServers(String ref) {
+    bridge.<Map.Entry<ServerId, List<Service.ServerInfo>>>inquire(
+        (service, found, failed) ->
+            service.servers(all -> found.accept(Map.entry(service.name(), all)), failed),
+        found ->
+            sender.ok(
+                ref,
+                json ->
+                    ResponseJson.servers(
+                        json.field("server", found.getKey().name()),
+                        found.getValue(),
+                        securityConfig::urlOf)),
+        refusal -> sender.answer(ref, refusal));
+  }
+
+  private Future<?> closeIn(long millis, String reason) {
+    return channel
+        .eventLoop()
+        .schedule(
+            () -> close(WebSocketCloseStatus.POLICY_VIOLATION, reason),
+            millis,
+            TimeUnit.MILLISECONDS);
+  }
+
+  private void closeAsTooSlow() {
+    close(
+        WebSocketCloseStatus.POLICY_VIOLATION,
+        "too_slow: events were not read in time; connect again, and watch with \"after\"");
+  }
+
+  private void close(WebSocketCloseStatus status, String reason) {
+    watches.cancelAll();
+    presenceSubscriptions.leaveAll();
+    sender.writeBuffer().close(status, reason);
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (channel.isWritable()) {
+      sender.writeBuffer().flushSoon();
+    }
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent) {
+      channel.close();
+    } else if (event.equals(SlowReaderGuard.STALLED)) {
+      sender.tooSlow();
+    } else if (event == ConnectionDrainer.Stage.LEAVING) {
+      sender.announce("leaving");
+    } else if (event == ConnectionDrainer.Stage.CLOSING) {
+      closing = true;
+    } else if (event == ConnectionDrainer.Stage.CLOSED) {
+      close(
+          WebSocketCloseStatus.ENDPOINT_UNAVAILABLE,
+          "leaving: this server is stopping; connect to another");
+    } else if (event.equals(KEYS_CHANGED)) {
+      onKeysChanged();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    deadline.cancel(false);
+    watches.cancelAll();
+    presenceSubscriptions.leaveAll();
+    sender.writeBuffer().discard();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (cause instanceof TooLongFrameException) {
+      close(WebSocketCloseStatus.MESSAGE_TOO_BIG, "too_large: a frame is at most 8 MiB");
+      return;
+    }
+    if (!(cause instanceof IOException || cause instanceof DecoderException)) {
+      LOG.error("Closing the WebSocket from {}", channel.remoteAddress(), cause);
+    }
+    channel.close();
+  }
+}

@@ -1,0 +1,162 @@
+package tessera.server.gateway.websocket;
+
+import io.netty.channel.Channel;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.api.Answer;
+import tessera.api.Event;
+import tessera.api.Reply;
+import tessera.server.gateway.connection.ConnectionMemoryBudget;
+import tessera.server.gateway.connection.GatewayResources;
+import tessera.server.gateway.connection.PendingCall;
+import tessera.server.gateway.connection.ServiceBridge;
+import tessera.server.gateway.connection.WebSocketWriteBuffer;
+import tessera.server.gateway.json.JsonWriter;
+import tessera.server.gateway.json.ResponseJson;
+
+/**
+ * Answers and events on their way to one WebSocket. Each is charged to the connection where it is
+ * made, on either thread, so memory is bounded even when the event loop itself is behind.
+ *
+ * <p>Methods named {@code post...} are for the service's thread, and the rest for the loop.
+ */
+final class WebSocketSender {
+  private static final Logger LOG = LoggerFactory.getLogger(WebSocketSender.class);
+
+  private final Channel channel;
+  private final ServiceBridge bridge;
+  private final GatewayResources resources;
+  private final ConnectionMemoryBudget.Account unsent;
+  private final WebSocketWriteBuffer writeBuffer;
+  private final Runnable onTooSlow;
+
+  /** Owned by the service's thread. Once one event is dropped no later one may follow it. */
+  private boolean overflowed;
+
+  WebSocketSender(
+      Channel channel, ServiceBridge bridge, GatewayResources resources, Runnable onTooSlow) {
+    this.channel = channel;
+    this.bridge = bridge;
+    this.resources = resources;
+    this.unsent = resources.unsent.newAccount();
+    this.writeBuffer = new WebSocketWriteBuffer(channel, unsent, bridge.flusher());
+    this.onTooSlow = onTooSlow;
+  }
+
+  WebSocketWriteBuffer writeBuffer() {
+    return writeBuffer;
+  }
+
+  boolean isClosed() {
+    return writeBuffer.isClosed();
+  }
+
+  /** From any thread. A client that asks for more than it reads is refused before it is closed. */
+  boolean hasRoomForBoard() {
+    return unsent.isHalfEmpty(0);
+  }
+
+  Reply backlogged() {
+    return bridge.overloaded("this connection has too much unread; read it, then ask again");
+  }
+
+  void ok(String ref, Consumer<JsonWriter> fields) {
+    send(json -> fields.accept(head(json, ref).field("status", "ok")));
+  }
+
+  /** A message about the connection itself. */
+  void announce(String type) {
+    send(json -> json.field("type", type));
+  }
+
+  void answer(@Nullable String ref, Reply reply) {
+    send(json -> ResponseJson.reply(head(json, ref), reply));
+  }
+
+  private void send(Consumer<JsonWriter> fields) {
+    if (unsent.hasRoomFor(ResponseJson.ENVELOPE_BYTES)) {
+      unsent.charge(ResponseJson.ENVELOPE_BYTES);
+      writeBuffer.add(ResponseJson.ENVELOPE_BYTES, bridge.encode(fields));
+      writeBuffer.flushSoon();
+    } else {
+      tooSlow();
+    }
+  }
+
+  void postAnswer(String ref, PendingCall ticket, Reply reply) {
+    Reply sent =
+        reply.answer() instanceof Answer.Found found
+                && !unsent.isHalfEmpty(ResponseJson.bytes(found))
+            ? backlogged()
+            : reply;
+    long charge = ResponseJson.bytes(sent.answer());
+    if (tryCharge(charge)) {
+      bridge.post(
+          () -> {
+            if (ticket.redeem()) {
+              writeBuffer.add(
+                  charge, bridge.encode(json -> ResponseJson.reply(head(json, ref), sent)));
+              writeBuffer.flushSoon();
+            } else {
+              unsent.release(charge);
+            }
+          });
+    }
+  }
+
+  void postEvent(Event event, BooleanSupplier wanted) {
+    post(ResponseJson.bytes(event), wanted, () -> bridge.encode(event));
+  }
+
+  /** For what nobody is waiting for. The loop asks {@code wanted} when it gets there. */
+  void post(long charge, BooleanSupplier wanted, Supplier<byte[]> json) {
+    if (tryCharge(charge)) {
+      bridge.post(() -> deliver(charge, wanted, json));
+    }
+  }
+
+  private void deliver(long charge, BooleanSupplier wanted, Supplier<byte[]> json) {
+    if (!wanted.getAsBoolean()) {
+      unsent.release(charge);
+      return;
+    }
+    writeBuffer.add(charge, json.get());
+    if (bridge.thread().beatNanos() > 0) {
+      writeBuffer.flushLater();
+    } else {
+      writeBuffer.flushSoon();
+    }
+  }
+
+  private boolean tryCharge(long charge) {
+    if (!overflowed && !unsent.hasRoomFor(charge)) {
+      overflowed = true;
+      bridge.post(this::tooSlow);
+    }
+    if (!overflowed) {
+      unsent.charge(charge);
+    }
+    return !overflowed;
+  }
+
+  void tooSlow() {
+    if (!writeBuffer.isClosed()) {
+      long count = resources.slowReaders.incrementAndGet();
+      if (Long.bitCount(count) == 1) {
+        LOG.warn(
+            "Closing the WebSocket from {}, which reads too slowly ({} so far)",
+            channel.remoteAddress(),
+            count);
+      }
+      onTooSlow.run();
+    }
+  }
+
+  private static JsonWriter head(JsonWriter json, @Nullable String ref) {
+    return json.field("type", "answer").name("ref").literal(ref == null ? "null" : ref);
+  }
+}

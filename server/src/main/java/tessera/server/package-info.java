@@ -1,0 +1,5 @@
+/** The entry point of {@code ./tessera}. */
+@NullMarked
+package tessera.server;
+
+import org.jspecify.annotations.NullMarked;

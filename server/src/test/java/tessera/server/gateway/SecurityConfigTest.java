@@ -1,0 +1,162 @@
+package tessera.server.gateway;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.server.auth.Rights;
+import tessera.server.auth.Secret;
+import tessera.server.auth.Secrets;
+import tessera.server.auth.Tokens;
+import tessera.server.gateway.connection.SecurityConfig;
+import tessera.server.gateway.http.HttpRoutes;
+import tessera.server.gateway.http.StaticFiles;
+import tessera.server.testing.Await;
+import tessera.server.testing.Http;
+import tessera.server.testing.Socket;
+
+/** Attacks on a gateway by pages of other sites, and by bearers of small or spent tokens. */
+final class SecurityConfigTest {
+  private static final String WATCH = "{'type':'watch','ref':1,'board':'north'}";
+  private static final String UPGRADE =
+      "GET /v1/ws HTTP/1.1\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n"
+          + "Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==";
+  private static final String PREFLIGHT =
+      "OPTIONS /v1/edits HTTP/1.1\r\nAccess-Control-Request-Method: POST";
+
+  @AutoClose
+  private final FakeServer server =
+      new FakeServer(
+          StaticFiles.NONE,
+          new SecurityConfig(
+              new Tokens(FakeServer.SECRET), null, List.of("https://*.port.example:443")));
+
+  private final Http planner = server.planner(FakeServer.DAY_MILLIS);
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "https://evil.example",
+        "https://plan.port.example.evil.example",
+        "https://evilport.example",
+        "http://plan.port.example",
+        "http://localhost.evil.example",
+        "http://127.0.0.1.evil.example",
+        "http://evil-tessera.example:7400",
+        "null"
+      })
+  void aForeignPageGetsNothingEvenWithAGoodToken(String origin) throws IOException {
+    String read = "GET /v1/boards/north HTTP/1.1\r\nAuthorization: Bearer " + planner.token();
+    for (String request : List.of(read, PREFLIGHT, UPGRADE)) {
+      assertThat(headOf(request, origin)).startsWith("HTTP/1.1 403").doesNotContain("allow-origin");
+    }
+    assertThat(server.requests).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "https://plan.port.example",
+        "http://tessera.example:7400",
+        "http://localhost:5173"
+      })
+  void aNamedPageTheServersOwnAndALocalOneMayCall(String origin) throws IOException {
+    assertThat(headOf(PREFLIGHT, origin)).contains("204", "allow-origin: " + origin);
+    assertThat(headOf(UPGRADE, origin)).startsWith("HTTP/1.1 101");
+  }
+
+  @Test
+  void aPageFromAnotherOfTheClustersServersMayCall() throws Exception {
+    assertThat(headOf(UPGRADE, "http://10.0.0.2:7400")).startsWith("HTTP/1.1 403");
+
+    server.host = "10.0.0.2";
+
+    Await.until("it is let in", () -> headOf(UPGRADE, "http://10.0.0.2:7400").contains(" 101 "));
+  }
+
+  /** It goes through the table of routes, so that a new one can't be left open by mistake. */
+  @Test
+  void everyRouteTurnsAwayATokenWithoutRightsUnlessItIsMeantToBeOpen() throws Exception {
+    Http nobody = server.as(new Rights("nobody", false, List.of(), List.of(), Long.MAX_VALUE / 2));
+    var open =
+        List.of(
+            "/v1/cluster", "/v1/placement", "/v1/openapi.json", "/healthz", "/readyz", "/v1/ws");
+    for (HttpRoutes.Route route : HttpRoutes.ROUTES) {
+      String path = route.path().pattern().replace("([^/]*)", "north");
+      if (!open.contains(path) && !route.path().matcher("/").matches()) {
+        String boards = path.equals("/v1/reads") ? "['north']" : "{'north':[]}";
+        String body = "{'client':'c','n':1,'boards':" + boards + "}";
+        assertThat(nobody.send(route.method().name(), path, body).code()).as(path).isEqualTo(403);
+      }
+    }
+    assertThat(server.requests).isEmpty();
+  }
+
+  @Test
+  void withdrawingASecretEndsTheWatchesOfItsTokensAndNoOthers() throws Exception {
+    var next = new Secret("n".repeat(32).getBytes(ISO_8859_1));
+    try (var stale = Socket.to(planner);
+        var renewed = Socket.to(planner)) {
+      stale.ask(WATCH);
+      renewed.ask(WATCH);
+      server.tokens.use(Secrets.of(next, FakeServer.SECRET));
+      renewed.ask(hello(server.planner(FakeServer.DAY_MILLIS).token()));
+      assertThat(stale.ask("{'type':'ping','ref':2}").path("status").asString()).isEqualTo("ok");
+
+      server.tokens.use(Secrets.of(next));
+
+      assertThat(stale.awaitClose()).startsWith("unauthorized");
+      server.publish(FakeServer.snapshot("{}"));
+      renewed.next("snapshot");
+      assertThat(stale.hasMore()).isFalse();
+      assertThat(planner.get("/v1/boards/north").code()).isEqualTo(401);
+    }
+  }
+
+  @Test
+  void aLongTokenWithoutRightsDoesNotKeepAnExpiredOnesWatch() throws Exception {
+    Http nobody = server.as(new Rights("ines", false, List.of(), List.of(), Long.MAX_VALUE / 2));
+    try (var socket = Socket.to(server.planner(3_000))) {
+      socket.ask(WATCH);
+
+      assertThat(socket.ask(hello(nobody.token())).path("reason").asString())
+          .isEqualTo("forbidden");
+
+      assertThat(socket.awaitClose()).contains("expired");
+      Await.until("its watch has ended", server.watchers::isEmpty);
+    }
+  }
+
+  @Test
+  void aFrameFullOfGuessesEndsTheConnection() throws Exception {
+    try (var socket = new Socket(server.port())) {
+      socket.send("[" + (hello("a.b.c") + ",").repeat(1000) + hello(planner.token()) + "]");
+
+      assertThat(socket.awaitClose()).contains("too many bad tokens");
+    }
+  }
+
+  private static String hello(String token) {
+    return "{'type':'hello','ref':3,'token':'" + token + "'}";
+  }
+
+  private String headOf(String request, String origin) throws IOException {
+    String text = request + "\r\nHost: tessera.example:7400\r\nOrigin: " + origin + "\r\n\r\n";
+    try (var socket = new java.net.Socket(InetAddress.getLoopbackAddress(), server.port())) {
+      socket.getOutputStream().write(text.getBytes(ISO_8859_1));
+      return new BufferedReader(new InputStreamReader(socket.getInputStream(), ISO_8859_1))
+          .lines()
+          .takeWhile(line -> !line.isEmpty())
+          .collect(Collectors.joining("\n"));
+    }
+  }
+}

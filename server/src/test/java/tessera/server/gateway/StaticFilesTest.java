@@ -1,0 +1,83 @@
+package tessera.server.gateway;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.server.gateway.http.StaticFiles;
+
+final class StaticFilesTest {
+  private FakeServer server;
+
+  @BeforeEach
+  void start(@TempDir Path dir) throws IOException {
+    Path page = dir.resolve("page");
+    Files.createDirectories(page.resolve("assets"));
+    Files.writeString(dir.resolve("secret.js"), "the secret");
+    Files.writeString(page.resolve("index.html"), "servers=[{{servers}}] dev=[{{dev-controls}}]");
+    Files.writeString(page.resolve("assets/app-1f3c.js"), "plain");
+    Files.writeString(page.resolve("assets/app-1f3c.js.gz"), "packed");
+    server = new FakeServer(StaticFiles.read(page, List.of("http://a:1", "http://[::1]:2"), null));
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    server.close();
+  }
+
+  @Test
+  void thePageIsToldItsFallbacksAndMayConnectToThemAlone() throws IOException {
+    assertThat(ask("GET /?x"))
+        .contains("cache-control: no-cache", "default-src 'none'")
+        .contains("connect-src 'self' http://a:1 ws://a:1 http://*:2 ws://*:2\r\n")
+        .endsWith("servers=[http://a:1 http://[::1]:2] dev=[]");
+  }
+
+  @Test
+  void filesNamedForTheirContentAreCachedForGoodAndPackedOnRequest() throws IOException {
+    assertThat(ask("GET /assets/app-1f3c.js")).contains("immutable").endsWith("plain");
+    assertThat(ask("GET /assets/app-1f3c.js", "Accept-Encoding: br, gzip"))
+        .contains("content-encoding: gzip", "vary: accept-encoding")
+        .endsWith("packed");
+  }
+
+  @Test
+  void noPathLeadsOutOfThePage() throws IOException {
+    for (String path :
+        List.of("/../secret.js", "/assets/../../secret.js", "/%2e%2e/secret.js", "/assets/")) {
+      assertThat(ask("GET " + path)).startsWith("HTTP/1.1 404").doesNotContain("the secret");
+    }
+  }
+
+  @Test
+  void aPageFromAnotherServerMayCallTheApiButStillNeedsAToken() throws IOException {
+    assertThat(
+            ask(
+                "OPTIONS /v1/edits",
+                "Origin: http://localhost:1",
+                "Access-Control-Request-Method: POST"))
+        .startsWith("HTTP/1.1 204")
+        .contains("allow-origin: http://localhost:1", "allow-headers: authorization");
+    assertThat(ask("GET /v1/cluster", "Origin: http://localhost:1"))
+        .startsWith("HTTP/1.1 401")
+        .contains("allow-origin: http://localhost:1");
+  }
+
+  private String ask(String request, String... headers) throws IOException {
+    var text = new StringBuilder(request + " HTTP/1.1\r\nConnection: close\r\n");
+    List.of(headers).forEach(header -> text.append(header).append("\r\n"));
+    try (var socket = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
+      socket.getOutputStream().write((text + "\r\n").getBytes(ISO_8859_1));
+      return new String(socket.getInputStream().readAllBytes(), ISO_8859_1);
+    }
+  }
+}

@@ -1,0 +1,158 @@
+package tessera.server.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tessera.server.testing.Http;
+
+/** Real server processes, named s1, s2 and so on. The first three are the seeds. */
+final class ProcessCluster implements AutoCloseable {
+  /** Below the ports that the kernel hands out, so that a dead server's is free when it returns. */
+  private static final AtomicInteger NEXT_PORT =
+      new AtomicInteger(ThreadLocalRandom.current().nextInt(10_000, 30_000));
+
+  final Path dir;
+  final Path secret;
+  final List<Server> servers = new ArrayList<>();
+  private final List<LaunchedProcess> launches = new ArrayList<>();
+  private final String token;
+
+  final class Server {
+    final String name = "s" + (servers.size() + 1);
+    final int port = freePort();
+    final Path data = dir.resolve(name);
+    final Http http = new Http(port, token);
+    String advertised = "127.0.0.1:" + port;
+    Path secretFile = secret;
+    String javaOptions = "";
+    List<String> flags = List.of();
+    Path launcher = LaunchedProcess.LAUNCHER;
+    private @Nullable LaunchedProcess launch;
+
+    String[] command() {
+      String seeds =
+          servers.stream().limit(3).map(s -> s.advertised).collect(Collectors.joining(","));
+      String[] usual = {
+        "server",
+        "--name=" + name,
+        "--listen=127.0.0.1:" + port,
+        "--advertise=" + advertised,
+        "--data=" + data,
+        "--seeds=" + seeds,
+        "--secret-file=" + secretFile,
+        "--exit-with=" + ProcessHandle.current().pid()
+      };
+      return Stream.concat(Stream.of(usual), flags.stream()).toArray(String[]::new);
+    }
+
+    void start() throws IOException {
+      launch = LaunchedProcess.of(launcher, javaOptions, dir, command());
+      launches.add(launch);
+    }
+
+    LaunchedProcess process() {
+      assertThat(launch).isNotNull();
+      return launch;
+    }
+
+    void kill() {
+      process().close();
+    }
+
+    void stop() throws Exception {
+      process().signal("TERM");
+      assertThat(process().exitCode()).isZero();
+    }
+
+    void wipe() throws IOException {
+      try (Stream<Path> files = Files.walk(data)) {
+        for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+          Files.delete(file);
+        }
+      }
+    }
+
+    void awaitReady() throws Exception {
+      assertThat(http.insist("GET", "/readyz", "").code()).isEqualTo(200);
+    }
+  }
+
+  ProcessCluster(Path dir, int size) throws Exception {
+    this.dir = dir;
+    this.secret = Files.writeString(dir.resolve("secret"), UUID.randomUUID().toString());
+    this.token = token("--subject=root", "--admin");
+    for (int i = 0; i < size; i++) {
+      servers.add(new Server());
+    }
+  }
+
+  Server server(String name) {
+    return servers.get(Integer.parseInt(name.substring(1)) - 1);
+  }
+
+  /** Starts every server, and founds the cluster. */
+  void found() throws Exception {
+    for (Server server : servers) {
+      server.start();
+    }
+    LaunchedProcess init = init();
+    assertThat(init.exitCode()).as(init.err()).isZero();
+    for (Server server : servers) {
+      server.awaitReady();
+    }
+  }
+
+  LaunchedProcess init() throws IOException {
+    String url = "--url=http://127.0.0.1:" + servers.get(0).port;
+    return LaunchedProcess.in(dir, "init", url, "--secret-file=" + secret);
+  }
+
+  String token(String... flags) throws Exception {
+    List<String> args = new ArrayList<>(List.of("token", "--secret-file=" + secret));
+    args.addAll(List.of(flags));
+    LaunchedProcess launch = LaunchedProcess.in(dir, args.toArray(String[]::new));
+    assertThat(launch.exitCode()).as(launch.err()).isZero();
+    assertThat(launch.err()).isEmpty();
+    assertThat(launch.out()).hasLineCount(1);
+    return launch.out().strip();
+  }
+
+  static int freePort() {
+    while (true) {
+      var address =
+          new InetSocketAddress(InetAddress.getLoopbackAddress(), NEXT_PORT.incrementAndGet());
+      try (var tcp = new ServerSocket();
+          var udp = new DatagramSocket(null)) {
+        tcp.bind(address);
+        udp.bind(address);
+        return address.getPort();
+      } catch (IOException taken) {
+        // Try the next.
+      }
+    }
+  }
+
+  /** Also fails the test if any server has crashed or warned on stderr. */
+  @Override
+  public void close() throws IOException {
+    launches.forEach(LaunchedProcess::close);
+    for (LaunchedProcess launch : launches) {
+      assertThat(launch.err()).as("a server's stderr").isEmpty();
+    }
+  }
+}

@@ -1,0 +1,69 @@
+package tessera.board.history;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.List;
+import java.util.stream.Stream;
+import tessera.api.Answer;
+import tessera.api.EditId;
+import tessera.api.MultiBoardStep;
+import tessera.app.StateHash;
+import tessera.base.Encoder;
+import tessera.board.machine.BoardMessage;
+import tessera.board.machine.Timestamps;
+import tessera.board.machine.Vote;
+import tessera.fuzz.Codec;
+import tessera.fuzz.Target;
+
+/** What a board's replicas multicast, and the notes of its history: every input is read as both. */
+public final class BoardMessageTarget implements Target {
+  private final Codec<BoardMessage> messages =
+      new Codec<>(BoardMessage::read, BoardMessage::toBytes);
+  private final Codec<List<HistoryRecord>> sheets =
+      new Codec<>(HistoryRecord::readAll, BoardMessageTarget::sheet);
+
+  /** They leave a board with outcomes of both kinds, a hold, a fence and a commitment. */
+  public static List<BoardMessage> history() {
+    var rejected = new Answer.Rejected("o", 1, "held", "");
+    return List.of(
+        edit(1, "a"),
+        edit(2, "a"),
+        new BoardMessage.Decide(edit(3, "b"), List.of(new Vote("o", 4)), null),
+        new BoardMessage.Decide(edit(4, "c"), List.of(), rejected),
+        new BoardMessage.Asked(
+            new MultiBoardStep.Ask(
+                "n", new EditId("s", "d", 1), 9, List.of("m", "n"), 2, equip("d"))),
+        new BoardMessage.Asked(new MultiBoardStep.Fence("n", new EditId("s", "e", 1))),
+        new BoardMessage.Seal());
+  }
+
+  private static BoardMessage.Edit edit(long n, String berth) {
+    return new BoardMessage.Edit(
+        new EditId("s", "c", n), 9, 0, new Timestamps(3, 2, 1), equip(berth));
+  }
+
+  private static byte[] equip(String berth) {
+    return ("[{\"op\":\"equip\",\"addBerths\":[\"" + berth + "\"]}]").getBytes(UTF_8);
+  }
+
+  private static byte[] sheet(List<HistoryRecord> notes) {
+    var out = new Encoder();
+    notes.forEach(note -> note.write(out));
+    return out.toBytes();
+  }
+
+  @Override
+  public List<byte[]> seeds() {
+    return Stream.concat(
+            history().stream().map(messages::write),
+            Stream.of(
+                messages.write(new BoardMessage.Create("n", "json", new byte[2])),
+                sheet(List.of(new HistoryRecord(1, 2, 3, StateHash.ZERO)))))
+        .toList();
+  }
+
+  @Override
+  public boolean feed(byte[] input) {
+    return Codec.feedAll(input, messages, sheets);
+  }
+}

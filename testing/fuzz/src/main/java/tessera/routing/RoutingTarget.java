@@ -1,0 +1,133 @@
+package tessera.routing;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
+import tessera.api.Command;
+import tessera.api.EditId;
+import tessera.api.Event;
+import tessera.api.MultiBoardStep;
+import tessera.api.Reply;
+import tessera.api.Report;
+import tessera.api.Request;
+import tessera.app.StateHash;
+import tessera.base.Address;
+import tessera.base.Counter;
+import tessera.base.Decoder;
+import tessera.base.MalformedException;
+import tessera.base.Member;
+import tessera.base.ServerId;
+import tessera.fuzz.Codec;
+import tessera.fuzz.InputSplitter;
+import tessera.fuzz.Target;
+import tessera.group.api.GroupId;
+import tessera.link.Links;
+
+/** A lane's frames, and in them every request, answer, event, command and report. */
+public final class RoutingTarget implements Target {
+  private static final ServerId PEER = new ServerId("a");
+
+  private final Codec<RpcMessage> codec = Codec.of(RpcMessage::read, RpcMessage::write);
+
+  @Override
+  public List<byte[]> seeds() {
+    byte[] json = {'[', ']'};
+    var id = new EditId("s", "c", 1);
+    var edit = new Event.Edit("b", 1, StateHash.ZERO, 2, "s", "c", 1, json, List.of("o"));
+    var snapshot =
+        new Event.Snapshot("b", 1, StateHash.ZERO, 2, json, List.of(new Event.Held(id, json)));
+    var vitals = new Report.Vitals(PEER, 1, 2, 3, 4);
+    var entry = new Report.Entry("b", "json", "", false, "ready", 3, List.of(PEER), List.of());
+    Stream<Request> requests =
+        Stream.of(
+            new Request.Edit("s", "c", 1, 2, 0, List.of(new Request.Part("b", json))),
+            new Request.CreateBoard("b", "json", 3, "", List.of(PEER), json),
+            new MultiBoardStep.Ask("b", id, 1, List.of("a", "b"), 2, json),
+            new Command.Vouch(PEER, "b", true),
+            new Command.Survey(
+                List.of(PEER),
+                List.of(new Command.Survey.Subject(1, 2)),
+                100,
+                List.of(new Report.Site(PEER, new Address("h", 1), "z"))),
+            new Command.Rescue(List.of(new Command.Rescue.Order(1, 2, List.of(PEER)))));
+    Stream<Answer> answers =
+        Stream.of(
+            new Answer.Confirmed(Map.of("b", 1L)),
+            new Answer.Edits(List.of(edit)),
+            new Answer.Cut(List.of(snapshot)),
+            new Report.Boards(List.of(entry)),
+            new Report.Findings(List.of(vitals), List.of()));
+    return Stream.<Stream<RpcMessage>>of(
+            requests.map(request -> new RpcMessage.Call(1, 2, new GroupId(3), request)),
+            answers.map(answer -> new RpcMessage.Response(1, new Reply(answer, PEER))),
+            Stream.of(
+                new RpcMessage.Subscribe(1, new GroupId(3), OptionalLong.of(4)),
+                new RpcMessage.Publish(1, edit)))
+        .flatMap(messages -> messages)
+        .map(this::asFrame)
+        .toList();
+  }
+
+  private byte[] asFrame(RpcMessage message) {
+    RpcStream rpcStream = newLane();
+    rpcStream.send(codec.write(message), false, new Counter());
+    return Objects.requireNonNull(rpcStream.poll(new Member(PEER, 1)));
+  }
+
+  @Override
+  public boolean feed(byte[] input) {
+    RpcStream rpcStream = newLane();
+    boolean taken = false;
+    for (byte[] frame : InputSplitter.of(input)) {
+      RpcMessage message = read(rpcStream, frame);
+      if (message != null) {
+        codec.checkRoundTrip(message);
+        taken = true;
+      }
+    }
+    return taken;
+  }
+
+  private static @Nullable RpcMessage read(RpcStream rpcStream, byte[] frame) {
+    try {
+      Decoder in = rpcStream.onFrame(frame);
+      return in == null ? null : RpcMessage.read(in);
+    } catch (MalformedException e) {
+      return null;
+    }
+  }
+
+  private static RpcStream newLane() {
+    return new RpcStream(new NoLinks(), PEER, 0);
+  }
+
+  private static final class NoLinks implements Links, Links.Channel {
+    @Override
+    public void register(Protocol protocol, Receiver receiver) {}
+
+    @Override
+    public Channel channel(ServerId peer, Protocol protocol, int stream, Source source) {
+      return this;
+    }
+
+    @Override
+    public Channel unorderedChannel(ServerId peer, Protocol protocol, Source source) {
+      return this;
+    }
+
+    @Override
+    public @Nullable Member sessionWith(ServerId peer) {
+      return null;
+    }
+
+    @Override
+    public void wake() {}
+
+    @Override
+    public void wakeUrgently() {}
+  }
+}

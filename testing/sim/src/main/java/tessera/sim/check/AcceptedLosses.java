@@ -1,0 +1,252 @@
+package tessera.sim.check;
+
+import static tessera.sim.check.Violation.require;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import tessera.api.Answer;
+import tessera.api.Command;
+import tessera.base.ServerId;
+import tessera.group.api.Group;
+import tessera.group.api.GroupId;
+import tessera.group.api.Roster;
+import tessera.group.api.View;
+
+/**
+ * Decides what an accepted loss may take back, and tells the other checkers to forget just that.
+ *
+ * <p>A group's order may be contradicted only by the survivors of an operator's decree, and only
+ * until they have delivered the decree's view. No server that the operator did not name may hold
+ * what is lost. The order that was lost must never serve a client again.
+ */
+public final class AcceptedLosses implements Observer {
+  private static final String PROMISE = "accept-loss loses only what the lost servers alone held";
+  private static final String GONE = "an order that was lost does not come back";
+
+  /** One delivery, and how many writes had been synced when its view was first delivered. */
+  private record Delivery(Object content, Tag tag, int writesBeforeView) {}
+
+  /** Replicas that go by a roster from before this era may hold more than what was kept. */
+  private record Fork(List<ServerId> survivors, int era, long position, long seq) {}
+
+  private record Write(ServerId server, byte[] bytes) {}
+
+  /** What is known of one group. */
+  private static final class Order {
+    final TreeMap<Long, Delivery> deliveries = new TreeMap<>();
+    final Map<ServerId, Long> positions = new TreeMap<>();
+    final Map<ServerId, Long> seqs = new HashMap<>();
+    final List<Fork> forks = new ArrayList<>();
+
+    /** Those of a decree whose view is yet to be delivered. */
+    List<ServerId> survivors = List.of();
+
+    String board = "";
+    int era;
+    int writesBeforeDecree;
+    int writesBeforeView;
+  }
+
+  private final Consumer<Consumer<Observer>> everyone;
+  private final Map<GroupId, Order> orders = new HashMap<>();
+  private final Set<ReplicaId> onLostOrder = new HashSet<>();
+  private final List<Write> writes = new ArrayList<>();
+  private final Map<ServerId, Integer> writesBeforeSpoiling = new HashMap<>();
+
+  /** The commands that may have taken effect, by call. */
+  private final Map<Integer, Command.AcceptLoss> commands = new HashMap<>();
+
+  /** It must be told of each event before the other checkers are. */
+  public AcceptedLosses(Consumer<Consumer<Observer>> everyone) {
+    this.everyone = everyone;
+  }
+
+  /**
+   * Whether a replica that has come to this position or {@code seq} has followed an order that was
+   * lost, as one does that recovers from a disk which was declared lost. The checkers are then told
+   * nothing of what it delivers.
+   */
+  public boolean isOnLostOrder(ReplicaId copy, Roster believed, long position, long seq) {
+    for (Fork fork : order(copy.group()).forks) {
+      if (believed.era() < fork.era
+          && !fork.survivors.contains(copy.server())
+          && (position > fork.position || seq > fork.seq)) {
+        onLostOrder.add(copy);
+      }
+    }
+    return onLostOrder.contains(copy);
+  }
+
+  /** How often a group has gone on without something that it had delivered. */
+  public long count() {
+    return orders.values().stream().mapToLong(order -> order.forks.size()).sum();
+  }
+
+  @Override
+  public void onSent(Call call) {
+    if (call.request() instanceof Command.AcceptLoss loss && loss.isConfirmed()) {
+      commands.put(call.id(), loss);
+    }
+  }
+
+  @Override
+  public void onAnswered(Call call, Answer answer) {
+    if (answer instanceof Answer.Invalid || answer instanceof Answer.Refused) {
+      commands.remove(call.id());
+    }
+  }
+
+  @Override
+  public void onCreated(ReplicaId copy, String board) {
+    order(copy.group()).board = board;
+  }
+
+  @Override
+  public void onDecreed(ReplicaId copy, List<ServerId> survivors) {
+    Order order = order(copy.group());
+    if (order.survivors.isEmpty()) {
+      order.writesBeforeDecree = writes.size();
+    }
+    order.survivors = survivors;
+  }
+
+  @Override
+  public void onBelieves(ReplicaId copy, Roster installed) {
+    Order order = order(copy.group());
+    order.era = Math.max(order.era, installed.era());
+  }
+
+  @Override
+  public void onStatus(ReplicaId copy, Group.Status status) {
+    require(
+        status != Group.Status.MEMBER || !onLostOrder.contains(copy), GONE, "%s is at work", copy);
+  }
+
+  @Override
+  public void onSynced(ServerId server, byte[] bytes) {
+    writes.add(new Write(server, bytes));
+  }
+
+  @Override
+  public void onDiskSpoiled(ServerId server) {
+    writesBeforeSpoiling.put(server, writes.size());
+    orders.values().forEach(order -> order.positions.remove(server));
+  }
+
+  @Override
+  public void onOpened(ReplicaId copy) {
+    order(copy.group()).positions.put(copy.server(), 0L);
+    order(copy.group()).seqs.put(copy.server(), 0L);
+  }
+
+  @Override
+  public void onRestored(ReplicaId copy) {
+    order(copy.group()).positions.remove(copy.server());
+  }
+
+  @Override
+  public void onRetired(ReplicaId copy, Roster installed) {
+    order(copy.group()).positions.remove(copy.server());
+  }
+
+  @Override
+  public void onHolding(ReplicaId copy, long seq, List<Tag> holds) {
+    order(copy.group()).seqs.put(copy.server(), seq);
+  }
+
+  @Override
+  public void onMessage(ReplicaId copy, long position, byte[] message) {
+    if (isFirstAt(copy, position, ByteBuffer.wrap(message))) {
+      Order order = order(copy.group());
+      order.deliveries.put(
+          position,
+          new Delivery(ByteBuffer.wrap(message), Tag.firstIn(message), order.writesBeforeView));
+    }
+  }
+
+  @Override
+  public void onView(ReplicaId copy, long position, View view) {
+    if (isFirstAt(copy, position, view)) {
+      Order order = order(copy.group());
+      order.deliveries.put(position, new Delivery(view, Tag.NONE, 0));
+      order.writesBeforeView = writes.size();
+      Roster former = view.configuration().installed();
+      if (former.isDecreed() && former.servers().equals(order.survivors)) {
+        order.survivors = List.of();
+      }
+    }
+  }
+
+  @Override
+  public void onOrderDestroyed(GroupId group, long position, long seq) {
+    order(group).deliveries.tailMap(position, false).clear();
+  }
+
+  /** Any contradiction that is not excused here is left for the other checkers to find. */
+  private boolean isFirstAt(ReplicaId copy, long position, Object content) {
+    Order order = order(copy.group());
+    long kept = order.positions.getOrDefault(copy.server(), position - 1);
+    Map.Entry<Long, Delivery> next = order.deliveries.higherEntry(kept);
+    if (next != null
+        && order.survivors.contains(copy.server())
+        && (next.getKey() != position || !next.getValue().content.equals(content))) {
+      requireHeldByNobody(copy, order, kept, next.getValue());
+      long seq = order.seqs.getOrDefault(copy.server(), 0L);
+      order.forks.add(new Fork(order.survivors, order.era, kept, seq));
+      everyone.accept(observer -> observer.onOrderDestroyed(copy.group(), kept, seq));
+      order.positions.keySet().removeIf(server -> order.positions.getOrDefault(server, 0L) > kept);
+    }
+    order.positions.put(copy.server(), position);
+    return !order.deliveries.containsKey(position);
+  }
+
+  private void requireHeldByNobody(ReplicaId copy, Order order, long kept, Delivery firstLost) {
+    order.positions.forEach(
+        (server, position) ->
+            require(
+                position <= kept
+                    || (wasNamedLost(server, order) && !order.survivors.contains(server)),
+                PROMISE,
+                "%s goes on from position %d, but %s has delivered %d",
+                copy,
+                kept,
+                server,
+                position));
+    // Within one view an edit that is new to the order is logged nowhere but at its position.
+    Tag tag = firstLost.tag;
+    if (tag.equals(Tag.NONE)
+        || order.deliveries.headMap(kept, true).values().stream()
+            .anyMatch(earlier -> earlier.tag.equals(tag))) {
+      return;
+    }
+    for (int index = firstLost.writesBeforeView; index < order.writesBeforeDecree; index++) {
+      Write write = writes.get(index);
+      require(
+          !order.survivors.contains(write.server)
+              || index < writesBeforeSpoiling.getOrDefault(write.server, 0)
+              || !Tag.allIn(write.bytes).contains(tag),
+          PROMISE,
+          "%s goes on without %s, which %s has synced",
+          copy,
+          tag,
+          write.server);
+    }
+  }
+
+  private boolean wasNamedLost(ServerId server, Order order) {
+    return commands.values().stream()
+        .filter(loss -> loss.board().equals(order.board) || loss.board().equals(Command.ALL_BOARDS))
+        .anyMatch(loss -> loss.lost().contains(server));
+  }
+
+  private Order order(GroupId group) {
+    return orders.computeIfAbsent(group, unused -> new Order());
+  }
+}

@@ -1,0 +1,153 @@
+package tessera.sim.check;
+
+import static tessera.sim.check.Violation.require;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
+import tessera.api.Request;
+import tessera.group.api.GroupId;
+
+/**
+ * However often and wherever an edit is sent, it is applied at most once and has one final outcome,
+ * and an attempt that was refused or invalid has no effect.
+ */
+final class ExactlyOnce implements Observer {
+  private static final String PROMISE = "an edit takes effect at most once, and has one outcome";
+  private static final String NO_EFFECT = "a refused or invalid attempt has no effect";
+
+  /** What is known of one edit. */
+  private static final class Fate {
+    /** Attempts that were not turned away and, once it is applied, were sent before that. */
+    final Set<Integer> possibleCauses = new HashSet<>();
+
+    final Map<String, Long> appliedAt = new HashMap<>();
+
+    /** The attempts that were not turned away, whenever they were sent. */
+    final Set<Integer> attempts = new HashSet<>();
+
+    /** Where each group first delivered it. */
+    final Map<GroupId, Long> positions = new HashMap<>();
+
+    boolean wasHeld;
+    @Nullable Answer outcome;
+  }
+
+  private final ReferenceHistory reference;
+  private final Map<Tag, Fate> fates = new HashMap<>();
+
+  ExactlyOnce(ReferenceHistory reference) {
+    this.reference = reference;
+  }
+
+  @Override
+  public void onSent(Call call) {
+    if (call.request() instanceof Request.Edit edit) {
+      Fate fate = fate(Tag.of(edit));
+      fate.attempts.add(call.id());
+      if (fate.appliedAt.isEmpty()) {
+        fate.possibleCauses.add(call.id());
+      }
+    }
+  }
+
+  @Override
+  public void onMessage(ReplicaId copy, long position, byte[] message) {
+    fate(Tag.firstIn(message)).positions.putIfAbsent(copy.group(), position);
+  }
+
+  /** An edit that was judged only in the part of the order that is lost may be judged afresh. */
+  @Override
+  public void onOrderDestroyed(GroupId group, long position, long seq) {
+    String board = reference.boardOf(group).orElse("");
+    for (Fate fate : fates.values()) {
+      if (fate.positions.getOrDefault(group, 0L) > position) {
+        fate.positions.remove(group);
+        fate.appliedAt.remove(board);
+        fate.outcome = null;
+        fate.possibleCauses.addAll(fate.attempts);
+      }
+    }
+  }
+
+  @Override
+  public void onApplied(ReplicaId copy, String board, long seq, Tag edit) {
+    if (!reference.isBoard(board)) {
+      return;
+    }
+    Fate fate = fate(edit);
+    long first = fate.appliedAt.computeIfAbsent(board, unused -> seq);
+    require(first == seq, PROMISE, "%s applied %s at seq %d, after seq %d", copy, edit, seq, first);
+    require(
+        !(fate.outcome instanceof Answer.Rejected),
+        PROMISE,
+        "%s applied %s after %s",
+        copy,
+        edit,
+        fate.outcome);
+    require(
+        !fate.possibleCauses.isEmpty(),
+        NO_EFFECT,
+        "%s applied %s, whose every attempt was turned away",
+        copy,
+        edit);
+  }
+
+  @Override
+  public void onHolding(ReplicaId copy, long seq, List<Tag> holds) {
+    for (Tag edit : holds) {
+      fate(edit).wasHeld = true;
+      require(
+          !fate(edit).possibleCauses.isEmpty(),
+          NO_EFFECT,
+          "%s holds %s, whose every attempt was turned away",
+          copy,
+          edit);
+    }
+  }
+
+  @Override
+  public void onAnswered(Call call, Answer answer) {
+    if (!(call.request() instanceof Request.Edit edit)) {
+      return;
+    }
+    Fate fate = fate(Tag.of(edit));
+    if (answer instanceof Answer.Refused || answer instanceof Answer.Invalid) {
+      fate.attempts.remove(call.id());
+      fate.possibleCauses.remove(call.id());
+      require(
+          (fate.appliedAt.isEmpty() && !fate.wasHeld) || !fate.possibleCauses.isEmpty(),
+          NO_EFFECT,
+          "%s got %s, but was held, or applied at %s",
+          call,
+          answer,
+          fate.appliedAt);
+    } else if (!(answer instanceof Answer.Unknown)) {
+      Map<String, Long> claimed =
+          answer instanceof Answer.Confirmed confirmed ? confirmed.seqs() : Map.of();
+      require(
+          claimed.equals(fate.appliedAt),
+          PROMISE,
+          "%s got %s, but was applied at %s",
+          call,
+          answer,
+          fate.appliedAt);
+      require(
+          fate.outcome == null || fate.outcome.equals(answer),
+          PROMISE,
+          "%s got %s after %s",
+          call,
+          answer,
+          fate.outcome);
+      fate.outcome = answer;
+    }
+  }
+
+  private Fate fate(Tag edit) {
+    return fates.computeIfAbsent(edit, unused -> new Fate());
+  }
+}

@@ -1,0 +1,272 @@
+package tessera.sim.check;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import static tessera.sim.check.Violation.require;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import tessera.api.Answer;
+import tessera.api.BackupRequest;
+import tessera.api.Command;
+import tessera.api.Request;
+import tessera.base.ServerId;
+import tessera.group.api.Group;
+import tessera.group.api.GroupId;
+import tessera.group.api.Roster;
+
+/**
+ * {@code invalid} tells a client to give up, so it must be deserved. Simulated requests are all
+ * well formed and allowed, which leaves few excuses: above all, no 404 after a 201.
+ */
+public final class HonestErrors implements Observer {
+  /** What a true wall clock reads when a simulation begins. */
+  public static final long EPOCH_MILLIS = 1_800_000_000_000L;
+
+  private static final String PROMISE = "a request is invalid only for a true reason";
+  private static final long REMEMBERED_MILLIS = 300_000;
+  private static final long KEPT_NANOS = 600_000_000_000L;
+  private static final long AHEAD_MILLIS = 60_000;
+
+  private record Seat(ServerId server, GroupId group) {}
+
+  /** What the clocks have done since an edit was made. What they did before is no excuse. */
+  private final class Lifetime {
+    private final long startNanos = stopwatchNanos();
+    private long fastestClockMillis;
+
+    Lifetime() {
+      clockOffsetsMillis.values().forEach(this::onClock);
+    }
+
+    void onClock(long offsetMillis) {
+      fastestClockMillis = Math.max(fastestClockMillis, offsetMillis);
+    }
+
+    /** An {@code at} from a clock that ran ahead does not oblige a board to remember for days. */
+    boolean mayHaveExpired(long atMillis) {
+      return atMillis + REMEMBERED_MILLIS <= millisAt(nanos.getAsLong()) + fastestClockMillis
+          || stopwatchNanos() - startNanos >= KEPT_NANOS;
+    }
+  }
+
+  private final ReferenceHistory reference;
+  private final LongSupplier nanos;
+  private final Map<String, Set<List<Object>>> settingsAsked = new HashMap<>();
+  private final Set<String> announced = new HashSet<>();
+
+  /** By board, the requests to delete it that may have taken effect. */
+  private final Map<String, Integer> deletions = new HashMap<>();
+
+  private final Map<Object, Set<String>> announcedWhenAsked = new HashMap<>();
+  private final Map<String, Long> settledByClient = new HashMap<>();
+
+  /** For each attempt that was sent without {@code at}, the one that its server gave it. */
+  private final IdentityHashMap<Request, Long> stamps = new IdentityHashMap<>();
+
+  private final Set<Seat> members = new HashSet<>();
+
+  private long slowestClockMillis;
+  private long lapsedNanos;
+  private final Map<ServerId, Long> clockOffsetsMillis = new HashMap<>();
+  private final Map<Tag, Lifetime> lifetimes = new HashMap<>();
+
+  HonestErrors(ReferenceHistory reference, LongSupplier nanos) {
+    this.reference = reference;
+    this.nanos = nanos;
+  }
+
+  @Override
+  public void onClockSet(ServerId server, long offsetMillis) {
+    slowestClockMillis = Math.min(slowestClockMillis, offsetMillis);
+    clockOffsetsMillis.put(server, offsetMillis);
+    lifetimes.values().forEach(lifetime -> lifetime.onClock(offsetMillis));
+  }
+
+  @Override
+  public void onEditMade(Tag edit) {
+    lifetimes.computeIfAbsent(edit, unused -> new Lifetime());
+  }
+
+  @Override
+  public void onLapsed(long nanos) {
+    lapsedNanos += nanos;
+  }
+
+  @Override
+  public void onSent(Call call) {
+    if (call.request() instanceof Command.Delete delete) {
+      deletions.merge(delete.board(), 1, Integer::sum);
+    }
+    announcedWhenAsked.put(call.id(), new HashSet<>(announced));
+    if (call.request() instanceof Request.Edit edit) {
+      onEditMade(Tag.of(edit));
+      settledByClient.merge(edit.client(), edit.settled(), Math::max);
+    } else if (call.request() instanceof Request.CreateBoard create) {
+      settingsAsked
+          .computeIfAbsent(create.board(), unused -> new HashSet<>())
+          .add(
+              List.of(
+                  create.replicas(),
+                  create.affinity(),
+                  create.servers(),
+                  new String(create.initJson(), UTF_8)));
+    }
+  }
+
+  @Override
+  public void onStamped(Call call, long atMillis) {
+    stamps.put(call.request(), atMillis);
+  }
+
+  @Override
+  public void onStatus(ReplicaId copy, Group.Status status) {
+    var seat = new Seat(copy.server(), copy.group());
+    if (status == Group.Status.MEMBER) {
+      members.add(seat);
+    } else {
+      members.remove(seat);
+    }
+  }
+
+  @Override
+  public void onRetired(ReplicaId copy, Roster installed) {
+    members.remove(new Seat(copy.server(), copy.group()));
+  }
+
+  @Override
+  public void onCrashed(ServerId server) {
+    members.removeIf(seat -> seat.server().equals(server));
+  }
+
+  @Override
+  public void onWatch(Watcher watcher) {
+    announcedWhenAsked.put(watcher, new HashSet<>(announced));
+  }
+
+  @Override
+  public void onAnswered(Call call, Answer answer) {
+    if (call.request() instanceof Command.Delete delete
+        && (answer instanceof Answer.Refused || answer instanceof Answer.Invalid)) {
+      // It had no effect, and so excuses nothing: not even its own 404.
+      deletions.computeIfPresent(delete.board(), (unused, count) -> Math.max(0, count - 1));
+    }
+    Set<String> boards = boundToExist(call.id());
+    if (answer instanceof Answer.Created && call.request() instanceof Request.CreateBoard create) {
+      announced.add(create.board());
+    } else if (answer instanceof Answer.Invalid invalid) {
+      require(isDeserved(call, invalid.reason(), boards), PROMISE, "%s got %s", call, invalid);
+    }
+  }
+
+  @Override
+  public void onWatchAnswered(Watcher watcher, Answer answer) {
+    Set<String> boards = boundToExist(watcher);
+    if (answer instanceof Answer.Invalid invalid) {
+      boolean deserved =
+          switch (invalid.reason()) {
+            case NO_SUCH_BOARD -> !boards.contains(watcher.board());
+            case NOT_A_REPLICA ->
+                watcher.local()
+                    && (!boards.contains(watcher.board())
+                        || mayBeOffRoster(watcher.board(), watcher.server()));
+            default -> false;
+          };
+      require(deserved, PROMISE, "%s got %s", watcher, invalid);
+    }
+  }
+
+  /** A server's mirror may show any former roster, but a working member knows better. */
+  private boolean mayBeOffRoster(String board, ServerId server) {
+    return !reference.roster(board).orElseThrow().contains(server)
+        || (!members.contains(new Seat(server, reference.group(board).orElseThrow()))
+            && reference.rostersOf(board).stream().anyMatch(roster -> !roster.contains(server)));
+  }
+
+  private Set<String> boundToExist(Object asker) {
+    var boards = new HashSet<>(requireNonNullElse(announcedWhenAsked.remove(asker), announced));
+    boards.removeIf(board -> deletions.getOrDefault(board, 0) > 0);
+    return boards;
+  }
+
+  /** Whether a board may by now turn the edit away as {@code settled} or {@code expired}. */
+  boolean mayBeStale(Request.Edit edit) {
+    return isSettled(edit) || mayHaveExpired(edit);
+  }
+
+  private boolean isSettled(Request.Edit edit) {
+    return edit.n() <= settledByClient.getOrDefault(edit.client(), 0L);
+  }
+
+  private boolean mayHaveExpired(Request.Edit edit) {
+    long atMillis = stamps.getOrDefault(edit, edit.atMillis());
+    return requireNonNull(lifetimes.get(Tag.of(edit))).mayHaveExpired(atMillis);
+  }
+
+  private long stopwatchNanos() {
+    return nanos.getAsLong() + lapsedNanos;
+  }
+
+  private boolean isDeserved(Call call, Answer.Invalid.Reason reason, Set<String> boards) {
+    if (call.request() instanceof Request.Edit edit) {
+      return switch (reason) {
+        case NO_SUCH_BOARD ->
+            edit.parts().stream().anyMatch(part -> !boards.contains(part.board()));
+        case SETTLED -> isSettled(edit);
+        case EXPIRED -> mayHaveExpired(edit);
+        case MALFORMED ->
+            edit.atMillis() - AHEAD_MILLIS >= millisAt(call.sentNanos()) + slowestClockMillis;
+        default -> false;
+      };
+    }
+    boolean notFound = reason == Answer.Invalid.Reason.NO_SUCH_BOARD;
+    if (call.request() instanceof Request.Read read) {
+      return notFound && !boards.contains(read.board());
+    }
+    if (call.request() instanceof Request.ReadCut cut) {
+      return notFound && !boards.containsAll(cut.boards());
+    }
+    if (call.request() instanceof Request.History history) {
+      return reason == Answer.Invalid.Reason.GONE
+          || (notFound && !boards.contains(history.board()));
+    }
+    if (call.request() instanceof BackupRequest.Export export) {
+      return (reason == Answer.Invalid.Reason.GONE && export instanceof BackupRequest.Tail)
+          || (notFound && !boards.contains(export.board()));
+    }
+    if (call.request() instanceof BackupRequest.Import step) {
+      return reason == Answer.Invalid.Reason.CONFLICT && reference.isBoard(step.board());
+    }
+    if (call.request() instanceof Command command) {
+      // Whether the fleet could have carried it out is for each story to say.
+      return !notFound || !boards.contains(boardOf(command));
+    }
+    return call.request() instanceof Request.CreateBoard create
+        && switch (reason) {
+          // It may ask for servers that have not joined yet.
+          case MALFORMED -> !boards.contains(create.board());
+          case CONFLICT -> settingsAsked.getOrDefault(create.board(), Set.of()).size() > 1;
+          case NOT_POSSIBLE -> deletions.getOrDefault(create.board(), 0) > 0;
+          default -> false;
+        };
+  }
+
+  private static String boardOf(Command command) {
+    if (command instanceof Command.Resize resize) {
+      return resize.board();
+    } else if (command instanceof Command.Delete delete) {
+      return delete.board();
+    }
+    return command instanceof Command.Describe describe ? describe.board() : "";
+  }
+
+  private static long millisAt(long nanos) {
+    return EPOCH_MILLIS + nanos / 1_000_000;
+  }
+}

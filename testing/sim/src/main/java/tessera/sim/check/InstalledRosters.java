@@ -1,0 +1,291 @@
+package tessera.sim.check;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNullElse;
+import static tessera.sim.check.Violation.require;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import tessera.api.Command;
+import tessera.base.Encoder;
+import tessera.base.ServerId;
+import tessera.group.api.GroupId;
+import tessera.group.api.Roster;
+import tessera.group.api.View;
+
+/**
+ * Promise 1 for the view that changes a roster. It is delivered only once a majority of the former
+ * roster and a majority of the next have synced its very bytes, and a newcomer that it rests on
+ * does not erase them. No replica takes a roster for installed before that, unless an operator
+ * decreed it. No sound disk goes back to a roster that it knew to be over, even once its replica is
+ * erased.
+ *
+ * <p>Breaking any of these loses an edit only together with a bad disk and further view changes, so
+ * they are judged here, where they are broken.
+ */
+final class InstalledRosters implements Observer {
+  private static final String JOINT = "a roster is installed by a majority of both";
+  private static final String BELIEVED = "a roster that is taken for installed is installed";
+
+  private static final String REMEMBERED = "a server remembers that a roster is over";
+
+  private record Link(GroupId group, long epoch) {}
+
+  private record Decree(GroupId group, List<ServerId> survivors) {}
+
+  private record Holder(GroupId group, ServerId server) {}
+
+  private record Erasure(Holder holder, int writesBefore) {}
+
+  private record Loss(ServerId server, int writesBefore) {}
+
+  /** The view that brought a roster in, and the servers that have not erased it. */
+  private record Installation(View view, Set<ServerId> holders) {}
+
+  private final Map<ServerId, List<byte[]>> writes = new HashMap<>();
+
+  /** How many of a server's writes came before each time that it erased its replica. */
+  private final Map<Holder, TreeSet<Integer>> erased = new HashMap<>();
+
+  /** The epoch of the roster that it went by at each of these times. */
+  private final Map<Erasure, Long> epochsAtErasure = new HashMap<>();
+
+  /** How many of a server's writes came before each time that its disk went bad. */
+  private final Map<ServerId, TreeSet<Integer>> spoiled = new HashMap<>();
+
+  /** Those of these times when it had flipped bits. */
+  private final Set<Loss> damage = new HashSet<>();
+
+  private final Map<Holder, Long> rememberedEpochs = new HashMap<>();
+  private final Map<Link, Installation> installations = new HashMap<>();
+
+  /** Their tombstones are dropped, and a stale peer may open them again for a while. */
+  private final Set<GroupId> deleted = new HashSet<>();
+
+  /** What operators have decreed in the turn under way, which must take effect in it. */
+  private final Set<Decree> ordered = new HashSet<>();
+
+  private final Map<GroupId, Set<Roster>> decrees = new HashMap<>();
+  private final Map<GroupId, Long> deliveredEpochs = new HashMap<>();
+
+  private final ReferenceHistory reference;
+
+  InstalledRosters(ReferenceHistory reference) {
+    this.reference = reference;
+  }
+
+  @Override
+  public void onSynced(ServerId server, byte[] bytes) {
+    // A view that is only in a copy that was set aside has been erased.
+    writesOf(server).add(SyncedTags.withoutServerShelf(bytes));
+  }
+
+  @Override
+  public void onDiskSpoiled(ServerId server) {
+    spoiled.computeIfAbsent(server, unused -> new TreeSet<>()).add(writesOf(server).size());
+    rememberedEpochs.keySet().removeIf(holder -> holder.server().equals(server));
+  }
+
+  @Override
+  public void onDiskDamaged(ServerId server) {
+    damage.add(new Loss(server, writesOf(server).size()));
+  }
+
+  @Override
+  public void onSent(Call call) {
+    if (call.request() instanceof Command.Delete delete) {
+      reference.group(delete.board()).ifPresent(deleted::add);
+    }
+  }
+
+  @Override
+  public void onDecreed(ReplicaId copy, List<ServerId> survivors) {
+    ordered.add(new Decree(copy.group(), survivors));
+  }
+
+  @Override
+  public void onTurnEnded(ServerId server) {
+    ordered.clear();
+  }
+
+  @Override
+  public void onView(ReplicaId copy, long position, View view) {
+    var link = new Link(copy.group(), view.roster().epoch());
+    deliveredEpochs.merge(copy.group(), link.epoch(), Math::max);
+    if (view.configuration().next() == null || installations.containsKey(link)) {
+      return;
+    }
+    Set<ServerId> holders = holdersOf(copy.group(), view);
+    installations.put(link, new Installation(view, holders));
+
+    require(
+        areEnough(holders, view) || isSalvaged(copy, view),
+        JOINT,
+        "%s delivered %s, which only %s have synced",
+        copy,
+        view,
+        holders);
+  }
+
+  /**
+   * Until a decree's own view is delivered, its survivors may deliver those that only they hold.
+   */
+  private boolean isSalvaged(ReplicaId copy, View view) {
+    return decreesOf(copy.group()).stream()
+        .filter(decree -> decree.contains(copy.server()))
+        .filter(decree -> deliveredEpochs.getOrDefault(copy.group(), 0L) < decree.epoch())
+        .flatMap(decree -> decree.servers().stream())
+        .anyMatch(survivor -> hasKeptItsWord(new Holder(copy.group(), survivor), view));
+  }
+
+  @Override
+  public void onBelieves(ReplicaId copy, Roster installed) {
+    if (installed.isDecreed() && ordered.contains(new Decree(copy.group(), installed.servers()))) {
+      decreesOf(copy.group()).add(installed);
+    }
+    require(
+        installed.isDecreed()
+            ? decreesOf(copy.group()).contains(installed)
+            : installed.epoch() == 0
+                || installations.containsKey(new Link(copy.group(), installed.epoch())),
+        BELIEVED,
+        "%s goes by %s, which no replica has delivered",
+        copy,
+        installed);
+  }
+
+  @Override
+  public void onRemembers(ReplicaId copy, long epoch) {
+    rememberedEpochs.put(new Holder(copy.group(), copy.server()), epoch);
+  }
+
+  @Override
+  public void onOpened(ReplicaId copy) {
+    long remembered = rememberedEpochs.getOrDefault(new Holder(copy.group(), copy.server()), 0L);
+    boolean isGivenUp = remembered == Long.MAX_VALUE;
+    require(
+        copy.roster().epoch() >= remembered || isGivenUp || deleted.contains(copy.group()),
+        REMEMBERED,
+        "%s goes by %s, though it knew of epoch %d",
+        copy,
+        copy.roster(),
+        remembered);
+  }
+
+  @Override
+  public void onRetired(ReplicaId copy, Roster installed) {
+    var holder = new Holder(copy.group(), copy.server());
+    int writesBefore = writesOf(copy.server()).size();
+    erased.computeIfAbsent(holder, unused -> new TreeSet<>()).add(writesBefore);
+    epochsAtErasure.putIfAbsent(new Erasure(holder, writesBefore), installed.epoch());
+    require(
+        !installed.contains(copy.server()) || wasDeclaredLost(copy),
+        JOINT,
+        "%s erased itself, though on %s",
+        copy,
+        installed);
+    Installation next = installations.get(new Link(copy.group(), installed.epoch() + 1));
+    if (next != null
+        && !hasKeptItsWord(holder, next.view())
+        && !wasReleased(holder, next.view())
+        && next.holders().remove(copy.server())) {
+      require(
+          areEnough(next.holders(), next.view()),
+          JOINT,
+          "%s erased %s, which was installed on its word",
+          copy,
+          next.view());
+    }
+  }
+
+  /**
+   * Whether a decree that is later than the roster which it was opened with has left it out, or may
+   * have for all that it can tell, because a bad disk has taken it back to before that decree.
+   */
+  private boolean wasDeclaredLost(ReplicaId copy) {
+    return decreesOf(copy.group()).stream()
+        .filter(decree -> decree.epoch() > copy.roster().epoch())
+        .anyMatch(decree -> !decree.contains(copy.server()) || spoiled.containsKey(copy.server()));
+  }
+
+  private Set<ServerId> holdersOf(GroupId group, View view) {
+    var holders = new TreeSet<ServerId>();
+    for (Roster roster : List.of(view.configuration().installed(), view.roster())) {
+      for (ServerId server : roster.servers()) {
+        if (hasKeptItsWord(new Holder(group, server), view)) {
+          holders.add(server);
+        }
+      }
+    }
+    return holders;
+  }
+
+  /**
+   * Whether it synced the view and has not erased it. What a bad disk took, it did not erase. What
+   * an old disk kept, recovery has read, and so reported as synced once more. From a damaged disk
+   * it also reads what it must then drop, for lack of what came before.
+   */
+  private boolean hasKeptItsWord(Holder holder, View view) {
+    String record = recordOf(view);
+    ServerId server = holder.server();
+    TreeSet<Integer> erasures = erased.getOrDefault(holder, new TreeSet<>());
+    int last = lastSync(server, record, writesOf(server).size());
+    Integer erasure = erasures.higher(last);
+    if (last < 0 || erasure == null) {
+      return last >= 0;
+    }
+    Integer loss = spoiled.getOrDefault(server, new TreeSet<>()).lower(erasure);
+    if (loss == null || last < loss) {
+      return loss != null;
+    }
+    return damage.contains(new Loss(server, loss))
+        && lastSync(server, record, loss) >= requireNonNullElse(erasures.lower(erasure), 0);
+  }
+
+  /**
+   * Whether it knew the view to be installed when it erased its last copy of it, and has had a bad
+   * disk since. Only that may bring it back as a guest from before the view, which has nothing of
+   * the view left to erase.
+   */
+  private boolean wasReleased(Holder holder, View view) {
+    int last = lastSync(holder.server(), recordOf(view), writesOf(holder.server()).size());
+    Integer erasure = erased.getOrDefault(holder, new TreeSet<>()).higher(last);
+    return last >= 0
+        && erasure != null
+        && spoiled.getOrDefault(holder.server(), new TreeSet<>()).ceiling(erasure) != null
+        && epochsAtErasure.getOrDefault(new Erasure(holder, erasure), 0L) >= view.roster().epoch();
+  }
+
+  private static String recordOf(View view) {
+    var out = new Encoder();
+    view.write(out);
+    return new String(out.toBytes(), ISO_8859_1);
+  }
+
+  /** The last of the server's first so many writes that has the record, or -1. */
+  private int lastSync(ServerId server, String record, int before) {
+    int last = before - 1;
+    while (last >= 0 && !new String(writesOf(server).get(last), ISO_8859_1).contains(record)) {
+      last--;
+    }
+    return last;
+  }
+
+  private static boolean areEnough(Set<ServerId> holders, View view) {
+    return MajorityViews.isMajority(holders, view.configuration().installed())
+        && MajorityViews.isMajority(holders, view.roster());
+  }
+
+  private Set<Roster> decreesOf(GroupId group) {
+    return decrees.computeIfAbsent(group, unused -> new HashSet<>());
+  }
+
+  private List<byte[]> writesOf(ServerId server) {
+    return writes.computeIfAbsent(server, unused -> new ArrayList<>());
+  }
+}

@@ -1,0 +1,120 @@
+package tessera.sim.check;
+
+import static tessera.sim.check.Violation.require;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import tessera.base.ServerId;
+import tessera.group.api.GroupId;
+import tessera.group.api.Roster;
+import tessera.group.api.View;
+
+/**
+ * Promise 5, seen from within: views hold a majority of the roster, their numbers grow, and the
+ * rosters form one chain that changes by a server at a time.
+ */
+final class MajorityViews implements Observer {
+  private static final String PROMISE = "promise 5, only a majority of the roster makes a view";
+
+  private static final int LEAST_ROSTER = 3;
+
+  private final Map<GroupId, TreeMap<Long, Roster>> chains = new HashMap<>();
+  private final Map<GroupId, TreeMap<Long, Long>> numberByPosition = new HashMap<>();
+  private final Map<GroupId, TreeMap<Long, Long>> epochByPosition = new HashMap<>();
+
+  @Override
+  public void onOpened(ReplicaId copy) {
+    link(copy, copy.roster());
+  }
+
+  @Override
+  public void onView(ReplicaId copy, long position, View view) {
+    Roster former = view.configuration().installed();
+    link(copy, former);
+    link(copy, view.roster());
+    requireInTurn(copy, position, view);
+    var servers = new HashSet<ServerId>();
+    view.members().forEach(member -> servers.add(member.server()));
+    require(
+        servers.size() == view.members().size()
+            && servers.stream()
+                .allMatch(each -> former.contains(each) || view.roster().contains(each))
+            && isMajority(servers, former)
+            && isMajority(servers, view.roster()),
+        PROMISE,
+        "%s delivered %s",
+        copy,
+        view);
+    require(
+        view.roster().size() >= Math.min(LEAST_ROSTER, former.size()),
+        "only a decree leaves a board with fewer than three copies",
+        "%s delivered %s",
+        copy,
+        view);
+    var numbers = numberByPosition.computeIfAbsent(copy.group(), unused -> new TreeMap<>());
+    Map.Entry<Long, Long> previous = numbers.lowerEntry(position);
+    require(
+        previous == null || previous.getValue() < view.number(),
+        PROMISE,
+        "%s delivered %s after position=view %s",
+        copy,
+        view,
+        previous);
+    numbers.put(position, view.number());
+  }
+
+  @Override
+  public void onOrderDestroyed(GroupId group, long position, long seq) {
+    numberByPosition.getOrDefault(group, new TreeMap<>()).tailMap(position, false).clear();
+    epochByPosition.getOrDefault(group, new TreeMap<>()).tailMap(position, false).clear();
+  }
+
+  /** A majority of a roster that is over is no majority, and nor is one two changes ahead. */
+  private void requireInTurn(ReplicaId copy, long position, View view) {
+    var epochs = epochByPosition.computeIfAbsent(copy.group(), unused -> new TreeMap<>());
+    Map.Entry<Long, Long> previous = epochs.lowerEntry(position);
+    Roster former = view.configuration().installed();
+    long epoch = view.roster().epoch();
+    require(
+        epoch - former.epoch() <= 1
+            && (previous == null
+                || (previous.getValue() <= epoch
+                    && (former.isDecreed() || epoch <= previous.getValue() + 1))),
+        PROMISE,
+        "%s delivered %s after position=epoch %s",
+        copy,
+        view,
+        previous);
+    epochs.put(position, epoch);
+  }
+
+  private void link(ReplicaId copy, Roster roster) {
+    var chain = chains.computeIfAbsent(copy.group(), unused -> new TreeMap<>());
+    Roster same = chain.computeIfAbsent(roster.epoch(), unused -> roster);
+    require(same.equals(roster), PROMISE, "%s has %s, and others %s", copy, roster, same);
+    Roster former = chain.get(roster.epoch() - 1);
+    require(
+        roster.epoch() == 0
+            || roster.isDecreed()
+            || (former != null && countDiffering(former, roster) <= 1),
+        PROMISE,
+        "%s has %s after %s",
+        copy,
+        roster,
+        former);
+  }
+
+  private static long countDiffering(Roster one, Roster other) {
+    return Stream.concat(one.servers().stream(), other.servers().stream())
+        .filter(each -> one.contains(each) != other.contains(each))
+        .count();
+  }
+
+  static boolean isMajority(Set<ServerId> servers, Roster roster) {
+    return 2 * roster.servers().stream().filter(servers::contains).count() > roster.size();
+  }
+}

@@ -1,0 +1,37 @@
+package tessera.sim.check;
+
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/** All the checkers. */
+public final class Promises {
+  private Promises() {}
+
+  /** The witness and those who judge by it, in the order in which they must be told of events. */
+  public static List<Observer> checkers(ReferenceHistory reference, LongSupplier nanos) {
+    var errors = new HonestErrors(reference, nanos);
+    return List.of(
+        new OneOrder(),
+        new WrongStatesLose(),
+        new NoDuplicates(),
+        new ViewSynchrony(),
+        new MajorityViews(),
+        new InstalledRosters(reference),
+        new FoundedOnce(),
+        new DeletedForGood(reference),
+        reference,
+        new ConfirmedEditsAreDurable(),
+        new CatchUpFirst(),
+        new MinorityRefuses(reference, nanos, errors::mayBeStale),
+        new ExactlyOnce(reference),
+        new AllOrNone(reference),
+        new NoCycle(reference),
+        new RealTimeOrder(reference),
+        new WholeMoves(reference),
+        new TrueHolds(reference),
+        new TrueAnswers(reference),
+        new GaplessWatches(),
+        errors,
+        new TimelyAnswers(nanos));
+  }
+}

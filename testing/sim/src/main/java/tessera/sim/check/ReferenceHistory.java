@@ -1,0 +1,240 @@
+package tessera.sim.check;
+
+import static java.util.Objects.requireNonNull;
+import static tessera.sim.check.Violation.require;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
+import tessera.api.Event;
+import tessera.api.Request;
+import tessera.app.StateHash;
+import tessera.base.Member;
+import tessera.base.ServerId;
+import tessera.group.api.GroupId;
+import tessera.group.api.Roster;
+import tessera.group.api.View;
+
+/**
+ * Each board's history, as the first replica to get there applied it.
+ *
+ * <p>Searching for an order that explains the clients' record takes exponential time, while
+ * checking a given one is linear. So the fleet names its order, and the checkers take nothing about
+ * it on trust: it must be lawful, the same everywhere, and in keeping with all that clients saw.
+ */
+public final class ReferenceHistory implements Observer {
+  /** One applied edit, the view that it was applied in, and what the model makes of it. */
+  record Step(Tag tag, Request.Edit edit, long view, NaivePlan.Outcome outcome) {}
+
+  /** A view, and the {@code seq} at which it was delivered. */
+  record Installed(List<ServerId> members, long seq) {}
+
+  /** What one group has done. */
+  private static final class Past {
+    final List<Step> steps = new ArrayList<>();
+    final Map<Tag, Long> seqByTag = new HashMap<>();
+    final TreeMap<Long, Installed> views = new TreeMap<>();
+    final TreeMap<Long, Long> viewByPosition = new TreeMap<>();
+    final Map<Long, StateHash> hashBySeq = new HashMap<>();
+    final TreeMap<Long, Roster> rosters = new TreeMap<>();
+
+    /** Those too, and decrees, which are in force before any view has them. */
+    final Set<Roster> believed = new HashSet<>();
+  }
+
+  private static final String PROMISE = "a board applies the edits sent to it, one seq at a time";
+
+  private final Map<Tag, Request.Edit> sent = new HashMap<>();
+  private final Map<String, NaivePlan> initialPlans = new HashMap<>();
+  private final Map<String, ReplicaId> founders = new HashMap<>();
+  private final Map<GroupId, Past> pasts = new HashMap<>();
+
+  private final Set<StateHash> tampered = new HashSet<>();
+
+  @Override
+  public void onSent(Call call) {
+    if (call.request() instanceof Request.Edit edit) {
+      sent.putIfAbsent(Tag.of(edit), edit);
+    } else if (call.request() instanceof Request.CreateBoard create) {
+      initialPlans.computeIfAbsent(create.board(), unused -> NaivePlan.parse(create.initJson()));
+    }
+  }
+
+  @Override
+  public void onCreated(ReplicaId copy, String board) {
+    // A founding that was given up may still get this far, but its group has a lower number.
+    founders.merge(board, copy, (a, b) -> a.group().number() >= b.group().number() ? a : b);
+  }
+
+  @Override
+  public void onView(ReplicaId copy, long position, View view) {
+    Past past = past(copy.group());
+    List<ServerId> members = view.members().stream().map(Member::server).sorted().toList();
+    past.rosters.put(view.roster().epoch(), view.roster());
+    past.views.putIfAbsent(view.number(), new Installed(members, past.steps.size()));
+    past.viewByPosition.put(position, view.number());
+  }
+
+  @Override
+  public void onOrderDestroyed(GroupId group, long position, long seq) {
+    Past past = past(group);
+    past.steps.subList((int) Math.min(seq, past.steps.size()), past.steps.size()).clear();
+    past.seqByTag.values().removeIf(lost -> lost > seq);
+    past.hashBySeq.keySet().removeIf(lost -> lost > seq);
+    Map<Long, Long> lostViews = past.viewByPosition.tailMap(position, false);
+    lostViews.values().forEach(past.views::remove);
+    lostViews.clear();
+  }
+
+  @Override
+  public void onApplied(ReplicaId copy, String board, long seq, Tag tag) {
+    Past past = past(copy.group());
+    if (!initialPlans.containsKey(board) || seq <= past.steps.size()) {
+      return;
+    }
+    Request.Edit edit = sent.get(tag);
+    if (edit == null || !boardsOf(edit).contains(board)) {
+      throw new Violation(PROMISE, copy + " applied " + tag + ", which nobody sent to " + board);
+    }
+    require(seq == past.steps.size() + 1, PROMISE, "%s jumped to seq %d", copy, seq);
+    NaivePlan.Outcome outcome = plan(board, seq - 1).apply(opsOn(board, edit), seq);
+    past.steps.add(new Step(tag, edit, past.views.lastKey(), outcome));
+    past.seqByTag.put(tag, seq);
+  }
+
+  @Override
+  public void onBelieves(ReplicaId copy, Roster installed) {
+    past(copy.group()).believed.add(installed);
+  }
+
+  @Override
+  public void onState(ReplicaId copy, long seq, StateHash hash) {
+    past(copy.group()).hashBySeq.putIfAbsent(seq, hash);
+  }
+
+  @Override
+  public void onTamperedState(StateHash hash) {
+    tampered.add(hash);
+  }
+
+  /** The group that holds the board, once one has made it. */
+  public Optional<GroupId> group(String board) {
+    return Optional.ofNullable(founders.get(board)).map(ReplicaId::group);
+  }
+
+  /** The roster of the latest view that any replica has delivered. */
+  public Optional<Roster> roster(String board) {
+    return Optional.ofNullable(founders.get(board))
+        .map(founder -> roster(founder.group()).orElse(founder.roster()));
+  }
+
+  public Optional<Roster> roster(GroupId group) {
+    return Optional.ofNullable(past(group).rosters.lastEntry()).map(Map.Entry::getValue);
+  }
+
+  /** The furthest that any replica has come. */
+  public long seq(String board) {
+    return past(board).steps.size();
+  }
+
+  public List<Tag> edits(String board) {
+    return past(board).steps.stream().map(Step::tag).toList();
+  }
+
+  Step step(String board, long seq) {
+    require(1 <= seq && seq <= seq(board), PROMISE, "no replica of %s has seq %d", board, seq);
+    return past(board).steps.get((int) seq - 1);
+  }
+
+  /** The board's edits up to that {@code seq}. */
+  List<Step> steps(String board, long seq) {
+    require(seq <= seq(board), PROMISE, "no replica of %s has seq %d", board, seq);
+    return past(board).steps.subList(0, (int) seq);
+  }
+
+  /** Whether the board had applied the edit by that {@code seq}. */
+  boolean shows(String board, long seq, Tag edit) {
+    return past(board).seqByTag.getOrDefault(edit, Long.MAX_VALUE) <= seq;
+  }
+
+  /** Whether the replica is of the board, and not of a founding that was given up. */
+  boolean isCurrent(ReplicaId copy, String board) {
+    return isBoard(board) && group(board).equals(Optional.of(copy.group()));
+  }
+
+  /** The board that the group holds, if it is a board's. */
+  Optional<String> boardOf(GroupId group) {
+    return initialPlans.keySet().stream()
+        .filter(board -> group(board).equals(Optional.of(group)))
+        .findAny();
+  }
+
+  /** The board's rosters so far, decrees among them. */
+  Set<Roster> rostersOf(String board) {
+    return past(board).believed;
+  }
+
+  /** The first attempt at an edit. Others differ from it in their {@code at} at most. */
+  Request.Edit edit(Tag tag) {
+    Request.Edit edit = sent.get(tag);
+    if (edit == null) {
+      throw new Violation(PROMISE, "nobody sent " + tag);
+    }
+    return edit;
+  }
+
+  NaivePlan plan(String board, long seq) {
+    return seq == 0 ? requireNonNull(initialPlans.get(board)) : step(board, seq).outcome().plan();
+  }
+
+  @Nullable StateHash hash(String board, long seq) {
+    return past(board).hashBySeq.get(seq);
+  }
+
+  @Nullable Installed view(String board, long number) {
+    return past(board).views.get(number);
+  }
+
+  boolean isBoard(String name) {
+    return initialPlans.containsKey(name);
+  }
+
+  boolean isTampered(StateHash hash) {
+    return tampered.contains(hash);
+  }
+
+  static List<String> boardsOf(Request.Edit edit) {
+    return edit.parts().stream().map(Request.Part::board).toList();
+  }
+
+  /** The boards that an answer shows whole: one for a read, several for a cut, and else none. */
+  static List<Event.Snapshot> snapshotsIn(Answer answer) {
+    if (answer instanceof Answer.Found found) {
+      return List.of(found.snapshot());
+    }
+    return answer instanceof Answer.Cut cut ? cut.boards() : List.of();
+  }
+
+  static byte[] opsOn(String board, Request.Edit edit) {
+    return edit.parts().stream()
+        .filter(part -> part.board().equals(board))
+        .findFirst()
+        .orElseThrow()
+        .opsJson();
+  }
+
+  private Past past(String board) {
+    return group(board).map(this::past).orElseGet(Past::new);
+  }
+
+  private Past past(GroupId group) {
+    return pasts.computeIfAbsent(group, unused -> new Past());
+  }
+}

@@ -1,0 +1,94 @@
+package tessera.sim.check;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.BitSet;
+import tessera.log.Log;
+
+/**
+ * The edits whose {@link Tag} one server has synced. A held edit may reach it within a snapshot,
+ * which the log splits anywhere. So a frame that says that it continues is joined to the first
+ * frame of the very next write, unless that opens a change, as it does after a crash.
+ *
+ * <p>That takes a little of the log's format: the rest of a tag may be one digit, which is found
+ * somewhere in nearly any write. What is not understood as a batch is joined to nothing.
+ */
+final class SyncedTags {
+  private static final int BATCH_HEADER_BYTES = 64;
+  private static final int MANIFEST_BYTES_AT = 48;
+  private static final int FRAME_HEADER_BYTES = 24;
+  private static final int FRAME_LENGTH_AT = 4;
+  private static final int FRAME_SHELF_AT = 14;
+  private static final int SHELF_MASK = 3;
+  private static final int FRAME_FLAGS_AT = 15;
+  private static final int OPENS = 0x10;
+  private static final int CONTINUES = 0x40;
+
+  private final BitSet numbers = new BitSet();
+  private ByteBuffer unfinished = ByteBuffer.allocate(0);
+
+  void onSynced(byte[] bytes) {
+    addAllIn(bytes);
+    ByteBuffer start = unfinished;
+    unfinished = ByteBuffer.allocate(0);
+    if (bytes.length < BATCH_HEADER_BYTES) {
+      return;
+    }
+    var batch = ByteBuffer.wrap(bytes);
+    int at = BATCH_HEADER_BYTES + batch.getInt(MANIFEST_BYTES_AT);
+    if (hasFrameAt(batch, at) && (bytes[at + FRAME_FLAGS_AT] & OPENS) != 0) {
+      start = ByteBuffer.allocate(0);
+    }
+    while (hasFrameAt(batch, at)) {
+      int length = batch.getInt(at + FRAME_LENGTH_AT);
+      ByteBuffer payload = batch.slice(at + FRAME_HEADER_BYTES, length - FRAME_HEADER_BYTES);
+      if (start.hasRemaining()) {
+        addAllIn(drain(start, payload.duplicate()));
+      }
+      if (at + length == bytes.length && (bytes[at + FRAME_FLAGS_AT] & CONTINUES) != 0) {
+        unfinished = payload;
+      }
+      at += length;
+    }
+  }
+
+  /**
+   * The batch with zeros for what the server keeps for itself, such as copies that are set aside.
+   */
+  static byte[] withoutServerShelf(byte[] bytes) {
+    if (bytes.length < BATCH_HEADER_BYTES) {
+      return bytes;
+    }
+    var batch = ByteBuffer.wrap(bytes);
+    byte[] rest = bytes.clone();
+    int at = BATCH_HEADER_BYTES + batch.getInt(MANIFEST_BYTES_AT);
+    while (hasFrameAt(batch, at)) {
+      int end = at + batch.getInt(at + FRAME_LENGTH_AT);
+      if ((bytes[at + FRAME_SHELF_AT] & SHELF_MASK) == Log.Namespace.SERVER.ordinal()) {
+        Arrays.fill(rest, at + FRAME_HEADER_BYTES, end, (byte) 0);
+      }
+      at = end;
+    }
+    return rest;
+  }
+
+  boolean contains(Tag edit) {
+    return numbers.get(edit.number());
+  }
+
+  private void addAllIn(byte[] bytes) {
+    Tag.allIn(bytes).forEach(tag -> numbers.set(tag.number()));
+  }
+
+  private static boolean hasFrameAt(ByteBuffer batch, int at) {
+    if (at < BATCH_HEADER_BYTES || at > batch.limit() - FRAME_HEADER_BYTES) {
+      return false;
+    }
+    int length = batch.getInt(at + FRAME_LENGTH_AT);
+    return FRAME_HEADER_BYTES <= length && length <= batch.limit() - at;
+  }
+
+  private static byte[] drain(ByteBuffer start, ByteBuffer rest) {
+    return ByteBuffer.allocate(start.remaining() + rest.remaining()).put(start).put(rest).array();
+  }
+}

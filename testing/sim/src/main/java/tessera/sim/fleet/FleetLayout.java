@@ -1,0 +1,88 @@
+package tessera.sim.fleet;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import tessera.base.Address;
+import tessera.base.ServerId;
+import tessera.berthplan.BerthPlanApp;
+import tessera.control.FleetSettings;
+import tessera.group.api.GroupSettings;
+import tessera.log.LogSettings;
+import tessera.node.NodeConfig;
+import tessera.sim.world.ObservedApp;
+
+/**
+ * What a fleet is made of.
+ *
+ * @param seeds how many of the servers, from A on, hold the directory
+ * @param small whether segments, checkpoints and budgets are so tiny that a few edits exhaust them
+ * @param fleet by default so patient that a roster changes only on an operator's command
+ */
+public record FleetLayout(int servers, int seeds, boolean small, FleetSettings fleet) {
+  private static final long YEAR_NANOS = Duration.ofDays(365).toNanos();
+  private static final byte[] SECRET = "a secret that only simulated servers share".getBytes(UTF_8);
+  private static final int PORT = 7400;
+  private static final int ZONES = 3;
+  private static final int SMALL_DATAGRAM_BUDGET = 500;
+  private static final int SEGMENT_BYTES = 128 << 10;
+
+  public FleetLayout(int servers, int seeds, boolean small) {
+    this(servers, seeds, small, new FleetSettings(YEAR_NANOS, YEAR_NANOS / 100));
+  }
+
+  public static FleetLayout of(int servers) {
+    return new FleetLayout(servers, 3, false);
+  }
+
+  public FleetLayout withSeeds(int count) {
+    return new FleetLayout(servers, count, small, fleet);
+  }
+
+  public FleetLayout withSmallSettings() {
+    return new FleetLayout(servers, seeds, true, fleet);
+  }
+
+  public FleetLayout with(FleetSettings settings) {
+    return new FleetLayout(servers, seeds, small, settings);
+  }
+
+  static ServerId name(int index) {
+    return new ServerId(Character.toString('A' + index));
+  }
+
+  NodeConfig config(int index) {
+    return new NodeConfig(
+        name(index),
+        address(index),
+        "zone-" + index % ZONES,
+        IntStream.range(0, seeds).mapToObj(FleetLayout::address).toList(),
+        SECRET,
+        List.of(new ObservedApp(new BerthPlanApp())),
+        small ? LogSettings.small() : ordinaryLog(),
+        small ? GroupSettings.small() : GroupSettings.DEFAULT,
+        fleet,
+        // With small settings, every other server is short of datagrams too.
+        small && index % 2 == 1 ? SMALL_DATAGRAM_BUDGET : NodeConfig.NO_BUDGET);
+  }
+
+  /** As in production but for shorter segments: scanning their zeros would take most of a run. */
+  private static LogSettings ordinaryLog() {
+    LogSettings log = LogSettings.DEFAULT;
+    return new LogSettings(
+        SEGMENT_BYTES,
+        SEGMENT_BYTES / 4,
+        log.spareSegments(),
+        log.budgetBytes(),
+        log.backlogBytes(),
+        log.lingerNanos(),
+        log.reclaimPauseNanos(),
+        log.retryNanos());
+  }
+
+  private static Address address(int index) {
+    return new Address("10.0.0." + (index + 1), PORT);
+  }
+}

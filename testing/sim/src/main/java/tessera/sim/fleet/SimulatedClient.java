@@ -1,0 +1,175 @@
+package tessera.sim.fleet;
+
+import static tessera.sim.world.EventQueue.MILLIS;
+import static tessera.sim.world.EventQueue.SECONDS;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
+import tessera.api.Request;
+import tessera.base.ServerId;
+import tessera.sim.check.Tag;
+import tessera.sim.world.Connection;
+
+/**
+ * A client. Like the libraries, it sends a request again, through any server, until it has a final
+ * answer. Its settings hold for all that it sends afterwards.
+ */
+public final class SimulatedClient {
+  /** For so long the contract lets an edit without {@code at} be sent again. */
+  private static final long RESEND_WINDOW_NANOS = 300 * SECONDS;
+
+  private final SimulatedFleet fleet;
+  private final String name;
+  private final RandomGenerator random;
+  private final TreeSet<Long> unsettled = new TreeSet<>();
+  private @Nullable ServerId via;
+  private long timeoutNanos = 1 * SECONDS;
+  private long firstTimeoutNanos = timeoutNanos;
+  private int maxAttempts = Integer.MAX_VALUE;
+  private long ageMillis;
+  private boolean settles;
+  private boolean unstamped;
+  private long lastN;
+
+  SimulatedClient(SimulatedFleet fleet, String name) {
+    this.fleet = fleet;
+    this.name = name;
+    this.random = fleet.world().newRandom();
+  }
+
+  /** Makes first attempts through this server, and not through the board's sequencer. */
+  public SimulatedClient via(ServerId server) {
+    via = server;
+    return this;
+  }
+
+  public SimulatedClient withTimeout(Duration timeout) {
+    timeoutNanos = timeout.toNanos();
+    firstTimeoutNanos = timeoutNanos;
+    return this;
+  }
+
+  /** Gives first attempts only this long, so that a resend may meet one that is still under way. */
+  public SimulatedClient withFirstTimeout(Duration timeout) {
+    firstTimeoutNanos = timeout.toNanos();
+    return this;
+  }
+
+  /** Gives a request up after this many attempts. */
+  public SimulatedClient withAttempts(int attempts) {
+    maxAttempts = attempts;
+    return this;
+  }
+
+  /** Sends edits as if they had first been sent this long ago. */
+  public SimulatedClient backdating(Duration age) {
+    ageMillis = age.toMillis();
+    return this;
+  }
+
+  /**
+   * Leaves {@code at} out, so that each attempt is stamped by the server that takes it, and gives
+   * an edit up after five minutes.
+   */
+  public SimulatedClient unstamped() {
+    unstamped = true;
+    return this;
+  }
+
+  /** Tells servers which edits it will not send again. */
+  public SimulatedClient settling() {
+    settles = true;
+    return this;
+  }
+
+  /** Sends an edit made of {@link Ops}. One without any is always applied, and changes nothing. */
+  public Submission submit(SimulatedBoard board, String... ops) {
+    return submit(board.part(ops));
+  }
+
+  /** Sends an edit of one board or several. It goes first to the first part's board. */
+  public Submission submit(SimulatedBoard.Part... parts) {
+    long n = ++lastN;
+    unsettled.add(n);
+    ServerId server = firstChoice(parts[0].board());
+    var tag = new Tag(fleet.world().newId());
+    List<Request.Part> tagged =
+        Arrays.stream(parts)
+            .map(part -> new Request.Part(part.board().name(), Ops.tagged(tag, part.ops())))
+            .toList();
+    long atMillis = fleet.server(server).wallMillis() - ageMillis;
+    var edit =
+        new Request.Edit("planner", name, n, atMillis, settles ? unsettled.first() - 1 : 0, tagged);
+    fleet.world().tell(observer -> observer.onEditMade(tag));
+    return send(edit, server).whenOver(unused -> unsettled.remove(n));
+  }
+
+  public Submission read(SimulatedBoard board) {
+    return send(new Request.Read(board.name(), OptionalLong.empty()), firstChoice(board));
+  }
+
+  public Submission readCut(SimulatedBoard... boards) {
+    List<String> names = Arrays.stream(boards).map(SimulatedBoard::name).toList();
+    return send(new Request.ReadCut(names), firstChoice(boards[0]));
+  }
+
+  public Submission readAtLeast(SimulatedBoard board, long seq) {
+    return send(new Request.Read(board.name(), OptionalLong.of(seq)), firstChoice(board));
+  }
+
+  public Submission history(SimulatedBoard board, long after, int limit) {
+    return send(new Request.History(board.name(), after, limit), firstChoice(board));
+  }
+
+  /** Watches from a snapshot on, going on through another server whenever its own fails. */
+  public SimulatedWatch watch(SimulatedBoard board) {
+    return watch(board, OptionalLong.empty(), false);
+  }
+
+  public SimulatedWatch watch(SimulatedBoard board, OptionalLong after, boolean local) {
+    var watch = new SimulatedWatch(fleet, this, board, after, local);
+    watch.reconnect(firstChoice(board));
+    return watch;
+  }
+
+  public Submission send(Request request, ServerId server) {
+    var submission =
+        new Submission(fleet, this, request, firstTimeoutNanos, timeoutNanos, maxAttempts);
+    submission.attempt(server);
+    return submission;
+  }
+
+  boolean mayResend(Request request, long firstSentNanos) {
+    return !(unstamped && request instanceof Request.Edit)
+        || fleet.stopwatchNanos() - firstSentNanos < RESEND_WINDOW_NANOS;
+  }
+
+  void sendOver(
+      Connection connection, Request request, long timeoutNanos, Consumer<Answer> onAnswer) {
+    if (unstamped && request instanceof Request.Edit edit) {
+      connection.submitUnstamped(edit, timeoutNanos, onAnswer);
+    } else {
+      connection.submit(request, timeoutNanos, onAnswer);
+    }
+  }
+
+  /** Tries again a little later, and the later the more often it has failed, through any server. */
+  void retry(int failures, Consumer<ServerId> attempt) {
+    long delayNanos = random.nextLong((20 * MILLIS) << Math.min(failures, 5));
+    List<ServerId> servers = fleet.serverIds();
+    fleet
+        .world()
+        .after(delayNanos, () -> attempt.accept(servers.get(random.nextInt(servers.size()))));
+  }
+
+  private ServerId firstChoice(SimulatedBoard board) {
+    return via != null ? via : board.sequencer().orElse(SimulatedFleet.A);
+  }
+}

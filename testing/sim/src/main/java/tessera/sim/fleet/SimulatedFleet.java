@@ -1,0 +1,370 @@
+package tessera.sim.fleet;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static tessera.sim.check.Violation.require;
+import static tessera.sim.world.EventQueue.SECONDS;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
+import tessera.api.Command;
+import tessera.api.Request;
+import tessera.base.ServerId;
+import tessera.sim.check.Promises;
+import tessera.sim.check.ReferenceHistory;
+import tessera.sim.world.NetworkConditions;
+import tessera.sim.world.RarePath;
+import tessera.sim.world.ScenarioSeed;
+import tessera.sim.world.SimulatedNetwork;
+import tessera.sim.world.SimulatedServer;
+import tessera.sim.world.World;
+
+/** Production servers in a simulated world. Every promise is checked at every step. */
+public final class SimulatedFleet {
+  public static final ServerId A = FleetLayout.name(0);
+  public static final ServerId B = FleetLayout.name(1);
+  public static final ServerId C = FleetLayout.name(2);
+  public static final ServerId D = FleetLayout.name(3);
+  public static final ServerId E = FleetLayout.name(4);
+  public static final ServerId F = FleetLayout.name(5);
+  public static final ServerId G = FleetLayout.name(6);
+  public static final ServerId H = FleetLayout.name(7);
+  public static final ServerId I = FleetLayout.name(8);
+
+  /** How long anything that is bound to happen may take, in simulated time. */
+  static final long PATIENCE_NANOS = 60 * SECONDS;
+
+  private static final Duration COMMAND_TIMEOUT = Duration.ofMillis(1_500);
+
+  private final World world;
+  private final FleetLayout layout;
+  private final ReferenceHistory reference = new ReferenceHistory();
+  private final SimulatedNetwork network;
+  private final Map<ServerId, SimulatedServer> servers = new TreeMap<>();
+  private final Map<String, SimulatedClient> planners = new HashMap<>();
+  private final List<SimulatedBoard> boards = new ArrayList<>();
+
+  private final SimulatedBoard directory;
+  private @Nullable Submission init;
+
+  private int boardsRequested;
+  private long lapsedNanos;
+
+  /**
+   * Three servers, started. With the property {@code tessera.trace}, all is printed, and {@code
+   * tessera.seed} replaces the seed.
+   */
+  public static SimulatedFleet withSeed(long seed) {
+    return withSeed(seed, FleetLayout.of(3));
+  }
+
+  public static SimulatedFleet withSeed(long seed, FleetLayout layout) {
+    return new SimulatedFleet(worldOf(seed), layout);
+  }
+
+  /** Without the checkers, for a story in which one name comes to stand for two boards. */
+  public static SimulatedFleet unchecked(long seed, FleetLayout layout) {
+    return new SimulatedFleet(worldOf(seed), layout, false);
+  }
+
+  private static World worldOf(long seed) {
+    return new World(
+        ScenarioSeed.replacing(seed),
+        Boolean.getBoolean("tessera.trace") ? System.out::println : null);
+  }
+
+  public SimulatedFleet(World world, FleetLayout layout) {
+    this(world, layout, true);
+  }
+
+  private SimulatedFleet(World world, FleetLayout layout, boolean isChecked) {
+    this.world = world;
+    this.layout = layout;
+    this.network = new SimulatedNetwork(world);
+    (isChecked ? Promises.checkers(reference, world::nanos) : List.of(reference))
+        .forEach(world::observe);
+    for (int index = 0; index < layout.servers(); index++) {
+      servers.put(
+          FleetLayout.name(index), new SimulatedServer(world, layout.config(index), network));
+    }
+    servers.values().forEach(SimulatedServer::start);
+    directory = SimulatedBoard.directory(this, seeds());
+  }
+
+  // The parts.
+
+  public World world() {
+    return world;
+  }
+
+  public SimulatedNetwork network() {
+    return network;
+  }
+
+  public SimulatedServer server(ServerId id) {
+    return requireNonNull(servers.get(id), "no such server");
+  }
+
+  public List<SimulatedServer> servers() {
+    return List.copyOf(servers.values());
+  }
+
+  public List<ServerId> serverIds() {
+    return List.copyOf(servers.keySet());
+  }
+
+  public List<ServerId> seeds() {
+    return serverIds().subList(0, layout.seeds());
+  }
+
+  /** The boards that have been asked for, whether or not they are made yet, until deleted. */
+  public List<SimulatedBoard> boards() {
+    return List.copyOf(boards);
+  }
+
+  /** How many names have been asked for, those of deleted boards too. */
+  public int boardsRequested() {
+    return boardsRequested;
+  }
+
+  /** The directory's group, to be looked at only. */
+  public SimulatedBoard directory() {
+    return directory;
+  }
+
+  /** The client of that name, made at its first mention. */
+  public SimulatedClient planner(String name) {
+    return planners.computeIfAbsent(name, unused -> new SimulatedClient(this, name));
+  }
+
+  /** Every counter, summed over all servers and all their lives. */
+  public SortedMap<String, Long> counts() {
+    var totals = new TreeMap<String, Long>();
+    servers.values().forEach(server -> server.addCountsTo(totals));
+    totals.put("real_losses_total", world.losses().count());
+    return totals;
+  }
+
+  public long count(RarePath path) {
+    return counts().getOrDefault(path.counter(), 0L);
+  }
+
+  ReferenceHistory reference() {
+    return reference;
+  }
+
+  // Founding.
+
+  /** Begins {@code init}, unless that was done before. It goes on until it succeeds. */
+  public Submission requestInit() {
+    if (init == null) {
+      init = planner("operator").send(new Request.FoundCluster(), A);
+    }
+    return init;
+  }
+
+  /** Runs {@code init}, and waits until every running server is ready. */
+  public void foundCluster() {
+    runUntil(requestInit()::isCreated);
+    runUntil(
+        () ->
+            servers().stream()
+                .allMatch(server -> !server.isRunning() || server.service().isReady()));
+  }
+
+  /** Begins to make a berth plan, pinned on these servers if there are any, until that succeeds. */
+  public SimulatedBoard requestBoard(String name, int replicas, List<ServerId> pinned) {
+    var request =
+        new Request.CreateBoard(name, "berth-plan", replicas, "", pinned, Ops.INIT.getBytes(UTF_8));
+    var board =
+        SimulatedBoard.named(
+            this, name, planner("operator").send(request, pinned.isEmpty() ? A : pinned.get(0)));
+    boards.add(board);
+    boardsRequested++;
+
+    return board;
+  }
+
+  /**
+   * Makes a berth plan with berths B1 to B4 and cranes C1 to C4, founding the cluster if need be,
+   * and waits until all its servers work in one view, the first as the sequencer.
+   */
+  public SimulatedBoard createBoard(String name, ServerId... roster) {
+    if (init == null) {
+      foundCluster();
+    }
+    SimulatedBoard board = requestBoard(name, roster.length, List.of(roster));
+    runUntil(() -> board.isCreated() && board.hasView(roster) && board.hasSequencer(roster[0]));
+    return board;
+  }
+
+  // The operator.
+
+  /** Starts one more server, which joins through the seeds. */
+  public SimulatedServer addServer() {
+    var server = new SimulatedServer(world, layout.config(servers.size()), network);
+    servers.put(server.id(), server);
+    server.start();
+    return server;
+  }
+
+  /** Gives a command, at most so many times. Like a fault, it may disturb what is under way. */
+  public Submission order(Command command, ServerId via, int attempts) {
+    world.fault("order " + command + " via " + via);
+    return planner("commander")
+        .withAttempts(attempts)
+        .withTimeout(COMMAND_TIMEOUT)
+        .send(command, via);
+  }
+
+  /** Asks once, and waits for the answer. */
+  public Answer ask(Command command, ServerId via) {
+    Submission question = planner("auditor").withAttempts(1).send(command, via);
+    runUntil(question::isAnswered);
+    return question.lastAnswer();
+  }
+
+  /** Asks until the board is gone, and then drops it from {@link #boards}; or until turned down. */
+  public Submission requestDeletion(SimulatedBoard board, ServerId via) {
+    return order(new Command.Delete(board.name()), via, Integer.MAX_VALUE)
+        .whenOver(
+            order -> {
+              if (!(order.outcome() instanceof Answer.Invalid invalid)
+                  || invalid.reason() == Answer.Invalid.Reason.NO_SUCH_BOARD) {
+                boards.remove(board);
+
+                world.tell(observer -> observer.onDeleted(board.name()));
+              }
+            });
+  }
+
+  // Faults. The network and each server have more.
+
+  public void crash(ServerId... ids) {
+    forEach(ids, SimulatedServer::crash);
+  }
+
+  /** Starts them afresh, crashing first any that are up. */
+  public void restart(ServerId... ids) {
+    crash(ids);
+    forEach(ids, SimulatedServer::start);
+  }
+
+  public void pause(ServerId... ids) {
+    forEach(ids, SimulatedServer::pause);
+  }
+
+  /**
+   * As if everything, the wires too, had stood still for so long. It takes no simulated time, so
+   * the faults and edits that were under way still are. Wall clocks are left to the caller.
+   */
+  public void lapse(long nanos) {
+    world.fault("let " + nanos / SECONDS + " s go by");
+    lapsedNanos += nanos;
+    world.tell(observer -> observer.onLapsed(nanos));
+    servers.values().forEach(server -> server.lapse(nanos));
+  }
+
+  /** What a client's stopwatch shows. */
+  long stopwatchNanos() {
+    return world.nanos() + lapsedNanos;
+  }
+
+  public void resume(ServerId... ids) {
+    forEach(ids, SimulatedServer::resume);
+  }
+
+  /** Crashes them and empties their disks. They stay down until restarted. */
+  public void wipe(ServerId... ids) {
+    forEach(ids, SimulatedServer::wipe);
+  }
+
+  /** Wipes the directory's other servers. */
+  public void wipeDirectoryExcept(ServerId survivor) {
+    directory.roster().stream().filter(id -> !id.equals(survivor)).forEach(this::wipe);
+  }
+
+  /** Cuts them off from the rest. If all else is well, the minority has 2 s to begin refusing. */
+  public void isolate(ServerId... side) {
+    boolean allWell = network.isClear() && servers().stream().allMatch(SimulatedServer::isRunning);
+    network.partition(List.of(side));
+    if (allWell) {
+      world.tell(observer -> observer.onIsolated(List.of(side)));
+    }
+  }
+
+  /** Ends every fault of the network, the processes and the disks. What is lost stays lost. */
+  public void heal() {
+    network.setWeather(NetworkConditions.CALM);
+    network.heal();
+    for (SimulatedServer server : servers.values()) {
+      server.stallDisk(false);
+      server.disk().setFull(false);
+      server.resume();
+      server.start();
+    }
+  }
+
+  // Running.
+
+  /**
+   * Runs until the condition holds. It is asked after every single event, a datagram, a turn or a
+   * sync, so a story can strike at an exact step of the protocol.
+   */
+  public void runUntil(BooleanSupplier condition) {
+    long limitNanos = world.nanos() + PATIENCE_NANOS;
+    checked(
+        () -> {
+          while (!condition.getAsBoolean()) {
+            require(
+                world.timeline().step(limitNanos), "progress", "the condition never came to hold");
+          }
+        });
+  }
+
+  public void runFor(Duration duration) {
+    long limitNanos = world.nanos() + duration.toNanos();
+    checked(
+        () -> {
+          while (world.timeline().step(limitNanos)) {
+            // The checkers do their work as they are told of each event.
+          }
+        });
+  }
+
+  /** Waits until the fleet has wholly recovered and is quiet, as it must once faults have ended. */
+  public void settle() {
+    settle(Optional::empty);
+  }
+
+  /** As {@link #settle()}, and until the clients have no complaint either. */
+  public void settle(Supplier<Optional<String>> complaint) {
+    checked(() -> new RecoveryCheck(this, complaint).await());
+  }
+
+  private void checked(Runnable steps) {
+    try {
+      steps.run();
+    } catch (SimulationFailure failure) {
+      throw failure;
+    } catch (RuntimeException | AssertionError e) {
+      throw new SimulationFailure(world.trace(), e);
+    }
+  }
+
+  private void forEach(ServerId[] ids, Consumer<SimulatedServer> action) {
+    Arrays.stream(ids).map(this::server).forEach(action);
+  }
+}

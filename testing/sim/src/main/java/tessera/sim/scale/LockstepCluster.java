@@ -1,0 +1,135 @@
+package tessera.sim.scale;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static tessera.sim.world.EventQueue.MICROS;
+import static tessera.sim.world.EventQueue.SECONDS;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.ForkJoinPool;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import tessera.base.Address;
+import tessera.base.ServerId;
+import tessera.berthplan.BerthPlanApp;
+import tessera.control.FleetSettings;
+import tessera.group.api.GroupSettings;
+import tessera.log.LogSettings;
+import tessera.node.NodeConfig;
+import tessera.sim.check.Violation;
+import tessera.sim.world.EventQueue;
+
+/**
+ * Machines in three zones, whose time goes in ticks. What one sends in a tick arrives in the next,
+ * so within a tick none depends on another, and they can take their turns in parallel.
+ */
+final class LockstepCluster implements AutoCloseable {
+  private static final long TICK_NANOS = 250 * MICROS;
+  private static final long POLL_NANOS = 40 * TICK_NANOS;
+  private static final long PATIENCE_NANOS = 60 * SECONDS;
+  private static final byte[] SECRET = "a secret that only simulated servers share".getBytes(UTF_8);
+  private static final int ZONES = 3;
+  private static final int PORT = 7400;
+
+  /** Shorter than in production, since every disk is kept in memory. */
+  private static final int SEGMENT_BYTES = 256 << 10;
+
+  private final EventQueue timeline = new EventQueue();
+  private final List<SimulatedMachine> machines = new ArrayList<>();
+  private final Map<ServerId, SimulatedMachine> byId = new HashMap<>();
+  private final ForkJoinPool pool;
+
+  LockstepCluster(FleetTrial.Plan plan, SplittableRandom random) {
+    this.pool = new ForkJoinPool(plan.threads());
+    var byAddress = new HashMap<Address, SimulatedMachine>();
+    for (int i = 0; i < plan.servers(); i++) {
+      var machine =
+          new SimulatedMachine(config(i, plan), to -> requireNonNull(byAddress.get(to)), random);
+      machines.add(machine);
+      byAddress.put(address(i), machine);
+      byId.put(machine.id(), machine);
+    }
+  }
+
+  /** The clients' time. What is due on it happens between ticks. */
+  EventQueue timeline() {
+    return timeline;
+  }
+
+  List<SimulatedMachine> machines() {
+    return machines;
+  }
+
+  List<SimulatedMachine> running() {
+    return machines.stream().filter(SimulatedMachine::isRunning).toList();
+  }
+
+  SimulatedMachine machine(ServerId id) {
+    return requireNonNull(byId.get(id));
+  }
+
+  void runFor(long nanos) {
+    pool.submit(() -> LongStream.range(0, nanos / TICK_NANOS).forEach(unused -> tick())).join();
+  }
+
+  void runUntil(String what, BooleanSupplier condition) {
+    for (long waitedNanos = 0; !condition.getAsBoolean(); waitedNanos += POLL_NANOS) {
+      Violation.require(waitedNanos < PATIENCE_NANOS, "progress", "it never came to " + what);
+      runFor(POLL_NANOS);
+    }
+  }
+
+  /** Does something to each running machine, on all threads. */
+  void forEachRunning(Consumer<SimulatedMachine> action) {
+    pool.submit(() -> running().parallelStream().forEach(action)).join();
+  }
+
+  @Override
+  public void close() {
+    pool.shutdown();
+  }
+
+  private void tick() {
+    long nanos = timeline.nanos() + TICK_NANOS;
+    while (timeline.step(nanos)) {
+      // Clients send what is due.
+    }
+    List<SimulatedMachine> busy =
+        machines.stream().filter(machine -> machine.hasWork(nanos)).toList();
+    busy.parallelStream().forEach(machine -> machine.turn(nanos));
+    busy.forEach(SimulatedMachine::deliver);
+  }
+
+  private static NodeConfig config(int index, FleetTrial.Plan plan) {
+    LogSettings log = LogSettings.DEFAULT;
+    return new NodeConfig(
+        new ServerId("s" + (index + 1)),
+        address(index),
+        "zone-" + index % ZONES,
+        IntStream.range(0, ZONES).mapToObj(LockstepCluster::address).toList(),
+        SECRET,
+        List.of(new BerthPlanApp()),
+        new LogSettings(
+            SEGMENT_BYTES,
+            SEGMENT_BYTES / 4,
+            log.spareSegments(),
+            log.budgetBytes(),
+            log.backlogBytes(),
+            log.lingerNanos(),
+            log.reclaimPauseNanos(),
+            log.retryNanos()),
+        GroupSettings.DEFAULT,
+        FleetSettings.DEFAULT.withKeepers(plan.keepers()),
+        plan.datagramBudget());
+  }
+
+  private static Address address(int index) {
+    return new Address("10.0." + index / 250 + "." + (index % 250 + 1), PORT);
+  }
+}

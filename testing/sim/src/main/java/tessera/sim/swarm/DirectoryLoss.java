@@ -1,0 +1,175 @@
+package tessera.sim.swarm;
+
+import static tessera.sim.check.Violation.require;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import tessera.api.Command;
+import tessera.api.Report;
+import tessera.base.ServerId;
+import tessera.directory.DirectoryApp;
+import tessera.sim.fleet.SimulatedBoard;
+import tessera.sim.fleet.SimulatedFleet;
+import tessera.sim.fleet.Submission;
+import tessera.sim.world.SimulatedServer;
+
+/**
+ * The directory really loses edits, once or twice in a row. One of its servers is stopped or cut
+ * off while the fleet changes, the others lose their disks, and the operator goes on from the one
+ * that is behind. Every board keeps its majority of disks, so the checkers forgive no board
+ * anything.
+ */
+final class DirectoryLoss {
+  private static final String PROMISE = "the directory goes on from a survivor";
+  private static final int BOARD_SERVERS = 3;
+  private static final int MAX_ORDERS = 20;
+
+  /** A server that has lost its mirror can take no command. */
+  private static final Duration MIRRORS_SAVED = Duration.ofSeconds(1);
+
+  private final SimulatedFleet fleet;
+  private final RandomChoices dice;
+
+  DirectoryLoss(SimulatedFleet fleet, RandomChoices dice) {
+    this.fleet = fleet;
+    this.dice = dice;
+  }
+
+  /** Begins and ends with the fleet at rest. */
+  void run() {
+    // Bits that were flipped earlier are found and mended now, and not on the only survivor.
+    fleet.restart(fleet.serverIds().toArray(ServerId[]::new));
+    fleet.settle();
+    for (int rounds = dice.between(1, 2); rounds > 0; rounds--) {
+      prepare();
+      List<ServerId> roster = fleet.directory().roster();
+      ServerId survivor = dice.pick(roster);
+      List<ServerId> lost = roster.stream().filter(id -> !id.equals(survivor)).toList();
+      // An empty server joins through a seed that has kept its disk.
+      if (roster.size() < 3 || fleet.seeds().stream().allMatch(lost::contains)) {
+        return;
+      }
+      deleteBoardsThatNeed(lost);
+      if (mayLose(roster, lost)) {
+        changeTheFleetWithout(survivor);
+      }
+      // The fleet may have moved a board, or the directory, of its own accord.
+      if (mayLose(roster, lost)) {
+        goOnFrom(survivor, lost);
+      }
+      fleet.heal();
+      fleet.settle();
+    }
+  }
+
+  /** Leaves enough active servers outside the directory to hold a board. */
+  private void prepare() {
+    fleet.serverIds().forEach(id -> await(fleet.order(new Command.Undrain(id), id, MAX_ORDERS)));
+    while (outsiders().size() < BOARD_SERVERS) {
+      addServer();
+    }
+    fleet.settle();
+  }
+
+  /** All clocks may have leapt ahead together, and a new machine's agrees with them. */
+  private ServerId addServer() {
+    long[] clocks =
+        fleet.servers().stream().mapToLong(SimulatedServer::wallMillis).sorted().toArray();
+    SimulatedServer server = fleet.addServer();
+    server.setClock(clocks[clocks.length / 2] - server.wallMillis());
+    return server.id();
+  }
+
+  private boolean mayLose(List<ServerId> directory, List<ServerId> lost) {
+    return directory.equals(fleet.directory().roster())
+        && outsiders().stream().noneMatch(fleet.directory()::isOn)
+        && fleet.boards().stream().noneMatch(board -> needs(board, lost));
+  }
+
+  private static boolean needs(SimulatedBoard board, List<ServerId> lost) {
+    long held = lost.stream().filter(id -> board.roster().contains(id) || board.isOn(id)).count();
+    return 2 * held >= board.roster().size();
+  }
+
+  private void deleteBoardsThatNeed(List<ServerId> lost) {
+    for (SimulatedBoard board : fleet.boards()) {
+      if (needs(board, lost)) {
+        await(fleet.requestDeletion(board, dice.pick(fleet.serverIds())));
+      }
+    }
+    fleet.settle();
+    fleet.runFor(MIRRORS_SAVED);
+  }
+
+  private void changeTheFleetWithout(ServerId survivor) {
+    if (dice.oneIn(2)) {
+      fleet.crash(survivor);
+    } else {
+      fleet.network().partition(List.of(survivor));
+    }
+    for (int steps = dice.between(1, 3); steps > 0; steps--) {
+      makeBoard(outsiders());
+      if (dice.oneIn(3)) {
+        fleet.restart(dice.oneIn(2) ? addServer() : dice.pick(outsiders()));
+        fleet.runFor(Duration.ofMillis(dice.between(0, 1_000)));
+      }
+    }
+    fleet.runFor(Duration.ofMillis(dice.between(0, 300)));
+  }
+
+  private void goOnFrom(ServerId survivor, List<ServerId> lost) {
+    fleet.wipeDirectoryExcept(survivor);
+    ServerId seed =
+        fleet.seeds().stream().filter(id -> !lost.contains(id)).findFirst().orElseThrow();
+    List<ServerId> down =
+        dice.some(dice.between(0, BOARD_SERVERS), outsiders()).stream()
+            .filter(id -> !id.equals(seed))
+            .toList();
+    down.forEach(fleet::crash);
+    fleet.network().heal();
+    fleet.server(survivor).start();
+    // A silent server may have a copy of the directory, so the command wants it named too.
+    acceptLoss(survivor, Stream.concat(lost.stream(), down.stream()).toList());
+
+    lost.forEach(id -> fleet.server(id).start());
+    makeBoard(fleet.serverIds().stream().filter(id -> !down.contains(id)).toList());
+    fleet.heal();
+    fleet.runUntil(() -> fleet.boards().stream().allMatch(SimulatedBoard::isLevel));
+    // A board that only these servers knew of is rightly unknown until they have offered it.
+    fleet.runFor(Duration.ofSeconds(down.isEmpty() ? 0 : 5));
+  }
+
+  private void acceptLoss(ServerId survivor, List<ServerId> silent) {
+    long epoch = fleet.directory().epoch();
+    for (int orders = 0; fleet.directory().epoch() == epoch; orders++) {
+      require(orders < MAX_ORDERS, PROMISE, "%s", fleet.directory().describeReplicas());
+      // The survivor may have forgotten a server, and takes no name that it does not know.
+      if (fleet.ask(new Command.Status(), survivor) instanceof Report.Fleet status) {
+        List<ServerId> lost = status.silent().stream().filter(silent::contains).toList();
+        fleet.order(new Command.AcceptLoss(lost, DirectoryApp.NAME, true), survivor, 1);
+      }
+      fleet.runFor(Duration.ofMillis(1_600));
+    }
+  }
+
+  private void makeBoard(List<ServerId> candidates) {
+    String name = "late-" + fleet.boardsRequested();
+    SimulatedBoard board =
+        fleet.requestBoard(name, BOARD_SERVERS, dice.some(BOARD_SERVERS, candidates));
+    fleet.runUntil(board::isCreated);
+    if (!dice.oneIn(3)) {
+      fleet.runUntil(fleet.planner("inspector").submit(board)::isConfirmed);
+    }
+    fleet.runUntil(board::isLevel);
+  }
+
+  private List<ServerId> outsiders() {
+    List<ServerId> members = fleet.directory().roster();
+    return fleet.serverIds().stream().filter(id -> !members.contains(id)).toList();
+  }
+
+  private void await(Submission order) {
+    fleet.runUntil(order::isFinal);
+  }
+}

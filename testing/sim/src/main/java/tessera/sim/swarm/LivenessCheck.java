@@ -1,0 +1,104 @@
+package tessera.sim.swarm;
+
+import static tessera.sim.check.Violation.require;
+import static tessera.sim.world.EventQueue.MILLIS;
+import static tessera.sim.world.EventQueue.SECONDS;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+import tessera.api.Answer;
+import tessera.base.ServerId;
+import tessera.sim.fleet.SimulatedBoard;
+import tessera.sim.fleet.SimulatedClient;
+import tessera.sim.fleet.SimulatedFleet;
+import tessera.sim.fleet.Submission;
+
+/**
+ * Progress while faults last. {@link PermanentFaults} are dealt to a fleet at rest, under load, and
+ * stay. Every board that is left with a working majority must go on taking edits and reads.
+ */
+final class LivenessCheck {
+  private static final String PROMISE = "a board with a working majority makes progress";
+
+  /** Less than it takes to drop a silent member, so that no board may wait for that. */
+  private static final long BOUND_NANOS = 10 * SECONDS;
+
+  private static final long SHORT_NANOS = 2 * SECONDS;
+
+  /** Long enough for the silent to be dropped from views. */
+  private static final long LONG_NANOS = 20 * SECONDS;
+
+  private static final int ROUNDS = 8;
+  private static final Duration POLL = Duration.ofMillis(20);
+
+  private final SimulatedFleet fleet;
+  private final RandomChoices dice;
+  private final Workload workload;
+  private final PermanentFaults permanentFaults;
+
+  LivenessCheck(SimulatedFleet fleet, Swarm swarm, RandomChoices dice) {
+    this.fleet = fleet;
+    this.dice = dice;
+    this.workload = new Workload(fleet, swarm);
+    this.permanentFaults = new PermanentFaults(fleet, dice);
+  }
+
+  /** Ends with all faults mended, and the fleet at rest again. */
+  void lay() {
+    workload.start();
+    for (int left = dice.between(1, 4); left > 0; left--) {
+      workload.burst();
+      fleet.runFor(Duration.ofNanos(dice.scaled(1 * MILLIS, 1 * SECONDS)));
+      permanentFaults.dealOne();
+    }
+    long durationNanos = dice.oneIn(4) ? LONG_NANOS : SHORT_NANOS;
+    for (int round = 0; round < ROUNDS; round++) {
+      fleet.boards().forEach(this::probe);
+      fleet.runFor(Duration.ofNanos(durationNanos / ROUNDS));
+      if (round == 0 && dice.oneIn(2)) {
+        workload.stop();
+      }
+    }
+    workload.stop();
+    fleet.heal();
+    fleet.settle(workload::complaint);
+  }
+
+  private void probe(SimulatedBoard board) {
+    List<ServerId> hubs = permanentFaults.hubsOf(board.roster());
+    if (!hubs.isEmpty()) {
+      demand(board, hubs, "edit", planner -> planner.submit(board));
+      // A board that is in doubt about a move may refuse default reads until its decider is back.
+      if (board.replicas().stream().allMatch(replica -> replica.holds().isEmpty())
+          && !workload.mayMove()) {
+        demand(board, hubs, "read", planner -> planner.read(board));
+      }
+    }
+  }
+
+  /** Asks until one of them answers. */
+  void demand(
+      SimulatedBoard board,
+      List<ServerId> hubs,
+      String what,
+      Function<SimulatedClient, Submission> request) {
+    long limitNanos = fleet.world().nanos() + BOUND_NANOS;
+    Submission attempt;
+    do {
+      attempt =
+          request.apply(fleet.planner("prober").settling().withAttempts(1).via(dice.pick(hubs)));
+      fleet.runUntil(attempt::isAnswered);
+      fleet.runFor(POLL);
+      require(
+          fleet.world().nanos() < limitNanos,
+          PROMISE,
+          "%s takes no %s, though %s could lead it: %s; %s",
+          board,
+          what,
+          hubs,
+          attempt,
+          board.describeReplicas());
+    } while (!attempt.isFinal() || attempt.outcome() instanceof Answer.Invalid);
+  }
+}

@@ -1,0 +1,199 @@
+package tessera.sim.swarm;
+
+import static java.util.Objects.requireNonNull;
+import static tessera.sim.world.EventQueue.MILLIS;
+import static tessera.sim.world.EventQueue.SECONDS;
+
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import tessera.api.Command;
+import tessera.base.ServerId;
+import tessera.directory.DirectoryApp;
+import tessera.group.api.Group;
+import tessera.sim.fleet.SimulatedBoard;
+import tessera.sim.world.ObservedReplica;
+import tessera.sim.world.SimulatedServer;
+
+/**
+ * Most of a board's disks are lost at once, and the operator accepts the loss. It mostly falls at a
+ * moment when, in every group, some survivor has delivered all that anyone has, so that nothing is
+ * really lost. In its other form the survivors are first cut off while edits are confirmed without
+ * them, and one of the lost disks may turn up again later.
+ */
+final class MajorityLossFault {
+  private static final long WAIT_NANOS = 2 * SECONDS;
+  private static final long LONGEST_CUT_NANOS = 700 * MILLIS;
+  private static final long POLL_NANOS = 7 * MILLIS;
+  private static final long ORDER_GAP_NANOS = 1_600 * MILLIS;
+
+  private final FaultContext context;
+  private final List<ServerId> lost;
+
+  private MajorityLossFault(FaultContext context, List<ServerId> lost) {
+    this.context = context;
+    this.lost = lost;
+  }
+
+  static void strike(FaultContext context, SimulatedServer victim) {
+    strike(context, victim, catastrophe -> catastrophe.awaitMoment(catastrophe::loseDisks));
+  }
+
+  /** A lost part of a multi-board edit may stay half applied, which no checker can judge. */
+  static void strikeWithLoss(FaultContext context, SimulatedServer victim) {
+    if (context.swarm.hasMoves()) {
+      strike(context, victim);
+    } else {
+      strike(context, victim, catastrophe -> catastrophe.awaitMoment(catastrophe::cutOffSurvivors));
+    }
+  }
+
+  private static void strike(
+      FaultContext context, SimulatedServer victim, Consumer<MajorityLossFault> begin) {
+    List<ServerId> roster = context.boardOf(victim).roster();
+    if (!context.hasHadCatastrophe && roster.size() >= 3) {
+      int count = context.dice.between(roster.size() / 2 + 1, roster.size() - 1);
+      List<ServerId> lost = context.dice.some(count, roster);
+      if (context.disks.leavesASeed(lost)) {
+        context.interlude(WAIT_NANOS);
+        begin.accept(new MajorityLossFault(context, lost));
+      }
+    }
+  }
+
+  /**
+   * A lost disk beside a newcomer's empty one is within the assumption, and yet may leave too few
+   * that are intact. That, and nothing else, excuses a group that waits for an operator: the disks
+   * that it waits for must still be empty.
+   */
+  static void rescueTheHalfEmpty(FaultContext context) {
+    for (SimulatedBoard board : context.groups()) {
+      if (board.group().filter(context.disks::wasHalfEmpty).isPresent()) {
+        context.fleet.runFor(Duration.ofNanos(WAIT_NANOS));
+        board.replicas().stream()
+            .map(ObservedReplica::group)
+            .filter(
+                replica ->
+                    replica.status() != Group.Status.MEMBER
+                        && 2 * replica.waitingFor().size() >= replica.roster().size()
+                        && context.disks.areEmpty(replica.id(), replica.waitingFor()))
+            .max(Comparator.comparingLong(replica -> replica.roster().epoch()))
+            .ifPresent(
+                stuck ->
+                    new MajorityLossFault(context, stuck.waitingFor())
+                        .acceptLoss(board, board.epoch()));
+      }
+    }
+  }
+
+  private void awaitMoment(Runnable then) {
+    if (context.isFounding()
+        || context.deletions.areUnderWay()
+        || !context.tamperedBoards.isEmpty()
+        || !context.groups().stream().allMatch(this::wouldLoseNothing)) {
+      context.later(POLL_NANOS, () -> awaitMoment(then));
+    } else {
+      then.run();
+    }
+  }
+
+  private void cutOffSurvivors() {
+    List<Long> epochs = context.groups().stream().map(SimulatedBoard::epoch).toList();
+    context.network().partition(lost);
+    for (SimulatedBoard board : context.fleet.boards()) {
+      for (int left = context.dice.between(1, 8); left > 0; left--) {
+        context.workload.editAt(context.dice.pick(lost), board);
+      }
+    }
+    context.later(
+        context.dice.scaled(2 * MILLIS, LONGEST_CUT_NANOS),
+        () -> {
+          // The directory loses nothing here, and every board keeps a sound copy.
+          if (!context.isFounding()
+              && context.groups().stream().map(SimulatedBoard::epoch).toList().equals(epochs)
+              && context.groups().stream().allMatch(this::isSound)
+              && hasSurvivorWithAll(context.fleet.directory())) {
+            lost.forEach(id -> context.lostDisks.put(id, context.fleet.server(id).disk().image()));
+            loseDisks();
+            context.later(
+                context.dice.scaled(500 * MILLIS, 3 * SECONDS), () -> putBack(context, lost));
+          }
+        });
+  }
+
+  /**
+   * A lost disk turns up once the fleet has recovered, in a server that has rejoined a board which
+   * went on without it. Among the faults the groups can seldom bear one more old disk.
+   */
+  static void putBackAfterRecovery(FaultContext context) {
+    if (!context.lostDisks.isEmpty()) {
+      context.fleet.settle();
+      putBack(
+          context,
+          context.fleet.boards().stream()
+              .filter(board -> board.replicas().get(0).group().roster().era() > 0)
+              .flatMap(board -> board.roster().stream())
+              .filter(context.lostDisks::containsKey)
+              .toList());
+    }
+  }
+
+  private static void putBack(FaultContext context, List<ServerId> servers) {
+    if (!servers.isEmpty() && (context.isOver() || !context.isInTruce())) {
+      SimulatedServer server = context.fleet.server(context.dice.pick(servers));
+      if (context.disks.allowsAgeing(server.id())) {
+        server.restoreDisk(requireNonNull(context.lostDisks.get(server.id())));
+        server.start();
+      }
+    }
+  }
+
+  private void loseDisks() {
+    context.hasHadCatastrophe = true;
+    context.truce(50 * MILLIS); // For the survivors to sync what they have delivered.
+    context.network().setWeather(context.swarm.conditions());
+    for (ServerId server : lost) {
+      context.disks.lose(server);
+      context.fleet.wipe(server);
+      context.later(
+          context.dice.scaled(10 * MILLIS, 5 * SECONDS), context.fleet.server(server)::start);
+    }
+    for (SimulatedBoard board : context.groups()) {
+      if (2 * board.roster().stream().filter(lost::contains).count() >= board.roster().size()) {
+        long epoch = board.epoch();
+        context
+            .fleet
+            .world()
+            .after(context.dice.scaled(300 * MILLIS, 1 * SECONDS), () -> acceptLoss(board, epoch));
+      }
+    }
+  }
+
+  private boolean wouldLoseNothing(SimulatedBoard board) {
+    return board.isLevel() && isSound(board) && hasSurvivorWithAll(board);
+  }
+
+  private boolean isSound(SimulatedBoard board) {
+    return context.disks.isSound(board.group().orElseThrow());
+  }
+
+  private boolean hasSurvivorWithAll(SimulatedBoard board) {
+    long furthest = board.replicas().stream().mapToLong(ObservedReplica::position).max().orElse(0);
+    return board.replicas().stream()
+        .anyMatch(
+            replica -> !lost.contains(replica.copy().server()) && replica.position() == furthest);
+  }
+
+  /** Until a view has taken the decree up, whether or not faults have been called off. */
+  private void acceptLoss(SimulatedBoard board, long epoch) {
+    if (board.epoch() == epoch && !board.isDeleted()) {
+      String name = board.equals(context.fleet.directory()) ? DirectoryApp.NAME : board.name();
+      ServerId via =
+          context.dice.pick(
+              context.fleet.serverIds().stream().filter(each -> !lost.contains(each)).toList());
+      context.fleet.order(new Command.AcceptLoss(lost, name, true), via, 1);
+      context.fleet.world().after(ORDER_GAP_NANOS, () -> acceptLoss(board, epoch));
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package tessera.sim.swarm;
+
+import static tessera.sim.check.Violation.require;
+import static tessera.sim.world.EventQueue.MILLIS;
+
+import java.util.List;
+import tessera.api.Answer;
+import tessera.api.Command;
+import tessera.api.Report;
+import tessera.base.ServerId;
+import tessera.directory.DirectoryApp;
+import tessera.sim.fleet.SimulatedBoard;
+import tessera.sim.world.SimulatedServer;
+
+/**
+ * One server is cut off from some or all of a healthy board's servers, and an operator asks it to
+ * accept their loss. The rest of the fleet reaches them, so the command must be refused.
+ */
+final class MistakenLoss {
+  private static final long LONGEST_WAIT_NANOS = 1_200 * MILLIS;
+
+  /** Longer than the command may take, so that no other fault strikes while it is under way. */
+  private static final long ORDER_NANOS = 1_600 * MILLIS;
+
+  private MistakenLoss() {}
+
+  static void strike(FaultContext context, SimulatedServer victim) {
+    SimulatedBoard board = context.boardOf(victim);
+    List<ServerId> outsiders =
+        context.fleet.serverIds().stream().filter(id -> !board.roster().contains(id)).toList();
+    if (outsiders.isEmpty() || !board.isCreated()) {
+      return;
+    }
+    ServerId via = context.dice.pick(outsiders);
+    int size = board.roster().size();
+    // With no second outsider to relay, one of the board's servers must stay within reach.
+    int most = outsiders.size() > 1 ? size : size - 1;
+    if (most <= size / 2) {
+      return;
+    }
+    List<ServerId> unreached =
+        context.dice.some(context.dice.between(size / 2 + 1, most), board.roster());
+    List<ServerId> named = context.dice.oneIn(2) ? unreached : board.roster();
+    long waitNanos = context.dice.below(LONGEST_WAIT_NANOS);
+    context.interlude(waitNanos + ORDER_NANOS);
+    unreached.forEach(server -> context.network().cut(via, server));
+    context.later(waitNanos, () -> ask(context, board, named, via));
+  }
+
+  private static void ask(
+      FaultContext context, SimulatedBoard board, List<ServerId> named, ServerId via) {
+    // The earlier faults may have left the board, or the one who would relay, in real trouble.
+    if (!board.isLevel()
+        || !board.roster().containsAll(named)
+        || !context.fleet.servers().stream().allMatch(server -> server.service().isReady())) {
+      return;
+    }
+    String name = board.equals(context.fleet.directory()) ? DirectoryApp.NAME : board.name();
+    context
+        .fleet
+        .order(new Command.AcceptLoss(named, name, true), via, 1)
+        .whenOver(
+            order -> {
+              Answer answer = order.lastAnswer();
+              require(
+                  !(answer instanceof Report.Rescue),
+                  "accept-loss is refused for a board that works",
+                  "%s, asked to give up %s, said %s",
+                  via,
+                  named,
+                  answer);
+            });
+  }
+}

@@ -1,0 +1,116 @@
+package tessera.sim.swarm;
+
+import static tessera.sim.fleet.Ops.annotate;
+import static tessera.sim.world.EventQueue.MILLIS;
+import static tessera.sim.world.EventQueue.SECONDS;
+
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import tessera.base.ServerId;
+import tessera.sim.fleet.SimulatedBoard;
+import tessera.sim.fleet.SimulatedFleet;
+import tessera.sim.world.SimulatedServer;
+
+/** Faults that are never mended, and who is left untouched by them. */
+final class PermanentFaults {
+  private enum Kind {
+    DEAD,
+    PAUSED,
+    STALLED_DISK,
+    FULL_DISK,
+    RESTARTED,
+    WIRES_CUT,
+    WIRES_MUTE,
+    WIRES_DEAF,
+    WIRES_SLOW
+  }
+
+  private static final int MOST_FILLERS = 40;
+
+  private final SimulatedFleet fleet;
+  private final RandomChoices dice;
+  private final Set<ServerId> unfit = new HashSet<>();
+  private final Set<ServerId> restarted = new HashSet<>();
+  private final Set<Set<ServerId>> badWires = new HashSet<>();
+
+  PermanentFaults(SimulatedFleet fleet, RandomChoices dice) {
+    this.fleet = fleet;
+    this.dice = dice;
+  }
+
+  void dealOne() {
+    ServerId anyone = dice.pick(fleet.serverIds());
+    ServerId victim = dice.oneIn(2) ? anyone : dice.pick(fleet.boards()).sequencer().orElse(anyone);
+    Kind kind = dice.pick(List.of(Kind.values()));
+    switch (kind) {
+      case DEAD -> disable(victim, () -> fleet.crash(victim));
+      case PAUSED -> disable(victim, () -> fleet.pause(victim));
+      case STALLED_DISK -> disable(victim, () -> fleet.server(victim).stallDisk(true));
+      case FULL_DISK -> disable(victim, () -> fill(victim));
+      case RESTARTED -> {
+        restarted.add(victim);
+        fleet.restart(victim);
+      }
+      default -> spoilWires(victim, kind);
+    }
+  }
+
+  /**
+   * The servers of a roster that could lead it: each is fit, and has sound wires to enough fit
+   * others for a quorum rule. Those need not reach each other. One that restarted is not counted as
+   * proven, though it may be by now.
+   */
+  List<ServerId> hubsOf(List<ServerId> roster) {
+    List<ServerId> fit = roster.stream().filter(server -> !unfit.contains(server)).toList();
+    int majority = roster.size() / 2 + 1;
+    return fit.stream()
+        .filter(
+            hub -> {
+              List<ServerId> reached =
+                  fit.stream()
+                      .filter(other -> other.equals(hub) || !badWires.contains(Set.of(hub, other)))
+                      .toList();
+              return reached.size() > majority
+                  || (reached.size() == majority
+                      && reached.stream().noneMatch(restarted::contains));
+            })
+        .toList();
+  }
+
+  /** A disk is full only once its log needs a new segment, so this writes until it does. */
+  private void fill(ServerId victim) {
+    SimulatedServer server = fleet.server(victim);
+    server.fillDisk(true);
+    for (SimulatedBoard board : fleet.boards()) {
+      for (int left = board.roster().contains(victim) ? MOST_FILLERS : 0;
+          left > 0 && server.metric("log_disk_full") == 0;
+          left--) {
+        fleet.planner("filler").settling().withAttempts(1).submit(board, annotate("none", 4_000));
+        fleet.runFor(Duration.ofMillis(2));
+      }
+    }
+  }
+
+  private void disable(ServerId victim, Runnable fault) {
+    unfit.add(victim);
+    fault.run();
+  }
+
+  private void spoilWires(ServerId victim, Kind kind) {
+    List<ServerId> others =
+        fleet.serverIds().stream().filter(other -> !other.equals(victim)).toList();
+    long delayNanos = dice.scaled(10 * MILLIS, 1 * SECONDS);
+    for (ServerId other :
+        dice.oneIn(3) ? others : dice.some(dice.between(1, others.size()), others)) {
+      badWires.add(Set.of(victim, other));
+      switch (kind) {
+        case WIRES_MUTE -> fleet.network().cutOneWay(victim, other);
+        case WIRES_DEAF -> fleet.network().cutOneWay(other, victim);
+        case WIRES_SLOW -> fleet.network().delay(victim, other, delayNanos);
+        default -> fleet.network().cut(victim, other);
+      }
+    }
+  }
+}

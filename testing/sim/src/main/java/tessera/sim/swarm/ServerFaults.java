@@ -1,0 +1,173 @@
+package tessera.sim.swarm;
+
+import static tessera.sim.world.EventQueue.MICROS;
+import static tessera.sim.world.EventQueue.MILLIS;
+
+import java.time.Duration;
+import java.util.Optional;
+import tessera.base.ServerId;
+import tessera.sim.world.SimulatedDisk;
+import tessera.sim.world.SimulatedServer;
+
+/** Faults of processes, clocks and disks. */
+final class ServerFaults {
+  private static final long USUAL_CLOCK_ERROR_MILLIS = 20_000;
+  private static final long WILD_CLOCK_ERROR_MILLIS = Duration.ofDays(2).toMillis();
+  private static final long LONGEST_SKIP_MILLIS = Duration.ofMinutes(7).toMillis();
+  private static final Duration OUTCOME_LIFE = Duration.ofMinutes(11);
+
+  private ServerFaults() {}
+
+  static void crash(FaultContext context, SimulatedServer victim) {
+    crashFor(context, victim, context.outage());
+  }
+
+  /** Back before anyone has missed it. */
+  static void restartQuickly(FaultContext context, SimulatedServer victim) {
+    crashFor(context, victim, context.dice.scaled(10 * MICROS, 20 * MILLIS));
+  }
+
+  static void crashEverything(FaultContext context, SimulatedServer unused) {
+    boolean together = context.dice.oneIn(2);
+    for (SimulatedServer server : context.fleet.servers()) {
+      server.crash();
+      context.later(together ? context.dice.below(5 * MILLIS) : context.outage(), server::start);
+    }
+  }
+
+  /** All lose power in the middle of a write, and from now on their disks tear as badly as any. */
+  static void tearEveryWrite(FaultContext context, SimulatedServer victim) {
+    for (SimulatedServer server : context.fleet.servers()) {
+      server.disk().garbleEveryTornWrite();
+      server.stallDisk(true);
+    }
+    context.workload.burst();
+    context.later(
+        context.dice.scaled(1 * MILLIS, 50 * MILLIS),
+        () -> {
+          crashEverything(context, victim);
+          context.fleet.servers().forEach(server -> server.stallDisk(false));
+        });
+  }
+
+  static void pause(FaultContext context, SimulatedServer victim) {
+    victim.pause();
+    context.later(
+        context.outage(),
+        () -> {
+          // It wakes to clients who know what the others have done meanwhile.
+          context.workload.askAt(victim.id());
+          context.later(100 * MICROS, victim::resume);
+        });
+  }
+
+  /** One clock jumps either way, or all leap ahead together, which makes edits expire. */
+  static void jumpClock(FaultContext context, SimulatedServer victim) {
+    if (context.dice.oneIn(3)) {
+      skipTime(context);
+    } else {
+      boolean wild = victim.id().equals(context.wildClock);
+      long errorMillis =
+          context.dice.scaled(100, wild ? WILD_CLOCK_ERROR_MILLIS : USUAL_CLOCK_ERROR_MILLIS);
+      victim.setClock(context.skippedMillis + (context.dice.oneIn(2) ? errorMillis : -errorMillis));
+    }
+  }
+
+  /**
+   * A leap raises the boards' floors, but they forget only when minutes have really passed since.
+   */
+  static void skipTime(FaultContext context) {
+    leap(context, context.dice.below(LONGEST_SKIP_MILLIS));
+    if (context.dice.oneIn(2)) {
+      context.workload.burst();
+      context.later(context.dice.scaled(10 * MILLIS, 300 * MILLIS), () -> outliveOutcomes(context));
+    }
+  }
+
+  static void outliveOutcomes(FaultContext context) {
+    if (!context.isInTruce()) {
+      leap(context, OUTCOME_LIFE.toMillis());
+      context.fleet.lapse(OUTCOME_LIFE.toNanos());
+    }
+  }
+
+  private static void leap(FaultContext context, long millis) {
+    context.skippedMillis += millis;
+    context.fleet.servers().forEach(server -> server.setClock(context.skippedMillis));
+  }
+
+  /** Sometimes the power goes before the disk wakes, and all that it had been given is lost. */
+  static void stallDisk(FaultContext context, SimulatedServer victim) {
+    victim.stallDisk(true);
+    context.later(
+        context.outage(),
+        () -> {
+          if (context.dice.oneIn(3)) {
+            restartQuickly(context, victim);
+          }
+          victim.stallDisk(false);
+        });
+  }
+
+  static void fillDisk(FaultContext context, SimulatedServer victim) {
+    victim.fillDisk(true);
+    context.later(3 * context.outage(), () -> victim.fillDisk(false));
+  }
+
+  /**
+   * A flip in the newest write cannot be told from a torn tail, so the disk counts as an old one. A
+   * flip under a running server stays hidden until it is read, and counts until a restart.
+   */
+  static void flipBit(FaultContext context, SimulatedServer victim) {
+    boolean inLastWrite = context.dice.oneIn(4);
+    if (!(inLastWrite
+        ? context.disks.allowsAgeing(victim.id())
+        : context.disks.allowsDamaging(victim.id()))) {
+      return;
+    }
+    // Hidden damage could later cost a group that does not exist yet, and is not counted.
+    if (context.isFounding() || !context.dice.oneIn(3)) {
+      victim.crash();
+    }
+    if (inLastWrite ? victim.disk().flipBitInLastWrite() : victim.disk().flipBit()) {
+      context
+          .fleet
+          .world()
+          .fault("flip a bit on " + victim.id() + (inLastWrite ? ", in its last write" : ""));
+    }
+    context.later(briefOrNot(context), victim::start);
+  }
+
+  static void bringBackOldDisk(FaultContext context, SimulatedServer victim) {
+    Optional<SimulatedDisk.Image> image = context.oldImage(victim);
+    if (image.isPresent() && context.disks.allowsAgeing(victim.id())) {
+      victim.restoreDisk(image.get());
+    }
+    crashFor(context, victim, briefOrNot(context));
+  }
+
+  static void wipe(FaultContext context, SimulatedServer victim) {
+    if (context.disks.allowsLosing(victim.id())) {
+      victim.wipe();
+    }
+    crashFor(context, victim, briefOrNot(context));
+  }
+
+  private static long briefOrNot(FaultContext context) {
+    return context.dice.oneIn(3) ? context.outage() : context.dice.scaled(10 * MICROS, 20 * MILLIS);
+  }
+
+  private static void crashFor(FaultContext context, SimulatedServer victim, long downNanos) {
+    victim.crash();
+    if (context.dice.oneIn(2)) {
+      // Its last words reach only some, which is what leaves a view half installed.
+      for (ServerId other : NetworkFaults.someOthers(context, victim)) {
+        context.network().cutOneWay(victim.id(), other);
+        context.later(
+            Math.min(downNanos, 1 * MILLIS),
+            () -> context.network().mendOneWay(victim.id(), other));
+      }
+    }
+    context.later(downNanos, victim::start);
+  }
+}

@@ -1,0 +1,72 @@
+package tessera.sim.swarm;
+
+import static tessera.sim.world.EventQueue.MILLIS;
+
+import java.util.List;
+import tessera.base.ServerId;
+import tessera.sim.fleet.SimulatedBoard;
+import tessera.sim.world.SimulatedServer;
+
+/** Silently changes one replica's state. Once a board, so that there is only one wrong copy. */
+final class StateCorruptionFault {
+  /** Enough edits that, with small settings, a member that misses them is given a snapshot. */
+  private static final int EDITS_MISSED = 40;
+
+  private static final long EDIT_GAP_NANOS = 2 * MILLIS;
+
+  private StateCorruptionFault() {}
+
+  /** Whatever else is going on. */
+  static void tamper(FaultContext context, SimulatedServer victim) {
+    tamper(context, context.boardOf(victim), victim.id());
+  }
+
+  /**
+   * A member falls far behind. Then the victim goes wrong where nobody can compare with it, and is
+   * the only one that the laggard can hear when it comes back.
+   */
+  static void contagion(FaultContext context, SimulatedServer victim) {
+    SimulatedBoard board = context.boardOf(victim);
+    if (!isEligible(context, board)) {
+      return;
+    }
+    List<ServerId> others =
+        context.dice.shuffled(board.roster()).stream()
+            .filter(server -> !server.equals(victim.id()))
+            .toList();
+    SimulatedServer laggard = context.fleet.server(others.get(0));
+    long awayNanos = 900 * MILLIS;
+    context.interlude(awayNanos + 500 * MILLIS + context.dice.below(1_000 * MILLIS));
+    laggard.crash();
+    for (int i = 0; i < EDITS_MISSED; i++) {
+      context.later(
+          600 * MILLIS + i * EDIT_GAP_NANOS, () -> context.workload.editAt(victim.id(), board));
+    }
+    context.later(
+        awayNanos,
+        () -> {
+          context.network().partition(List.of(victim.id(), laggard.id()));
+          tamper(context, board, victim.id());
+          laggard.start();
+        });
+  }
+
+  private static void tamper(FaultContext context, SimulatedBoard board, ServerId victim) {
+    if (isEligible(context, board) && board.isOn(victim) && board.on(victim).seq() > 0) {
+      context.tamperedBoards.add(board.name());
+      board.on(victim).replica().tamper();
+    }
+  }
+
+  private static boolean isEligible(FaultContext context, SimulatedBoard board) {
+    return context.fleet.boards().contains(board)
+        && board.isCreated()
+        && (!context.hasHadCatastrophe || isWholeAgain(context, board))
+        && !context.tamperedBoards.contains(board.name());
+  }
+
+  /** Until then, the survivors of a loss may be too few to outvote a wrong copy. */
+  private static boolean isWholeAgain(FaultContext context, SimulatedBoard board) {
+    return board.roster().size() >= 3 && context.disks.isSound(board.group().orElseThrow());
+  }
+}

@@ -1,0 +1,225 @@
+package tessera.sim.swarm;
+
+import static tessera.sim.world.EventQueue.MILLIS;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import tessera.api.Request;
+import tessera.base.ServerId;
+import tessera.group.api.GroupId;
+import tessera.sim.check.Call;
+import tessera.sim.check.Observer;
+import tessera.sim.fleet.SimulatedBoard;
+import tessera.sim.fleet.SimulatedClient;
+import tessera.sim.fleet.SimulatedFleet;
+import tessera.sim.fleet.SimulatedWatch;
+import tessera.sim.fleet.Submission;
+
+/**
+ * Clients at random: edits that often collide, resends and late copies through any server, reads of
+ * both kinds, history and watches. It is open loop, so a broken fleet gets as much as a sound one.
+ */
+final class Workload implements Observer {
+  private static final int PLANNERS = 5;
+
+  /** Beyond this many requests that are still being retried, new ones are tried only once. */
+  private static final int MAX_PERSISTENT = 24;
+
+  private final SimulatedFleet fleet;
+  private final Swarm swarm;
+  private final RandomChoices dice;
+  private final Set<Submission> unfinished = new LinkedHashSet<>();
+  private final List<Submission> edits = new ArrayList<>();
+  private final List<SimulatedWatch> watches = new ArrayList<>();
+  private final ClientKnowledge knowledge;
+  private final Moves moves;
+  private boolean stopped;
+
+  @SuppressWarnings("NullAway") // The moves only keep the reference until they are asked for one.
+  Workload(SimulatedFleet fleet, Swarm swarm) {
+    this.fleet = fleet;
+    this.swarm = swarm;
+    this.dice = new RandomChoices(fleet.world().newRandom());
+    this.knowledge = new ClientKnowledge(dice);
+    this.moves = new Moves(fleet, dice, knowledge, this);
+    fleet.planner(planner(0)).settling();
+    fleet.planner(planner(1)).settling();
+    fleet.planner(planner(2)).backdating(Duration.ofSeconds(dice.oneIn(2) ? 299 : 0));
+    fleet.planner(planner(3)).unstamped();
+    fleet.world().observe(this);
+  }
+
+  void start() {
+    if (!stopped) {
+      request(dice.pick(fleet.serverIds()));
+      fleet.world().after(dice.gap(swarm.requestGapNanos()), this::start);
+    }
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  /** Clients that have seen what is lost start afresh, as the guide to fleets says they must. */
+  @Override
+  public void onOrderDestroyed(GroupId group, long position, long seq) {
+    for (SimulatedBoard board : fleet.boards()) {
+      if (board.group().equals(Optional.of(group))) {
+        watches.stream().filter(watch -> watch.isOf(board)).forEach(SimulatedWatch::startAfresh);
+        for (Submission waiting : List.copyOf(unfinished)) {
+          if (Call.boardsOf(waiting.request()).contains(board.name())
+              && waiting.request() instanceof Request.Read read
+              && read.atLeast().orElse(0) > seq) {
+            waiting.giveUp();
+          }
+        }
+      }
+    }
+  }
+
+  /** Several requests at nearly the same time. */
+  void burst() {
+    for (long count = dice.scaled(2, 12); count > 0; count--) {
+      fleet.world().after(dice.below(1 * MILLIS), () -> request(dice.pick(fleet.serverIds())));
+    }
+  }
+
+  /** An edit of this board through this server, now. */
+  void editAt(ServerId server, SimulatedBoard board) {
+    if (!stopped) {
+      edit(server, board);
+    }
+  }
+
+  /** One attempt at an edit without {@code at}, which is applied as often as it is ordered. */
+  Optional<Submission> editWithoutAt(ServerId server, SimulatedBoard board) {
+    return stopped
+        ? Optional.empty()
+        : Optional.of(
+            fleet.planner("script").unstamped().withAttempts(1).via(server).submit(board));
+  }
+
+  /** A read and an edit through this server, now. */
+  void askAt(ServerId server) {
+    if (!stopped && !fleet.boards().isEmpty()) {
+      SimulatedBoard board = dice.pick(fleet.boards());
+      submit(server, planner -> planner.read(board));
+      edit(server, board);
+    }
+  }
+
+  /** Requests of every server, from clients who have not heard that the board is deleted. */
+  void haunt(SimulatedBoard board) {
+    for (ServerId server : fleet.serverIds()) {
+      submit(server, planner -> dice.oneIn(2) ? planner.read(board) : planner.submit(board));
+      if (dice.oneIn(3)) {
+        submit(server, planner -> planner.send(board.creation().request(), server));
+      }
+    }
+  }
+
+  boolean mayMove() {
+    return !stopped && swarm.hasMoves();
+  }
+
+  Moves moves() {
+    return moves;
+  }
+
+  /** What some client is still waiting for. */
+  Optional<String> complaint() {
+    return Stream.<Object>concat(
+            unfinished.stream(), watches.stream().filter(watch -> !watch.isUpToDate()))
+        .findFirst()
+        .map(waiting -> "a client still waits: " + waiting);
+  }
+
+  private void request(ServerId server) {
+    if (stopped || fleet.boards().isEmpty()) {
+      return;
+    }
+    if (swarm.hasMoves() && moves.arePossible() && dice.below(100) < swarm.movePercent()) {
+      moves.request(server);
+      return;
+    }
+    // The first board is the busy one.
+    SimulatedBoard board = dice.oneIn(2) ? fleet.boards().get(0) : dice.pick(fleet.boards());
+    long seq = Math.max(0, board.seq() - dice.scaled(1, 40) + 1);
+    int kind = dice.between(0, 99);
+    if (kind < 62) {
+      edit(server, board);
+    } else if (kind < 80) {
+      submit(server, planner -> planner.read(board));
+    } else if (kind < 85) {
+      submit(server, planner -> planner.readAtLeast(board, seq));
+    } else if (kind < 88) {
+      submit(server, planner -> planner.history(board, seq, dice.between(1, 20)));
+    } else if (kind < 94) {
+      resendSomeEdit(server);
+    } else if (kind < 95 && !swarm.faults().contains(Fault.DELETION)) {
+      board.creation().resendVia(server);
+    } else {
+      watch(server, board, seq);
+    }
+  }
+
+  private void edit(ServerId server, SimulatedBoard board) {
+    String call = knowledge.anyCall();
+    var ops = new ArrayList<>(List.of(knowledge.op(board, call)));
+    if (dice.oneIn(8)) {
+      ops.add(knowledge.op(board, knowledge.anyCall()));
+    }
+    knowledge.follow(edit(server, board.part(ops.toArray(String[]::new))), board, call, ops.get(0));
+  }
+
+  Submission edit(ServerId server, SimulatedBoard.Part... parts) {
+    Submission edit = submit(server, planner -> planner.submit(parts));
+    edits.add(edit);
+    return edit;
+  }
+
+  /** Often one that is still in flight; else one long finished, settled or expired. */
+  private void resendSomeEdit(ServerId server) {
+    if (!edits.isEmpty()) {
+      (dice.oneIn(2) ? edits.get(edits.size() - 1) : dice.pick(edits)).resendVia(server);
+    }
+  }
+
+  private void watch(ServerId server, SimulatedBoard board, long seq) {
+    if (watches.size() > 2 * fleet.boards().size()) {
+      dice.pick(watches).reconnect(server);
+    } else {
+      OptionalLong after = dice.oneIn(2) ? OptionalLong.of(seq) : OptionalLong.empty();
+      watches.add(fleet.planner("watcher").via(server).watch(board, after, dice.oneIn(3)));
+    }
+  }
+
+  Submission submit(ServerId server, Function<SimulatedClient, Submission> request) {
+    boolean persistent = unfinished.size() < MAX_PERSISTENT && !dice.oneIn(6);
+    SimulatedClient planner =
+        fleet
+            .planner(planner(dice.between(0, PLANNERS - 1)))
+            .via(server)
+            .withTimeout(
+                Duration.ofNanos(
+                    !persistent && dice.oneIn(2) ? 1 * MILLIS : 100 * MILLIS * dice.between(1, 20)))
+            .withAttempts(persistent ? Integer.MAX_VALUE : 1);
+    if (persistent && dice.oneIn(10)) {
+      planner.withFirstTimeout(Duration.ofMillis(1));
+    }
+    Submission submission = request.apply(planner);
+    unfinished.add(submission);
+    return submission.whenOver(unfinished::remove);
+  }
+
+  private static String planner(int number) {
+    return "planner-" + number;
+  }
+}

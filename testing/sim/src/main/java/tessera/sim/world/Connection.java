@@ -1,0 +1,158 @@
+package tessera.sim.world;
+
+import static tessera.sim.world.EventQueue.MICROS;
+import static tessera.sim.world.EventQueue.MILLIS;
+
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Consumer;
+import tessera.api.Answer;
+import tessera.api.Event;
+import tessera.api.Reply;
+import tessera.api.Request;
+import tessera.api.Service;
+import tessera.api.StallDetector;
+import tessera.base.ServerId;
+import tessera.sim.check.Call;
+import tessera.sim.check.Watcher;
+
+/** A client's way to one life of a server, for one request or one watch. It records both ways. */
+public final class Connection {
+  private static final long LATENCY_NANOS = 30 * MICROS;
+
+  private final World world;
+  private final ServerId server;
+  private final SimulatedProcess life;
+  private final Set<Connection> open;
+  private final Runnable onLost;
+  private Runnable unwatch = () -> {};
+  private boolean isWatch;
+
+  Connection(
+      World world, ServerId server, SimulatedProcess life, Set<Connection> open, Runnable onLost) {
+    this.world = world;
+    this.server = server;
+    this.life = life;
+    this.open = open;
+    this.onLost = onLost;
+    open.add(this);
+  }
+
+  public ServerId server() {
+    return server;
+  }
+
+  public void submit(Request request, long timeoutNanos, Consumer<Answer> onAnswer) {
+    Consumer<Reply> replies = answering(begin(request, timeoutNanos), onAnswer);
+    send(() -> life.node().service().submit(request, timeoutNanos / MILLIS, replies));
+  }
+
+  /** Leaves the edit's {@code at} out. As a gateway does, the server stamps it when it reads it. */
+  public void submitUnstamped(Request.Edit edit, long timeoutNanos, Consumer<Answer> onAnswer) {
+    // The checkers tell attempts apart by their objects, since each has its own stamp.
+    Call call = begin(withAt(edit, edit.atMillis()), timeoutNanos);
+    Consumer<Reply> replies = answering(call, onAnswer);
+    send(
+        () -> {
+          OptionalLong stamp = life.stamp();
+          if (stamp.isEmpty()) {
+            replies.accept(new Reply(StallDetector.REFUSAL, null));
+            return;
+          }
+          world.tell(observer -> observer.onStamped(call, stamp.getAsLong()));
+          life.node()
+              .service()
+              .submit(withAt(edit, stamp.getAsLong()), timeoutNanos / MILLIS, replies);
+        });
+  }
+
+  private Call begin(Request request, long timeoutNanos) {
+    var call = new Call(world.newId(), server, request, world.nanos(), timeoutNanos);
+    world.tell(observer -> observer.onSent(call));
+    return call;
+  }
+
+  private Consumer<Reply> answering(Call call, Consumer<Answer> onAnswer) {
+    return reply ->
+        life.emit(
+            () -> {
+              open.remove(this);
+              world.tell(observer -> observer.onAnswered(call, reply.answer()));
+              onAnswer.accept(reply.answer());
+            });
+  }
+
+  private static Request.Edit withAt(Request.Edit edit, long atMillis) {
+    return new Request.Edit(
+        edit.subject(), edit.client(), edit.n(), atMillis, edit.settled(), edit.parts(), true);
+  }
+
+  /** Behind the checkers' backs, for a restored board, whose past they have not seen. */
+  public void submitUnseen(Request request, long timeoutNanos, Consumer<Answer> onAnswer) {
+    Consumer<Reply> replies =
+        reply ->
+            life.emit(
+                () -> {
+                  open.remove(this);
+                  onAnswer.accept(reply.answer());
+                });
+    send(() -> life.node().service().submit(request, timeoutNanos / MILLIS, replies));
+  }
+
+  public void watch(
+      String board,
+      OptionalLong after,
+      boolean local,
+      Consumer<Answer> onAnswer,
+      Consumer<Event> onEvent) {
+    isWatch = true;
+    var watcher = new Watcher(world.newId(), server, board, after, local);
+    world.tell(observer -> observer.onWatch(watcher));
+    Consumer<Reply> replies =
+        reply ->
+            life.emit(
+                () -> {
+                  world.tell(observer -> observer.onWatchAnswered(watcher, reply.answer()));
+                  if (open.contains(this)) {
+                    onAnswer.accept(reply.answer());
+                  }
+                });
+    Consumer<Event> events =
+        event ->
+            life.emit(
+                () -> {
+                  world.tell(observer -> observer.onShown(watcher, event));
+                  if (open.contains(this)) {
+                    onEvent.accept(event);
+                  }
+                });
+    send(
+        () -> {
+          Service.Watch watch = life.node().service().watch(board, after, local, replies, events);
+          unwatch =
+              () -> {
+                watch.cancel();
+                life.emit(() -> world.tell(observer -> observer.onUnwatched(watcher)));
+              };
+        });
+  }
+
+  /** Ends the watch. The client hears no more, though the checkers do. */
+  public void close() {
+    open.remove(this);
+    send(() -> unwatch.run());
+  }
+
+  boolean isWatch() {
+    return isWatch;
+  }
+
+  void onServerCrashed() {
+    open.remove(this);
+    onLost.run();
+  }
+
+  private void send(Runnable input) {
+    world.after(LATENCY_NANOS, () -> life.post(input));
+  }
+}

@@ -1,0 +1,99 @@
+package tessera.sim.world;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.base.ServerId;
+import tessera.group.api.Group;
+import tessera.group.api.GroupId;
+import tessera.group.api.Roster;
+import tessera.group.api.View;
+import tessera.sim.check.ReplicaId;
+
+/** A group as its board sees it. The observers are told of each multicast. */
+record ObservedGroup(World world, ReplicaId copy, Group group) implements Group {
+  @Override
+  public long multicast(byte[] message) {
+    world.tell(observer -> observer.onMulticast(copy, message));
+    return group.multicast(message);
+  }
+
+  @Override
+  public GroupId id() {
+    return group.id();
+  }
+
+  @Override
+  public Roster roster() {
+    return group.roster();
+  }
+
+  @Override
+  public void intend(Roster installed, @Nullable Roster next) {
+    if (next != null) {
+      world.tell(observer -> observer.onIntended(copy, next));
+    }
+    group.intend(installed, next);
+  }
+
+  @Override
+  public boolean isLeaving() {
+    return group.isLeaving();
+  }
+
+  @Override
+  public void vouch() {
+    group.vouch();
+  }
+
+  @Override
+  public void acceptLoss(List<ServerId> survivors, long knownEpoch) {
+    world.tell(observer -> observer.onDecreed(copy, survivors));
+    group.acceptLoss(survivors, knownEpoch);
+  }
+
+  @Override
+  public Status status() {
+    return group.status();
+  }
+
+  @Override
+  public View view() {
+    return group.view();
+  }
+
+  @Override
+  public @Nullable ServerId sequencer() {
+    return group.sequencer();
+  }
+
+  @Override
+  public boolean isWorkingAt(ServerId server) {
+    return group.isWorkingAt(server);
+  }
+
+  @Override
+  public List<ServerId> waitingFor() {
+    return group.waitingFor();
+  }
+
+  @Override
+  public boolean isSequencer() {
+    return group.isSequencer();
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return group.hasRoom();
+  }
+
+  @Override
+  public void afterBarrier(Runnable action, Runnable stalled) {
+    group.afterBarrier(action, stalled);
+  }
+
+  @Override
+  public void readMessage(long position, Consumer<byte @Nullable []> done) {
+    group.readMessage(position, done);
+  }
+}

@@ -1,0 +1,356 @@
+package tessera.sim.world;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import tessera.app.StateHash;
+import tessera.base.Address;
+import tessera.base.Member;
+import tessera.base.ServerId;
+import tessera.board.Board;
+import tessera.directory.DirectoryChange;
+import tessera.directory.ServerEntry;
+import tessera.group.api.Application;
+import tessera.group.api.Group;
+import tessera.group.api.Roster;
+import tessera.group.api.View;
+import tessera.sim.check.Observer;
+import tessera.sim.check.ReplicaId;
+import tessera.sim.check.Tag;
+
+/** Stands between a group and its board, and tells the observers what passes. */
+public final class ObservedReplica implements Application {
+  /** A crane that no edit has added, and none names: it changes the hash, and no outcome. */
+  private static final String GHOST = "ghost-crane";
+
+  private final World world;
+  private final ReplicaId copy;
+  private final Group group;
+  private final Board board;
+  private final List<View> views = new ArrayList<>();
+  private long believedEpoch = -1;
+  private long rememberedEpoch = -1;
+  private long position;
+  private int snapshotsRestored;
+  private boolean tampered;
+  private boolean serving;
+  private boolean wasMember;
+  private boolean flushed;
+  private boolean isOnLostOrder;
+
+  /** What to tell of the messages that another thread was given, once the board shows them. */
+  private @Nullable Runnable untold;
+
+  ObservedReplica(World world, ReplicaId copy, Group group, Board board) {
+    this.world = world;
+    this.copy = copy;
+    this.group = group;
+    this.board = board;
+  }
+
+  public ReplicaId copy() {
+    return copy;
+  }
+
+  public Group group() {
+    return group;
+  }
+
+  public long seq() {
+    return board.seq();
+  }
+
+  /** Of the last message that it delivered. It may have come further by a snapshot. */
+  public long position() {
+    return position;
+  }
+
+  public StateHash stateHash() {
+    return board.hash();
+  }
+
+  /** The multi-board edits that hold something here, oldest first. */
+  public List<Tag> holds() {
+    return observedState().map(ObservedApp.ObservedState::holds).orElse(List.of());
+  }
+
+  public boolean isInDoubt() {
+    return board.isInDoubt();
+  }
+
+  /** The views that it has delivered in this life, recovery included. */
+  public List<View> deliveredViews() {
+    return List.copyOf(views);
+  }
+
+  /** How often it has jumped to a snapshot in this life, from its own disk or from a peer. */
+  public int snapshotsRestored() {
+    return snapshotsRestored;
+  }
+
+  public boolean isTampered() {
+    return tampered;
+  }
+
+  /** Changes a berth plan behind its group's back, as a bug or bad memory would. */
+  public void tamper() {
+    tamper(("[{\"op\":\"equip\",\"addCranes\":[\"" + GHOST + "\"]}]").getBytes(UTF_8));
+  }
+
+  /** The same, and unseen by the hash that the state keeps, as a flipped bit would be. */
+  public void tamperBehindTheHash() {
+    StateHash before = board.hash();
+    tamper();
+    observedState().orElseThrow().passOffAs(before);
+  }
+
+  /** The same for a replica of the directory, which gains a server that does not exist. */
+  public void tamperWithDirectory() {
+    var ghost = new ServerEntry(new Member(new ServerId(GHOST), 1), new Address(GHOST, 1), "");
+    tamper(new DirectoryChange.Register(ghost, 0).toJson());
+  }
+
+  private void tamper(byte[] opsJson) {
+    tellUntold();
+    world.fault("tamper with " + copy);
+    board.state().apply(opsJson, board.seq());
+    tampered = true;
+    world.tell(observer -> observer.onTampered(copy, GHOST));
+    tellState();
+  }
+
+  @Override
+  public void onMessage(long position, byte[] message, long ticket) {
+    tellUntold();
+    tellMessage(position, message);
+    boolean wasCreated = board.isCreated();
+    long seqBefore = board.seq();
+    board.onMessage(position, message, ticket);
+    after(message, wasCreated, seqBefore);
+  }
+
+  @Override
+  public boolean canWorkAside() {
+    return board.canWorkAside();
+  }
+
+  @Override
+  public int onMessagesAside(List<Delivered> run, LongConsumer done) {
+    tellUntold();
+    long seqBefore = board.seq();
+    var observed = new ObservedRun(run, observedState().orElseThrow());
+    int taken =
+        board.onMessagesAside(
+            observed,
+            digest -> {
+              tellUntoldIfBack();
+              done.accept(digest);
+            });
+    if (taken > 0) {
+      tellMessage(run.get(0).position(), run.get(0).message());
+      untold = () -> afterRun(run.subList(0, taken), observed, seqBefore);
+    }
+    return taken;
+  }
+
+  private void afterRun(List<Delivered> run, ObservedRun observed, long seqBefore) {
+    long seq = seqBefore;
+    List<ObservedApp.Change> changes = takeHoldChanges();
+    int told = 0;
+    for (int next = 1; next < run.size(); next++) {
+      ObservedApp.Moment between = observed.before(next);
+      long accounted = tellHoldChanges(changes.subList(told, between.changes()), seq);
+      told = between.changes();
+      seq = Math.max(seq, between.appliedSeq());
+      tellApplied(run.get(next - 1).message(), accounted, seq);
+      tellState(seq, between.hash(), between.holds());
+      tellMessage(run.get(next).position(), run.get(next).message());
+    }
+    long accounted = tellHoldChanges(changes.subList(told, changes.size()), seq);
+    tellApplied(run.get(run.size() - 1).message(), accounted, board.seq());
+    tellState();
+  }
+
+  private void tellUntoldIfBack() {
+    if (!board.isWorkingAside()) {
+      tellUntold();
+    }
+  }
+
+  void tellUntold() {
+    Runnable telling = untold;
+    untold = null;
+    if (telling != null) {
+      telling.run();
+    }
+  }
+
+  private void tellMessage(long position, byte[] message) {
+    this.position = position;
+    noteProgress(position, 0);
+    tellDelivery(observer -> observer.onMessage(copy, position, message));
+  }
+
+  private void noteProgress(long position, long seq) {
+    isOnLostOrder = world.losses().isOnLostOrder(copy, group.roster(), position, seq);
+  }
+
+  private void tellDelivery(Consumer<Observer> event) {
+    if (!isOnLostOrder) {
+      world.tell(event);
+    }
+  }
+
+  private void after(byte[] message, boolean wasCreated, long seqBefore) {
+    if (board.isCreated() && !wasCreated) {
+      tellDelivery(observer -> observer.onCreated(copy, board.name()));
+    }
+    tellApplied(message, tellHoldChanges(takeHoldChanges(), seqBefore), board.seq());
+    tellState();
+  }
+
+  /** A {@code seq} that no held part accounts for is the message's own. */
+  private void tellApplied(byte[] message, long accounted, long seq) {
+    if (accounted != seq) {
+      Tag edit = Tag.firstIn(message);
+      tellDelivery(observer -> observer.onApplied(copy, board.name(), seq, edit));
+    }
+  }
+
+  @Override
+  public void onView(long position, View view) {
+    tellUntold();
+    views.add(view);
+    noteProgress(position, 0);
+    tellDelivery(observer -> observer.onView(copy, position, view));
+    board.onView(position, view);
+  }
+
+  @Override
+  public String name() {
+    return board.name();
+  }
+
+  @Override
+  public byte[] snapshot() {
+    return board.snapshot();
+  }
+
+  @Override
+  public void restore(byte[] snapshot) {
+    tellUntold();
+    snapshotsRestored++;
+    world.tell(observer -> observer.onRestored(copy));
+    board.restore(snapshot);
+    noteProgress(0, board.seq());
+    takeHoldChanges(); // The snapshot's holds are no news.
+    tampered = new String(snapshot, ISO_8859_1).contains(GHOST);
+    if (tampered) {
+      world.tell(observer -> observer.onRestoredTampered(copy));
+    }
+    tellState();
+  }
+
+  @Override
+  public void onGivenUp() {
+    board.onGivenUp();
+  }
+
+  @Override
+  public long digest() {
+    return board.digest();
+  }
+
+  @Override
+  public long digestOf(byte[] snapshot) {
+    return board.digestOf(snapshot);
+  }
+
+  @Override
+  public void onStatusChanged() {
+    world.tell(observer -> observer.onStatus(copy, group.status()));
+    board.onStatusChanged();
+  }
+
+  boolean isDiverged() {
+    return group.status() == Group.Status.DIVERGED;
+  }
+
+  /** Clients see nothing before a turn ends, so this is when a replica's status counts. */
+  void onTurnEnded(boolean diskIsIdle) {
+    tellUntoldIfBack();
+    tellRoster(diskIsIdle);
+    if (flushed) {
+      return;
+    }
+    Group.Status status = group.status();
+    if (!serving
+        && board.isCreated()
+        && status != Group.Status.CATCHING_UP
+        && status != Group.Status.DIVERGED) {
+      serving = true;
+      tellUntold();
+      world.tell(observer -> observer.onServing(copy, board.seq()));
+    }
+    wasMember |= status == Group.Status.MEMBER;
+    if (serving && wasMember && diskIsIdle && group.hasRoom()) {
+      flushed = true;
+      world.tell(observer -> observer.onFlushed(copy));
+    }
+  }
+
+  private void tellRoster(boolean diskIsIdle) {
+    Roster roster = group.roster();
+    if (believedEpoch != roster.epoch()) {
+      believedEpoch = roster.epoch();
+      world.tell(observer -> observer.onBelieves(copy, roster));
+    }
+    if (rememberedEpoch != roster.epoch() && diskIsIdle && group.hasRoom()) {
+      rememberedEpoch = roster.epoch();
+      world.tell(observer -> observer.onRemembers(copy, roster.epoch()));
+    }
+  }
+
+  /** Returns the {@code seq} that the parts applied account for. */
+  private long tellHoldChanges(List<ObservedApp.Change> changes, long seqBefore) {
+    long seq = seqBefore;
+    for (ObservedApp.Change change : changes) {
+      if (change.applied().isPresent()) {
+        Tag edit = change.applied().get();
+        seq = change.seq();
+        tellDelivery(observer -> observer.onApplied(copy, board.name(), change.seq(), edit));
+      }
+      tellState(seq, change.hash(), change.holds());
+    }
+    return seq;
+  }
+
+  private List<ObservedApp.Change> takeHoldChanges() {
+    return observedState().map(ObservedApp.ObservedState::takeChanges).orElse(List.of());
+  }
+
+  private Optional<ObservedApp.ObservedState> observedState() {
+    return board.isCreated() && board.state() instanceof ObservedApp.ObservedState state
+        ? Optional.of(state)
+        : Optional.empty();
+  }
+
+  private void tellState() {
+    tellState(board.seq(), board.hash(), holds());
+  }
+
+  private void tellState(long seq, StateHash hash, List<Tag> holds) {
+    tellDelivery(observer -> observer.onHolding(copy, seq, holds));
+    if (tampered) {
+      world.tell(observer -> observer.onTamperedState(hash));
+    } else if (board.isCreated()) {
+      tellDelivery(observer -> observer.onState(copy, seq, hash));
+    }
+  }
+}

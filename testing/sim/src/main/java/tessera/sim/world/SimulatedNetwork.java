@@ -1,0 +1,256 @@
+package tessera.sim.world;
+
+import static tessera.sim.world.EventQueue.MICROS;
+import static tessera.sim.world.EventQueue.MILLIS;
+import static tessera.sim.world.EventQueue.SECONDS;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import tessera.base.Address;
+import tessera.base.ServerId;
+import tessera.runtime.Network;
+import tessera.sim.check.Violation;
+
+/**
+ * Carries datagrams between servers. Each direction between two servers is a wire with faults of
+ * its own. A cut loses what is already on the wire, too.
+ */
+public final class SimulatedNetwork {
+  private static final long LEAST_LATENCY_NANOS = 50 * MICROS;
+  private static final long JITTER_NANOS = 200 * MICROS;
+  private static final long REORDERING_NANOS = 5 * MILLIS;
+  private static final long STRAGGLING_NANOS = 10 * SECONDS;
+
+  /** A held wire loses what comes after this many, as a switch's buffer would. */
+  private static final int MAX_HELD = 256;
+
+  private static final class Wire {
+    final SimulatedServer from;
+    final SimulatedServer to;
+    final List<byte[]> held = new ArrayList<>();
+    boolean cut;
+    boolean holding;
+    long delayNanos;
+    long lastArrivalNanos;
+    @Nullable Policer policer;
+
+    Wire(SimulatedServer from, SimulatedServer to) {
+      this.from = from;
+      this.to = to;
+    }
+  }
+
+  /** Drops what comes faster than a rate, as a firewall's limit does. */
+  private static final class Policer {
+    private static final long BURST_NANOS = 100 * MILLIS;
+
+    private final long bytesPerSecond;
+    private long spentUntilNanos;
+
+    Policer(long bytesPerSecond) {
+      this.bytesPerSecond = bytesPerSecond;
+    }
+
+    boolean admits(int bytes, long nowNanos) {
+      long untilNanos =
+          Math.max(spentUntilNanos, nowNanos - BURST_NANOS) + bytes * SECONDS / bytesPerSecond;
+      if (untilNanos > nowNanos) {
+        return false;
+      }
+      spentUntilNanos = untilNanos;
+      return true;
+    }
+  }
+
+  private final World world;
+  private final RandomGenerator random;
+  private final List<SimulatedServer> servers = new ArrayList<>();
+  private final List<Wire> wires = new ArrayList<>();
+  private NetworkConditions conditions = NetworkConditions.CALM;
+
+  public SimulatedNetwork(World world) {
+    this.world = world;
+    this.random = world.newRandom();
+  }
+
+  public void setWeather(NetworkConditions conditions) {
+    world.fault("the network is " + conditions);
+    this.conditions = conditions;
+  }
+
+  public void cut(ServerId a, ServerId b) {
+    world.fault("cut " + a + " - " + b);
+    wire(a, b).cut = true;
+    wire(b, a).cut = true;
+  }
+
+  public void cutOneWay(ServerId from, ServerId to) {
+    world.fault("cut " + from + " > " + to);
+    wire(from, to).cut = true;
+  }
+
+  /** Cuts every wire that leaves these servers for the others, or enters them, or both. */
+  public void partition(List<ServerId> side, boolean leaving, boolean entering) {
+    world.fault(
+        "cut " + side + (leaving && entering ? " - " : leaving ? " > " : " < ") + "the rest");
+    for (Wire wire : wires) {
+      if (crosses(wire, side)) {
+        wire.cut |= side.contains(wire.from.id()) ? leaving : entering;
+      }
+    }
+  }
+
+  /** Cuts these servers off from the others, both ways. */
+  public void partition(List<ServerId> side) {
+    partition(side, true, true);
+  }
+
+  /** Adds to the latency of one direction. */
+  public void delay(ServerId from, ServerId to, long delayNanos) {
+    world.fault("delay " + from + " > " + to + " by " + delayNanos / MILLIS + " ms");
+    wire(from, to).delayNanos = delayNanos;
+  }
+
+  /** Lets only so much into a server, from all others together, until the wires are mended. */
+  public void narrow(ServerId to, long bytesPerSecond) {
+    world.fault("narrow the way into " + to + " to " + bytesPerSecond + " bytes a second");
+    var policer = new Policer(bytesPerSecond);
+    wires.stream().filter(wire -> wire.to.id().equals(to)).forEach(wire -> wire.policer = policer);
+  }
+
+  /** Keeps what arrives in one direction, until that is mended. */
+  public void hold(ServerId from, ServerId to) {
+    world.fault("hold " + from + " > " + to);
+    wire(from, to).holding = true;
+  }
+
+  /** Ends the cut, delay or hold of one direction. */
+  public void mendOneWay(ServerId from, ServerId to) {
+    world.fault("mend " + from + " > " + to);
+    mend(wire(from, to));
+  }
+
+  public void mend(ServerId a, ServerId b) {
+    world.fault("mend " + a + " - " + b);
+    mend(wire(a, b));
+    mend(wire(b, a));
+  }
+
+  /** Mends every wire between these servers and the others. */
+  public void rejoin(List<ServerId> side) {
+    world.fault("mend " + side + " - the rest");
+    wires.stream().filter(wire -> crosses(wire, side)).forEach(this::mend);
+  }
+
+  /** Mends every wire. The weather stays. */
+  public void heal() {
+    world.fault("mend every wire");
+    wires.forEach(this::mend);
+  }
+
+  /** Whether nothing is cut, delayed, held or lost. */
+  public boolean isClear() {
+    return conditions.equals(NetworkConditions.CALM)
+        && wires.stream()
+            .noneMatch(
+                wire -> wire.cut || wire.holding || wire.delayNanos > 0 || wire.policer != null);
+  }
+
+  /** Wires a server to all others, and returns its way of sending. */
+  Network connect(SimulatedServer server) {
+    for (SimulatedServer other : servers) {
+      wires.add(new Wire(server, other));
+      wires.add(new Wire(other, server));
+    }
+    wires.add(new Wire(server, server));
+    servers.add(server);
+    var outgoing = new HashMap<Address, Wire>();
+    return (to, datagram) ->
+        send(outgoing.computeIfAbsent(to, unused -> wire(server.id(), at(to))), datagram);
+  }
+
+  private void send(Wire wire, byte[] datagram) {
+    if (datagram.length > Network.MAX_DATAGRAM_BYTES) {
+      throw new Violation(
+          "datagrams fit the MTU", wire.from.id() + " sent " + datagram.length + " bytes");
+    }
+    world.trace().mix(datagram);
+    if (happens(conditions.duplication())) {
+      carry(wire, datagram.clone());
+    }
+    carry(wire, datagram);
+  }
+
+  private void carry(Wire wire, byte[] datagram) {
+    if (wire.cut || happens(conditions.loss())) {
+      return;
+    }
+    byte[] arriving = happens(conditions.garbling()) ? garble(datagram) : datagram;
+    long latencyNanos = LEAST_LATENCY_NANOS + random.nextLong(JITTER_NANOS) + wire.delayNanos;
+    // Jitter alone keeps the order, as on a real path.
+    wire.lastArrivalNanos = Math.max(wire.lastArrivalNanos, world.nanos() + latencyNanos);
+    long lateNanos =
+        happens(conditions.reordering())
+            ? random.nextLong(REORDERING_NANOS)
+            : happens(conditions.straggling()) ? random.nextLong(STRAGGLING_NANOS) : 0;
+    world.after(wire.lastArrivalNanos - world.nanos() + lateNanos, () -> arrive(wire, arriving));
+  }
+
+  private byte[] garble(byte[] datagram) {
+    int at = random.nextInt(datagram.length);
+    if (random.nextInt(4) == 0) {
+      return Arrays.copyOf(datagram, at);
+    }
+    datagram[at] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+    return datagram;
+  }
+
+  private void arrive(Wire wire, byte[] datagram) {
+    if (wire.cut
+        || (wire.policer != null && !wire.policer.admits(datagram.length, world.nanos()))) {
+      return;
+    }
+    if (!wire.holding) {
+      wire.to.onDatagram(wire.from.address(), datagram);
+    } else if (wire.held.size() < MAX_HELD) {
+      wire.held.add(datagram);
+    }
+  }
+
+  private void mend(Wire wire) {
+    wire.cut = false;
+    wire.holding = false;
+    wire.policer = null;
+    wire.delayNanos = 0;
+    wire.lastArrivalNanos = 0;
+    wire.held.forEach(datagram -> world.after(0, () -> arrive(wire, datagram)));
+    wire.held.clear();
+  }
+
+  private boolean happens(double probability) {
+    return probability > 0 && random.nextDouble() < probability;
+  }
+
+  private static boolean crosses(Wire wire, List<ServerId> side) {
+    return side.contains(wire.from.id()) != side.contains(wire.to.id());
+  }
+
+  private ServerId at(Address address) {
+    return servers.stream()
+        .filter(server -> server.address().equals(address))
+        .findFirst()
+        .orElseThrow()
+        .id();
+  }
+
+  private Wire wire(ServerId from, ServerId to) {
+    return wires.stream()
+        .filter(wire -> wire.from.id().equals(from) && wire.to.id().equals(to))
+        .findFirst()
+        .orElseThrow();
+  }
+}

@@ -1,0 +1,330 @@
+package tessera.sim.world;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import static tessera.sim.world.EventQueue.MICROS;
+import static tessera.sim.world.EventQueue.MILLIS;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import tessera.api.StallDetector;
+import tessera.base.Address;
+import tessera.board.Board;
+import tessera.group.GroupNode;
+import tessera.group.api.Application;
+import tessera.group.api.ApplicationFactory;
+import tessera.group.api.Group;
+import tessera.group.api.GroupId;
+import tessera.group.api.Roster;
+import tessera.log.UnreadableLogException;
+import tessera.node.Node;
+import tessera.node.NodeConfig;
+import tessera.runtime.Clock;
+import tessera.runtime.Network;
+import tessera.sim.check.ReplicaId;
+import tessera.sim.check.Violation;
+
+/**
+ * One server process, from its start to its crash: a production {@link Node}, driven turn by turn
+ * as the real runtime drives it. A turn takes time, so inputs that come meanwhile share the next.
+ */
+final class SimulatedProcess {
+  private static final long LONGEST_TURN_NANOS = 40 * MICROS;
+
+  /** A socket's buffer, which drops what comes when it is full. */
+  private static final int MAX_WAITING_DATAGRAMS = 512;
+
+  private final World world;
+  private final SimulatedServer server;
+  private final int number;
+  private final RandomGenerator random;
+  private final ObservedDisk disk;
+  private final Map<GroupId, ObservedReplica> replicas = new LinkedHashMap<>();
+  private final List<Runnable> inbox = new ArrayList<>();
+  private final List<Runnable> datagrams = new ArrayList<>();
+  private final List<Runnable> outbox = new ArrayList<>();
+  private final Map<String, Long> tracedCounts = new HashMap<>();
+
+  /** What to tell of erased replicas, once the disk has caught up. */
+  private final List<Runnable> erasures = new ArrayList<>();
+
+  private final Node node;
+  private final StallDetector stalls;
+  private long startNanos;
+  private long busyUntilNanos;
+  private long timerNanos;
+  private long wakeNanos = Clock.NEVER;
+  private long clockStoppedNanos = Clock.NEVER;
+  private boolean paused;
+  private boolean datagramsWait;
+  private boolean ended;
+
+  SimulatedProcess(
+      World world, SimulatedServer server, int number, NodeConfig config, Network network) {
+    this.world = world;
+    this.server = server;
+    this.number = number;
+    this.random = world.newRandom();
+    this.startNanos = world.nanos();
+    this.disk = new ObservedDisk(world, server.id(), server.disk(), this::post);
+    this.node =
+        new Node(
+            config,
+            new GroupNode(
+                config.forGroupNode(),
+                network,
+                disk,
+                world.newRandom(),
+                server.wallMillis(),
+                this::onFatal),
+            new SimulatedWorkers(
+                world,
+                new SplittableRandom(startNanos + server.id().name().hashCode()),
+                this::post),
+            this::observe);
+    this.stalls = new StallDetector(StallDetector.MAX_WAIT_MILLIS, 0, server.wallMillis());
+    disk.onRecovered();
+    wakeAt(startNanos);
+    tickLater();
+  }
+
+  /** The gateway's threads tick on their own, and so cause no turn. */
+  private void tickLater() {
+    world.after(
+        StallDetector.TICK_MILLIS * MILLIS,
+        () -> {
+          if (!ended) {
+            if (!paused) {
+              stalls.tick(world.nanos() - startNanos, server.wallMillis(), false);
+            }
+            tickLater();
+          }
+        });
+  }
+
+  /**
+   * The stamp for an edit without {@code at} that is read now. Its connection counts as accepted
+   * just now, which is the case in which a gateway knows least.
+   */
+  OptionalLong stamp() {
+    return stalls.newStamper().stamp(world.nanos() - startNanos, server.wallMillis());
+  }
+
+  Node node() {
+    return node;
+  }
+
+  @Nullable ObservedReplica replica(GroupId group) {
+    return replicas.get(group);
+  }
+
+  List<ObservedReplica> replicas() {
+    return List.copyOf(replicas.values());
+  }
+
+  /** Has the input run in the next turn. */
+  void post(Runnable input) {
+    if (!ended) {
+      inbox.add(input);
+      proceed();
+    }
+  }
+
+  void onDatagram(Address from, byte[] datagram) {
+    if (datagrams.size() < MAX_WAITING_DATAGRAMS) {
+      datagrams.add(() -> node.stack().onDatagram(from, datagram));
+      proceed();
+    }
+  }
+
+  /** Has the output seen when this turn ends, as a gateway's writes would be. */
+  void emit(Runnable output) {
+    outbox.add(output);
+  }
+
+  boolean isPaused() {
+    return paused;
+  }
+
+  void pause() {
+    paused = true;
+  }
+
+  /** Its monotonic clock stands still until it is resumed. */
+  void stopClock() {
+    clockStoppedNanos = world.nanos();
+  }
+
+  /** A server that wakes may serve its clients before it reads what its peers have said. */
+  void resume() {
+    paused = false;
+    if (clockStoppedNanos != Clock.NEVER) {
+      startNanos += world.nanos() - clockStoppedNanos;
+      clockStoppedNanos = Clock.NEVER;
+    }
+    datagramsWait = random.nextBoolean();
+    wakeAt(world.nanos());
+  }
+
+  /** Moves its monotonic clock on. */
+  void lapse(long nanos) {
+    if (clockStoppedNanos == Clock.NEVER) {
+      startNanos -= nanos;
+    }
+    post(() -> {});
+  }
+
+  void end() {
+    ended = true;
+  }
+
+  private void proceed() {
+    if (ended || paused) {
+      return;
+    }
+    long dueNanos =
+        inbox.isEmpty() && datagrams.isEmpty()
+            ? Math.max(timerNanos, busyUntilNanos)
+            : busyUntilNanos;
+    if (dueNanos > world.nanos()) {
+      wakeAt(dueNanos);
+    } else if (world.trace().isOn()) {
+      TraceLogging.during(
+          this::turn, line -> world.trace().note(() -> server.id() + " logs " + line));
+      traceCounts();
+    } else {
+      turn();
+    }
+  }
+
+  private void turn() {
+    busyUntilNanos = world.nanos() + 1 + random.nextLong(LONGEST_TURN_NANOS);
+    try {
+      node.stack().advance(world.nanos() - startNanos, server.wallMillis());
+      if (!datagramsWait) {
+        drain(datagrams);
+      }
+      datagramsWait = false;
+      drain(inbox);
+      long wantedNanos = node.stack().endTurn();
+      timerNanos = wantedNanos == Clock.NEVER ? Clock.NEVER : startNanos + wantedNanos;
+    } catch (Violation violation) {
+      throw violation;
+    } catch (RuntimeException | AssertionError e) {
+      // On a sound disk, an entry that cannot be read back is a bug that a restart would hide.
+      if (e instanceof UnreadableLogException
+          && server.disk().isDamaged()
+          && server.metric("log_read_failures_total") > 0) {
+        restartAsASupervisorWould();
+        return;
+      }
+      throw new AssertionError("server " + server.id() + " stopped: " + e, e);
+    }
+    // A resting log leaves the disk idle with changes still to be written.
+    boolean isAllSynced =
+        disk.isIdle() && node.metrics().counter("log_changes_held_back", "").value() == 0;
+    replicas.values().forEach(replica -> replica.onTurnEnded(isAllSynced));
+    if (!erasures.isEmpty() && isAllSynced && server.metric("log_disk_full") == 0) {
+      drain(erasures);
+    }
+    if (replicas.values().stream().anyMatch(ObservedReplica::isDiverged)) {
+      long outvoted = server.count(RarePath.REPLICAS_DIVERGED);
+      world.tell(observer -> observer.onOutvoted(server.id(), outvoted));
+    }
+    drain(outbox);
+    world.tell(observer -> observer.onTurnEnded(server.id()));
+    wakeAt(datagrams.isEmpty() ? Math.max(timerNanos, busyUntilNanos) : busyUntilNanos);
+  }
+
+  private void restartAsASupervisorWould() {
+    ended = true;
+    world.after(
+        0,
+        () -> {
+          server.crash();
+          server.start();
+        });
+  }
+
+  private static void drain(List<Runnable> actions) {
+    for (int i = 0; i < actions.size(); i++) {
+      actions.get(i).run();
+    }
+    actions.clear();
+  }
+
+  private void wakeAt(long nanos) {
+    if (nanos < wakeNanos) {
+      wakeNanos = nanos;
+      world.after(
+          nanos - world.nanos(),
+          () -> {
+            if (wakeNanos == nanos) {
+              wakeNanos = Clock.NEVER;
+              proceed();
+            }
+          });
+    }
+  }
+
+  private void traceCounts() {
+    for (RarePath path : RarePath.values()) {
+      long count = server.count(path);
+      if (count != requireNonNullElse(tracedCounts.put(path.counter(), count), 0L)) {
+        world.trace().note(() -> server.id() + " counts " + path.counter() + " " + count);
+      }
+    }
+  }
+
+  private ApplicationFactory observe(ApplicationFactory applicationFactory) {
+    return new ApplicationFactory() {
+      @Override
+      public boolean admits(GroupId id) {
+        return applicationFactory.admits(id);
+      }
+
+      @Override
+      public Application open(Group group) {
+        return observe(group, applicationFactory);
+      }
+
+      @Override
+      public void onRetired(GroupId id) {
+        onErased(requireNonNull(replicas.remove(id)), !applicationFactory.admits(id));
+        applicationFactory.onRetired(id);
+      }
+    };
+  }
+
+  private Application observe(Group group, ApplicationFactory applicationFactory) {
+    var copy = new ReplicaId(server.id(), number, group.id(), group.roster());
+    var observed = new ObservedGroup(world, copy, group);
+    var replica =
+        new ObservedReplica(world, copy, observed, (Board) applicationFactory.open(observed));
+    replicas.put(group.id(), replica);
+    world.tell(observer -> observer.onOpened(copy));
+    return replica;
+  }
+
+  private void onErased(ObservedReplica replica, boolean isDissolved) {
+    replica.tellUntold(); // Its watchers will be shown that, and it sees no other turn's end.
+
+    Roster roster = replica.group().roster();
+    if (!isDissolved) {
+      world.tell(observer -> observer.onRetired(replica.copy(), roster));
+    }
+    long epoch = isDissolved ? Long.MAX_VALUE : roster.epoch();
+    erasures.add(() -> world.tell(observer -> observer.onRemembers(replica.copy(), epoch)));
+  }
+
+  private void onFatal(String line) {
+    throw new Violation("no simulated fault is fatal", server.id() + " gave up: " + line);
+  }
+}

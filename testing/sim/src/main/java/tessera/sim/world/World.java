@@ -1,0 +1,81 @@
+package tessera.sim.world;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import tessera.sim.check.AcceptedLosses;
+import tessera.sim.check.Observer;
+
+/** What all parts of one simulation share: its time, its chance, and those who observe it. */
+public final class World {
+  private final EventQueue timeline = new EventQueue();
+  private final List<Observer> observers = new ArrayList<>();
+  private final SplittableRandom random;
+  private final Trace trace;
+  private final AcceptedLosses losses = new AcceptedLosses(this::tell);
+  private int lastId;
+  private boolean hasWorkers;
+
+  /** With {@code traceLines}, everything that happens is told to it. */
+  public World(long seed, @Nullable Consumer<String> traceLines) {
+    random = new SplittableRandom(seed);
+    trace = new Trace(timeline, traceLines);
+    observers.add(trace);
+    observers.add(losses);
+  }
+
+  public long nanos() {
+    return timeline.nanos();
+  }
+
+  public EventQueue timeline() {
+    return timeline;
+  }
+
+  public Trace trace() {
+    return trace;
+  }
+
+  public void after(long delayNanos, Runnable action) {
+    timeline.after(delayNanos, action);
+  }
+
+  /** A stream of its own for each part, so that one more draw in one leaves the others alone. */
+  public RandomGenerator newRandom() {
+    return random.split();
+  }
+
+  /** From now on, servers have other threads to hand work to. */
+  public void allowWorkers() {
+    hasWorkers = true;
+  }
+
+  boolean hasWorkers() {
+    return hasWorkers;
+  }
+
+  public AcceptedLosses losses() {
+    return losses;
+  }
+
+  public int newId() {
+    return ++lastId;
+  }
+
+  public void observe(Observer observer) {
+    observers.add(observer);
+  }
+
+  public void tell(Consumer<Observer> event) {
+    for (int i = 0; i < observers.size(); i++) {
+      event.accept(observers.get(i));
+    }
+  }
+
+  public void fault(String what) {
+    tell(observer -> observer.onFault(what));
+  }
+}

@@ -1,0 +1,355 @@
+package tessera.control;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.fleet.SimulatedFleet.A;
+import static tessera.sim.fleet.SimulatedFleet.B;
+import static tessera.sim.fleet.SimulatedFleet.C;
+import static tessera.sim.fleet.SimulatedFleet.D;
+import static tessera.sim.fleet.SimulatedFleet.E;
+import static tessera.sim.fleet.SimulatedFleet.F;
+import static tessera.sim.fleet.SimulatedFleet.G;
+import static tessera.sim.fleet.SimulatedFleet.H;
+import static tessera.sim.fleet.SimulatedFleet.I;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.api.Answer;
+import tessera.api.Command;
+import tessera.api.Report;
+import tessera.api.Request;
+import tessera.base.ServerId;
+import tessera.directory.DirectoryApp;
+import tessera.sim.fleet.FleetLayout;
+import tessera.sim.fleet.Ops;
+import tessera.sim.fleet.SimulatedBoard;
+import tessera.sim.fleet.SimulatedFleet;
+
+/**
+ * The directory goes on from C, which has missed its latest edits. With one keeper, every server
+ * that is no seed has only an excerpt.
+ */
+class DirectoryLossTest extends FleetScenario {
+  private static final Duration MOMENT = Duration.ofSeconds(1);
+  private static final Duration RECOVERY = Duration.ofSeconds(10);
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 64})
+  void aForgottenBoardIsAdoptedAndANewOneGetsAnotherGroup(int keepers) {
+    beginWithoutC(1, 6, keepers);
+    var rotterdam = fleet.createBoard("rotterdam", D, E, F);
+    confirm(rotterdam, D);
+    fleet.runFor(MOMENT);
+
+    goOnFromC();
+    var hamburg = fleet.createBoard("hamburg", D, E, F);
+
+    assertThat(hamburg.group()).isNotEqualTo(rotterdam.group());
+    assertThat(seqOf("hamburg", C)).isZero();
+    assertThat(seqOf("rotterdam", C)).isOne();
+    assertThat(entryOf("rotterdam").pinned()).isTrue();
+    fleet.heal();
+    fleet.settle();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 64})
+  void aBoardThatNoMirrorRemembersIsAdoptedWhenItsServersReturn(int keepers) {
+    beginWithoutC(2, 6, keepers);
+    var rotterdam = fleet.createBoard("rotterdam", D, E, F);
+    confirm(rotterdam, D);
+    fleet.crash(D, E, F); // Too soon for them to have saved their mirrors.
+    goOnFromC();
+    fleet.restart(A, B);
+    var hamburg = fleet.createBoard("hamburg", A, B, C);
+
+    fleet.heal();
+    await(() -> boardNames().contains("rotterdam"));
+
+    assertThat(hamburg.group()).isNotEqualTo(rotterdam.group());
+    assertThat(seqOf("rotterdam", A)).isOne();
+    assertThat(entryOf("rotterdam").pinned()).as("what only a mirror knew").isFalse();
+    assertThat(ask(rotterdam.creation().request(), C)).isEqualTo(new Answer.Created(false));
+    fleet.settle();
+  }
+
+  @Test
+  void theNameOfABoardWhoseServersAreDownIsKeptByAnyMirrorThatRemembersIt() {
+    beginWithoutC(3, 7, 64);
+    var rotterdam = fleet.createBoard("rotterdam", D, E, F);
+    confirm(rotterdam, D);
+    fleet.runFor(MOMENT);
+    fleet.crash(D, E, F);
+
+    goOnFromC();
+    fleet.restart(A);
+    assertThat(ask(creationOf("rotterdam", C, G, A), C)).isInstanceOf(Answer.Refused.class);
+    fleet.runFor(RECOVERY);
+
+    assertTurnedDown(
+        creationOf("rotterdam", C, G, A), C, Answer.Invalid.Reason.CONFLICT, "other settings");
+    fleet.heal();
+    fleet.settle();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 64})
+  void groupsDoNotRepeatAfterTwoLossesInARow(int keepers) {
+    beginWithoutC(4, 6, keepers);
+    var first = fleet.createBoard("first", D, E, F);
+    confirm(first, D);
+    goOnFromC();
+    fleet.restart(A, B);
+    await(() -> fleet.directory().roster().size() == 3 && fleet.directory().isLevel());
+    List<ServerId> lost = fleet.directory().roster().stream().filter(id -> !id.equals(C)).toList();
+    assertThat(lost).containsExactlyInAnyOrder(A, B);
+    stopC();
+    var second = fleet.createBoard("second", D, E, F);
+    confirm(second, D);
+
+    goOnFromC();
+    var third = fleet.createBoard("third", D, E, F);
+
+    assertThat(List.of(first.group(), second.group(), third.group())).doesNotHaveDuplicates();
+    assertThat(boardNames()).containsExactly("first", "second", "third");
+    fleet.heal();
+    fleet.settle();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 64})
+  void serversThatRegisteredInTheLostEditsRegisterAgain(int keepers) {
+    beginWithoutC(5, 5, keepers);
+    fleet.restart(D);
+    fleet.addServer();
+    await(() -> fleet.server(D).service().isReady() && fleet.server(F).service().isReady());
+    confirm(fleet.createBoard("rotterdam", D, E, F), F);
+
+    goOnFromC();
+    fleet.addServer();
+    fleet.heal();
+    fleet.settle();
+
+    assertThat(status(C).servers()).extracting(Report.Server::name).contains(D, F, G);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 64})
+  void boardsThatWereDeletedMovedOrResizedInTheLostEditsStaySo(int keepers) {
+    begin(6, 9, keepers);
+    var deleted = fleet.createBoard("deleted", D, E, F);
+    var moved = fleet.createBoard("moved", G, H, I);
+    var resized = fleet.createBoard("resized", D, E, F);
+    confirm(moved, G);
+    stopC();
+    fleet.requestDeletion(deleted, D);
+    order(new Command.Resize("resized", 4), D);
+    order(new Command.Drain(I), D);
+    awaitRoster(resized, 4);
+    awaitRoster(moved, 3, I);
+    await(deleted::isDeleted);
+    fleet.runFor(MOMENT);
+
+    goOnFromC();
+    fleet.runFor(RECOVERY);
+
+    assertThat(boardNames()).containsExactly("moved", "resized");
+    assertThat(entryOf("resized").size()).isEqualTo(4);
+    assertThat(entryOf("moved").roster()).isEqualTo(moved.roster());
+    assertThat(ask(deleted.creation().request(), C)).isInstanceOf(Answer.Invalid.class);
+    confirm(moved, C);
+  }
+
+  @Test
+  void aMirrorThatWasBehindTheSurvivorDoesNotUndoAResize() {
+    begin(10, 7);
+    var board = fleet.createBoard("north", D, E, F);
+    fleet.runFor(MOMENT);
+    fleet.isolate(G);
+    fleet.pause(D, E, F);
+    order(new Command.Resize("north", 4), A);
+    stopC();
+    fleet.wipeDirectoryExcept(C);
+    fleet.restart(C);
+    fleet.runFor(Duration.ofSeconds(3));
+
+    acceptLossVia(C);
+    fleet.network().heal();
+    fleet.runFor(RECOVERY);
+
+    assertThat(entryOf(board.name()).size()).isEqualTo(4);
+  }
+
+  @Test
+  void aFoundingThatOnlyTheSurvivorLoggedIsNotCarriedOut() {
+    begin(7, 9);
+    fleet.runUntil(() -> fleet.directory().hasSequencer(A));
+    fleet.isolate(A, G, H, I);
+    fleet.planner("admin").withAttempts(1).send(creationOf("hamburg", G, H, I), A);
+    fleet.runFor(MOMENT);
+    var rotterdam = fleet.requestBoard("rotterdam", 3, List.of(D, E, F));
+    await(rotterdam::isCreated);
+    confirm(rotterdam, D);
+    fleet.wipeDirectoryExcept(A);
+    fleet.network().heal();
+    fleet.runFor(MOMENT);
+
+    acceptLossVia(A);
+    fleet.runFor(RECOVERY);
+
+    assertThat(boardNames()).containsExactly("rotterdam");
+    assertThat(List.of(G, H, I)).allMatch(id -> !rotterdam.isOn(id));
+    assertThat(seqOf("rotterdam", G)).isOne();
+  }
+
+  /** The checkers know a board by its name, so this story checks for itself. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 64})
+  void aNameThatIsTakenAgainLeavesBothBoardsWholeAndApart(int keepers) {
+    var settings = new FleetSettings(REPLACE_AFTER.toNanos(), CALM.toNanos(), keepers);
+    fleet = SimulatedFleet.unchecked(8, FleetLayout.of(6).with(settings));
+    fleet.foundCluster();
+    stopC();
+    var old = fleet.createBoard("rotterdam", D, E, F);
+    confirm(old, D);
+    confirm(old, D);
+    String displaced = "recovered-" + old.group().orElseThrow().number() + ".rotterdam";
+    fleet.crash(D, E, F);
+    goOnFromC();
+    fleet.restart(A, B);
+    SimulatedBoard anew = fleet.createBoard("rotterdam", A, B, C);
+    confirm(anew, A);
+
+    fleet.heal();
+    await(() -> boardNames().size() == 2);
+    fleet.runFor(RECOVERY);
+
+    assertThat(boardNames()).containsExactly(displaced, "rotterdam");
+    for (ServerId via : fleet.serverIds()) {
+      assertThat(seqOf("rotterdam", via)).isOne();
+      assertThat(seqOf(displaced, via)).isEqualTo(2);
+    }
+    var part = new Request.Part(displaced, "[]".getBytes(UTF_8));
+    var edit = new Request.Edit("s", "c", 1, fleet.server(D).wallMillis(), 0, List.of(part));
+    assertTurnedDown(edit, D, Answer.Invalid.Reason.NOT_POSSIBLE, "can only be read");
+    order(new Command.Delete(displaced), A);
+    assertThat(seqOf("rotterdam", D)).isOne();
+  }
+
+  /** The checkers expect a survivor to be on the latest roster, so this story checks for itself. */
+  @Test
+  void groupsDoNotRepeatWhenTheSecondSurvivorNeverHeardOfTheFirstLoss() {
+    fleet = SimulatedFleet.unchecked(9, FleetLayout.of(6));
+    fleet.foundCluster();
+    fleet.runFor(MOMENT);
+    fleet.crash(B, C);
+    fleet.runFor(Duration.ofSeconds(3));
+    acceptLossVia(A);
+    var first = fleet.createBoard("first", D, E, F);
+    confirm(first, D);
+    fleet.runFor(MOMENT);
+    assertThat(fleet.directory().roster()).containsExactly(A);
+    fleet.wipe(A);
+    fleet.restart(C);
+    fleet.runFor(Duration.ofSeconds(3));
+
+    acceptLossVia(C);
+    var second = fleet.createBoard("second", D, E, F);
+
+    assertThat(second.group()).isNotEqualTo(first.group());
+    assertThat(seqOf("first", C)).isOne();
+    assertThat(seqOf("second", C)).isZero();
+  }
+
+  /** The checkers know one order for the directory, so this story checks for itself. */
+  @Test
+  void groupsDoNotRepeatWhenBothSidesOfAPartitionAcceptALoss() {
+    fleet = SimulatedFleet.unchecked(11, FleetLayout.of(9));
+    fleet.foundCluster();
+    fleet.runFor(MOMENT);
+    fleet.crash(B);
+    fleet.network().partition(List.of(A, D, E, F));
+    fleet.runFor(Duration.ofSeconds(3));
+    acceptLossVia(A);
+    acceptLossVia(C);
+    fleet.runFor(RECOVERY);
+    assertThat(ask(creationOf("west", D, E, F), A)).isEqualTo(new Answer.Created(true));
+    assertThat(ask(creationOf("east", G, H, I), C)).isEqualTo(new Answer.Created(true));
+
+    fleet.network().heal();
+    fleet.runFor(Duration.ofSeconds(30));
+
+    for (ServerId via : List.of(A, C, D, G)) {
+      assertThat(seqOf("west", via)).isZero();
+      assertThat(seqOf("east", via)).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 64})
+  void aRecoveryEndsThoughEveryServerRestartsDuringIt(int keepers) {
+    beginWithoutC(12, 6, keepers);
+    confirm(fleet.createBoard("rotterdam", D, E, F), D);
+    goOnFromC();
+    fleet.runFor(Duration.ofSeconds(2));
+
+    fleet.restart(A, B, C, D, E, F);
+
+    fleet.createBoard("hamburg", D, E, F);
+    assertThat(seqOf("rotterdam", C)).isOne();
+  }
+
+  private void beginWithoutC(long seed, int servers, int keepers) {
+    begin(seed, servers, keepers);
+    stopC();
+  }
+
+  /** It has had time to save its mirror, without which it could take no command. */
+  private void stopC() {
+    fleet.runFor(MOMENT);
+    fleet.crash(C);
+  }
+
+  private void goOnFromC() {
+    fleet.wipeDirectoryExcept(C);
+    fleet.restart(C);
+    fleet.runFor(Duration.ofSeconds(3));
+    acceptLossVia(C);
+  }
+
+  /** Any server that is down may have a copy of the directory, and so must be named as lost. */
+  private void acceptLossVia(ServerId via) {
+    List<ServerId> lost = status(via).silent();
+    order(new Command.AcceptLoss(lost, DirectoryApp.NAME, true), via);
+  }
+
+  private static Request creationOf(String name, ServerId... pinned) {
+    return new Request.CreateBoard(
+        name, "berth-plan", pinned.length, "", List.of(pinned), Ops.INIT.getBytes(UTF_8));
+  }
+
+  private long seqOf(String board, ServerId via) {
+    Answer answer = ask(new Request.Read(board, OptionalLong.empty()), via);
+    assertThat(answer).isInstanceOf(Answer.Found.class);
+    var found = (Answer.Found) answer;
+    assertThat(found.snapshot().board()).isEqualTo(board);
+    return found.snapshot().seq();
+  }
+
+  private List<Report.Entry> entries() {
+    return ((Report.Boards) ask(new Command.ListBoards(), fleet.directory().roster().get(0)))
+        .boards();
+  }
+
+  private List<String> boardNames() {
+    return entries().stream().map(Report.Entry::board).toList();
+  }
+
+  private Report.Entry entryOf(String board) {
+    return entries().stream().filter(entry -> entry.board().equals(board)).findAny().orElseThrow();
+  }
+}

@@ -1,0 +1,184 @@
+package tessera.control;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.fleet.SimulatedFleet.A;
+import static tessera.sim.fleet.SimulatedFleet.B;
+import static tessera.sim.fleet.SimulatedFleet.C;
+import static tessera.sim.fleet.SimulatedFleet.D;
+import static tessera.sim.fleet.SimulatedFleet.E;
+import static tessera.sim.fleet.SimulatedFleet.F;
+import static tessera.sim.fleet.SimulatedFleet.G;
+import static tessera.sim.fleet.SimulatedFleet.H;
+import static tessera.sim.fleet.SimulatedFleet.I;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import tessera.api.Answer;
+import tessera.api.Command;
+import tessera.api.Event;
+import tessera.api.Request;
+import tessera.api.Service;
+import tessera.base.ServerId;
+import tessera.sim.fleet.Ops;
+import tessera.sim.fleet.Submission;
+
+/** Servers that hold only an excerpt of the directory. G, H and I join last, and so are such. */
+class ExcerptTest extends FleetScenario {
+  private static final Request READ_NORTH = new Request.Read("north", OptionalLong.empty());
+
+  private void beginWithSixKeepers(long seed) {
+    begin(seed, 9, 6, G, H, I);
+    await(() -> Stream.of(D, E, F).allMatch(server -> fleet.server(server).service().isReady()));
+    fleet.restart(G, H, I);
+    await(() -> fleet.servers().stream().mapToLong(one -> one.metric("excerpts_fed")).sum() == 3);
+  }
+
+  @Test
+  void aBoardMadeThroughOneIsFoundAtOnceThroughAnotherWhichAsksOnlyOnce() {
+    beginWithSixKeepers(1);
+    assertThat(ask(READ_NORTH, H))
+        .isEqualTo(
+            new Answer.Invalid(Answer.Invalid.Reason.NO_SUCH_BOARD, "there is no board north"));
+
+    byte[] init = "{\"berths\":[],\"cranes\":[]}".getBytes(UTF_8);
+    assertThat(
+            ask(new Request.CreateBoard("north", "berth-plan", 3, "", List.of(D, E, I), init), G))
+        .isEqualTo(new Answer.Created(true));
+
+    assertThat(ask(READ_NORTH, H)).isInstanceOf(Answer.Found.class);
+    assertThat(ask(READ_NORTH, H)).isInstanceOf(Answer.Found.class);
+    assertThat(fleet.server(H).metric("referrals_total")).isEqualTo(2);
+  }
+
+  @Test
+  void withTheDirectoryDownARestartedServerFindsABoardThatItNeverKnew() {
+    beginWithSixKeepers(2);
+    var board = fleet.createBoard("north", F, H, I);
+    fleet.runFor(Duration.ofSeconds(1));
+
+    fleet.crash(A, B, C, D);
+    fleet.restart(G);
+
+    confirm(board, G);
+    assertThat(status(G).silent()).containsExactly(A, B, C, D);
+  }
+
+  @Test
+  void withoutAnyKeeperItsOwnBoardsWorkAndNoOtherIsCalledMissing() {
+    beginWithSixKeepers(3);
+    fleet.createBoard("north", D, E, F);
+    var own = fleet.createBoard("south", G, H, I);
+    fleet.runFor(Duration.ofSeconds(1));
+
+    fleet.crash(A, B, C, D, E, F);
+    fleet.restart(G);
+
+    confirm(own, G);
+    assertThat(ask(READ_NORTH, G)).isInstanceOf(Answer.Refused.class);
+  }
+
+  @Test
+  void aRememberedRouteIsPutRightWhenTheWholeRosterHasChanged() {
+    beginWithSixKeepers(4);
+    order(new Command.Drain(G), G);
+    var board = fleet.createBoard("north", D, E, F);
+    var watch = fleet.planner("ines").via(G).watch(board);
+    confirm(board, G);
+
+    Stream.of(D, E, F).forEach(server -> order(new Command.Drain(server), H));
+    awaitRoster(board, 3, D, E, F);
+
+    assertThat(ask(READ_NORTH, G)).isInstanceOf(Answer.Found.class);
+    confirm(board, A);
+    fleet.runUntil(watch::isUpToDate);
+  }
+
+  @Test
+  void aReplicaOfABoardThatWasDeletedWhileItsServerWasDownIsErased() {
+    beginWithSixKeepers(5);
+    fleet.createBoard("north", D, E, G);
+    assertThat(ask(READ_NORTH, H)).isInstanceOf(Answer.Found.class);
+    var events = new ArrayList<Event>();
+    fleet
+        .server(I)
+        .service()
+        .watch("north", OptionalLong.empty(), false, unused -> {}, events::add);
+    fleet.runUntil(() -> !events.isEmpty());
+    fleet.crash(G);
+
+    order(new Command.Delete("north"), I);
+    fleet.restart(G);
+
+    await(() -> fleet.server(G).service().isReady() && replicasOn(G) == 0);
+    await(() -> events.contains(new Event.Ended("north")));
+    assertThat(ask(READ_NORTH, H)).isInstanceOf(Answer.Invalid.class);
+  }
+
+  @Test
+  void aDeletedBoardStaysDeadThoughANewExcerptSaysNothingOfIt() {
+    beginWithSixKeepers(8);
+    var board = fleet.createBoard("north", G, H, I, D, E);
+    confirm(board, D);
+
+    // D and E miss the deletion, and more edits than the links keep for them. D stays in its view.
+    fleet.network().partition(List.of(D, E));
+    for (int call = 0; call < 150; call++) {
+      String book = Ops.book("c" + call, "B1", call, call + 1);
+      String annotate = Ops.annotate("c" + call, 4_000);
+      fleet.runUntil(fleet.planner("omar").via(G).submit(board, book, annotate)::isConfirmed);
+    }
+    order(new Command.Delete("north"), G);
+    await(() -> replicasOn(G) + replicasOn(H) + replicasOn(I) == 0);
+    fleet.runFor(Duration.ofSeconds(1));
+    fleet.restart(A, B, C, F);
+    fleet.runFor(Duration.ofSeconds(5));
+
+    // E's greeting opens the group again on the three that erased it, and D's view names them.
+    fleet.network().heal();
+    fleet.network().partition(List.of(A, B, C, F));
+    fleet.restart(E);
+    await(() -> replicasOn(G) + replicasOn(H) + replicasOn(I) == 3);
+    keepEditing(board, D);
+    fleet.runFor(Duration.ofSeconds(3));
+
+    stopEditing();
+    assertThat(edits).noneMatch(Submission::isConfirmed);
+    assertThat(ask(READ_NORTH, D)).isInstanceOf(Answer.Refused.class);
+    fleet.network().heal();
+    await(() -> Stream.of(D, E, G, H, I).allMatch(server -> replicasOn(server) == 0));
+  }
+
+  @Test
+  void itListsEveryServerAndEveryBoard() {
+    beginWithSixKeepers(6);
+    makeBoards(520);
+    fleet.runFor(Duration.ofSeconds(1));
+    var servers = new ArrayList<Service.ServerInfo>();
+    var rosters = new HashMap<String, List<ServerId>>();
+
+    fleet.server(G).service().servers(servers::addAll, unused -> {});
+    fleet.server(G).service().placement(all -> all.forEachRemaining(rosters::putAll), unused -> {});
+    fleet.runFor(Duration.ofSeconds(1));
+
+    assertThat(servers).hasSize(9);
+    assertThat(rosters).hasSize(520);
+  }
+
+  @Test
+  void theNextInItsZoneBecomesAKeeperWhenOneIsRemoved() {
+    beginWithSixKeepers(7);
+    fleet.createBoard("north", A, B, C);
+    assertThat(fleet.server(G).placement().hasNext()).isFalse();
+
+    order(new Command.Remove(D), H);
+
+    await(() -> fleet.server(G).placement().hasNext());
+    assertThat(fleet.server(G).placement().next()).containsOnlyKeys("north");
+  }
+}

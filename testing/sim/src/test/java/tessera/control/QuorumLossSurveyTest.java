@@ -1,0 +1,140 @@
+package tessera.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.api.Answer.Invalid.Reason.NOT_POSSIBLE;
+import static tessera.sim.fleet.SimulatedFleet.A;
+import static tessera.sim.fleet.SimulatedFleet.B;
+import static tessera.sim.fleet.SimulatedFleet.C;
+import static tessera.sim.fleet.SimulatedFleet.D;
+import static tessera.sim.fleet.SimulatedFleet.E;
+import static tessera.sim.fleet.SimulatedFleet.F;
+import static tessera.sim.fleet.SimulatedFleet.G;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tessera.api.Command;
+import tessera.api.Report;
+import tessera.base.ServerId;
+import tessera.sim.fleet.SimulatedBoard;
+
+/** Before it accepts a loss, a server finds out what every other server has of the board. */
+class QuorumLossSurveyTest extends FleetScenario {
+  private static final Duration NOTICED = Duration.ofSeconds(3);
+
+  @Test
+  void aWorkingBoardIsNotGivenUpThroughAServerThatReachesOnlyOneOfItsReplicas() {
+    begin(1, 6);
+    var board = fleet.createBoard("north", D, E, F);
+    confirm(board, D);
+    fleet.network().cut(A, E);
+    fleet.network().cut(A, F);
+    fleet.runFor(NOTICED);
+
+    assertThat(status(A).silent()).containsExactly(E, F);
+    assertThat(status(A).troubles()).isEmpty();
+    assertTurnedDown(loss("north", E, F), A, NOT_POSSIBLE, "has a majority");
+    assertTurnedDown(loss("north", D, E, F), A, NOT_POSSIBLE, "has a majority");
+    assertTurnedDown(loss(Command.ALL_BOARDS, D, E, F), A, NOT_POSSIBLE, "no board");
+    confirm(board, D);
+  }
+
+  @Test
+  void aWorkingBoardIsNotGivenUpThroughAServerThatReachesNoneOfItsReplicas() {
+    begin(2, 6);
+    var board = fleet.createBoard("north", D, E, F);
+    List.of(D, E, F).forEach(server -> fleet.network().cut(A, server));
+    fleet.runFor(NOTICED);
+
+    assertThat(status(A).troubles()).isEmpty();
+    assertTurnedDown(loss("north", D, E, F), A, NOT_POSSIBLE, "has a majority");
+    confirm(board, D);
+  }
+
+  @Test
+  void aServerThatAnswersWithACopyIsNotLost() {
+    begin(3, 6);
+    var board = fleet.createBoard("north", D, E, F);
+    confirm(board, D);
+    fleet.settle(); // Until E has the new board on its disk, it would restart with no copy.
+    fleet.crash(F);
+    fleet.restart(E);
+    fleet.runFor(NOTICED);
+
+    assertTurnedDown(loss("north", E, F), A, NOT_POSSIBLE, "has a copy on E");
+    assertTurnedDown(loss("north", D, E, F), A, NOT_POSSIBLE, "has a copy on D");
+
+    order(loss("north", F), A);
+    confirm(board, D);
+  }
+
+  /** Seed 80823. */
+  @Test
+  void aFormerMemberThatSleptIsNotPreferredToANewcomerThatStillThinksItWorks() {
+    SimulatedBoard directory = replaceSleepingSeed();
+    long seq = directory.on(newcomer()).seq();
+    fleet.wipe(B, C);
+    fleet.restart(A, B, C);
+
+    await(() -> ask(loss(".directory", B, C), A) instanceof Report.Rescue);
+
+    await(() -> directory.sequencer().isPresent());
+    assertThat(directory.replicas()).anyMatch(replica -> replica.seq() >= seq);
+    fleet.createBoard("south", D, E, F);
+  }
+
+  @Test
+  void aFormerMemberThatSleptIsNotPreferredToANewcomerThatIsRebooting() {
+    SimulatedBoard directory = replaceSleepingSeed();
+    ServerId newcomer = newcomer();
+    fleet.wipe(B, C);
+    fleet.crash(D, E, F, G);
+    fleet.restart(A);
+    fleet.runFor(NOTICED);
+    assertThat(directory.on(A).replica().group().roster().servers()).doesNotContain(newcomer);
+
+    assertTurnedDown(loss(".directory", B, C), A, NOT_POSSIBLE, "also waits for [D, E, F, G]");
+
+    fleet.restart(D, E, F, G);
+    await(() -> ask(loss(".directory", B, C), A) instanceof Report.Rescue);
+    fleet.runUntil(() -> directory.hasView(newcomer));
+  }
+
+  @Test
+  void aSilentServerThatTheDirectoryKnowsToHaveNoCopyHoldsNothingUp() {
+    begin(5, 7);
+    var board = fleet.createBoard("north", D, E, F);
+    confirm(board, D);
+    fleet.wipe(E, F);
+    fleet.crash(G);
+    fleet.runFor(NOTICED);
+
+    order(loss("north", E, F), A);
+
+    confirm(board, D);
+  }
+
+  /** The directory moves off A while A is down, so A's disk still shows the first roster. */
+  private SimulatedBoard replaceSleepingSeed() {
+    begin(4, 7);
+    SimulatedBoard directory = fleet.directory();
+    fleet.runFor(Duration.ofSeconds(1));
+    fleet.crash(A);
+    fleet.runFor(NOTICED);
+    order(new Command.Drain(A), B);
+    awaitRoster(directory, 3, A);
+    fleet.runFor(Duration.ofSeconds(1));
+    return directory;
+  }
+
+  private ServerId newcomer() {
+    return fleet.directory().roster().stream()
+        .filter(server -> !List.of(B, C).contains(server))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static Command loss(String board, ServerId... lost) {
+    return new Command.AcceptLoss(List.of(lost), board, true);
+  }
+}

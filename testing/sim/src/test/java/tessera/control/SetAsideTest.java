@@ -1,0 +1,298 @@
+package tessera.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.group.api.SetAsideCopy.Cause.DECLARED_LOST;
+import static tessera.group.api.SetAsideCopy.Cause.DELETED;
+import static tessera.group.api.SetAsideCopy.Cause.REPLACED;
+import static tessera.sim.fleet.SimulatedFleet.A;
+import static tessera.sim.fleet.SimulatedFleet.D;
+import static tessera.sim.fleet.SimulatedFleet.E;
+import static tessera.sim.fleet.SimulatedFleet.F;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import tessera.api.Command;
+import tessera.api.Report;
+import tessera.api.RestoreImage;
+import tessera.app.App;
+import tessera.app.StateHash;
+import tessera.backup.BackupArchive;
+import tessera.backup.BackupManifest;
+import tessera.backup.SalvagedBoard;
+import tessera.base.Metrics;
+import tessera.base.ServerId;
+import tessera.berthplan.BerthPlanApp;
+import tessera.board.Salvage;
+import tessera.group.api.SetAsideCopy;
+import tessera.log.Log;
+import tessera.log.LogSettings;
+import tessera.log.SegmentedLog;
+import tessera.runtime.Clock;
+import tessera.runtime.Disk;
+import tessera.sim.fleet.FleetLayout;
+import tessera.sim.fleet.SimulatedBoard;
+import tessera.sim.fleet.SimulatedFleet;
+import tessera.sim.world.SimulatedDisk;
+
+/** No command destroys the last copy of anything at once, and what is set aside can be restored. */
+class SetAsideTest extends FleetScenario {
+  private static final Duration NOTICED = Duration.ofSeconds(3);
+  private static final List<App> APPS = List.of(new BerthPlanApp());
+
+  @SuppressWarnings("NullAway.Init")
+  private SimulatedBoard board;
+
+  private int berths;
+  private long seq;
+  private StateHash hash = StateHash.ZERO;
+
+  @Test
+  void aDeletedBoardIsKeptForAWeekOfRunningWhateverTheWallClockSays() {
+    makeBoard(6);
+    delete();
+    fleet.server(D).setClock(Duration.ofDays(30).toMillis());
+    letPass(Duration.ofDays(4));
+    fleet.server(D).setClock(0);
+    fleet.restart(D);
+    letPass(Duration.ofDays(3));
+
+    List.of(D, E, F).forEach(server -> assertSalvaged(server, DELETED));
+
+    fleet.restart(D, E, F);
+    letPass(Duration.ofHours(1));
+    assertThat(SetAsideCopy.allIn(logOf(D))).isEmpty();
+  }
+
+  @Test
+  void aCopyOutlivesTheSegmentsThatItWasWrittenTo() {
+    fleet = SimulatedFleet.withSeed(2, new FleetLayout(6, 3, true, FleetSettings.DEFAULT));
+    board = fleet.createBoard("north", D, E, F);
+    for (int edit = 0; edit < 200; edit++) {
+      addBerth(D);
+    }
+    delete();
+    long newest = fleet.server(D).disk().segments().stream().max(Long::compare).orElseThrow();
+
+    keepEditing(fleet.createBoard("south", D, E, F), D);
+    await(() -> fleet.server(D).disk().segments().get(0) > newest);
+
+    assertSalvaged(D, DELETED);
+  }
+
+  @Test
+  void aCrashAsTheReplicaIsErasedLosesNeitherTheReplicaNorItsCopy() {
+    makeBoard(6);
+    fleet.requestDeletion(board, A);
+    fleet.runUntil(() -> !board.isOn(D));
+
+    fleet.restart(D);
+    fleet.runFor(NOTICED);
+
+    assertSalvaged(D, DELETED);
+  }
+
+  /** After its restart it cannot tell that its last entry was confirmed, and has not applied it. */
+  @Test
+  void aLostServerThatReturnsSetsAsideTheEditsThatTheSurvivorLacks() {
+    loseTwoWithEditsThatTheThirdLacks();
+
+    fleet.restart(D);
+    assertThat(board.on(D).seq()).isLessThan(seq);
+    await(() -> fleet.server(D).metric("set_aside_copies") == 1);
+    fleet.runFor(NOTICED);
+
+    assertSalvaged(D, DECLARED_LOST);
+    fleet.restart(D, E);
+    fleet.settle();
+  }
+
+  @Test
+  void aLostDiskThatIsPutBackIntoAServerThatHasRejoinedDoesNotBringBackTheLostOrder() {
+    loseTwoWithEditsThatTheThirdLacks();
+    SimulatedDisk.Image found = fleet.server(D).disk().image();
+    fleet.wipe(D, E);
+    fleet.restart(D, E);
+    await(() -> ask(new Command.Resize("north", 6), A) instanceof Report);
+    awaitRoster(board, 6);
+
+    fleet.server(D).restoreDisk(found);
+    fleet.restart(D);
+    fleet.settle();
+
+    assertSalvaged(D, DECLARED_LOST);
+  }
+
+  /** The checkers know one order for each board, so this story checks for itself. */
+  @Test
+  void whenBothSidesOfAPartitionAcceptALossOneGoesOnAndTheOtherIsSetAside() {
+    fleet = SimulatedFleet.unchecked(3, FleetLayout.of(6));
+    fleet.foundCluster();
+    board = fleet.createBoard("north", D, E, F);
+    addBerth(D);
+    fleet.runFor(NOTICED);
+    fleet.crash(E);
+    fleet.network().partition(List.of(D));
+    fleet.runFor(NOTICED);
+    // One side after the other, since the witness follows one order at a time.
+    order(new Command.AcceptLoss(status(D).silent(), "north", true), D);
+    fleet.runFor(NOTICED);
+    addBerth(D);
+    order(new Command.AcceptLoss(List.of(D, E), "north", true), F);
+    fleet.runFor(NOTICED); // An edit that F refused would be resent to D.
+    confirm(board, F);
+    confirm(board, F);
+    StateHash ofF = board.on(F).stateHash();
+    fleet.runFor(NOTICED);
+
+    fleet.network().heal();
+    fleet.runFor(Duration.ofSeconds(30));
+
+    assertThat(board.on(F).stateHash()).isEqualTo(ofF);
+    assertSalvaged(D, DECLARED_LOST);
+  }
+
+  @Test
+  void aBoardThatWasGivenUpIsSetAsideByEachServerThatReturnsWithIt() {
+    makeBoard(6);
+    fleet.crash(D, E, F);
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(List.of(D, E, F), "north", true), A);
+
+    fleet.restart(D);
+    await(() -> !board.isOn(D));
+    fleet.runFor(NOTICED);
+
+    assertSalvaged(D, DELETED);
+  }
+
+  @Test
+  void aServerThatWasRemovedWhileDownKeepsWhatMayBeTheLastCopy() {
+    makeBoard(7);
+    fleet.crash(D);
+    fleet.runFor(NOTICED);
+    order(new Command.Remove(D), A);
+    awaitRoster(board, 3, D);
+
+    fleet.restart(D);
+    await(() -> !board.isOn(D));
+    fleet.runFor(NOTICED);
+
+    assertSalvaged(D, REPLACED);
+  }
+
+  @Test
+  void anOrderlyMoveSetsNothingAside() {
+    begin(1, 7);
+    List<SimulatedBoard> boards = makeBoards(20);
+    assertThat(replicasOn(D)).isPositive();
+
+    order(new Command.Remove(D), A);
+    boards.forEach(each -> awaitRoster(each, 3, D));
+    fleet.runFor(NOTICED);
+
+    assertThat(replicasOn(D)).isZero();
+    assertThat(fleet.counts()).containsEntry("replicas_set_aside_total", 0L);
+  }
+
+  private void loseTwoWithEditsThatTheThirdLacks() {
+    makeBoard(6);
+    fleet.network().partition(List.of(F));
+    addBerth(D);
+    addBerth(D);
+    fleet.crash(D, E);
+    fleet.network().heal();
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(List.of(D, E), "north", true), A);
+    confirm(board, F);
+    assertThat(board.seq()).isEqualTo(seq - 1);
+  }
+
+  private void makeBoard(int servers) {
+    begin(1, servers);
+    board = fleet.createBoard("north", D, E, F);
+    addBerth(D);
+    fleet.runFor(Duration.ofSeconds(1));
+  }
+
+  private void addBerth(ServerId via) {
+    String op = "{\"op\":\"equip\",\"addBerths\":[\"N" + ++berths + "\"]}";
+    fleet.runUntil(fleet.planner("ines").via(via).submit(board.part(op))::isConfirmed);
+    seq = board.on(via).seq();
+    hash = board.on(via).stateHash();
+  }
+
+  private void delete() {
+    fleet.requestDeletion(board, A);
+    await(() -> board.replicas().isEmpty());
+    fleet.runFor(NOTICED);
+  }
+
+  private void letPass(Duration duration) {
+    fleet.runFor(NOTICED);
+    fleet.lapse(duration.toNanos());
+    fleet.runFor(NOTICED);
+  }
+
+  /** Stops the server, and goes the operator's way from its disk to what a restore would load. */
+  private void assertSalvaged(ServerId server, SetAsideCopy.Cause cause) {
+    Log log = logOf(server);
+    List<SetAsideCopy> copies =
+        SetAsideCopy.allIn(log).stream().filter(copy -> copy.name().equals("north")).toList();
+    assertThat(copies).extracting(SetAsideCopy::cause).containsExactly(cause);
+    var records = new ArrayList<byte[]>();
+    BackupManifest manifest =
+        SalvagedBoard.backUp(
+            Salvage.of(copies.get(0), log, APPS).orElseThrow(),
+            record -> {
+              records.add(record);
+              return records.size() - 1;
+            });
+    RestoreImage image =
+        new BackupArchive(manifest, records::get, APPS).imageOf(manifest.boards().get(0));
+    assertThat(image.seq()).isEqualTo(seq);
+    assertThat(image.hash()).isEqualTo(hash);
+  }
+
+  private Log logOf(ServerId server) {
+    fleet.crash(server);
+    return SegmentedLog.recover(
+        new ReadOnly(fleet.server(server).disk()),
+        LogSettings.DEFAULT,
+        new Clock(),
+        new SplittableRandom(0),
+        new Metrics());
+  }
+
+  private record ReadOnly(Disk disk) implements Disk {
+    @Override
+    public List<Long> segments() {
+      return disk.segments();
+    }
+
+    @Override
+    public int sizeOf(long segment) {
+      return disk.sizeOf(segment);
+    }
+
+    @Override
+    public byte[] readNow(long segment, int offset, int length) {
+      return disk.readNow(segment, offset, length);
+    }
+
+    @Override
+    public void create(long segment, int bytes, Consumer<Boolean> done) {}
+
+    @Override
+    public void write(long segment, int offset, byte[] bytes, Runnable synced) {}
+
+    @Override
+    public void read(long segment, int offset, int length, Consumer<byte[]> done) {}
+
+    @Override
+    public void delete(long segment, Runnable done) {}
+  }
+}

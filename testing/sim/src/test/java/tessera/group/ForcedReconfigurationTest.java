@@ -1,0 +1,53 @@
+package tessera.group;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.fleet.SimulatedFleet.D;
+import static tessera.sim.fleet.SimulatedFleet.E;
+import static tessera.sim.fleet.SimulatedFleet.F;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tessera.base.ServerId;
+import tessera.group.api.Group;
+import tessera.sim.fleet.Submission;
+
+/** An operator has written servers off, and one of them turns out to be alive. */
+final class ForcedReconfigurationTest extends GroupScenario {
+  @Test
+  void aServerThatWasWrittenOffIsAddedAgainWithoutTheOrderThatWasLost() {
+    begin(THREE);
+    fleet.restart(D);
+    fleet.runUntil(() -> board.hasView(D, E, F) && !board.hasSequencer(D));
+    ServerId passer = board.sequencer().orElseThrow();
+    ServerId survivor = passer.equals(E) ? F : E;
+    // Until shortly before the token goes home. After a longer silence the survivor may report D
+    // down, and the directory would then not want it back.
+    fleet.runFor(ofSeconds(8));
+    assertThat(board.hasSequencer(passer)).isTrue();
+    network.cut(D, survivor);
+    network.cut(passer, survivor);
+    fleet.runUntil(() -> board.hasSequencer(D));
+    fleet.runFor(MOMENT); // A pass of the token is delivered, and the survivor never hears of it.
+
+    fleet.crash(passer);
+    network.partition(List.of(D));
+    fleet.server(survivor).inNextTurn(() -> groupOn(survivor).acceptLoss(List.of(survivor), 0));
+    fleet.runUntil(() -> board.hasView(survivor));
+    Submission edit = confirmVia(survivor);
+    fleet.runFor(AGES);
+
+    // The first that D hears of the decree is that the directory wants it back.
+    fleet.restart(survivor);
+    fleet.runFor(AGES);
+    network.mend(D, survivor);
+    fleet.runFor(ofSeconds(2));
+
+    assertThat(board.hasView(D, survivor)).isTrue();
+    assertThat(board.on(D).appliedEdits()).containsExactly(edit.id());
+  }
+
+  private Group groupOn(ServerId server) {
+    return board.on(server).replica().group();
+  }
+}

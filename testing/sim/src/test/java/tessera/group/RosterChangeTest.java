@@ -1,0 +1,271 @@
+package tessera.group;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.fleet.Ops.annotate;
+import static tessera.sim.fleet.Ops.book;
+import static tessera.sim.fleet.Ops.cancel;
+import static tessera.sim.fleet.SimulatedFleet.A;
+import static tessera.sim.fleet.SimulatedFleet.D;
+import static tessera.sim.fleet.SimulatedFleet.E;
+import static tessera.sim.fleet.SimulatedFleet.F;
+import static tessera.sim.fleet.SimulatedFleet.G;
+import static tessera.sim.world.RarePath.QUORUM_DECREE;
+import static tessera.sim.world.RarePath.REPLICAS_RETIRED;
+import static tessera.sim.world.RarePath.REPLICAS_REVIVED;
+import static tessera.sim.world.RarePath.ROSTERS_CARRIED_ON;
+import static tessera.sim.world.RarePath.ROSTERS_PROPOSED;
+import static tessera.sim.world.RarePath.TOMBSTONES_SHOWN;
+import static tessera.sim.world.RarePath.VIEWS_PROPOSED;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tessera.api.Answer;
+import tessera.api.Command;
+import tessera.api.Event;
+import tessera.api.Report;
+import tessera.group.api.Group;
+import tessera.sim.fleet.Submission;
+import tessera.sim.world.SimulatedServer;
+
+/** The board starts on D, E and F. G is the one server that holds nothing, and so the newcomer. */
+final class RosterChangeTest extends GroupScenario {
+  @BeforeEach
+  void beginWithOneToSpare() {
+    begin(THREE);
+    SimulatedServer spare = fleet.addServer();
+    fleet.runUntil(() -> spare.service().isReady());
+  }
+
+  @Test
+  void aRosterThatADeadCoordinatorLeftHalfInstalledIsCarriedOn() {
+    Submission edit = confirmVia(D);
+    proposeG();
+
+    // E alone logs the view that brings G in.
+    network.cut(D, F);
+    network.cut(D, G);
+    network.partition(List.of(E), true, false);
+    fleet.runFor(MOMENT);
+    fleet.crash(D);
+    assertThat(board.roster()).containsExactly(D, E, F);
+    network.heal();
+
+    fleet.runUntil(() -> board.hasView(E, F, G));
+    assertThat(count(ROSTERS_CARRIED_ON)).isPositive();
+    assertThat(board.roster()).containsExactly(D, E, F, G);
+    assertThat(board.on(G).appliedEdits()).containsOnlyOnce(edit.id());
+    recover();
+  }
+
+  @Test
+  void aRosterThatOnlyItsDeadCoordinatorLoggedComesToNothing() {
+    proposeG();
+    network.partition(List.of(D));
+    fleet.runFor(MOMENT);
+    fleet.crash(D, G);
+    network.heal();
+
+    confirmVia(E);
+
+    fleet.runUntil(() -> board.hasView(E, F));
+    assertThat(board.roster()).containsExactly(D, E, F);
+    recover();
+  }
+
+  @Test
+  void aNewcomerThatRestartsKeepsTheViewThatWasInstalledOnItsWord() {
+    proposeG();
+    network.cut(D, F);
+    fleet.runUntil(() -> board.roster().contains(G));
+    network.partition(List.of(G));
+
+    fleet.restart(G);
+    fleet.runFor(AGES);
+
+    assertThat(board.on(G).replica().group().roster().servers()).containsExactly(D, E, F);
+    assertThat(count(G, REPLICAS_RETIRED)).isZero();
+    recover();
+  }
+
+  @Test
+  void aLeaverThatAsksToJoinDoesNotRestartTheSlowFlushOfTheViewThatRemovesIt() {
+    fleet.pause(E);
+    fleet.runFor(Duration.ofSeconds(1));
+    for (int edit = 0; edit < 100; edit++) {
+      confirmVia(D, book("aurora", "B1", 0, 10), annotate("aurora", 3_500), cancel("aurora"));
+    }
+    network.narrow(E, 20_000);
+    fleet.resume(E);
+
+    // The view that removes F needs E, which takes many seconds to fetch up to the cut.
+    order(new Command.Drain(F));
+    fleet.runUntil(() -> count(ROSTERS_PROPOSED) == 2);
+    long proposed = count(D, VIEWS_PROPOSED);
+    fleet.runFor(Duration.ofSeconds(2));
+    assertThat(board.roster()).hasSize(4).contains(F);
+
+    fleet.runFor(Duration.ofSeconds(60));
+    assertThat(board.roster()).hasSize(3).doesNotContain(F);
+    assertThat(count(D, VIEWS_PROPOSED)).isEqualTo(proposed);
+    confirmVia(D);
+    recover();
+  }
+
+  @Test
+  void aSleeperLearnsFromATombstoneThatItsRosterIsOver() {
+    fleet.crash(F);
+    order(new Command.Drain(D));
+    fleet.runUntil(() -> !board.isOn(D));
+    fleet.runFor(MOMENT);
+    fleet.restart(D);
+
+    // F can ask only D, the two of them a majority of the roster that it knows.
+    network.partition(List.of(D, F));
+    fleet.restart(F);
+    fleet.runFor(AGES);
+
+    assertThat(count(D, TOMBSTONES_SHOWN)).isPositive();
+    assertThat(board.isOn(D)).isFalse();
+    assertThat(board.on(F).replica().group().roster().servers()).containsExactly(E, F, G);
+    recover();
+  }
+
+  @Test
+  void aServerThatIsRemovedAndAddedAgainInOneLifeDoesNotTakeItsOldMessagesForNew() {
+    confirmManyVia(D, 3);
+    order(new Command.Drain(D));
+    fleet.runUntil(() -> !board.isOn(D));
+    order(new Command.Undrain(D));
+
+    order(new Command.Drain(G));
+    fleet.runUntil(() -> board.hasView(D, E, F));
+    Submission edit = confirmVia(D);
+
+    assertThat(count(D, REPLICAS_REVIVED)).isPositive();
+    assertThat(edit.seq()).isEqualTo(4);
+    recover();
+  }
+
+  @Test
+  void aDecreeWaitsForEverySurvivorAndGoesOnFromTheFurthest() {
+    growToFour();
+    network.cut(D, G);
+    network.partition(List.of(G));
+    Submission edit = confirmVia(F);
+    fleet.wipe(D, E);
+    network.heal();
+    assertStuck(F, G);
+
+    fleet.order(new Command.AcceptLoss(List.of(D, E), board.name(), true), A, 1);
+    fleet.runUntil(() -> board.on(F).replica().group().roster().isDecreed());
+    fleet.crash(G);
+    assertStuck(F);
+    fleet.restart(G);
+
+    fleet.runUntil(() -> board.hasView(F, G));
+    assertThat(count(QUORUM_DECREE)).isPositive();
+    assertThat(board.on(G).appliedEdits()).containsOnlyOnce(edit.id());
+    recover();
+  }
+
+  @Test
+  void anAcceptedLossThatArrivesLateDoesNotBefallALaterRoster() {
+    fleet.wipe(D, E);
+    fleet.runFor(AGES);
+    var loss = new Command.AcceptLoss(List.of(D, E), board.name(), true);
+    fleet.ask(new Command.Status(), G);
+    network.hold(G, A);
+    fleet.order(loss, G, 1);
+    fleet.runFor(MOMENT);
+    network.hold(
+        G, F); // F has answered the survey, which still waits for A. The order sticks here.
+    fleet.runFor(AGES);
+    network.mend(G, A);
+    order(loss);
+    fleet.restart(D, E);
+    fleet.runUntil(() -> board.roster().size() == 3 && board.isLevel());
+    long epoch = board.epoch();
+
+    board.roster().stream()
+        .filter(other -> !other.equals(F))
+        .forEach(other -> network.cut(F, other));
+    confirmVia(board.roster().get(1));
+    fleet.runUntil(() -> board.on(F).status() == Group.Status.STALLED);
+    network.mend(G, F);
+    fleet.runFor(AGES);
+
+    assertThat(board.on(F).replica().group().roster().epoch()).isEqualTo(epoch);
+    recover();
+  }
+
+  @Test
+  void aSoleSurvivorsWrongClockExpiresNothing() {
+    fleet.server(F).setClock(Duration.ofDays(1).toMillis());
+    fleet.wipe(D, E);
+    fleet.runFor(AGES);
+    order(new Command.AcceptLoss(List.of(D, E), board.name(), true));
+    fleet.runUntil(() -> board.hasView(F));
+
+    assertThat(answerTo(attemptVia(A))).isInstanceOf(Answer.Confirmed.class);
+    assertThat(board.roster()).containsExactly(F);
+    fleet.server(F).setClock(0);
+    recover();
+  }
+
+  @Test
+  void aLostDiskBesideANewcomerThatNeverLoggedItsViewWaitsForTheOperator() {
+    Submission edit = confirmVia(D);
+    proposeG();
+    fleet.crash(G);
+    fleet.runUntil(() -> board.roster().contains(G));
+    fleet.runFor(MOMENT);
+
+    fleet.wipe(D);
+    fleet.restart(D, G);
+    assertStuck(E, F);
+    assertThat(awaitedBy(E)).containsExactly(D, G);
+
+    order(new Command.AcceptLoss(List.of(D, G), board.name(), true));
+    recover();
+    assertThat(board.on(D).appliedEdits()).containsOnlyOnce(edit.id());
+  }
+
+  @Test
+  void aLocalWatchOfAReplicaThatIsErasedWhileEmptyEndsWithItsBoardsName() {
+    fleet.wipe(F);
+    network.cut(F, D);
+    network.cut(F, E);
+    fleet.restart(F);
+    fleet.runUntil(() -> !fleet.server(F).placement().next().isEmpty());
+    network.heal();
+    fleet.runUntil(() -> board.isOn(F));
+    network.cut(F, D);
+    network.cut(F, E);
+    var watch = fleet.planner("wanda").via(F).watch(board, OptionalLong.empty(), true);
+    fleet.runFor(MOMENT);
+
+    fleet.requestDeletion(board, A);
+    fleet.runUntil(() -> !board.isOn(F));
+    fleet.runFor(MOMENT);
+
+    assertThat(watch.events()).contains(new Event.Ended(board.name()));
+  }
+
+  /** Stops when D has logged the view that brings G in, and nobody has heard of it. */
+  private void proposeG() {
+    fleet.order(new Command.Resize(board.name(), 4), A, 1);
+    runUntilNext(D, ROSTERS_PROPOSED);
+  }
+
+  private void growToFour() {
+    proposeG();
+    fleet.settle();
+  }
+
+  private void order(Command command) {
+    assertThat(fleet.ask(command, A)).isInstanceOf(Report.class);
+  }
+}

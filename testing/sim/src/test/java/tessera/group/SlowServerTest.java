@@ -1,0 +1,210 @@
+package tessera.group;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.fleet.Ops.annotate;
+import static tessera.sim.fleet.Ops.book;
+import static tessera.sim.fleet.SimulatedFleet.A;
+import static tessera.sim.fleet.SimulatedFleet.B;
+import static tessera.sim.fleet.SimulatedFleet.D;
+import static tessera.sim.fleet.SimulatedFleet.E;
+import static tessera.sim.fleet.SimulatedFleet.F;
+import static tessera.sim.fleet.SimulatedFleet.H;
+import static tessera.sim.world.EventQueue.MILLIS;
+import static tessera.sim.world.RarePath.VIEWS_INSTALLED;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tessera.api.Answer;
+import tessera.base.ServerId;
+import tessera.sim.fleet.FleetLayout;
+import tessera.sim.fleet.SimulatedFleet;
+
+/** A server that answers its heartbeats, but can't keep up, or has just woken. */
+final class SlowServerTest extends GroupScenario {
+  /** A tenth of what {@link #keepBusy} sends. */
+  private static final long NARROW_BYTES = 40_000;
+
+  private static final Duration GAP = ofMillis(10);
+
+  @Test
+  void itGivesUpItsTokenUntilItHasLongBeenWell() {
+    beginWithNarrow(D);
+    assertThat(board.hasSequencer(D)).isFalse();
+    long views = count(VIEWS_INSTALLED);
+
+    fleet.runFor(ofSeconds(8));
+    assertThat(board.hasSequencer(D)).isFalse();
+
+    network.heal();
+    fleet.runUntil(() -> board.hasSequencer(D));
+    assertThat(count(VIEWS_INSTALLED)).isEqualTo(views);
+    recover();
+  }
+
+  @Test
+  void itGivesUpItsTokenEvenIfNobodyIsSteady() {
+    begin(THREE);
+    confirmVia(D, book("aurora", "B1", 0, 10));
+    for (ServerId follower : List.of(E, F)) {
+      fleet.pause(follower);
+      fleet.runFor(ofMillis(500));
+      fleet.resume(follower);
+      fleet.runFor(ofMillis(500));
+    }
+
+    network.narrow(D, NARROW_BYTES);
+    keepBusy(ofSeconds(4));
+
+    assertThat(board.hasSequencer(D)).isFalse();
+  }
+
+  @Test
+  void editsAreForwardedPastIt() {
+    beginWithNarrow(D);
+
+    assertThat(timeOf(() -> confirmVia(A))).isLessThan(MOMENT);
+  }
+
+  @Test
+  void editsAreForwardedPastItByAServerThatKnowsItToBeAlive() {
+    begin(THREE);
+    fleet.createBoard("shared", A, B, D);
+    confirmVia(D, book("aurora", "B1", 0, 10));
+    network.narrow(D, NARROW_BYTES);
+    keepBusy(ofSeconds(4));
+
+    // A has never forwarded to this board, so it would begin with D, the token's home.
+    assertThat(timeOf(() -> confirmVia(A))).isLessThan(MOMENT);
+  }
+
+  @Test
+  void itSendsItsOwnClientsElsewhereAtOnce() {
+    beginWithNarrow(D);
+
+    var edit = attemptVia(D);
+    fleet.runFor(MOMENT);
+
+    assertThat(edit.answers()).singleElement().isInstanceOf(Answer.Refused.class);
+  }
+
+  @Test
+  void itTakesItsClientsBackSoonAfterItHasCaughtUpThoughItIsStillSlow() {
+    beginWithNarrow(D);
+
+    network.heal();
+    fleet.runFor(ofSeconds(3));
+
+    assertThat(fleet.server(D).metric("slow")).isOne();
+    assertThat(answerTo(attemptVia(D))).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
+  void nothingIsKeptInMemoryForIt() {
+    beginWithNarrow(D);
+
+    keepBusy(ofSeconds(1));
+
+    ServerId sequencer = board.sequencer().orElseThrow();
+    assertThat(fleet.server(sequencer).metric("group_unstable_bytes")).isLessThan(100_000);
+  }
+
+  @Test
+  void itsSendersDoNotFloodIt() {
+    beginWithNarrow(D);
+    long before = resentBytes();
+
+    keepBusy(ofSeconds(2));
+
+    assertThat(resentBytes() - before).isLessThan(4 * NARROW_BYTES);
+  }
+
+  @Test
+  void itStillMakesAMajority() {
+    beginWithNarrow(D);
+    fleet.crash(F);
+    network.narrow(D, 10 * NARROW_BYTES);
+
+    confirmVia(E);
+    assertThat(fleet.server(D).metric("slow")).isOne();
+
+    recover();
+  }
+
+  @Test
+  void aNetworkThatIsSlowEverywhereMakesNobodySlow() {
+    begin(FIVE);
+    for (ServerId from : board.roster()) {
+      board.roster().forEach(to -> network.delay(from, to, 110 * MILLIS));
+    }
+
+    for (int i = 0; i < 200; i++) {
+      board.roster().forEach(this::attemptVia);
+      fleet.runFor(MOMENT);
+      assertThat(fleet.servers()).allMatch(server -> server.metric("slow") == 0);
+    }
+  }
+
+  @Test
+  void oneThatWakesFarBehindForwardsEdits() {
+    begin(THREE);
+    confirmVia(D, book("aurora", "B1", 0, 10));
+    fleet.pause(F);
+    keepBusy(ofSeconds(3));
+    network.narrow(F, 10 * NARROW_BYTES);
+    fleet.resume(F);
+    fleet.runFor(MOMENT);
+
+    assertThat(timeOf(() -> confirmVia(F))).isLessThan(ofMillis(500));
+  }
+
+  @Test
+  void oneThatIsLeftOutOfTheViewDoesNotSitOnEdits() {
+    begin(THREE);
+    confirmVia(D, book("aurora", "B1", 0, 10));
+    fleet.pause(D);
+    keepBusy(ofSeconds(3));
+    network.narrow(D, 10 * NARROW_BYTES);
+    // It takes this one before it finds out that it has slept.
+    var edit = attemptVia(D);
+    fleet.runFor(MOMENT);
+    fleet.resume(D);
+
+    assertThat(timeOf(() -> fleet.runUntil(edit::isConfirmed))).isLessThan(ofMillis(500));
+  }
+
+  @Test
+  void aStrangerIsServedThoughItFirstHearsOfEachMemberThatItIsSlow() {
+    fleet = SimulatedFleet.withSeed(7, FleetLayout.of(9));
+    board = fleet.createBoard("north-quay", D, E, F);
+    fleet.runFor(ofSeconds(40));
+    fleet.pause(D, E, F);
+    fleet.runFor(ofSeconds(1));
+    fleet.resume(D, E, F);
+    fleet.runFor(ofSeconds(2));
+    assertThat(board.roster()).allMatch(member -> fleet.server(member).metric("slow") == 1);
+
+    assertThat(answerTo(attemptVia(H))).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  private long resentBytes() {
+    return fleet.servers().stream().mapToLong(server -> server.metric("resent_bytes_total")).sum();
+  }
+
+  private void beginWithNarrow(ServerId server) {
+    begin(THREE);
+    confirmVia(D, book("aurora", "B1", 0, 10));
+    network.narrow(server, NARROW_BYTES);
+    keepBusy(ofSeconds(4));
+  }
+
+  private void keepBusy(Duration duration) {
+    for (long i = 0; i < duration.dividedBy(GAP); i++) {
+      ServerId via = i % 2 == 0 || !fleet.server(F).isRunning() ? E : F;
+      fleet.planner("crew").via(via).withAttempts(1).submit(board, annotate("aurora", 3_900));
+      fleet.runFor(GAP);
+    }
+  }
+}

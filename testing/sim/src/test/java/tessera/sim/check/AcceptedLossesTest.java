@@ -1,0 +1,117 @@
+package tessera.sim.check;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static tessera.sim.check.HandWrittenHistory.A;
+import static tessera.sim.check.HandWrittenHistory.B;
+import static tessera.sim.check.HandWrittenHistory.C;
+import static tessera.sim.check.HandWrittenHistory.copy;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tessera.api.Answer;
+import tessera.api.Command;
+import tessera.base.ServerId;
+import tessera.group.api.Group;
+import tessera.group.api.Roster;
+
+/** A and B have delivered an edit at position 2 that C has not. */
+class AcceptedLossesTest {
+  private static final byte[] EDIT = new Tag(7).toString().getBytes(UTF_8);
+  private static final Roster DECREE = new Roster(1 << 20, List.of(C), true);
+
+  private final OneOrder order = new OneOrder();
+  private final AcceptedLosses losses = new AcceptedLosses(this::tell);
+
+  @BeforeEach
+  void begin() {
+    for (ServerId server : List.of(A, B, C)) {
+      tell(each -> each.onOpened(copy(server)));
+      tell(each -> each.onView(copy(server), 1, HandWrittenHistory.view(1, A, B, C)));
+      tell(each -> each.onCreated(copy(server), HandWrittenHistory.BOARD));
+    }
+    tell(each -> each.onMessage(copy(A), 2, EDIT));
+    tell(each -> each.onMessage(copy(B), 2, EDIT));
+  }
+
+  @Test
+  void theSurvivorMayGoOnWithoutWhatOnlyTheNamedServersHeld() {
+    decree(A, B);
+    goOn(2);
+    assertThat(losses.count()).isOne();
+  }
+
+  @Test
+  void nothingIsForgivenWithoutADecree() {
+    assertThatThrownBy(() -> goOn(2)).hasMessageContaining("one order");
+  }
+
+  @Test
+  void nothingIsForgivenOnceTheDecreeIsTakenUp() {
+    decree(A, B);
+    goOn(2);
+    assertThatThrownBy(() -> goOn(3)).hasMessageContaining("one order");
+  }
+
+  @Test
+  void whatAnUnnamedServerHoldsIsNotLost() {
+    decree(A);
+    assertThatThrownBy(() -> goOn(2)).hasMessageContaining("B has delivered 2");
+  }
+
+  @Test
+  void aServerThatWasNamedForAnotherBoardIsUnnamed() {
+    var other = new Command.AcceptLoss(List.of(B), "south", true);
+    tell(each -> each.onSent(new Call(2, C, other, 0, 0)));
+    decree(A);
+    assertThatThrownBy(() -> goOn(2)).hasMessageContaining("B has delivered 2");
+  }
+
+  @Test
+  void aServerThatWasNamedInACommandThatWasTurnedDownIsUnnamed() {
+    var call =
+        new Call(2, C, new Command.AcceptLoss(List.of(B), HandWrittenHistory.BOARD, true), 0, 0);
+    tell(each -> each.onSent(call));
+    tell(each -> each.onAnswered(call, new Answer.Invalid(Answer.Invalid.Reason.NOT_POSSIBLE, "")));
+    decree(A);
+    assertThatThrownBy(() -> goOn(2)).hasMessageContaining("B has delivered 2");
+  }
+
+  @Test
+  void whatTheSurvivorHasSyncedIsNotLost() {
+    tell(each -> each.onSynced(C, EDIT));
+    decree(A, B);
+    assertThatThrownBy(() -> goOn(2)).hasMessageContaining("which C has synced");
+  }
+
+  @Test
+  void aReplicaOfTheLostOrderMustNotGoBackToWork() {
+    decree(A, B);
+    goOn(2);
+    assertThat(losses.isOnLostOrder(copy(A), copy(A).roster(), 1, 0)).isFalse();
+    assertThat(losses.isOnLostOrder(copy(A), copy(A).roster(), 2, 0)).isTrue();
+    assertThatThrownBy(() -> tell(each -> each.onStatus(copy(A), Group.Status.MEMBER)))
+        .hasMessageContaining("does not come back");
+  }
+
+  private void decree(ServerId... named) {
+    var loss = new Command.AcceptLoss(List.of(named), HandWrittenHistory.BOARD, true);
+    tell(each -> each.onSent(new Call(1, C, loss, 0, 0)));
+    tell(each -> each.onDecreed(copy(C), List.of(C)));
+    tell(each -> each.onBelieves(copy(C), DECREE));
+  }
+
+  private void goOn(long view) {
+    tell(each -> each.onOpened(copy(C)));
+    tell(each -> each.onView(copy(C), 1, HandWrittenHistory.view(1, A, B, C)));
+    tell(each -> each.onView(copy(C), 2, HandWrittenHistory.view(DECREE, view, C)));
+  }
+
+  private void tell(Consumer<Observer> event) {
+    event.accept(losses);
+    event.accept(order);
+  }
+}

@@ -1,0 +1,211 @@
+package tessera.sim.check;
+
+import static tessera.sim.check.HandWrittenHistory.A;
+import static tessera.sim.check.HandWrittenHistory.B;
+import static tessera.sim.check.HandWrittenHistory.C;
+import static tessera.sim.check.HandWrittenHistory.caughtBy;
+import static tessera.sim.check.HandWrittenHistory.copy;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tessera.base.Encoder;
+import tessera.base.ServerId;
+import tessera.group.api.Configuration;
+import tessera.group.api.Roster;
+import tessera.group.api.View;
+
+/** The newcomer C tips the majority for a view, and is erased before that view is delivered. */
+final class InstalledRostersTest {
+  private static final Roster BEFORE = new Roster(List.of(A, B, new ServerId("D")));
+  private static final View JOINT =
+      new View(
+          2,
+          HandWrittenHistory.view(2, A, B, C).members(),
+          new Configuration(BEFORE, BEFORE.with(C)));
+
+  private static final Roster DECREE = new Roster(100, List.of(A), true);
+
+  private final InstalledRosters checker = new InstalledRosters(new ReferenceHistory());
+
+  @Test
+  void itsWordStandsIfABadDiskHadTakenTheView() {
+    sync(A, B, C);
+    spoil();
+    retire();
+    deliver();
+  }
+
+  @Test
+  void itsWordFallsIfItErasedTheView() {
+    sync(A, B, C);
+    retire();
+    spoil();
+    caughtBy(InstalledRosters.class, this::deliver);
+  }
+
+  @Test
+  void itsWordFallsIfItErasedAViewThatAnOldDiskHadKept() {
+    sync(A, B, C);
+    spoil();
+    sync(C);
+    retire();
+    caughtBy(InstalledRosters.class, this::deliver);
+  }
+
+  @Test
+  void itsWordStandsIfItReadTheViewFromADamagedDisk() {
+    sync(A, B, C);
+    damage();
+    sync(C);
+    retire();
+    deliver();
+  }
+
+  @Test
+  void itsWordFallsIfItGaveItAfterTheDamage() {
+    damage();
+    sync(A, B, C);
+    retire();
+    caughtBy(InstalledRosters.class, this::deliver);
+  }
+
+  @Test
+  void aBadDiskDoesNotStandInForAViewThatWasNeverSynced() {
+    sync(A, B);
+    spoil();
+    caughtBy(InstalledRosters.class, this::deliver);
+  }
+
+  @Test
+  void earlierDamageDoesNotExcuseErasingWhatAnOldDiskHadKept() {
+    damage();
+    sync(A, B, C);
+    spoil();
+    sync(C);
+    retire();
+
+    caughtBy(InstalledRosters.class, this::deliver);
+  }
+
+  @Test
+  void anEarlierBadDiskDoesNotExcuseErasingAnInstalledView() {
+    spoil();
+    sync(A, B, C);
+    deliver();
+
+    caughtBy(InstalledRosters.class, this::retire);
+  }
+
+  /** Seed 6216 was blamed for this. */
+  @Test
+  void oneThatHasLeftMayComeBackAsAGuestOnAnOldDiskAndGoAgain() {
+    sync(A, B, C);
+    deliver();
+    leave();
+    spoil();
+
+    retire();
+  }
+
+  @Test
+  void havingLeftExcusesNothingWithoutABadDiskSince() {
+    spoil();
+    sync(A, B, C);
+    deliver();
+    leave();
+
+    caughtBy(InstalledRosters.class, this::retire);
+  }
+
+  @Test
+  void havingLeftDoesNotExcuseErasingWhatAnOldDiskHadKept() {
+    sync(A, B, C);
+    deliver();
+    leave();
+    spoil();
+    sync(C);
+
+    caughtBy(InstalledRosters.class, this::retire);
+  }
+
+  @Test
+  void anEarlierBadDiskDoesNotExcuseForgettingThatARosterIsOver() {
+    checker.onRemembers(copy(C), 1);
+    spoil();
+    checker.onOpened(copy(C));
+    checker.onRemembers(copy(C), 1);
+
+    caughtBy(InstalledRosters.class, () -> checker.onOpened(copy(C)));
+  }
+
+  @Test
+  void aSurvivorMayDeliverAViewThatOnlyItHolds() {
+    sync(A);
+    decree();
+
+    deliver();
+  }
+
+  @Test
+  void aDecreeDoesNotExcuseAViewThatNoSurvivorHolds() {
+    sync(B);
+    decree();
+
+    caughtBy(InstalledRosters.class, this::deliver);
+  }
+
+  @Test
+  void aDecreeExcusesNothingOnceItsOwnViewIsDelivered() {
+    sync(A);
+    decree();
+    checker.onView(
+        copy(A),
+        3,
+        new View(3, HandWrittenHistory.view(3, A).members(), new Configuration(DECREE, null)));
+
+    caughtBy(InstalledRosters.class, this::deliver);
+  }
+
+  @Test
+  void anOrderJustifiesOneDecree() {
+    decree();
+    var another = new Roster(2 * DECREE.epoch(), List.of(A), true);
+
+    caughtBy(InstalledRosters.class, () -> checker.onBelieves(copy(A), another));
+  }
+
+  private void decree() {
+    checker.onDecreed(copy(A), DECREE.servers());
+    checker.onBelieves(copy(A), DECREE);
+    checker.onTurnEnded(A);
+  }
+
+  private void damage() {
+    checker.onDiskSpoiled(C);
+    checker.onDiskDamaged(C);
+    checker.onSynced(C, new byte[1]);
+  }
+
+  private void sync(ServerId... servers) {
+    var out = new Encoder();
+    JOINT.write(out);
+    List.of(servers).forEach(server -> checker.onSynced(server, out.toBytes()));
+  }
+
+  private void spoil() {
+    checker.onDiskSpoiled(C);
+    checker.onSynced(C, new byte[1]); // What recovery reads.
+  }
+
+  private void leave() {
+    checker.onRetired(copy(C), new Roster(2, BEFORE.servers(), false));
+  }
+
+  private void retire() {
+    checker.onRetired(copy(C), BEFORE);
+  }
+
+  private void deliver() {
+    checker.onView(copy(A), 2, JOINT);
+  }
+}

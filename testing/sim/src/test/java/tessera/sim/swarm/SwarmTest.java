@@ -1,0 +1,27 @@
+package tessera.sim.swarm;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.ExecutionException;
+import org.junit.jupiter.api.Test;
+import tessera.sim.world.RarePath;
+
+final class SwarmTest {
+  private static final int SEEDS = Integer.getInteger("tessera.seeds", 3000);
+
+  /** With fewer seeds than this, the rarest paths may be missed by chance. */
+  private static final int ENOUGH_FOR_EVERY_PATH = 1000;
+
+  @Test
+  void everyPromiseHoldsAndEveryRarePathIsTaken() throws InterruptedException, ExecutionException {
+    var runner = new SeedRunner(3, failed -> {});
+
+    runner.run(1, SEEDS, Runtime.getRuntime().availableProcessors());
+
+    System.out.println(runner.summary(false));
+    assertThat(runner.failures()).extracting(SeedRun::report).isEmpty();
+    if (SEEDS >= ENOUGH_FOR_EVERY_PATH) {
+      assertThat(RarePath.values()).filteredOn(path -> runner.seedsReaching(path) == 0).isEmpty();
+    }
+  }
+}
