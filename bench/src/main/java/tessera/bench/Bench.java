@@ -30,8 +30,8 @@ import tessera.bench.workload.Workload;
 import tessera.client.TesseraException;
 
 /**
- * {@code ./tessera bench}. Exits with 1 after a wrong answer, with 2 if it could not run, and with
- * 3 if something that must hold did not.
+ * The {@code ./tessera bench} command. It exits with 1 after a wrong answer, with 2 if it could not
+ * run, and with 3 if a workload's requirement was not met.
  */
 @Command(
     name = "tessera bench",
@@ -113,7 +113,7 @@ public final class Bench implements Callable<Integer> {
     }
     try (var cluster = new LocalCluster(options.clusterSettings(workload, out))) {
       System.err.println("Starting " + workload.count("servers") + " servers");
-      if (workload.harm() == FaultKind.STALL) {
+      if (workload.faultKind() == FaultKind.STALL) {
         cluster.giveOwnDisk(requireNonNull(options.victim));
       }
       return new Run(name, options, workload, cluster.urls(), cluster.found(), cluster).call();

@@ -11,7 +11,10 @@ import tessera.bench.report.Observed.Aftermath;
 import tessera.bench.rig.Admin;
 import tessera.bench.rig.Replica;
 
-/** The boards of the server that a fault befalls, before and after. Its methods block. */
+/**
+ * Observes the boards of the server that a fault targets, before and after the fault. Its methods
+ * block.
+ */
 final class FaultedServer {
   private final String name;
   private final URI url;
@@ -27,12 +30,15 @@ final class FaultedServer {
     this.load = load;
   }
 
-  void takeCensus() {
+  void recordReplicas() {
     before = Replica.allOn(admin, url);
   }
 
-  /** Only while the load lasts: catching up once it has stopped would prove little. */
-  void awaitWhole(long endNanos) throws InterruptedException {
+  /**
+   * Waits for the server to catch up, but only while the load lasts, because catching up without
+   * load would prove little.
+   */
+  void awaitCaughtUp(long endNanos) throws InterruptedException {
     long startNanos = System.nanoTime();
     List<String> boards =
         load.rosters().entrySet().stream()
@@ -45,14 +51,17 @@ final class FaultedServer {
       double seconds = (System.nanoTime() - startNanos) / 1e9;
       Map<String, Replica> now = Replica.allOn(admin, url);
       if (boards.stream()
-          .allMatch(board -> isLevel(now.get(board), confirmed.getOrDefault(board, 0L)))) {
+          .allMatch(board -> isCaughtUp(now.get(board), confirmed.getOrDefault(board, 0L)))) {
         wholeAgainSeconds = seconds;
         return;
       }
     }
   }
 
-  /** A board that it no longer lists counts as being in a new view. Null if nothing was seen. */
+  /**
+   * Compares the boards with their state before the fault, or returns null if that was not
+   * recorded. A board that the server no longer lists counts as having changed view.
+   */
   @Nullable Aftermath aftermath() {
     Map<String, Replica> now = Replica.allOn(admin, url);
     int sequenced = 0;
@@ -73,7 +82,7 @@ final class FaultedServer {
         : new Aftermath(sequenced, members, disturbed, wholeAgainSeconds);
   }
 
-  private static boolean isLevel(@Nullable Replica replica, long seq) {
+  private static boolean isCaughtUp(@Nullable Replica replica, long seq) {
     return replica != null && replica.member() && replica.seq() >= seq;
   }
 }

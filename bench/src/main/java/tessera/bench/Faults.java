@@ -17,7 +17,7 @@ import tessera.bench.rig.LocalCluster;
 import tessera.bench.workload.FaultKind;
 import tessera.bench.workload.Workload;
 
-/** Harms local servers at the seconds planned, on a thread of its own, and undoes the harm. */
+/** Injects the planned faults into local servers and reverts them, on its own thread. */
 final class Faults {
   private static final int CENSUS_LEAD_SECONDS = 2;
   private static final String ONE_PER_ZONE = "one server a zone";
@@ -45,10 +45,13 @@ final class Faults {
     this.zeroNanos = zeroNanos;
   }
 
-  /** The second of the options' faults takes the second victim: the first has lost its tokens. */
+  /**
+   * Plans the faults. A second fault from the options targets a second server, because the first
+   * has lost its ordering tokens.
+   */
   static List<Fault> plan(Options options, Workload workload, List<String> victims) {
     var plan = new ArrayList<Fault>();
-    FaultKind harm = workload.harm();
+    FaultKind harm = workload.faultKind();
     for (int i = 0; harm != FaultKind.NONE && i < workload.count("faultTimes"); i++) {
       int at = workload.count("faultAt") + i * workload.count("faultEvery");
       String server =
@@ -103,7 +106,7 @@ final class Faults {
     }
     if (victim != null) {
       sleepUntil(plan.get(0).atSecond() - CENSUS_LEAD_SECONDS);
-      victim.takeCensus();
+      victim.recordReplicas();
     }
     for (Fault fault : plan) {
       sleepUntil(fault.atSecond());
@@ -117,7 +120,7 @@ final class Faults {
     if (victim == null) {
       return null;
     }
-    victim.awaitWhole(nanosAt(workload.count("seconds")));
+    victim.awaitCaughtUp(nanosAt(workload.count("seconds")));
     sleepUntil(workload.count("seconds"));
     return victim.aftermath();
   }

@@ -18,7 +18,7 @@ import tessera.bench.workload.Workload;
 
 /** The command line of a run. */
 final class Options {
-  /** Without this a profile blames the nearest safepoint. */
+  /** Without these options, a profile attributes each sample to the nearest safepoint. */
   private static final String EXACT_STACKS =
       "-XX:+UnlockDiagnosticVMOptions -XX:+DebugNonSafepoints ";
 
@@ -170,7 +170,7 @@ final class Options {
     }
     Workload loaded = Workload.load(workload, settings);
     validate(loaded);
-    if (loaded.harm() == FaultKind.STALL && victim == null) {
+    if (loaded.faultKind() == FaultKind.STALL && victim == null) {
       victim = "s" + loaded.count("servers"); // Its disk is made before any board is placed.
     }
     return loaded;
@@ -196,13 +196,13 @@ final class Options {
     require(scale > 0 && size > 0, "--scale and --size must be above 0");
     require(threads == null || threads >= 1, "--threads must be 1 or more");
     boolean meddles =
-        workload.harm() != FaultKind.NONE
+        workload.faultKind() != FaultKind.NONE
             || workload.count("rest") + workload.count("coresEach") > 0;
     require(urls.isEmpty() || !(meddles || profiled != null), "that needs a local cluster");
     List<Integer> faultsAt =
         Stream.of(killAt, pauseAt, addAt, drainAt).filter(Objects::nonNull).sorted().toList();
     require(
-        workload.harm() == FaultKind.NONE || faultsAt.isEmpty(),
+        workload.faultKind() == FaultKind.NONE || faultsAt.isEmpty(),
         "this workload has a fault of its own");
     require(
         workload.count("servers") * workload.count("coresEach") < LocalCluster.CORES,

@@ -20,9 +20,9 @@ import tessera.bench.rig.LocalCluster;
 import tessera.bench.rig.ProcessMeter;
 import tessera.client.Counters;
 
-/** What the servers and the generator spend on the measured seconds. */
+/** Measures the resources that the servers and the generator use during the measured period. */
 final class ResourceMeasurement {
-  /** A large fleet's metrics are read less often than every second, to keep to this. */
+  /** A large fleet's metrics are read less than once a second, to stay within this rate. */
   private static final int MAX_SCRAPES_PER_SECOND = 100;
 
   private static final int THREAD_SAMPLE_SECONDS = 5;

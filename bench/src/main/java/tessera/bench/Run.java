@@ -39,12 +39,15 @@ import tessera.bench.workload.Surge;
 import tessera.bench.workload.Workload;
 import tessera.client.TesseraClient;
 
-/** One load machine's run, from making boards to checking what became of them. */
+/** One load machine's run, from creating the boards to checking their final states. */
 final class Run {
-  /** Well under what a thread carries, since a full one is late. */
+  /** This is well below a thread's capacity, because a saturated thread sends late. */
   private static final double EDITS_PER_THREAD = 18_750;
 
-  /** A ladder ends at a rung that leaves unconfirmed the edits of this many seconds. */
+  /**
+   * A stepped run stops at a step that ends with more than this many seconds' worth of edits
+   * unconfirmed.
+   */
   private static final double HOPELESS_SECONDS = 0.5;
 
   private static final int MODEST_SUBJECTS = 4;
@@ -97,8 +100,8 @@ final class Run {
             .get(options.part - 1);
     RateSchedule pace = RateSchedule.of(workload);
     List<Layout> shares = share(layout, pace);
-    List<Layout> crowd = workload.harm() == FaultKind.CROWD ? crowd() : List.of();
-    List<Layout> greedy = workload.harm() == FaultKind.SURGE ? greedy() : List.of();
+    List<Layout> crowd = workload.faultKind() == FaultKind.CROWD ? crowd() : List.of();
+    List<Layout> greedy = workload.faultKind() == FaultKind.SURGE ? greedy() : List.of();
     var surge = new Surge(workload, layout.rate());
     int threads = shares.size() + crowd.size() + greedy.size();
     try (var load = new Load(workload, seeds, token, threads)) {
@@ -136,7 +139,10 @@ final class Run {
     }
   }
 
-  /** With two ports for each thread if possible, since a move stays among one thread's boards. */
+  /**
+   * Splits the load among threads. Each gets at least two ports if possible, since a move involves
+   * only one thread's boards.
+   */
   private List<Layout> share(Layout layout, RateSchedule pace) {
     double rate = Math.rint(layout.rate() * pace.highestFactor());
     int usual = Math.min((int) Math.ceil(rate / EDITS_PER_THREAD), LocalCluster.CORES / 2);
@@ -151,7 +157,7 @@ final class Run {
     return crowd.split((int) Math.ceil(crowd.rate() / EDITS_PER_THREAD));
   }
 
-  /** Boards of its own, in the same shape as the others. */
+  /** Returns separate boards for the greedy subject, with the same distribution as the others. */
   private List<Layout> greedy() {
     return Layout.draw(workload, name + "-greedy", options.size, options.scale, servers.size())
         .split(workload.count("surgeThreads"));
@@ -162,7 +168,8 @@ final class Run {
   }
 
   /**
-   * The victims are those that order the busiest boards, the busiest first, unless one is named.
+   * Plans the faults. Unless a server is named, they target the sequencers of the busiest boards,
+   * busiest first.
    */
   private List<Fault> planFaults(Load load, Layout layout) {
     Map<String, List<String>> rosters = load.placement().rosters();
@@ -174,17 +181,17 @@ final class Run {
             .map(sequencerOf)
             .distinct()
             .toList();
-    if (workload.harm() == FaultKind.SURGE) {
+    if (workload.faultKind() == FaultKind.SURGE) {
       load.markBystanders(Set.copyOf(layout.boards())::contains);
       return Faults.plan(options, workload, victims);
     }
-    if (workload.harm() == FaultKind.CROWD) {
+    if (workload.faultKind() == FaultKind.CROWD) {
       load.markBystanders(board -> !board.busy());
       return Faults.plan(options, workload, List.of(crowdedServer()));
     }
     List<Fault> plan =
         Faults.plan(options, workload, options.victim != null ? List.of(options.victim) : victims);
-    if (!plan.isEmpty() && workload.harm() != FaultKind.LOSE) {
+    if (!plan.isEmpty() && workload.faultKind() != FaultKind.LOSE) {
       load.markBystanders(board -> !sequencerOf.apply(board).equals(plan.get(0).server()));
     }
     return plan;
@@ -196,7 +203,8 @@ final class Run {
       return null;
     }
     System.err.println("Measuring the idle servers");
-    // First as long again, for the last snapshots and compilations, and for /metrics to be loaded.
+    // Wait for the same time first, so that snapshots and JIT compilation finish and the /metrics
+    // code is loaded.
     new Gauges(admin, servers, new Series()).finish().join();
     SECONDS.sleep(idleSeconds);
     var gauges = new Gauges(admin, servers, new Series());
@@ -230,7 +238,7 @@ final class Run {
       awaitSecond(zeroNanos, second, "warm-up", load);
       surge.onSecond(load.progress().applied());
     }
-    var stretch =
+    var measurement =
         new ResourceMeasurement(
             load, admin, options.part == 1 ? servers : Map.of(), cluster, series);
     for (int second = 1; second <= seconds; second++) {
@@ -242,10 +250,10 @@ final class Run {
         seconds = second;
         load.endAt(zeroNanos + SECONDS.toNanos(second));
       } else if (second < seconds) {
-        stretch.onSecond(second);
+        measurement.onSecond(second);
       }
     }
-    stretch.finish(extras);
+    measurement.finish(extras);
     long drainedNanos = System.nanoTime() + SECONDS.toNanos(workload.count("drain"));
     while (!load.progress().sawWrongAnswer()
         && System.nanoTime() - drainedNanos < 0
@@ -260,7 +268,7 @@ final class Run {
             + options.profiled
             + ".jfr");
     load.stop();
-    return stretch.observed(faults, load.progress().sawWrongAnswer() ? null : harm.join());
+    return measurement.observed(faults, load.progress().sawWrongAnswer() ? null : harm.join());
   }
 
   private static void awaitSecond(long zeroNanos, int second, String phase, Load load)
@@ -285,7 +293,7 @@ final class Run {
       return CompletableFuture.completedFuture(null);
     }
     FaultedServer victim = null;
-    if (workload.harm().hasVictim()) {
+    if (workload.faultKind().hasVictim()) {
       String server = plan.get(0).server();
       victim = new FaultedServer(server, cluster.url(server), admin, load);
     }

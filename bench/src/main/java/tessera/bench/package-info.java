@@ -1,8 +1,8 @@
 /**
  * {@code ./tessera bench}: an open-loop load generator that uses only the public API.
  *
- * <p>A {@code workload} says what to offer, the {@code rig} runs and observes servers, the {@code
- * load} offers edits and checks the answers, and a {@code report} holds the figures.
+ * <p>The {@code workload} package defines the load, {@code rig} runs and observes servers, {@code
+ * load} sends edits and checks the answers, and {@code report} presents the results.
  */
 @NullMarked
 package tessera.bench;

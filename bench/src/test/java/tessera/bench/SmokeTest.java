@@ -16,7 +16,7 @@ import tessera.bench.report.RunCounts;
 import tessera.bench.rig.Launcher;
 import tessera.bench.rig.LocalCluster;
 
-/** The whole command against real servers. It judges answers and counts, and never speed. */
+/** Runs the whole command against real servers. It checks answers and counts, but never speed. */
 @Timeout(value = 10, unit = TimeUnit.MINUTES)
 final class SmokeTest {
   private static final String SMALL_JVM = "-XX:TieredStopAtLevel=1 -Xmx512m";

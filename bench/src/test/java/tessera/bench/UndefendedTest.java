@@ -7,8 +7,8 @@ import java.io.IOException;
 import org.junit.jupiter.api.Test;
 
 /**
- * Running the patches in {@code bench/undefended} takes long, so a build only keeps them from
- * rotting.
+ * Checks that the patches in {@code bench/undefended} still apply. Running them would take too long
+ * for a build.
  */
 final class UndefendedTest {
   @Test

@@ -10,11 +10,12 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One session's connections, opened on demand, and the errands that rest between attempts.
+ * One session's connections, which are opened on demand, and its requests that are waiting to
+ * retry.
  *
- * <p>A session that has all the connections it may have uses those, and lets servers forward. It
- * does not trade a silent one for a new one: when a whole cluster is slow, every session would, and
- * their handshakes would keep it slow.
+ * <p>A session that has reached its connection limit uses the connections that it has, and relies
+ * on servers to forward. It does not replace a silent connection with a new one. If the whole
+ * cluster were slow, every session would do so, and their handshakes would keep it slow.
  */
 final class ConnectionPool implements ServerLink.Owner {
 
@@ -26,8 +27,8 @@ final class ConnectionPool implements ServerLink.Owner {
   private final int maxLinks;
   private final Map<ServerHealth, ServerLink> open = new LinkedHashMap<>();
   private final Set<ServerLink> leaving = new LinkedHashSet<>();
-  private final Set<RetryingRequest> resting = new LinkedHashSet<>();
-  private @Nullable ServerHealth home;
+  private final Set<RetryingRequest> backingOff = new LinkedHashSet<>();
+  private @Nullable ServerHealth pinned;
   private boolean closed;
 
   ConnectionPool(
@@ -48,14 +49,14 @@ final class ConnectionPool implements ServerLink.Owner {
   }
 
   void stayWith(String server) {
-    home = routingTable.named(server);
+    pinned = routingTable.named(server);
   }
 
   ServerLink linkFor(String board) {
     long nowNanos = environment.nanos();
     ServerHealth server =
-        home != null && !home.isSuspected(nowNanos)
-            ? home
+        pinned != null && !pinned.isSuspected(nowNanos)
+            ? pinned
             : routingTable.serverFor(board, nowNanos);
     ServerLink link = open.get(server);
     if (link != null) {
@@ -64,13 +65,16 @@ final class ConnectionPool implements ServerLink.Owner {
     if (isFull()) {
       closeOneDisused();
     }
-    return isFull() ? standIn(board) : connect(server);
+    return isFull() ? bestOpenLink(board) : connect(server);
   }
 
-  /** A server that keeps refusing must not keep a full session from trying another. */
-  void giveWay(ServerLink refusing) {
-    if (refusing.server().equals(home)) {
-      home = null;
+  /**
+   * Stops using a server that keeps refusing, so that a session at its connection limit can try
+   * another.
+   */
+  void stopUsing(ServerLink refusing) {
+    if (refusing.server().equals(pinned)) {
+      pinned = null;
     }
     if (isFull()) {
       close(refusing);
@@ -90,24 +94,27 @@ final class ConnectionPool implements ServerLink.Owner {
     return open.size() >= maxLinks;
   }
 
-  /** A server that serves, and if possible one that holds the board and so need not forward. */
-  private ServerLink standIn(String board) {
+  /**
+   * Chooses among the open links. It prefers a responsive server, and then one that holds the board
+   * and so need not forward.
+   */
+  private ServerLink bestOpenLink(String board) {
     var choices = new ArrayList<ServerLink>(open.size());
     int best = 0;
     for (ServerLink link : open.values()) {
-      int merit = meritOf(link, board);
-      if (merit > best) {
-        best = merit;
+      int score = scoreOf(link, board);
+      if (score > best) {
+        best = score;
         choices.clear();
       }
-      if (merit == best) {
+      if (score == best) {
         choices.add(link);
       }
     }
     return choices.get(environment.random().nextInt(choices.size()));
   }
 
-  private int meritOf(ServerLink link, String board) {
+  private int scoreOf(ServerLink link, String board) {
     if (link.isSilent()) {
       return 0;
     }
@@ -121,7 +128,10 @@ final class ConnectionPool implements ServerLink.Owner {
     return link;
   }
 
-  /** Even the same address gets a new connection, since a load balancer may be behind it. */
+  /**
+   * Retires the link. A new connection is opened even to the same address, since that may be a load
+   * balancer.
+   */
   @Override
   public void onLeaving(ServerLink link) {
     open.remove(link.server(), link);
@@ -135,28 +145,30 @@ final class ConnectionPool implements ServerLink.Owner {
     leaving.remove(link);
   }
 
-  void sendLater(RetryingRequest errand, long delayMillis) {
+  void sendLater(RetryingRequest request, long delayMillis) {
     if (delayMillis == 0 || closed) {
-      errand.send();
+      request.send();
       return;
     }
-    resting.add(errand);
+    backingOff.add(request);
     environment.schedule(
         delayMillis,
         () -> {
-          if (resting.remove(errand)) {
-            errand.send();
+          if (backingOff.remove(request)) {
+            request.send();
           }
         });
   }
 
-  /** Every errand tries once more, finds the session closed, and ends. */
+  /**
+   * Closes all links. Every pending request then retries once, finds the session closed, and ends.
+   */
   void close() {
     closed = true;
     List.copyOf(open.values()).forEach(ConnectionPool::close);
     List.copyOf(leaving).forEach(ConnectionPool::close);
-    List<RetryingRequest> woken = List.copyOf(resting);
-    resting.clear();
+    List<RetryingRequest> woken = List.copyOf(backingOff);
+    backingOff.clear();
     woken.forEach(RetryingRequest::send);
   }
 

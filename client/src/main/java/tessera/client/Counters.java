@@ -2,7 +2,7 @@ package tessera.client;
 
 import java.util.concurrent.atomic.LongAdder;
 
-/** What a client's sessions have done out of sight, since it was made. */
+/** Counts the connections and retries that a client's sessions have made since it was created. */
 public final class Counters {
   final LongAdder connections = new LongAdder();
   final LongAdder resends = new LongAdder();
@@ -15,12 +15,12 @@ public final class Counters {
     return connections.sum();
   }
 
-  /** Requests that were sent again, after a refusal or for want of an answer. */
+  /** Requests that were sent again, after a refusal or a missing answer. */
   public long resends() {
     return resends.sum();
   }
 
-  /** Edits that were tried again under a new name, after {@code held} or {@code aborted}. */
+  /** Edits that were retried under a new id, after {@code held} or {@code aborted}. */
   public long retries() {
     return retries.sum();
   }

@@ -37,7 +37,10 @@ public final class Edit {
     return new Edit(all, members + ',' + member(board, opsJson));
   }
 
-  /** In order of name. The first decides the edit, so its sequencer answers soonest. */
+  /**
+   * Returns the boards in name order. The first is the edit's decider, so its sequencer answers
+   * soonest.
+   */
   public List<String> boards() {
     return boards;
   }

@@ -11,12 +11,13 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * Names one user's edits, and keeps those that share a board in order.
+ * Numbers one user's edits, and keeps those that share a board in order.
  *
- * <p>An edit is sent only when every earlier one on any of its boards has its outcome. Sending in
- * order down one connection would not do: the first may be refused or {@code held} while the second
- * goes through, and after a failover a copy of the first may still be on its way through the old
- * server. Lanes are joined in one order, so edits of several boards can't wait for each other.
+ * <p>An edit is sent only when every earlier edit to any of its boards has an outcome. Sending them
+ * in order on one connection would not be enough. The first may be refused or {@code held} while
+ * the second succeeds, and after a failover a copy of the first may still be in flight through the
+ * old server. An edit joins the queues of all its boards at once, so multi-board edits cannot
+ * deadlock.
  */
 final class EditQueue {
   final String client;
@@ -24,7 +25,7 @@ final class EditQueue {
   final Queries queries;
   final SeenSeqs seen;
 
-  private final Map<String, ArrayDeque<EditSubmission>> lanes = new HashMap<>();
+  private final Map<String, ArrayDeque<EditSubmission>> queues = new HashMap<>();
   private final ArrayDeque<EditSubmission> ready = new ArrayDeque<>();
   private boolean starting;
 
@@ -43,9 +44,9 @@ final class EditQueue {
   void submit(Edit edit, Consumer<Outcome> done) {
     var submission = new EditSubmission(this, edit, edit.boards(), done);
     for (String board : edit.boards()) {
-      lanes.computeIfAbsent(board, unused -> new ArrayDeque<>(2)).add(submission);
+      queues.computeIfAbsent(board, unused -> new ArrayDeque<>(2)).add(submission);
     }
-    if (leadsItsLanes(submission)) {
+    if (isFirstInItsQueues(submission)) {
       submission.send();
     }
   }
@@ -67,19 +68,20 @@ final class EditQueue {
     return unsettled.isEmpty() ? lastN : unsettled.iterator().next() - 1;
   }
 
-  /** Tells of the outcome before any successor can have one. */
-  void finish(EditSubmission submission, Runnable tell) {
-    for (String board : submission.lanes()) {
-      ArrayDeque<EditSubmission> lane = requireNonNull(lanes.get(board));
-      lane.removeFirst();
-      if (lane.isEmpty()) {
-        lanes.remove(board);
-      } else if (leadsItsLanes(lane.getFirst())) {
-        ready.add(lane.getFirst());
+  /** Reports an edit's outcome, and only then sends its successors. */
+  void finish(EditSubmission submission, Runnable report) {
+    for (String board : submission.orderedBoards()) {
+      ArrayDeque<EditSubmission> queue = requireNonNull(queues.get(board));
+      queue.removeFirst();
+      if (queue.isEmpty()) {
+        queues.remove(board);
+      } else if (isFirstInItsQueues(queue.getFirst())) {
+        ready.add(queue.getFirst());
       }
     }
-    tell.run();
-    // A loop and not recursion: in a closed session, thousands end one after the other.
+    report.run();
+    // This is a loop instead of recursion, because thousands of edits end in a row when a session
+    // closes.
     if (!starting) {
       starting = true;
       while (!ready.isEmpty()) {
@@ -89,9 +91,9 @@ final class EditQueue {
     }
   }
 
-  private boolean leadsItsLanes(EditSubmission submission) {
-    for (String board : submission.lanes()) {
-      if (!requireNonNull(lanes.get(board)).getFirst().equals(submission)) {
+  private boolean isFirstInItsQueues(EditSubmission submission) {
+    for (String board : submission.orderedBoards()) {
+      if (!requireNonNull(queues.get(board)).getFirst().equals(submission)) {
         return false;
       }
     }

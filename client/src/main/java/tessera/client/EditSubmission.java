@@ -7,9 +7,9 @@ import java.util.function.Consumer;
 /**
  * One edit, from its first attempt to its outcome.
  *
- * <p>Patience limits only an edit that is known to have had no effect. Once an attempt has gone
- * unanswered it is resent for as long as it takes, since giving up would leave the user in doubt
- * and let the next edit overtake it.
+ * <p>The client's retry timeout (its patience) applies only while the edit is known to have had no
+ * effect. Once an attempt has gone unanswered, the edit is resent indefinitely, because giving up
+ * would leave the user in doubt and would let the next edit overtake it.
  */
 final class EditSubmission extends RetryingRequest {
   /** How far ahead of a server's clock the API lets {@code at} be. */
@@ -17,30 +17,33 @@ final class EditSubmission extends RetryingRequest {
 
   private final EditQueue edits;
   private final Edit edit;
-  private final List<String> lanes;
+  private final List<String> orderedBoards;
   private final Consumer<Outcome> done;
 
-  /** Zero until it is first sent, and again after a rejection that is worth a new try. */
+  /**
+   * The edit's number. It is zero until the edit is first sent, and again after a rejection that
+   * can be retried.
+   */
   private long n;
 
   private long atMillis;
   private boolean inDoubt;
 
-  /** For each board, a seq from before the first attempt: where a search of history starts. */
+  /** For each board, a seq from before the first attempt, at which a history search can start. */
   private final long[] seqsBefore;
 
-  EditSubmission(EditQueue edits, Edit edit, List<String> lanes, Consumer<Outcome> done) {
+  EditSubmission(EditQueue edits, Edit edit, List<String> orderedBoards, Consumer<Outcome> done) {
     super(edits.pool, edit.boards().get(0));
     this.edits = edits;
     this.edit = edit;
-    this.lanes = lanes;
+    this.orderedBoards = orderedBoards;
     this.done = done;
     this.seqsBefore = new long[edit.boards().size()];
   }
 
-  /** The boards on which it keeps its place among the session's edits. */
-  List<String> lanes() {
-    return lanes;
+  /** The boards on which this edit is ordered among the session's edits. */
+  List<String> orderedBoards() {
+    return orderedBoards;
   }
 
   private List<String> boards() {
@@ -73,8 +76,8 @@ final class EditSubmission extends RetryingRequest {
   }
 
   @Override
-  boolean persists(ServerLink link, ServerMessage setback) {
-    // A refusal says nothing of earlier attempts, so doubt is never lifted by one.
+  boolean shouldRetry(ServerLink link, ServerMessage setback) {
+    // A refusal says nothing about earlier attempts, so it never clears the doubt.
     inDoubt |= setback.status.equals("unknown");
     return inDoubt || hasPatience();
   }
@@ -113,12 +116,13 @@ final class EditSubmission extends RetryingRequest {
           .outcome(boards(), seqsBefore)
           .thenAccept(this::finish);
     } else if (inDoubt && hasPatience()) {
-      // An earlier attempt may have been valid: this server's clock, or the token, may be at fault.
+      // An earlier attempt may have been valid, since the fault may lie with this server's clock
+      // or the token.
       pool.routingTable.moveOn(board, link.server(), pool.environment.nanos());
       sendAfterBackoff(0);
     } else if (hasPatience()
         && (answer.reason.equals("expired") || answer.reason.equals("malformed"))) {
-      // The server's clock may have been set since the link last heard it.
+      // The server's clock may have been adjusted since the link last read it.
       link.refreshTime(() -> onTimeRefreshed(link.serverMillis(), answer));
     } else {
       giveUp(answer.reason, answer.message);

@@ -3,7 +3,10 @@ package tessera.client;
 import java.net.URI;
 import java.util.random.RandomGenerator;
 
-/** All that a session's core knows of the world. Callbacks come later, on the session's thread. */
+/**
+ * The clock, timers, randomness and network that a session uses, so that tests can replace them.
+ * Callbacks run later, on the session's thread.
+ */
 interface Environment {
   long nanos();
 
@@ -14,21 +17,24 @@ interface Environment {
   /** Opens a WebSocket, and says hello on it under {@link ServerLink#HELLO_REF}. */
   Connection connect(URI server, Listener listener);
 
-  /** The way to one server. */
+  /** A connection to one server. */
   interface Connection {
-    /** Only once the hello has been answered. */
+    /** Sends a message. It may be called only after the hello has been answered. */
     void send(String json);
 
-    /** Says hello again, with the token as it is now. */
+    /** Sends the hello again, with the current token. */
     void hello();
 
-    /** For what the WebSocket lacks. The answer reaches the listener, under {@code ref}. */
+    /**
+     * Sends a request that the WebSocket API does not offer. The listener receives the answer under
+     * {@code ref}.
+     */
     void http(long ref, String method, String path, String body);
 
     void close();
   }
 
-  /** What comes back from it. */
+  /** Receives a connection's messages, and the news that it has closed. */
   interface Listener {
     void onMessage(ServerMessage message);
 

@@ -2,7 +2,10 @@ package tessera.client;
 
 import java.util.List;
 
-/** What a watcher is told. States, operations and holds are JSON, as the server sent them. */
+/**
+ * An event that a watcher receives. States, operations and holds are JSON, exactly as the server
+ * sent them.
+ */
 public sealed interface Event {
   String board();
 
@@ -29,7 +32,7 @@ public sealed interface Event {
   /** The multi-board edits that have held something here for long enough to notice. */
   record Pending(String board, String pending) implements Event {}
 
-  /** The copy may be falling behind. The session is looking for a server that can do better. */
+  /** The watcher's copy may be falling behind. The session is looking for a better server. */
   record Stalled(String board, String reason) implements Event {}
 
   /** The watch is in touch with the board's majority again. */

@@ -8,11 +8,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
- * Finds out what became of an edit that is too old to resend.
+ * Searches a board's history for the outcome of an edit that is too old to resend.
  *
- * <p>No copy of an expired edit is applied afresh, so history has the last word. But the end of a
- * page is not the end of history, as a cut-off replica serves what it has. A default read therefore
- * says first how far the search must go.
+ * <p>An expired edit can no longer be applied, so the history is conclusive. However, the end of a
+ * page need not be the end of the history, because a partitioned replica serves only what it has. A
+ * default read therefore first establishes how far the search must go.
  */
 final class HistorySearch {
   private static final int PAGE_EVENTS = 1_000;

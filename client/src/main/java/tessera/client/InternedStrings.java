@@ -2,7 +2,10 @@ package tessera.client;
 
 import org.jspecify.annotations.Nullable;
 
-/** The words in every answer and event, so that reading one makes no new string and no new hash. */
+/**
+ * Interns the strings that occur in every answer and event, so that parsing them needs no
+ * allocation or rehashing.
+ */
 final class InternedStrings {
   private static final int SLOTS = 128;
   private static final @Nullable String[] WORDS = new String[SLOTS];

@@ -6,7 +6,10 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Collectors;
 
-/** Guards what is pasted into requests: a server can't say which request it was unable to parse. */
+/**
+ * Validates the ids and JSON that are embedded in requests, because a server cannot say which
+ * request it failed to parse.
+ */
 final class Json {
   private static final int MAX_ID_CHARS = 64;
 

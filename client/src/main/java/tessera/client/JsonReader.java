@@ -8,10 +8,11 @@ import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads JSON in place, and throws {@link IllegalArgumentException} at whatever RFC 8259 forbids.
+ * Parses JSON in place, and throws {@link IllegalArgumentException} for anything that RFC 8259
+ * forbids.
  *
- * <p>A message is a few hundred bytes, most of which are passed on unread. Setting up a general
- * parser for each cost more than reading it; see {@code journal/generator-speed.md}.
+ * <p>A message is a few hundred bytes, most of which are passed on unparsed. Setting up a general
+ * parser for each message cost more than parsing it; see {@code journal/generator-speed.md}.
  */
 final class JsonReader {
   private static final int MAX_DEPTH = 500;
@@ -74,7 +75,7 @@ final class JsonReader {
     return name;
   }
 
-  /** A string that is probably one of the API's own. */
+  /** Reads a string, and returns the interned instance if it is one of the API's keywords. */
   String word() {
     int from = skipString();
     String known = InternedStrings.find(bytes, from, at - 1);
@@ -156,7 +157,7 @@ final class JsonReader {
     }
   }
 
-  /** Eight bytes at a time, up to a quote, a backslash or a control character. */
+  /** Skips eight bytes at a time, up to a quote, a backslash or a control character. */
   private void skipPlainWords() {
     int next = at;
     for (; next + Long.BYTES <= end; next += Long.BYTES) {

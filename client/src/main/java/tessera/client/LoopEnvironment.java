@@ -13,13 +13,16 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.random.RandomGenerator;
 import org.slf4j.LoggerFactory;
 
-/** The real world, on one Netty event loop. */
+/** The production {@link Environment}, which runs on one Netty event loop. */
 @SuppressWarnings("FutureReturnValueIgnored") // Timers are never cancelled.
 final class LoopEnvironment implements Environment, Session.Owner {
   private final EventLoop loop;
   private final Transport transport;
 
-  /** By millisecond: every link ticks, and thousands of timers would each wake the thread. */
+  /**
+   * The timers, grouped by millisecond. Every link has one, and thousands of separate timers would
+   * each wake the thread.
+   */
   private final LongObjectHashMap<List<Runnable>> timers = new LongObjectHashMap<>();
 
   LoopEnvironment(EventLoop loop, Transport transport) {

@@ -7,10 +7,10 @@ import java.util.Map;
 /** What became of an edit, after whatever resending and retrying it took. */
 public sealed interface Outcome {
   /**
-   * Durable, and applied once on every board named.
+   * The edit is durable, and was applied exactly once on each of its boards.
    *
-   * @param n with {@link Session#id()}, the name that watchers see the edit under
-   * @param seqs the place that it took on each board
+   * @param n together with {@link Session#id()}, the id under which watchers see the edit
+   * @param seqs the edit's position on each board
    */
   record Confirmed(long n, Map<String, Long> seqs) implements Outcome {
     public long seq(String board) {
@@ -18,19 +18,22 @@ public sealed interface Outcome {
     }
   }
 
-  /** Applied nowhere, for a reason such as {@code overlap} that was true of a board at a seq. */
+  /**
+   * The edit was not applied, for a reason such as {@code overlap} that held on this board at this
+   * seq.
+   */
   record Rejected(String board, long seq, String reason, String message) implements Outcome {}
 
   /**
-   * Not applied, and never will be. The reason is the server's for an invalid edit; or the last
-   * obstacle when patience ran out, such as {@code no_majority}, {@code held} or {@code
-   * unreachable}; or {@code expired}, {@code backlog} or {@code closed}.
+   * The edit was not applied, and never will be. For an invalid edit the reason is the server's. If
+   * the client's patience ran out, it is the last error, such as {@code no_majority}, {@code held}
+   * or {@code unreachable}. Otherwise it is {@code expired}, {@code backlog} or {@code closed}.
    */
   record Failed(String reason, String message) implements Outcome {}
 
   /**
-   * It may have been applied, or may yet be, and the session can no longer find out: it was closed,
-   * it lost its rights, or the board's history does not reach back far enough.
+   * The edit may have been applied, or may yet be. The session can no longer find out, because it
+   * was closed, it lost its authorisation, or the board's history does not reach back far enough.
    */
   record Unknown(String message) implements Outcome {}
 }

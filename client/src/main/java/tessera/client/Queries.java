@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
-/** Reads, history, and the other requests that need no name. */
+/** Sends reads, history requests and the other requests that are idempotent without an id. */
 final class Queries {
   private final ConnectionPool pool;
   private final SeenSeqs seen;
@@ -58,7 +58,7 @@ final class Queries {
     return http(board, "PUT", "/v1/boards/" + board, spec.toJson()).thenAccept(created -> {});
   }
 
-  /** Asks where everything is, and tells the fleet. */
+  /** Fetches the cluster's servers and rosters, and updates the routing table. */
   CompletableFuture<Placement> survey() {
     return http(RoutingTable.ANY_BOARD, "GET", "/v1/cluster", "")
         .thenCombine(http(RoutingTable.ANY_BOARD, "GET", "/v1/placement", ""), Placement::of)

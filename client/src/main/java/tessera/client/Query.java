@@ -2,7 +2,7 @@ package tessera.client;
 
 import java.util.concurrent.CompletableFuture;
 
-/** A request that is harmless to repeat. */
+/** An idempotent request, which can be retried freely. */
 final class Query extends RetryingRequest {
   /** Puts the request on a connection. */
   interface Question {
@@ -39,7 +39,7 @@ final class Query extends RetryingRequest {
   }
 
   @Override
-  boolean persists(ServerLink link, ServerMessage setback) {
+  boolean shouldRetry(ServerLink link, ServerMessage setback) {
     return hasPatience();
   }
 

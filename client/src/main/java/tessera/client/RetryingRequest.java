@@ -1,8 +1,8 @@
 package tessera.client;
 
-/** A request that goes from server to server until it has an answer worth keeping. */
+/** A request that is retried, failing over between servers, until it gets a final answer. */
 abstract class RetryingRequest implements ServerLink.Call {
-  /** How long a server may work on one attempt, before another server gets the chance. */
+  /** How long a server may work on one attempt before another server is tried. */
   static final long ATTEMPT_MILLIS = 2_000;
 
   private static final int PROMPT_ATTEMPTS = 2;
@@ -21,11 +21,14 @@ abstract class RetryingRequest implements ServerLink.Call {
     this.startNanos = pool.environment.nanos();
   }
 
-  /** An answer that is neither {@code refused} nor {@code unknown}. */
+  /** Handles an answer that is neither {@code refused} nor {@code unknown}. */
   abstract void onOutcome(ServerLink link, ServerMessage answer);
 
-  /** One that is. Returns whether to try again; if not, {@link #giveUp} follows. */
-  abstract boolean persists(ServerLink link, ServerMessage setback);
+  /**
+   * Handles a {@code refused} or {@code unknown} answer. Returns whether to retry; if not, {@link
+   * #giveUp} is called.
+   */
+  abstract boolean shouldRetry(ServerLink link, ServerMessage setback);
 
   abstract void giveUp(String reason, String message);
 
@@ -44,7 +47,8 @@ abstract class RetryingRequest implements ServerLink.Call {
   @Override
   public final void onAnswer(ServerLink link, ServerMessage answer) {
     boolean setback = answer.status.equals("refused") || answer.status.equals("unknown");
-    // These two are the board's troubles more than the server's: asking around would add to them.
+    // These two reasons concern the board more than the server, and trying other servers would
+    // only add load.
     boolean moves =
         setback && !answer.reason.equals("overloaded") && !answer.reason.equals("in_doubt");
     if (moves && !answer.reason.equals(ServerLink.UNREACHABLE)) {
@@ -53,12 +57,13 @@ abstract class RetryingRequest implements ServerLink.Call {
     if (moves && !pool.isClosed()) {
       pool.routingTable.moveOn(board, link.server(), pool.environment.nanos());
     } else if (!answer.sooner.isEmpty()) {
-      // Not after a setback: two servers on a minority side would name each other for ever.
+      // The hint is ignored on failover, because two servers in a minority partition would
+      // recommend each other for ever.
       pool.routingTable.prefer(board, answer.sooner);
     }
     if (!setback) {
       onOutcome(link, answer);
-    } else if (!persists(link, answer)) {
+    } else if (!shouldRetry(link, answer)) {
       giveUp(answer.reason, answer.message);
     } else {
       pool.counters.resends.increment();
@@ -69,14 +74,17 @@ abstract class RetryingRequest implements ServerLink.Call {
         if (moves
             && setbacks > SETBACKS_BEFORE_CLOSING
             && !answer.reason.equals(ServerLink.UNREACHABLE)) {
-          pool.giveWay(link);
+          pool.stopUsing(link);
         }
         sendAfterBackoff(moves ? 0 : answer.retryAfterMillis);
       }
     }
   }
 
-  /** With jitter, so that those who collided, or failed together, do not return together. */
+  /**
+   * Retries with exponential backoff and jitter, so that requests that collided or failed together
+   * do not retry together.
+   */
   final void sendAfterBackoff(long atLeastMillis) {
     long spreadMillis = Math.min(MAX_BACKOFF_MILLIS, MIN_BACKOFF_MILLIS << Math.min(setbacks++, 8));
     pool.sendLater(this, atLeastMillis + 1 + pool.environment.random().nextLong(spreadMillis));

@@ -14,11 +14,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which server to ask about which board. It is only ever a guess, since any server takes any
- * request; so threads share it without locks, and a lost update costs one forwarded request.
+ * Chooses the server to ask about each board. The choice is only a hint, since any server accepts
+ * any request. Threads therefore share the table without locks, and a lost update costs one
+ * forwarded request.
  */
 final class RoutingTable {
-  /** In place of a board, for requests that concern none. */
+  /** Stands for the board in requests that concern no board. */
   static final String ANY_BOARD = "";
 
   /** Boards beyond this many share one route, through whichever server works. */
@@ -26,7 +27,7 @@ final class RoutingTable {
 
   private static final long MIN_SURVEY_GAP_NANOS = SECONDS.toNanos(10);
 
-  /** Servers to try in turn, and the one whose turn it is. */
+  /** The servers to try for a board, in order, and the one currently preferred. */
   private static final class Route {
     final List<ServerHealth> roster;
     volatile ServerHealth preferred;
@@ -56,7 +57,10 @@ final class RoutingTable {
     return preferred.isSuspected(nowNanos) ? after(preferred, route, nowNanos) : preferred;
   }
 
-  /** Its boards do not come back to it until an answer names it, which is once it is well again. */
+  /**
+   * Routes boards away from a server that is stopping. They return only when an answer recommends
+   * it, which happens once it is healthy again.
+   */
   void onLeaving(ServerHealth server, long nowNanos) {
     boolean isNews = !server.isSuspected(nowNanos);
     server.onLeaving(nowNanos);
@@ -75,7 +79,9 @@ final class RoutingTable {
     return routes.getOrDefault(board, anywhere).roster.contains(server);
   }
 
-  /** Many requests fail together, and the board moves on only once for all of them. */
+  /**
+   * Switches the board to its next server. When many requests fail together, it switches only once.
+   */
   void moveOn(String board, ServerHealth failed, long nowNanos) {
     Route route = routes.getOrDefault(board, anywhere);
     ServerHealth preferred = route.preferred;
@@ -97,7 +103,10 @@ final class RoutingTable {
     }
   }
 
-  /** Whether the caller, and nobody else for a while, should ask the cluster to describe itself. */
+  /**
+   * Whether the caller should refresh the table from the cluster. At most one caller is told so in
+   * each interval.
+   */
   boolean claimSurvey(long nowNanos) {
     long next = nextSurveyNanos.get();
     return stale

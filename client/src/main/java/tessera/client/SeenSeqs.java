@@ -3,7 +3,7 @@ package tessera.client;
 import java.util.HashMap;
 import java.util.Map;
 
-/** How far a session has seen each board, by its own edits, its reads and its watches. */
+/** The highest seq that a session has seen of each board, through its edits, reads and watches. */
 final class SeenSeqs {
   /** Boards beyond this many are not tracked, and so are only ever read linearizably. */
   static final int MAX_BOARDS = 1 << 16;
@@ -16,7 +16,7 @@ final class SeenSeqs {
     }
   }
 
-  /** The board is deleted, and another of its name would start from 0. */
+  /** Resets a deleted board, because another board with its name would start from 0. */
   void forget(String board) {
     highest.computeIfPresent(board, (unused, seq) -> 0L);
   }

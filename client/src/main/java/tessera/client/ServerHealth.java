@@ -4,7 +4,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.net.URI;
 
-/** One server, and whether it is worth trying. All of a client's sessions learn from each other. */
+/**
+ * One server's address, and whether it is suspected to be down. All of a client's sessions share
+ * it.
+ */
 final class ServerHealth {
   /** A suspicion that nobody renews lapses, so that a restarted server is tried again. */
   private static final long SUSPICION_NANOS = SECONDS.toNanos(2);
@@ -28,7 +31,7 @@ final class ServerHealth {
     leaving = false;
   }
 
-  /** A suspicion that its answers do not lift. */
+  /** Suspects a server that is stopping. Its answers do not clear this suspicion. */
   void onLeaving(long nowNanos) {
     leaving = true;
     suspectedAtNanos = nowNanos;
@@ -36,7 +39,8 @@ final class ServerHealth {
   }
 
   void onHeard() {
-    // Every thread comes here for every message: reading keeps the cache line shared.
+    // Every thread runs this for every message, so avoid a write that would invalidate the cache
+    // line.
     if (suspected && !leaving) {
       suspected = false;
     }

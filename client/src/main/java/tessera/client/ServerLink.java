@@ -10,11 +10,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One connection, the calls and watches on it, and the question of whether its server is there.
+ * One connection, with its requests, its watches and a failure detector for its server.
  *
- * <p>Silence is counted in ticks that this thread has lived through, and not by the clock, so a
- * client that was itself paused blames nobody. A silent link gives up its work but stays open: if
- * the server was only collecting garbage, thousands of clients need not connect to it again.
+ * <p>Silence is measured in timer ticks that this thread has run, not by the clock, so a client
+ * that was itself paused suspects no server. A silent link fails its requests and watches but stays
+ * open, so that thousands of clients need not reconnect if the server was only collecting garbage.
  */
 final class ServerLink implements Environment.Listener {
   static final long HELLO_REF = 1;
@@ -31,12 +31,12 @@ final class ServerLink implements Environment.Listener {
   private static final int OVERDUE_TICKS = 140;
 
   private static final long DISUSED_NANOS = SECONDS.toNanos(10);
-  private static final long SHUNNED_NANOS = SECONDS.toNanos(5);
-  private static final long UNHEEDED_REF = 0;
+  private static final long AVOID_NANOS = SECONDS.toNanos(5);
+  private static final long IGNORED_REF = 0;
   private static final Logger LOG = LoggerFactory.getLogger(ServerLink.class);
 
   /**
-   * A request. For each {@link ServerLink#send} it is given one answer, real or {@link
+   * A request. Each {@link ServerLink#send} gives it exactly one answer, from the server or {@link
    * ServerMessage#local}.
    */
   interface Call {
@@ -52,7 +52,7 @@ final class ServerLink implements Environment.Listener {
     void onLost(ServerLink link, ServerMessage why);
   }
 
-  /** Whoever chooses among links. */
+  /** The pool that owns this link. */
   interface Owner {
     /**
      * The server is about to stop. The link takes no new work, and closes when it has its answers.
@@ -79,7 +79,7 @@ final class ServerLink implements Environment.Listener {
 
   private boolean ticking;
   private long idleSinceNanos;
-  private long shunnedUntilNanos;
+  private long avoidUntilNanos;
   private long ticks;
   private int quietTicks;
 
@@ -90,7 +90,7 @@ final class ServerLink implements Environment.Listener {
     this.server = server;
     this.environment = environment;
     this.owner = owner;
-    this.shunnedUntilNanos = environment.nanos();
+    this.avoidUntilNanos = environment.nanos();
     this.connection = environment.connect(server.url(), this);
   }
 
@@ -103,12 +103,15 @@ final class ServerLink implements Environment.Listener {
   }
 
   void onRefused() {
-    shunnedUntilNanos = environment.nanos() + SHUNNED_NANOS;
+    avoidUntilNanos = environment.nanos() + AVOID_NANOS;
   }
 
-  /** A server that can't keep up answers every ping, and sends every edit elsewhere. */
+  /**
+   * Whether the server refused a request recently. Pings cannot show this, because an overloaded
+   * server still answers them.
+   */
   boolean hasRefusedLately() {
-    return environment.nanos() - shunnedUntilNanos < 0;
+    return environment.nanos() - avoidUntilNanos < 0;
   }
 
   boolean isDisused() {
@@ -138,7 +141,7 @@ final class ServerLink implements Environment.Listener {
     feeds.remove(board);
     if (greeted && !closed) {
       connection.send(
-          "{\"type\":\"unwatch\",\"ref\":" + UNHEEDED_REF + ",\"board\":\"" + board + "\"}");
+          "{\"type\":\"unwatch\",\"ref\":" + IGNORED_REF + ",\"board\":\"" + board + "\"}");
     }
   }
 
@@ -178,7 +181,7 @@ final class ServerLink implements Environment.Listener {
   private void onHello(ServerMessage answer) {
     lease.onGranted(answer.expiresAtMillis, serverMillis());
     if (greeted) {
-      // A renewal. If it was turned down, the old token stays in force, and so do the calls.
+      // This was a token renewal. If it was refused, the old token and the calls remain valid.
       return;
     }
     if (answer.status.equals("ok")) {
@@ -207,7 +210,10 @@ final class ServerLink implements Environment.Listener {
     abandon(answerToAll);
   }
 
-  /** What is held back until the hello has been answered has certainly had no effect. */
+  /**
+   * Builds the answer for a lost request. Before the hello is answered nothing has been sent, so
+   * the answer is then "refused" instead of "unknown".
+   */
   ServerMessage noAnswer(String why) {
     return ServerMessage.local(
         greeted ? "unknown" : "refused", UNREACHABLE, server.url() + ": " + why);
@@ -262,7 +268,7 @@ final class ServerLink implements Environment.Listener {
       onClosed("it answers pings, but not requests");
     } else if (++quietTicks > (calls.isEmpty() ? IDLE_TICKS : 1)) {
       pingedTicks = 0;
-      connection.send("{\"type\":\"ping\",\"ref\":" + UNHEEDED_REF + "}");
+      connection.send("{\"type\":\"ping\",\"ref\":" + IGNORED_REF + "}");
     }
     keepTicking();
   }
@@ -280,7 +286,10 @@ final class ServerLink implements Environment.Listener {
     return !calls.isEmpty() && ticks - calls.values().iterator().next().sinceTick() > OVERDUE_TICKS;
   }
 
-  /** A callback may add work to this very link, or take some away, so each is claimed in turn. */
+  /**
+   * Fails all calls and watches. Each is removed individually, because a callback may add or remove
+   * work on this link.
+   */
   private void abandon(ServerMessage answer) {
     for (Long ref : List.copyOf(calls.keySet())) {
       Waiting waiting = calls.remove(ref);

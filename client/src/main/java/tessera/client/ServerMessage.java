@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** Anything that a server says: an answer or an event. Fields that it lacks stay empty. */
+/** A parsed answer or event from a server. Absent fields keep their defaults. */
 final class ServerMessage {
   String type = "";
   long ref;
@@ -41,7 +41,7 @@ final class ServerMessage {
   /** The events of a history, the servers of a cluster, or the boards of a cut or a placement. */
   List<ServerMessage> parts = List.of();
 
-  /** Stands in for the answer that a server did not give. */
+  /** Builds a local substitute for an answer that no server gave. */
   static ServerMessage local(String status, String reason, String message) {
     var answer = new ServerMessage();
     answer.status = status;

@@ -12,14 +12,17 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One user: a name, connections of their own, and an order among their edits to each board.
+ * One user's session, with its own id and connections. It keeps the user's edits to each board in
+ * order.
  *
- * <p>Any thread may call it, and no call blocks. Futures are completed and watchers are told on the
- * session's own thread, which must not be made to wait. A read, or any request but an edit, fails
- * with a {@link TesseraException} if it is invalid or when the client's patience runs out.
+ * <p>Any thread may call it, and no call blocks. Futures complete and watchers run on the session's
+ * own thread, which must not be blocked. Any request other than an edit fails with a {@link
+ * TesseraException} if it is invalid or the client's patience runs out.
  */
 public final class Session implements AutoCloseable {
-  /** Requests and watches together. Beyond this many, new ones fail as {@code backlog}. */
+  /**
+   * The limit on open requests and watches together. Beyond it, new ones fail as {@code backlog}.
+   */
   public static final int MAX_OPEN = 1 << 16;
 
   /** The session's thread. Runs a task at once if called there. */
@@ -83,22 +86,27 @@ public final class Session implements AutoCloseable {
     return result;
   }
 
-  /** Shows every edit, by anyone, that was confirmed before this call. */
+  /**
+   * Returns a snapshot that includes every edit, by anyone, that was confirmed before this call.
+   */
   public CompletableFuture<Event.Snapshot> read(String board) {
     Json.boardId(board);
     return query(() -> queries.read(board));
   }
 
   /**
-   * Works on a minority side too, and may be old: but never older than {@code seq}, than this
-   * session's confirmed edits, or than anything that it has read or watched.
+   * Returns a snapshot that may be stale, and works in a minority partition too. It is never older
+   * than {@code seq}, than this session's confirmed edits, or than anything that the session has
+   * read or watched.
    */
   public CompletableFuture<Event.Snapshot> readAtLeast(String board, long seq) {
     Json.boardId(board);
     return query(() -> queries.readAtLeast(board, seq));
   }
 
-  /** One cut of 1 to 8 boards, in which every multi-board edit is whole or absent. */
+  /**
+   * Reads a consistent cut of 1 to 8 boards, in which every multi-board edit is complete or absent.
+   */
   public CompletableFuture<Map<String, Event.Snapshot>> readTogether(List<String> boards) {
     List<String> ids = boards.stream().map(Json::boardId).toList();
     if (ids.isEmpty()) {
@@ -113,13 +121,19 @@ public final class Session implements AutoCloseable {
     return query(() -> queries.history(board, after, limit));
   }
 
-  /** Done once the board takes edits, also if it exists with the same settings. For an admin. */
+  /**
+   * Creates a board, which needs an admin token. Completes once the board accepts edits, including
+   * when it already exists with the same settings.
+   */
   public CompletableFuture<Void> createBoard(String board, BoardSpec spec) {
     Json.boardId(board);
     return query(() -> queries.createBoard(board, spec));
   }
 
-  /** Asks afresh where servers and boards are. The client also does so by itself, when it must. */
+  /**
+   * Fetches the current servers and rosters. The client also does this automatically when it needs
+   * to.
+   */
   public CompletableFuture<Placement> placement() {
     return query(queries::survey);
   }
@@ -132,7 +146,10 @@ public final class Session implements AutoCloseable {
     return subscribe(board, Subscription.FROM_SNAPSHOT, listener);
   }
 
-  /** The same for a watcher that has the board up to {@code after}, and may need no snapshot. */
+  /**
+   * Resumes a watch for a watcher that has the board up to {@code after}, and so may need no
+   * snapshot.
+   */
   public Watch watch(String board, long after, Consumer<Event> listener) {
     if (after < 0) {
       throw new IllegalArgumentException("a seq is 0 or more");
@@ -142,8 +159,8 @@ public final class Session implements AutoCloseable {
 
   /**
    * Sends everything through one server of the last {@link #placement}, and ignores advice to try
-   * another, as a client behind a load balancer must. Others are used while that one is silent, and
-   * for good once it keeps refusing.
+   * another, as a client behind a load balancer must. Other servers are used temporarily while that
+   * one is silent, and permanently if it keeps refusing.
    */
   public void stayWith(String server) {
     owner.run(() -> pool.stayWith(server));
@@ -203,7 +220,10 @@ public final class Session implements AutoCloseable {
     return result;
   }
 
-  /** Counts on the caller's thread, so that the bound covers the queue to the session's too. */
+  /**
+   * Admits a request. It counts on the caller's thread, so that the limit also covers tasks queued
+   * for the session's thread.
+   */
   private void admit(Runnable task, Consumer<Outcome.Failed> turnedAway) {
     boolean full = open.incrementAndGet() > MAX_OPEN;
     if (full || !owner.run(() -> start(task))) {

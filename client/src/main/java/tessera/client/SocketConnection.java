@@ -19,7 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 
-/** A WebSocket to one server, and HTTP to the same server for what the WebSocket lacks. */
+/** A WebSocket to one server, plus HTTP for the requests that the WebSocket API does not offer. */
 @SuppressWarnings("FutureReturnValueIgnored") // Whatever fails closes the channel.
 final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
     implements Environment.Connection, WebSocketFrames.Reader {
@@ -32,7 +32,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
   private final Channel channel;
   private final WebSocketFrames frames = new WebSocketFrames(this);
 
-  /** What was sent in this turn of the loop. It leaves in one write at the turn's end. */
+  /** The output of this event-loop iteration, which is flushed in one write at its end. */
   private @Nullable ByteBuf unwritten;
 
   SocketConnection(LoopEnvironment environment, URI server, Environment.Listener listener) {
@@ -50,7 +50,8 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
     connecting.addListener(
         attempt -> {
           if (!attempt.isSuccess()) {
-            // Later, since even a failure at once must not reach a link that is still being made.
+            // Report this later, because even an immediate failure must not reach a link that is
+            // still being constructed.
             environment.schedule(0, () -> listener.onClosed(String.valueOf(attempt.cause())));
           }
         });
@@ -125,7 +126,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
 
   @Override
   public void close() {
-    // It is not, if the process had no file descriptor for it.
+    // The channel is unregistered if the process had no file descriptor for it.
     if (channel.isRegistered()) {
       channel.close();
     }
@@ -168,7 +169,9 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
     listener.onClosed("the connection was closed");
   }
 
-  /** At once: the frames that follow one that was not understood would leave a gap in a watch. */
+  /**
+   * Closes at once, because processing frames after an unreadable one would leave a gap in a watch.
+   */
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     listener.onClosed(cause.toString());

@@ -6,18 +6,18 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One watch, carried from server to server.
+ * One watch, which fails over between servers.
  *
- * <p>It listens to one link at a time, and only from that link's answer on; and it always asks for
- * what follows the last {@code seq} that it passed on. So a change of server leaves no gap and no
- * repeat, whatever the old one goes on sending.
+ * <p>It listens to one link at a time, starting from that link's answer, and always resumes after
+ * the last {@code seq} that it delivered. A change of server therefore causes no gap and no
+ * duplicate, whatever the old server continues to send.
  */
 final class Subscription extends RetryingRequest implements ServerLink.Feed {
   static final long FROM_SNAPSHOT = -1;
 
   private static final String NO_SUCH_BOARD = "no_such_board";
 
-  /** Fewer are a failover, which is no news to a watcher. */
+  /** Fewer failures than this are an ordinary failover, which the watcher is not told about. */
   private static final int SETBACKS_BEFORE_STALL = 6;
 
   private static final long PROBE_GAP_MILLIS = 1_000;
@@ -83,7 +83,8 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
     } else {
       forgetSetbacks();
       from.attach(board, this);
-      // This server tells of holds that linger, but not of the end of one that it never told of.
+      // The new server reports long-lived holds, but not the end of one that only the old server
+      // reported.
       if (!toldPending.equals(NO_HOLDS)) {
         tellPending(NO_HOLDS);
       }
@@ -91,7 +92,7 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
   }
 
   @Override
-  boolean persists(ServerLink from, ServerMessage setback) {
+  boolean shouldRetry(ServerLink from, ServerMessage setback) {
     leave();
     if (setbacks() >= SETBACKS_BEFORE_STALL && !pool.isClosed()) {
       stall(setback.reason);
@@ -124,7 +125,7 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
         advance(event.seq, event.toSnapshot());
       }
       case "view" -> {
-        // A new server may tell again of views that followed the same edit.
+        // A new server may repeat views that followed the same edit.
         if (event.view > view) {
           view = event.view;
           tell(new Event.View(board, event.view, event.seq, event.members));
@@ -134,7 +135,7 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
       case "stalled" -> stall(event.reason);
       case "live" -> revive();
       case "ended" -> giveUp(NO_SUCH_BOARD, "board " + board + " has been deleted");
-      default -> {} // Of a later version.
+      default -> {} // Ignore events of a later API version.
     }
   }
 
@@ -167,7 +168,8 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
   }
 
   /**
-   * Only the majority's side answers a default read, and the read leaves the route pointing there.
+   * Looks for the majority with a default read, which only the majority can answer and which leaves
+   * the route pointing there.
    */
   @SuppressWarnings("FutureReturnValueIgnored")
   private void probe() {

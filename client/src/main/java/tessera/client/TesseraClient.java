@@ -22,8 +22,8 @@ import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A way into one cluster: threads, a token, and what is known of where boards are. Make one, and
- * open a {@link Session} for each user.
+ * A client of one cluster, which holds the threads, the token and the routing table. Create one,
+ * and open a {@link Session} for each user.
  *
  * <pre>{@code
  * try (var client = TesseraClient.builder(List.of(url), () -> token).build()) {
@@ -56,7 +56,10 @@ public final class TesseraClient implements AutoCloseable {
       this.token = token;
     }
 
-    /** Whose certificates to trust at {@code https} servers; by default, the JVM's authorities. */
+    /**
+     * Sets which certificates to trust for {@code https} servers. The default is the JVM's trust
+     * store.
+     */
     public Builder tls(SSLContext trust) {
       this.trust = trust;
       return this;
@@ -68,14 +71,16 @@ public final class TesseraClient implements AutoCloseable {
       return this;
     }
 
-    /** Runs on the caller's event loops, which stay the caller's to end, instead of on its own. */
+    /**
+     * Uses the caller's event loops instead of creating its own. The caller must shut them down.
+     */
     public Builder eventLoops(EventLoopGroup loops, Class<? extends SocketChannel> channelType) {
       this.loops = loops;
       this.channelType = channelType;
       return this;
     }
 
-    /** Connects to nothing until a session has a request. */
+    /** Builds the client. It opens no connection until a session makes a request. */
     public TesseraClient build() {
       return new TesseraClient(this);
     }
@@ -105,11 +110,11 @@ public final class TesseraClient implements AutoCloseable {
   }
 
   /**
-   * Starts on a client's settings.
+   * Returns a builder for a client.
    *
-   * @param seeds some of the cluster's servers; it learns the rest from them
-   * @param token asked at each connection and HTTP request, and again in the last quarter of a
-   *     token's life, to renew it on open connections; must not block
+   * @param seeds some of the cluster's servers, from which the client learns the rest
+   * @param token called for each connection and HTTP request, and again in the last quarter of a
+   *     token's lifetime to renew it on open connections; it must not block
    */
   public static Builder builder(List<URI> seeds, Supplier<String> token) {
     return new Builder(seeds, token);
@@ -120,10 +125,11 @@ public final class TesseraClient implements AutoCloseable {
   }
 
   /**
-   * A session on one of the given {@link Builder#eventLoops}. Calls from there cross no queue.
+   * Opens a session on one of the given {@link Builder#eventLoops}. Calls from that loop run
+   * without queueing.
    *
-   * @param maxConnections two or more, so that it can fail over; servers forward what must go
-   *     further
+   * @param maxConnections at least two, so that the session can fail over; servers forward requests
+   *     for boards that they do not hold
    */
   public Session openSession(EventLoop loop, int maxConnections) {
     if (maxConnections < 2) {
@@ -144,7 +150,7 @@ public final class TesseraClient implements AutoCloseable {
     return session;
   }
 
-  /** Where a board's next edit would go: to its sequencer, as far as answers have told. */
+  /** Returns the server that a board's next edit would go to, which is its last known sequencer. */
   public URI route(String board) {
     return routingTable.serverFor(board, System.nanoTime()).url();
   }

@@ -1,6 +1,6 @@
 package tessera.client;
 
-/** Why a request other than an edit has no result. */
+/** The failure of a request other than an edit. */
 public final class TesseraException extends RuntimeException {
   private static final long serialVersionUID = 1;
 

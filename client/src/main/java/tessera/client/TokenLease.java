@@ -1,8 +1,8 @@
 package tessera.client;
 
 /**
- * When a connection's token runs out, and when to offer the server a new one. Times are the
- * server's, since the client's clock may be hours off.
+ * Tracks when a connection's token expires, and when to renew it. Times are by the server's clock,
+ * since the client's may be hours off.
  */
 final class TokenLease {
   private static final long MIN_GAP_MILLIS = 100;
@@ -10,7 +10,10 @@ final class TokenLease {
   private long expiresAtMillis = Long.MAX_VALUE;
   private long renewAtMillis = Long.MAX_VALUE;
 
-  /** A token is renewed when a quarter of the life that it had at first sight is left. */
+  /**
+   * Schedules renewal for when a quarter is left of the lifetime that the token had when first
+   * seen.
+   */
   void onGranted(long untilMillis, long nowMillis) {
     if (untilMillis != 0 && untilMillis != expiresAtMillis) {
       expiresAtMillis = untilMillis;
@@ -18,7 +21,10 @@ final class TokenLease {
     }
   }
 
-  /** Whether to offer one now. If that gains no time, the next offer is due in half of the rest. */
+  /**
+   * Whether to renew now. If the renewal does not extend the expiry, the next attempt is due after
+   * half the remaining time.
+   */
   boolean claimRenewal(long nowMillis) {
     if (nowMillis < renewAtMillis) {
       return false;
@@ -27,7 +33,10 @@ final class TokenLease {
     return true;
   }
 
-  /** Roughly: the server's time is known only to within a round trip. */
+  /**
+   * Whether the token has expired, allowing a margin because the server's time is known only to
+   * within a round trip.
+   */
   boolean hasEnded(long nowMillis) {
     return nowMillis >= expiresAtMillis - MIN_GAP_MILLIS;
   }

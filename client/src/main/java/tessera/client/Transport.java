@@ -11,9 +11,9 @@ import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What all of a client's connections are made with.
+ * The settings shared by all of a client's connections.
  *
- * @param isSecure whether all use TLS, whatever URLs servers give for each other
+ * @param isSecure whether all use TLS, regardless of the URLs that servers give for each other
  */
 record Transport(
     Class<? extends SocketChannel> channelType,
@@ -37,7 +37,10 @@ record Transport(
     return URI.create((isSecure ? "https://" : "http://") + server.getAuthority());
   }
 
-  /** An engine checks a certificate's chain by itself, but whose it is only if asked to. */
+  /**
+   * Creates a TLS handler. An engine always checks the certificate chain, but checks the host name
+   * only if asked to.
+   */
   SslHandler tlsTo(URI server) {
     SSLEngine engine = http.sslContext().createSSLEngine(server.getHost(), server.getPort());
     engine.setUseClientMode(true);

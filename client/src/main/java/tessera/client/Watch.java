@@ -2,7 +2,7 @@ package tessera.client;
 
 /** A stream of one board's events. */
 public interface Watch extends AutoCloseable {
-  /** Once this has reached the session's thread, no event follows. */
+  /** Ends the watch. No event is delivered after the session's thread has processed this call. */
   @Override
   void close();
 }

@@ -13,8 +13,8 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The client's side of RFC 6455, without extensions. It takes bytes as they come, and throws {@link
- * IllegalStateException} when the connection must end.
+ * The client side of the WebSocket protocol (RFC 6455), without extensions. It parses bytes
+ * incrementally, and throws {@link IllegalStateException} when the connection must be closed.
  */
 final class WebSocketFrames {
   static final int TEXT = 1;
@@ -33,7 +33,7 @@ final class WebSocketFrames {
   private static final int EIGHT_BYTE_LENGTH = 127;
   private static final byte[] NOTHING = {};
 
-  /** Is told what the server sends. The bytes are only lent. */
+  /** Receives what the server sends. The byte arrays are valid only during the call. */
   interface Reader {
     void onOpen();
 
@@ -47,7 +47,7 @@ final class WebSocketFrames {
   /** The key of the handshake, until it is answered. */
   private @Nullable String key;
 
-  /** Holds the start of a frame whose end has yet to come; between frames it is let go. */
+  /** Buffers an incomplete frame. The buffer is released between frames. */
   private byte[] held = NOTHING;
 
   private int heldBytes;
@@ -67,7 +67,7 @@ final class WebSocketFrames {
         + "\r\n\r\n";
   }
 
-  /** Appends one frame, and scrambles {@code payload} in doing so. */
+  /** Appends one frame, masking {@code payload} in place. */
   static void write(ByteBuf out, int opcode, byte[] payload) {
     out.writeByte(FINAL | opcode);
     if (payload.length < TWO_BYTE_LENGTH) {

@@ -2,12 +2,11 @@
  * The Java client. Start at {@link tessera.client.TesseraClient} and {@link
  * tessera.client.Session}.
  *
- * <p>Under a session lies a core that touches the world only through an {@code Environment}, and
- * that one thread owns. Each request is an {@code RetryingRequest}, which goes from server to
- * server until it has an answer worth keeping: a {@code Submission} of an edit, a {@code Query}, or
- * a {@code Subscription}. A {@code Link} is one connection, and notices when its server falls
- * silent. Only the {@code Fleet}, which knows where boards are, is shared between sessions and
- * threads.
+ * <p>A session's internals run on one thread, and do all their I/O through an {@code Environment}.
+ * Each request is a {@code RetryingRequest}, which fails over between servers until it gets a final
+ * answer. It is an {@code EditSubmission}, a {@code Query} or a {@code Subscription}. A {@code
+ * ServerLink} is one connection, and detects when its server falls silent. The {@code
+ * RoutingTable}, which knows where boards are, is shared between sessions and threads.
  */
 @NullMarked
 package tessera.client;

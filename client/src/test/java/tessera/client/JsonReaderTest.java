@@ -8,7 +8,10 @@ import org.junit.jupiter.api.Test;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Jackson is the judge of what JSON is, and of what a string says. */
+/**
+ * Checks the parser against Jackson, which serves as the reference for validity and for string
+ * values.
+ */
 final class JsonReaderTest {
   private static final String SAMPLE =
       "[{\"op\": \"book\", \"call\":{\"note\":\"a long note, with \\\"quotes\\\", \\u00e5 and ö\\n\","

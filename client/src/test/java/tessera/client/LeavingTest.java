@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
-/** A server says that it is about to stop. */
+/** Tests what a session does when a server announces that it is about to stop. */
 final class LeavingTest {
   private static final String LEAVING = "'type':'leaving'";
 

@@ -17,7 +17,10 @@ import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** A session whose clock and three servers are played by the test. Boards start at s1, s2, s3. */
+/**
+ * A session with a fake clock and three fake servers, which the test controls. Boards start on s1,
+ * s2 and s3.
+ */
 final class ScriptedEnvironment implements Environment {
   static final long SERVER_EPOCH_MILLIS = 1_800_000_000_000L;
   static final Duration PATIENCE = Duration.ofSeconds(30);

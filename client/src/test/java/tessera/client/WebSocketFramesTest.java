@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Netty's codec plays the server. */
+/** Tests the WebSocket framing against Netty's codec, which acts as the server. */
 final class WebSocketFramesTest implements WebSocketFrames.Reader {
   private static final List<String> TEXTS =
       Stream.of(0, 1, 125, 126, 65_535, 65_536).map("x"::repeat).toList();

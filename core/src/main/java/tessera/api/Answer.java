@@ -6,7 +6,7 @@ import tessera.app.Rejection;
 import tessera.app.StateHash;
 import tessera.base.ServerId;
 
-/** How a {@link Request} ended. */
+/** The result of a {@link Request}. */
 public sealed interface Answer
     permits Answer.Confirmed,
         Answer.Rejected,
@@ -24,15 +24,17 @@ public sealed interface Answer
         Answer.Marked,
         Answer.Listing,
         Report {
-  /** Final: durable, and applied at these sequence numbers. */
+  /** A final outcome: the edit is durable, and was applied at these sequence numbers. */
   record Confirmed(Map<String, Long> seqs) implements Answer {}
 
-  /** Final: applied nowhere, for a reason that was true of {@code board} at {@code seq}. */
+  /**
+   * A final outcome: no board applied the edit. The reason held on {@code board} at {@code seq}.
+   */
   record Rejected(String board, long seq, String reason, String message) implements Answer {
     /** The reason when one of an edit's boards did not answer in time, or is in doubt. */
     public static final String ABORTED = "aborted";
 
-    /** Whether it says nothing against the edit itself, which may well succeed under a new name. */
+    /** Returns whether the reason is transient, so that the edit may succeed under a new id. */
     public boolean isWorthRetrying() {
       return reason.equals(Rejection.HELD) || reason.equals(ABORTED);
     }
@@ -49,7 +51,7 @@ public sealed interface Answer
     }
   }
 
-  /** It may or may not take effect. */
+  /** The request may or may not take effect. */
   record Unknown(String message) implements Answer {}
 
   /** This attempt had no effect, and the same request would fail again. */
@@ -80,13 +82,13 @@ public sealed interface Answer
     }
   }
 
-  /** A read's answer. */
+  /** The answer to a read. */
   record Found(Event.Snapshot snapshot) implements Answer {}
 
-  /** Several boards as one cut, in the order asked. */
+  /** A consistent cut of several boards, in the order requested. */
   record Cut(List<Event.Snapshot> boards) implements Answer {}
 
-  /** A board's yes to a {@link MultiBoardStep.Ask} or a {@link MultiBoardStep.Fence}. */
+  /** A board's yes vote on a {@link MultiBoardStep.Ask} or a {@link MultiBoardStep.Fence}. */
   record Voted(long timestamp) implements Answer {}
 
   /** What a decider tells a voter: to commit at a timestamp, or one of the two constants. */
@@ -99,30 +101,35 @@ public sealed interface Answer
     }
   }
 
-  /** A barrier's answer: no edit beyond {@code seq} was confirmed before it was asked. */
+  /** The answer to a barrier: no edit beyond {@code seq} was confirmed before the request. */
   record Reached(long seq) implements Answer {}
 
   /** Consecutive edits from a board's history. */
   record Edits(List<Event.Edit> events) implements Answer {}
 
-  /** The board or the cluster is there and takes edits; {@code fresh} if this request made it. */
+  /**
+   * The board or cluster exists and accepts edits. It is {@code fresh} if this request created it.
+   */
   record Created(boolean fresh) implements Answer {}
 
   /** The watch has begun. */
   record Watching() implements Answer {}
 
-  /** Where a board stands for a default read, and what it has judged so far. */
+  /**
+   * A board's {@code seq} and hash as of a linearizable read, with bounds on the edits that it has
+   * decided so far.
+   */
   record Marked(long seq, StateHash hash, DedupWatermarks judged) implements Answer {}
 
   /**
-   * Some of the directory's boards, by name.
+   * One page of the directory's boards, sorted by name.
    *
-   * @param servers those that may hold boards
-   * @param apps those that every server has
+   * @param servers the servers that may hold boards
+   * @param apps the apps that every server has
    */
   record Listing(List<Listing.Entry> boards, List<ServerId> servers, List<String> apps)
       implements Answer {
-    /** The roster says whom it is quickest to ask. */
+    /** One board. The roster lets the caller contact its replicas directly. */
     public record Entry(BoardSpec spec, List<ServerId> roster) {}
   }
 }

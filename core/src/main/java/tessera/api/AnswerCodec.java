@@ -8,7 +8,7 @@ import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.base.ServerId;
 
-/** An {@link Answer} as it travels between servers. */
+/** Encodes and decodes an {@link Answer} for transport between servers. */
 public final class AnswerCodec {
   private enum Kind {
     CONFIRMED,

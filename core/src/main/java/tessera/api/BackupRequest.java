@@ -4,9 +4,9 @@ import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.base.MalformedException;
 
-/** What a backup or a restore asks of a cluster. Each is safe to repeat, through any server. */
+/** A request made by a backup or a restore. Each is idempotent, and can be sent to any server. */
 public sealed interface BackupRequest extends Request {
-  /** The board that it is about; empty for none. */
+  /** Returns the board that the request concerns, or an empty string if there is none. */
   String board();
 
   void write(Encoder out);
@@ -30,7 +30,7 @@ public sealed interface BackupRequest extends Request {
 
   /** A restore's message to one board, which takes effect in the board's order. */
   sealed interface Import extends BackupRequest {
-    /** Tells one restore from any other. */
+    /** Returns the id that distinguishes this restore from all others. */
     long origin();
   }
 
@@ -63,7 +63,7 @@ public sealed interface BackupRequest extends Request {
     }
   }
 
-  /** The first few of {@code count} applied edits. The answer is {@link Answer.Edits}. */
+  /** Reads the first page of {@code count} applied edits. The answer is {@link Answer.Edits}. */
   record Tail(String board, long after, int count) implements Export {
     @Override
     public void write(Encoder out) {
@@ -71,7 +71,9 @@ public sealed interface BackupRequest extends Request {
     }
   }
 
-  /** Has a board founded that awaits its state. The answer is {@link Answer.Created}. */
+  /**
+   * Founds a board that waits for its state to be uploaded. The answer is {@link Answer.Created}.
+   */
   record Enter(BoardSpec spec, long origin) implements BackupRequest {
     @Override
     public String board() {
@@ -86,8 +88,9 @@ public sealed interface BackupRequest extends Request {
   }
 
   /**
-   * Adds a piece of the board's {@link RestoreImage}, if it is the next. The answer is {@link
-   * Answer.Reached} with the bytes that the board has, or {@link Answer.Created} if it is open.
+   * Appends a piece of the board's {@link RestoreImage}, if it is the next one. The answer is
+   * {@link Answer.Reached} with the number of bytes received, or {@link Answer.Created} if the
+   * board is already open.
    */
   record Load(String board, long origin, int offset, byte[] piece) implements Import {
     @Override
@@ -96,7 +99,7 @@ public sealed interface BackupRequest extends Request {
     }
   }
 
-  /** Makes the board from the image that it has. The answer is {@link Answer.Created}. */
+  /** Creates the board from the uploaded image. The answer is {@link Answer.Created}. */
   record Open(String board, long origin) implements Import {
     @Override
     public void write(Encoder out) {

@@ -6,10 +6,10 @@ import tessera.base.Encoder;
 import tessera.base.ServerId;
 
 /**
- * A board's name and settings, as a backup keeps them.
+ * A board's name and settings, as stored in a backup.
  *
- * @param pinned the roster that was asked for, or empty
- * @param initDigest by it, a restored board still knows the request that made it
+ * @param pinned the roster that was requested, or empty
+ * @param initDigest lets a restored board still recognise the request that created it
  */
 public record BoardSpec(
     String name,

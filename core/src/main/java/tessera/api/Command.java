@@ -5,17 +5,17 @@ import java.util.List;
 import tessera.base.ServerId;
 
 /**
- * What an operator asks of the fleet. Each is safe to repeat, and succeeds with a {@link Report}.
+ * An operator's request to the fleet. Each is idempotent, and returns a {@link Report} on success.
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "op")
 public sealed interface Command extends Request {
-  /** In a rescue, stands for every board that it applies to. */
+  /** In a rescue command, selects every board to which the command applies. */
   String ALL_BOARDS = "";
 
   /** Gathers {@link Report.Fleet} from all the servers that answer in time. */
   record Status() implements Command {}
 
-  /** Lists the boards as the asked server's mirror shows them. */
+  /** Lists the boards from the receiving server's mirror of the directory. */
   record ListBoards() implements Command {}
 
   /** Gathers {@link Report.Board} from one board's replicas. */
@@ -24,33 +24,34 @@ public sealed interface Command extends Request {
   /** Moves every replica off a server, which goes on taking requests. */
   record Drain(ServerId server) implements Command {}
 
-  /** Takes back a drain or a removal. */
+  /** Cancels a drain or a removal. */
   record Undrain(ServerId server) implements Command {}
 
-  /** Drains a server, dead or alive, and stops telling clients of it. */
+  /** Drains a server, whether it is up or down, and stops advertising it to clients. */
   record Remove(ServerId server) implements Command {}
 
   record Resize(String board, int replicas) implements Command {}
 
-  /** Is answered once the board is gone. */
+  /** Deletes a board. The answer comes once the board is gone. */
   record Delete(String board) implements Command {}
 
   /**
-   * The operator's word that a server's disk is not an old copy, for boards that lack a majority.
+   * The operator asserts that a server's disk is not an old copy, for boards that lack a majority.
    *
-   * @param isConfirmed false to be told what it would do
+   * @param isConfirmed false for a dry run
    */
   record Vouch(ServerId server, String board, boolean isConfirmed) implements Command {}
 
-  /** The operator's word that these servers' disks are gone, for boards that lack a majority. */
+  /** The operator asserts that these servers' disks are lost, for boards that lack a majority. */
   record AcceptLoss(List<ServerId> lost, String board, boolean isConfirmed) implements Command {}
 
   /**
-   * Between servers: gather {@link Report.Findings} from these, passing shares of the list on.
+   * Sent between servers to gather {@link Report.Findings}. The receiver delegates parts of the
+   * list to other servers.
    *
    * @param subjects the groups to report on, whatever their state. If there are none, each server
-   *     reports only its replicas that are in trouble
-   * @param sites where the servers are, for one that knows only its neighbours
+   *     reports only its unhealthy replicas
+   * @param sites the servers' addresses, for a receiver that knows only its neighbours
    */
   record Survey(
       List<ServerId> servers,
@@ -61,13 +62,13 @@ public sealed interface Command extends Request {
     /**
      * A group to report on.
      *
-     * @param epoch of the latest roster that the asker knows. A server that has no replica reports
-     *     too, if it knows a later one
+     * @param epoch the epoch of the latest roster that the sender knows. A server that has no
+     *     replica reports too, if it knows a later one
      */
     public record Subject(int group, long epoch) {}
   }
 
-  /** Between servers: a question to one that keeps the whole directory. It changes nothing. */
+  /** A read-only query from one server to a keeper of the whole directory. */
   sealed interface Inquiry extends Command {}
 
   /**
@@ -77,22 +78,22 @@ public sealed interface Command extends Request {
    */
   record Locate(String board, boolean isFresh) implements Inquiry {}
 
-  /** Asks that the holder's excerpt show these groups too, of which it has something on disk. */
+  /** Asks that the holder's excerpt also include these groups, for which it has data on disk. */
   record Follow(ServerId holder, List<Integer> groups) implements Inquiry {}
 
   /** Asks for all the {@link Report.Sites}. */
   record ListSites() implements Inquiry {}
 
-  /** Asks for the next {@link Report.Rosters}, from after that name. */
+  /** Asks for the page of {@link Report.Rosters} that follows the given name. */
   record ListRosters(String after) implements Inquiry {}
 
-  /** Between servers: carry out a confirmed rescue on your own replicas. */
+  /** Tells another server to carry out a confirmed rescue on its own replicas. */
   record Rescue(List<Rescue.Order> orders) implements Command {
     /**
-     * Accepts the loss of all but the survivors, or without any, vouches.
+     * Accepts the loss of all servers but the survivors. With no survivors, it is a {@link Vouch}.
      *
-     * @param epoch of the roster that was found stalled. An order that comes late must not befall a
-     *     later one
+     * @param epoch the epoch of the roster that was found stalled. A delayed order must not affect
+     *     a later roster
      */
     public record Order(int group, long epoch, List<ServerId> survivors) {}
   }

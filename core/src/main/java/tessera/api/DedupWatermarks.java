@@ -5,29 +5,29 @@ import tessera.base.Decoder;
 import tessera.base.Encoder;
 
 /**
- * Covers every edit that a board has judged. A restored board takes them all for settled or
- * expired, and so applies none a second time.
+ * Bounds that cover every edit that a board has decided. A restored board treats all covered edits
+ * as settled or expired, and so applies none of them twice.
  *
  * @param floorMillis 0, except for a board of disk format 6, where no entry need cover an edit with
  *     an earlier {@code at}
  */
 public record DedupWatermarks(long floorMillis, List<Client> clients, List<Tombstone> tombstones) {
-  /** Stands where format 6 has the floor, and says that there are tombstones. */
+  /** Written in place of format 6's floor, to signal that tombstones follow. */
   private static final long WITH_TOMBSTONES = -1;
 
   /**
-   * No {@code n} of this client's above that one was judged, nor any later {@code at}. It may have
+   * Upper bounds on the {@code n} and {@code at} of a client's decided edits. A client may have
    * several entries.
    */
   public record Client(String name, long n, long latestAtMillis) {}
 
   /**
-   * Stands for edits of one client, or of any, whose outcomes are not kept.
+   * Covers edits whose outcomes are no longer kept, either of one client or of any client.
    *
-   * @param client the {@link #keyOf key} of its name, or {@link #ANY_CLIENT}
-   * @param n the highest of the edits
-   * @param fromMillis no {@code at} of theirs is earlier
-   * @param toMillis no {@code at} of theirs is later
+   * @param client the {@link #keyOf key} of the client's name, or {@link #ANY_CLIENT}
+   * @param n the highest {@code n} of the edits
+   * @param fromMillis a lower bound on their {@code at}
+   * @param toMillis an upper bound on their {@code at}
    */
   public record Tombstone(long client, long n, long fromMillis, long toMillis) {
     public static final long ANY_CLIENT = 0;

@@ -5,7 +5,8 @@ import tessera.base.Decoder;
 import tessera.base.Encoder;
 
 /**
- * An edit's name. The order of names breaks ties between equal timestamps, on every board alike.
+ * An edit's unique id. The order of ids breaks ties between equal timestamps, in the same way on
+ * every board.
  */
 public record EditId(String subject, String client, long n) implements Comparable<EditId> {
   private static final Comparator<EditId> ORDER =

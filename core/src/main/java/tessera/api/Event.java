@@ -4,7 +4,7 @@ import java.util.List;
 import tessera.app.StateHash;
 import tessera.base.ServerId;
 
-/** What a watcher of a board is told. */
+/** An event in the stream that a watcher of a board receives. */
 public sealed interface Event {
   String board();
 
@@ -12,7 +12,8 @@ public sealed interface Event {
   record Held(EditId id, byte[] opsJson) {}
 
   /**
-   * What is held, once a hold has lasted long enough for a person to notice, and when that ends.
+   * The board's pending holds. It is sent once a hold has lasted long enough for a person to
+   * notice, and again when the holds end.
    */
   record Pending(String board, List<Held> pending) implements Event {}
 
@@ -37,7 +38,7 @@ public sealed interface Event {
   /** A view that was installed after edit {@code seq}. */
   record View(String board, long view, long seq, List<ServerId> members) implements Event {}
 
-  /** This server has lost touch with the board's majority. */
+  /** This server has lost contact with the board's majority. */
   record Stalled(String board, String reason) implements Event {}
 
   /**
@@ -46,6 +47,6 @@ public sealed interface Event {
    */
   record Ended(String board) implements Event {}
 
-  /** It is in touch again. */
+  /** This server has regained contact with the board's majority. */
   record Live(String board) implements Event {}
 }

@@ -7,7 +7,7 @@ import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.base.ServerId;
 
-/** An {@link Event} as it travels between servers. */
+/** Encodes and decodes an {@link Event} for transport between servers. */
 public final class EventCodec {
   private enum Kind {
     SNAPSHOT,

@@ -9,14 +9,17 @@ import tessera.base.ServerId;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 
-/** {@link Command}s and {@link Report}s as JSON. They are rare, so one form serves everywhere. */
+/**
+ * Converts {@link Command}s and {@link Report}s to and from JSON. They are rare, so servers use
+ * JSON among themselves as well as with clients.
+ */
 public final class FleetJson {
   private interface AsName {
     @JsonValue
     String name();
   }
 
-  /** Clients know what they asked for, and only servers need to be told a report's kind. */
+  /** Adds the report's type for other servers. A client knows the type from its request. */
   private record Tagged(
       @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "kind") Report report) {}
 

@@ -6,14 +6,14 @@ import tessera.base.Encoder;
 import tessera.base.MalformedException;
 
 /**
- * What one board asks of another on behalf of a multi-board edit or read. Clients never send these.
- * Any of them may be lost, late or repeated.
+ * A request from one board to another in the protocol for multi-board edits and reads. Clients
+ * never send these. Any of them may be lost, delayed or duplicated.
  *
- * <p>A <em>vote</em> is a timestamp of the voting board's logical clock. It is never given twice,
- * so it also names the hold that was made for it.
+ * <p>A <em>vote</em> is a timestamp from the voting board's logical clock. A board never issues the
+ * same one twice, so the vote also identifies the hold that was made for it.
  */
 public sealed interface MultiBoardStep extends Request {
-  /** The board that is asked. */
+  /** Returns the board that receives the request. */
   String board();
 
   void write(Encoder out);
@@ -65,7 +65,7 @@ public sealed interface MultiBoardStep extends Request {
     }
   }
 
-  /** Asks for a place among the multi-board edits, for a read. The answer is a vote. */
+  /** Asks for a position in the order of multi-board edits, for a read. The answer is a vote. */
   record Fence(String board, EditId id) implements MultiBoardStep {
     @Override
     public void write(Encoder out) {
@@ -74,8 +74,9 @@ public sealed interface MultiBoardStep extends Request {
   }
 
   /**
-   * Gives a hold its final timestamp. The answer comes when its turn does: {@link Answer.Reached}
-   * with the edit's {@code seq}, or for a fence {@link Answer.Found}.
+   * Gives a hold its final timestamp. The answer comes once the hold reaches the head of the
+   * board's queue: {@link Answer.Reached} with the edit's {@code seq}, or {@link Answer.Found} for
+   * a fence.
    */
   record Commit(String board, long vote, long timestamp) implements MultiBoardStep {
     @Override
@@ -84,7 +85,7 @@ public sealed interface MultiBoardStep extends Request {
     }
   }
 
-  /** The hold is not wanted, or its {@code seq} has been recorded. */
+  /** Releases a hold, because it is not needed or because its {@code seq} has been recorded. */
   record Release(String board, long vote) implements MultiBoardStep {
     @Override
     public void write(Encoder out) {
@@ -93,11 +94,12 @@ public sealed interface MultiBoardStep extends Request {
   }
 
   /**
-   * Repeats a vote, or the {@code seq} that came of it, to the decider. The answer is an {@link
+   * Resends a vote, or the resulting {@code seq}, to the decider. The answer is an {@link
    * Answer.Verdict}.
    *
-   * @param seq 0 while the voter has not heard the outcome
+   * @param seq 0 while the voter does not know the outcome
    * @param patientInView the voter can wait if the decider is still in this view; 0 if it cannot
+   *     wait
    */
   record Remind(
       String board, EditId id, long atMillis, String voter, long vote, long seq, long patientInView)

@@ -12,9 +12,10 @@ import tools.jackson.databind.introspect.NopAnnotationIntrospector;
 import tools.jackson.databind.module.SimpleModule;
 
 /**
- * Holds Jackson to what a record declares: only a {@link Nullable} component may be null or left
- * out. Otherwise bad JSON is read without complaint, and stops the server wherever it is used. So a
- * component that a later release adds must be nullable, for as long as earlier ones write JSON.
+ * Makes Jackson enforce a record's nullness: only a {@link Nullable} component may be null or
+ * missing. Without this, bad JSON would be accepted, and would crash the server where the value is
+ * used. A component that a later release adds must therefore be nullable for as long as earlier
+ * releases write JSON.
  */
 public final class NonNullJsonModule extends NopAnnotationIntrospector {
   private NonNullJsonModule() {}

@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.base.ServerId;
 
 /**
- * An answer, with advice.
+ * An answer with a routing hint.
  *
  * @param sooner a server that would have answered sooner, if one is known
  */

@@ -6,20 +6,21 @@ import org.jspecify.annotations.Nullable;
 import tessera.base.Address;
 import tessera.base.ServerId;
 
-/** What a {@link Command} found or did. These records are, field for field, the API's JSON. */
+/** The result of a {@link Command}. These records match the API's JSON field for field. */
 public sealed interface Report extends Answer {
-  /** The directory has the order, and the fleet will see it through. */
+  /** The directory has recorded the command, and the fleet will carry it out. */
   record Accepted(String message) implements Report {}
 
   /** The boards that a rescue was carried out on, or would be. */
   record Rescue(boolean applied, List<String> boards, String warning) implements Report {}
 
   /**
-   * The whole fleet, as one server could gather it.
+   * The status of the whole fleet, as gathered by one server.
    *
    * @param silent the servers that did not answer in time
-   * @param repairPaused whether so many servers are down that none is replaced unasked
-   * @param moving how many boards are on their way to other servers; {@code moves} has the first
+   * @param repairPaused whether so many servers are down that none is replaced automatically
+   * @param moving how many boards are moving to other servers; {@code moves} lists the first of
+   *     them
    */
   record Fleet(
       ServerId gatheredBy,
@@ -38,8 +39,9 @@ public sealed interface Report extends Answer {
    * One server.
    *
    * @param state active, draining, drained or removing
-   * @param health up if it answered, down if its neighbours miss it too, and otherwise silent
-   * @param replicas how many rosters it is on, the directory's included
+   * @param health up if it answered, down if its neighbours cannot reach it either, and otherwise
+   *     silent
+   * @param replicas how many rosters it is on, including the directory's
    */
   record Server(
       ServerId name,
@@ -53,17 +55,17 @@ public sealed interface Report extends Answer {
       @Nullable Vitals vitals) {}
 
   /**
-   * What a server says of itself. The rate and the wait are of the edits that clients gave to it.
+   * A server's own statistics. The rate and latency cover the edits that clients sent to it.
    *
-   * @param viewChanges since it started
+   * @param viewChanges the count since the server started
    */
   record Vitals(
       ServerId server, int tokens, long editsPerSecond, long p99Micros, long viewChanges) {}
 
   /**
-   * A board that cannot do all that it should.
+   * A board that is not fully available.
    *
-   * @param problem no_majority, which waits for servers, or in_doubt, which waits for boards
+   * @param problem no_majority if it waits for servers, or in_doubt if it waits for other boards
    */
   record Trouble(String board, String problem, List<ServerId> roster, List<String> waitingFor) {}
 
@@ -92,7 +94,7 @@ public sealed interface Report extends Answer {
       List<ServerId> roster,
       List<ServerId> target) {}
 
-  /** One board. Its view and sequencer are those of the working member that is furthest. */
+  /** One board. The view and sequencer are those of the most advanced working member. */
   record Board(
       Entry entry,
       long view,
@@ -104,7 +106,7 @@ public sealed interface Report extends Answer {
   /**
    * One server's replica of a board.
    *
-   * @param doubts the deciders that it is in doubt for want of
+   * @param doubts the deciders whose outcome it is waiting for, if it is in doubt
    */
   record Replica(
       ServerId server,
@@ -125,7 +127,7 @@ public sealed interface Report extends Answer {
     }
   }
 
-  /** Between servers: where one is. */
+  /** A server's address and zone, as sent between servers. */
   record Site(ServerId server, Address address, String zone) {}
 
   /** Between servers: the answer to {@link Command.ListSites}. */
@@ -139,7 +141,7 @@ public sealed interface Report extends Answer {
   /**
    * Between servers: the answer to {@link Command.ListRosters}.
    *
-   * @param last the name to go on from, or null at the end
+   * @param last the name after which the next page starts, or null on the last page
    */
   record Rosters(Map<String, List<ServerId>> rosters, @Nullable String last) implements Report {}
 

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import tessera.base.ServerId;
 
-/** Something that a client wants done. The gateway has checked its form and its rights. */
+/** A request to the service. The gateway has already validated and authorized it. */
 public sealed interface Request
     permits Request.Edit,
         Request.Read,
@@ -21,12 +21,12 @@ public sealed interface Request
   record Part(String board, byte[] opsJson) {}
 
   /**
-   * An edit, named by {@code subject}, {@code client} and {@code n}.
+   * An edit, identified by {@code subject}, {@code client} and {@code n}.
    *
-   * @param atMillis when it was first sent; a {@link StallDetector} stamps an edit that does not
-   *     say
-   * @param settled the client will never resend an {@code n} up to this one; 0 if it does not say
-   * @param isStampedHere whether this very server chose {@code atMillis}; it is not sent to peers
+   * @param atMillis when it was first sent; a {@link StallDetector} supplies this if the client
+   *     omits it
+   * @param settled the client will never resend an {@code n} up to this one; 0 if omitted
+   * @param isStampedHere whether this server chose {@code atMillis}; the flag is not sent to peers
    */
   record Edit(
       String subject,
@@ -43,7 +43,10 @@ public sealed interface Request
     }
   }
 
-  /** A read: linearizable, or with {@code atLeast} from any replica that has come so far. */
+  /**
+   * A read. It is linearizable, unless {@code atLeast} is given: then any replica that has reached
+   * that {@code seq} may serve it.
+   */
   record Read(String board, OptionalLong atLeast) implements Request {}
 
   /**
@@ -59,11 +62,11 @@ public sealed interface Request
   record History(String board, long after, int limit) implements Request {}
 
   /**
-   * Makes a board.
+   * Creates a board.
    *
    * @param affinity empty for none
    * @param servers the pinned roster, or empty
-   * @param initJson with the keys of every object sorted, so that equal settings have equal bytes
+   * @param initJson has the keys of every object sorted, so that equal settings have equal bytes
    */
   record CreateBoard(
       String board,
@@ -77,7 +80,7 @@ public sealed interface Request
   /** Founds the cluster on its seeds, unless it is founded. */
   record FoundCluster() implements Request {}
 
-  /** Between servers: serve this for a server that lacks the whole directory, and in this time. */
+  /** A request that a server without the whole directory forwards to a keeper, with its timeout. */
   record Referral(Request request, long timeoutMillis) implements Request {
     public boolean isQuestion() {
       return request instanceof Command.Inquiry || request instanceof BackupRequest.ListBoards;

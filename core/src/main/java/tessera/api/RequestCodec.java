@@ -8,7 +8,7 @@ import tessera.base.Encoder;
 import tessera.base.MalformedException;
 import tessera.base.ServerId;
 
-/** A {@link Request} as it travels between servers. */
+/** Encodes and decodes a {@link Request} for transport between servers. */
 public final class RequestCodec {
   private enum Kind {
     EDIT,
@@ -50,8 +50,8 @@ public final class RequestCodec {
       write(referral.request(), out.choice(Kind.REFERRAL).number(referral.timeoutMillis()));
     } else if (request instanceof MultiBoardStep step) {
       step.write(out.choice(Kind.STEP));
-    } else if (request instanceof BackupRequest archival) {
-      archival.write(out.choice(Kind.ARCHIVAL));
+    } else if (request instanceof BackupRequest backup) {
+      backup.write(out.choice(Kind.ARCHIVAL));
     } else {
       invariant(request instanceof Request.FoundCluster, "every request has an encoding");
       out.choice(Kind.FOUND_CLUSTER);

@@ -5,10 +5,10 @@ import tessera.base.Decoder;
 import tessera.base.Encoder;
 
 /**
- * All that a restored board starts from.
+ * The initial state of a restored board.
  *
- * @param state as {@link tessera.app.App#restore} takes it
- * @param judged stops a resend of any edit that the state may hold
+ * @param state in the form that {@link tessera.app.App#restore} takes
+ * @param judged blocks a resend of any edit that the state may already contain
  */
 public record RestoreImage(long seq, StateHash hash, byte[] state, DedupWatermarks judged) {
   public static RestoreImage fromBytes(byte[] bytes) {

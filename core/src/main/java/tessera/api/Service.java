@@ -11,13 +11,13 @@ import tessera.base.Address;
 import tessera.base.ServerId;
 
 /**
- * One server as its clients see it. Every call and callback is on the server's own thread, and a
- * callback may come before its call returns.
+ * The interface that one server offers to its clients. Every call and callback runs on the server's
+ * protocol thread, and a callback may run before its call returns.
  */
 public interface Service {
   /** A stream of events. */
   interface Watch {
-    /** No event follows. */
+    /** Ends the stream. No event is delivered afterwards. */
     void cancel();
   }
 
@@ -42,7 +42,7 @@ public interface Service {
    * Answers exactly once. Events follow the answer, and only if it is {@link Answer.Watching}.
    *
    * @param after the last edit that the watcher has; without it the watch starts with a snapshot
-   * @param local whether events must be this very server's deliveries
+   * @param local whether the events must come from this server's own replica
    */
   Watch watch(
       String board,
@@ -52,7 +52,8 @@ public interface Service {
       Consumer<Event> events);
 
   /**
-   * Takes part in a board's presence. The listener hears the other seats, and must not call back.
+   * Joins a board's presence. The listener receives the other participants' updates, and must not
+   * call back into the service.
    */
   Presence.Participant join(String board, Consumer<Presence> listener);
 
@@ -61,15 +62,19 @@ public interface Service {
   /** Whether this server has joined the cluster and its replicas have caught up. */
   boolean isReady();
 
-  /** Calls one of the two, within a few seconds: in a large fleet another server may be asked. */
+  /**
+   * Lists the servers. One of the two callbacks runs within a few seconds; in a large fleet another
+   * server may have to be asked.
+   */
   void servers(Consumer<List<ServerInfo>> found, Consumer<Answer> failed);
 
   /**
-   * Likewise each board's roster, the likely sequencer first. It comes in slices, to be taken in
-   * different turns, since all at once would hold up every edit.
+   * Like {@link #servers}, lists each board's roster, with the likely sequencer first. The result
+   * comes in slices, to be read in separate turns, because building it all at once would delay
+   * every edit.
    */
   void placement(Consumer<Iterator<Map<String, List<ServerId>>>> found, Consumer<Answer> failed);
 
-  /** In slices too. */
+  /** Lists this server's replicas, in slices as {@link #placement} does. */
   Iterator<List<ReplicaInfo>> replicas();
 }

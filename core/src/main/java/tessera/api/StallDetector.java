@@ -5,18 +5,19 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import java.util.OptionalLong;
 
 /**
- * Stamps the edits that come without {@code at}, unless they may have waited too long to be read.
+ * Timestamps the edits that arrive without {@code at}, unless they may have waited too long to be
+ * read.
  *
- * <p>Bytes in a socket do not say when they arrived. If an edit that has waited out a long pause
- * were stamped with the time at which it is read, it would look new, and a board that had forgotten
- * its resend would apply it again. So the server keeps an upper bound on how long it has left each
+ * <p>Bytes in a socket carry no arrival time. If an edit that had waited through a long pause were
+ * stamped with the time at which it is read, it would look new, and a board that had forgotten its
+ * resend would apply it again. So the server keeps an upper bound on how long it has left each
  * connection unread. An edit's stamp is moved back by that much, and if the bound is over {@link
  * #MAX_WAIT_MILLIS}, the edit gets no stamp and must be refused.
  *
- * <p>Whoever reads the sockets calls {@link #tick} regularly, and a late tick reveals a stall. Time
- * counts as passed if either clock says so: the monotonic clock stands still while a machine is
- * suspended, and the wall clock may be set back. A wall clock that jumps ahead therefore counts as
- * a stall too.
+ * <p>The thread that reads the sockets calls {@link #tick} regularly, and a late tick reveals a
+ * stall. Time counts as elapsed if either clock says so: the monotonic clock stops while a machine
+ * is suspended, and the wall clock may be set back. A wall clock that jumps ahead therefore counts
+ * as a stall too.
  *
  * <p>Each thread that reads from clients owns one detector.
  */
@@ -24,12 +25,14 @@ public final class StallDetector {
   public static final long TICK_MILLIS = 500;
 
   /**
-   * A board keeps an outcome for three minutes longer than a resend is lawful. One of these is
-   * allowed here, and another on the way to the board.
+   * A board keeps an outcome for three minutes longer than a resend is valid. One of those minutes
+   * is allowed here, and another on the way to the board.
    */
   public static final long MAX_WAIT_MILLIS = 60_000;
 
-  /** What piled up in a stall counts as read after this many punctual ticks in a row. */
+  /**
+   * Input that accumulated during a stall counts as read after this many consecutive timely ticks.
+   */
   private static final int TICKS_TO_RECOVER = 4;
 
   /** A connection that is opened this long after a stall is not affected by it. */
@@ -47,12 +50,12 @@ public final class StallDetector {
   private long tickNanos;
   private long tickWallMillis;
 
-  /** The length of all stalls that the server has not yet recovered from. */
+  /** The total duration of the stalls from which the server has not yet recovered. */
   private long stalledMillis;
 
   private int punctualTicks;
 
-  /** Grows with every tick that finds the stalls too long, up to the one that recovers. */
+  /** Incremented by every tick that finds the stalls too long, up to the tick that recovers. */
   private long generation;
 
   public StallDetector(long maxWaitMillis, long nanos, long wallMillis) {
@@ -81,7 +84,9 @@ public final class StallDetector {
     }
   }
 
-  /** To be called as a connection is accepted. */
+  /**
+   * Returns the stamper for a new connection. It must be called when the connection is accepted.
+   */
   public Stamper newStamper() {
     return new Stamper(generation);
   }
@@ -95,7 +100,7 @@ public final class StallDetector {
     return edit.isStampedHere() && Math.abs(wallMillis - edit.atMillis()) > MAX_WAIT_MILLIS;
   }
 
-  /** A tick may take twice its time before the rest counts as a stall. */
+  /** Returns the length of the stall: the time since the last tick beyond two tick periods. */
   private long lateMillis(long nanos, long wallMillis) {
     long passedMillis =
         Math.max(NANOSECONDS.toMillis(nanos - tickNanos), wallMillis - tickWallMillis);
@@ -116,12 +121,14 @@ public final class StallDetector {
       this.acceptedInGeneration = acceptedInGeneration;
     }
 
-    /** Says that the server chose not to read this connection for that long. */
+    /** Records that the server deliberately did not read this connection for that long. */
     public void onHeldBack(long nanos) {
       heldBackNanos += nanos;
     }
 
-    /** The {@code at} for an edit that has been read whole, or nothing if it must be refused. */
+    /**
+     * Returns the {@code at} for a completely read edit, or nothing if the edit must be refused.
+     */
     public OptionalLong stamp(long nanos, long wallMillis) {
       long waitMillis =
           NANOSECONDS.toMillis(heldBackNanos) + stalledMillis + lateMillis(nanos, wallMillis);
@@ -129,7 +136,10 @@ public final class StallDetector {
       return hasRefused ? OptionalLong.empty() : OptionalLong.of(wallMillis - waitMillis);
     }
 
-    /** If so, the connection should be closed, so that its client opens a new one. */
+    /**
+     * Returns whether a stamp was refused. If so, the connection should be closed, so that its
+     * client opens a new one.
+     */
     public boolean hasRefused() {
       return hasRefused;
     }

@@ -1,6 +1,7 @@
 /**
- * What clients ask of a server and what it tells them, free of HTTP and of JSON's syntax. The
- * gateway and the simulator both speak it. Fields named {@code ...Json} are compact UTF-8 JSON.
+ * The requests that clients send to a server and the answers and events that it returns,
+ * independent of HTTP and of JSON syntax. Both the gateway and the simulator use these types.
+ * Fields named {@code ...Json} are compact UTF-8 JSON.
  */
 @NullMarked
 package tessera.api;

@@ -7,13 +7,13 @@ import tessera.base.Decoder;
 import tessera.base.Encoder;
 
 /**
- * Copies and pages of history, as an archive keeps them. It does not share the servers' encoding,
- * which may change from release to release.
+ * Encodes board snapshots and pages of history for an archive. It does not reuse the servers'
+ * encoding, which may change between releases.
  */
 public final class ArchiveRecords {
   record Copy(long seq, StateHash hash, byte[] stateJson) {}
 
-  /** The hash is the one after it. */
+  /** An archived edit, with the board's hash after it. */
   record Edit(long seq, StateHash hash, boolean wasHeld, byte[] opsJson) {}
 
   private ArchiveRecords() {}

@@ -19,26 +19,30 @@ import tessera.api.BackupRequest;
 import tessera.backup.BoardBackup.Move;
 
 /**
- * Takes one cut of all boards, in which every multi-board edit, or <em>move</em>, is whole or
- * absent. Like a database's fuzzy dump, it copies boards whenever it gets to them, and then rolls
- * each forward along its history.
+ * Takes a consistent cut of all boards, in which every multi-board edit, or <em>move</em>, is
+ * either complete or absent. Like a database's fuzzy dump, it copies the boards at different times
+ * and then rolls each one forward through its history.
  *
  * <ol>
  *   <li><b>Copy</b> every board, and list the boards again.
- *   <li><b>Mark</b> every board, and put its cut at the mark.
- *   <li><b>Close</b> the cut: while a move is inside it on one board and outside on another, move
- *       the other's cut on.
+ *   <li><b>Mark</b> every board by reading its current {@code seq}, and put its cut at that mark.
+ *   <li><b>Close</b> the cut: while a move is inside the cut on one board and outside it on
+ *       another, advance the other board's cut.
  * </ol>
  *
- * <p>It all rests on one promise of a default read, which a mark is: once any board has shown a
- * move, no later one lacks another part. So the moves hidden in the copies are all inside the
- * marks. And a move that a later mark's history lacks is in that board's copy already.
+ * <p>Correctness rests on one guarantee of default reads, which include marks: once any board has
+ * shown a move, no later read lacks another part of it. All moves contained in the copies are
+ * therefore inside the marks. Also, a move that is missing from the history up to a later mark must
+ * already be in that board's copy.
  *
- * <p>Closing ends, however fast moves flow. It adds only moves that precede one inside the marks,
- * and since all fit one order of timestamps, those are finitely many.
+ * <p>Closing terminates however fast moves arrive. It adds only moves that precede a move inside
+ * the marks, and there are finitely many of those, because all moves fit one timestamp order.
  */
 public final class Backup {
-  /** A round is repeated only if a board was made or deleted, or lost its history, within it. */
+  /**
+   * A round is repeated only if, during it, a board was created or deleted, or its copy became
+   * unusable.
+   */
   static final int MAX_ROUNDS = 32;
 
   private static final int MAX_EDITS_PER_READ = 1_024;
@@ -47,21 +51,22 @@ public final class Backup {
   private final ToIntFunction<byte[]> archive;
   private final int width;
   private final Consumer<BackupManifest> done;
-  private final TreeMap<String, BoardBackup> tracks = new TreeMap<>();
+  private final TreeMap<String, BoardBackup> boardBackups = new TreeMap<>();
 
-  /** By board, the moves inside the cut that have yet to be looked for there. */
+  /** For each board, the moves inside the cut that have yet to be found in its history. */
   private TreeMap<String, List<Move>> sought = new TreeMap<>();
 
   private int rounds;
 
-  /** Why this round cannot stand, or empty. */
-  private String upset = "";
+  /** The reason why this round must be repeated, or empty. */
+  private String retryReason = "";
 
   /**
-   * A failure is thrown from within an answer, as a {@link BackupException}.
+   * Prepares a backup. A failure is thrown as a {@link BackupException} from within an answer's
+   * callback.
    *
-   * @param archive keeps a record, and gives its number
-   * @param width how many boards are asked at a time
+   * @param archive stores a record and returns its number
+   * @param width how many boards are queried concurrently
    */
   public Backup(
       ClusterClient cluster,
@@ -75,24 +80,27 @@ public final class Backup {
   }
 
   public void start() {
-    // Only to learn which are busy.
+    // These first marks only serve to find out which boards are busy.
     list(
         () ->
             BoundedTaskRunner.run(
-                tracks.values(),
+                boardBackups.values(),
                 width,
-                (track, next) -> mark(track, next, next),
+                (boardBackup, next) -> mark(boardBackup, next, next),
                 this::beginRound));
   }
 
   private void beginRound() {
     if (++rounds > MAX_ROUNDS) {
-      throw new BackupException("gave up after " + MAX_ROUNDS + " rounds; in the last, " + upset);
+      throw new BackupException(
+          "gave up after " + MAX_ROUNDS + " rounds; in the last, " + retryReason);
     }
-    upset = "";
-    sought.clear(); // They have been shown, so the coming marks hold them.
-    // A copy may hide a move to a board that was made since the last listing. Such a latecomer's
-    // copy could hide another, without end; so its history, which is short, is read from the start.
+    retryReason = "";
+    sought
+        .clear(); // Those moves have been observed, so the next marks will include them. A copy may
+    // contain a move to a board that was created since the last listing. That board's
+    // copy could contain another such move, and so on, so its history, which is
+    // short, is read from the start.
     copyTheRest(false, () -> list(() -> copyTheRest(true, this::markAll)));
   }
 
@@ -100,79 +108,97 @@ public final class Backup {
     BoardLister.gather(
         cluster,
         listing -> {
-          var known = new TreeMap<>(tracks);
-          tracks.clear();
+          var known = new TreeMap<>(boardBackups);
+          boardBackups.clear();
           for (Answer.Listing.Entry board : listing.boards()) {
-            BoardBackup track = known.get(board.spec().name());
-            tracks.put(board.spec().name(), track != null ? track : new BoardBackup(board.spec()));
+            BoardBackup boardBackup = known.get(board.spec().name());
+            boardBackups.put(
+                board.spec().name(),
+                boardBackup != null ? boardBackup : new BoardBackup(board.spec()));
           }
           then.run();
         });
   }
 
-  /** The busiest come last, since all edits after a copy have to be read too. */
+  /**
+   * Copies the boards that have no copy yet. The busiest come last, because all edits after a copy
+   * must be read too.
+   */
   private void copyTheRest(boolean readsAll, Runnable then) {
     BoundedTaskRunner.run(
-        tracks.values().stream()
-            .filter(track -> !track.isCopied())
+        boardBackups.values().stream()
+            .filter(boardBackup -> !boardBackup.isCopied())
             .sorted(Comparator.comparingLong(BoardBackup::markSeq))
             .toList(),
         width,
-        (track, next) ->
+        (boardBackup, next) ->
             ask(
-                track,
-                new BackupRequest.Copy(track.name()),
+                boardBackup,
+                new BackupRequest.Copy(boardBackup.name()),
                 Answer.Found.class,
                 next,
                 found -> {
                   int record = archive.applyAsInt(ArchiveRecords.ofCopy(found.snapshot()));
-                  track.onCopied(found.snapshot(), record, readsAll);
+                  boardBackup.onCopied(found.snapshot(), record, readsAll);
                   next.run();
                 }),
         then);
   }
 
-  /** All marks come before any history, so that they lie close together in time. */
+  /** Marks all boards before reading any history, so that the marks are close together in time. */
   private void markAll() {
-    upset = ""; // A board that has vanished so far did so before every mark.
-    forEach(tracks.values(), (track, next) -> mark(track, next, next), this::markTheBusyAgain);
+    retryReason = ""; // Any deletion noticed so far happened before every mark.
+    forEach(
+        boardBackups.values(),
+        (boardBackup, next) -> mark(boardBackup, next, next),
+        this::markTheBusyAgain);
   }
 
-  /** Were they marked for the search only later, all that they did until then would be read. */
+  /**
+   * Marks the busy boards again now. If they were marked only when the search needs it, all their
+   * edits until then would have to be read.
+   */
   private void markTheBusyAgain() {
-    tracks.values().forEach(BoardBackup::aimAtMark);
-    List<BoardBackup> busy = tracks.values().stream().filter(BoardBackup::hasEditsToRead).toList();
-    forEach(busy, (track, next) -> mark(track, next, next), () -> readAll(Set.copyOf(busy)));
+    boardBackups.values().forEach(BoardBackup::aimAtMark);
+    List<BoardBackup> busy =
+        boardBackups.values().stream().filter(BoardBackup::hasEditsToRead).toList();
+    forEach(
+        busy,
+        (boardBackup, next) -> mark(boardBackup, next, next),
+        () -> readAll(Set.copyOf(busy)));
   }
 
   private void readAll(Set<BoardBackup> markedAgain) {
     forEach(
-        tracks.values(),
-        (track, next) -> read(track, track.aimSeq(), () -> false, next, next),
+        boardBackups.values(),
+        (boardBackup, next) -> read(boardBackup, boardBackup.aimSeq(), () -> false, next, next),
         () -> {
-          tracks.values().forEach(track -> include(track.cutAt(track.aimSeq())));
+          boardBackups
+              .values()
+              .forEach(boardBackup -> include(boardBackup.cutAt(boardBackup.aimSeq())));
           close(markedAgain);
         });
   }
 
   private void forEach(
       Collection<BoardBackup> some, BiConsumer<BoardBackup, Runnable> task, Runnable then) {
-    BoundedTaskRunner.run(some, width, task, () -> unlessUpset(then));
+    BoundedTaskRunner.run(some, width, task, () -> continueOrRetry(then));
   }
 
   /**
-   * Only a mark that was asked for after a move was shown tells where that move is not. The given
-   * boards have one.
+   * Closes the cut. Only a mark requested after a move was observed can prove that the move is
+   * absent from a board's history. The given boards already have such a mark.
    */
   private void close(Set<BoardBackup> markedSince) {
-    if (sought.isEmpty() && upset.isEmpty()) {
-      done.accept(new BackupManifest(tracks.values().stream().map(BoardBackup::toEntry).toList()));
+    if (sought.isEmpty() && retryReason.isEmpty()) {
+      done.accept(
+          new BackupManifest(boardBackups.values().stream().map(BoardBackup::toEntry).toList()));
       return;
     }
 
     Map<String, List<Move>> shown = sought;
     sought = new TreeMap<>();
-    unlessUpset(
+    continueOrRetry(
         () ->
             BoundedTaskRunner.run(
                 shown.entrySet(),
@@ -183,39 +209,39 @@ public final class Backup {
 
   private void seek(
       Map.Entry<String, List<Move>> moves, Set<BoardBackup> markedSince, Runnable next) {
-    BoardBackup track = tracks.get(moves.getKey());
-    if (track == null || !upset.isEmpty()) {
+    BoardBackup boardBackup = boardBackups.get(moves.getKey());
+    if (boardBackup == null || !retryReason.isEmpty()) {
       next.run();
       return;
     }
-    BooleanSupplier hasAll = () -> moves.getValue().stream().allMatch(track::hasRead);
+    BooleanSupplier hasAll = () -> moves.getValue().stream().allMatch(boardBackup::hasRead);
     Runnable finish =
         () -> {
           moves.getValue().stream()
-              .filter(track::hasRead)
-              .map(track::cutAfter)
+              .filter(boardBackup::hasRead)
+              .map(boardBackup::cutAfter)
               .forEach(this::include);
           next.run();
         };
-    Runnable search = () -> read(track, track.markSeq(), hasAll, next, finish);
-    if (hasAll.getAsBoolean() || markedSince.contains(track)) {
+    Runnable search = () -> read(boardBackup, boardBackup.markSeq(), hasAll, next, finish);
+    if (hasAll.getAsBoolean() || markedSince.contains(boardBackup)) {
       search.run();
     } else {
-      mark(track, next, search);
+      mark(boardBackup, next, search);
     }
   }
 
-  /** These moves have entered the cut on one of their boards, and so must on all. */
+  /** Adds to the cut, on all their boards, moves that have entered it on one board. */
   private void include(List<Move> moves) {
     var entered = new ArrayDeque<>(moves);
     while (!entered.isEmpty()) {
       Move move = entered.remove();
       for (String board : move.boards()) {
-        BoardBackup track = tracks.get(board);
-        if (track == null) {
-          upset = "an edit named board " + board + ", which was made or deleted meanwhile";
-        } else if (track.hasRead(move)) {
-          entered.addAll(track.cutAfter(move));
+        BoardBackup boardBackup = boardBackups.get(board);
+        if (boardBackup == null) {
+          retryReason = "an edit named board " + board + ", which was made or deleted meanwhile";
+        } else if (boardBackup.hasRead(move)) {
+          entered.addAll(boardBackup.cutAfter(move));
         } else {
           sought.computeIfAbsent(board, unused -> new ArrayList<>()).add(move);
         }
@@ -223,17 +249,17 @@ public final class Backup {
     }
   }
 
-  private void mark(BoardBackup track, Runnable failed, Runnable then) {
+  private void mark(BoardBackup boardBackup, Runnable failed, Runnable then) {
     ask(
-        track,
-        new BackupRequest.Mark(track.name()),
+        boardBackup,
+        new BackupRequest.Mark(boardBackup.name()),
         Answer.Marked.class,
         failed,
         mark -> {
-          if (track.onMarked(mark)) {
+          if (boardBackup.onMarked(mark)) {
             then.run();
           } else {
-            copyAgain(track, "two replicas of " + track.name() + " differed");
+            copyAgain(boardBackup, "two replicas of " + boardBackup.name() + " differed");
             failed.run();
           }
         });
@@ -241,50 +267,61 @@ public final class Backup {
 
   /** Reads the history up to a marked {@code seq}, or until it has enough. */
   private void read(
-      BoardBackup track, long seq, BooleanSupplier hasEnough, Runnable failed, Runnable then) {
-    int count = (int) Math.min(MAX_EDITS_PER_READ, seq - track.readSeq());
+      BoardBackup boardBackup,
+      long seq,
+      BooleanSupplier hasEnough,
+      Runnable failed,
+      Runnable then) {
+    int count = (int) Math.min(MAX_EDITS_PER_READ, seq - boardBackup.readSeq());
     if (count <= 0 || hasEnough.getAsBoolean()) {
       then.run();
       return;
     }
     ask(
-        track,
-        new BackupRequest.Tail(track.name(), track.readSeq(), count),
+        boardBackup,
+        new BackupRequest.Tail(boardBackup.name(), boardBackup.readSeq(), count),
         Answer.Edits.class,
         failed,
         page -> {
-          track.onRead(page.events(), archive.applyAsInt(ArchiveRecords.ofPage(page.events())));
-          read(track, seq, hasEnough, failed, then);
+          boardBackup.onRead(
+              page.events(), archive.applyAsInt(ArchiveRecords.ofPage(page.events())));
+          read(boardBackup, seq, hasEnough, failed, then);
         });
   }
 
   private <T extends Answer> void ask(
-      BoardBackup track, BackupRequest request, Class<T> kind, Runnable failed, Consumer<T> then) {
+      BoardBackup boardBackup,
+      BackupRequest request,
+      Class<T> kind,
+      Runnable failed,
+      Consumer<T> then) {
     cluster.ask(
         request,
         answer -> {
           var reason = answer instanceof Answer.Invalid invalid ? invalid.reason() : null;
           if (reason == Answer.Invalid.Reason.NO_SUCH_BOARD) {
-            // What was moved off it at the last moment must not be lost with it: mark all again.
-            tracks.remove(track.name());
-            upset = "board " + track.name() + " was deleted";
+            // Data that was just moved off this board must not be lost with it, so mark all boards
+            // again.
+            boardBackups.remove(boardBackup.name());
+            retryReason = "board " + boardBackup.name() + " was deleted";
             failed.run();
           } else if (reason == Answer.Invalid.Reason.GONE) {
-            copyAgain(track, "no replica of " + track.name() + " had kept enough history");
+            copyAgain(
+                boardBackup, "no replica of " + boardBackup.name() + " had kept enough history");
             failed.run();
           } else {
-            then.accept(expect(kind, answer, "board " + track.name()));
+            then.accept(expect(kind, answer, "board " + boardBackup.name()));
           }
         });
   }
 
-  private void copyAgain(BoardBackup track, String why) {
-    tracks.put(track.name(), track.afresh());
-    upset = why;
+  private void copyAgain(BoardBackup boardBackup, String why) {
+    boardBackups.put(boardBackup.name(), boardBackup.afresh());
+    retryReason = why;
   }
 
-  private void unlessUpset(Runnable next) {
-    if (upset.isEmpty()) {
+  private void continueOrRetry(Runnable next) {
+    if (retryReason.isEmpty()) {
       next.run();
     } else {
       beginRound();

@@ -11,7 +11,7 @@ import tessera.app.StateHash;
 import tessera.guard.GuardedApp;
 import tessera.guard.GuardedState;
 
-/** A finished backup, from which each board can be rebuilt as it stood at the cut. */
+/** A completed backup, from which each board can be rebuilt as it was at the cut. */
 public record BackupArchive(BackupManifest manifest, IntFunction<byte[]> records, List<App> apps) {
   public boolean hasAppOf(BackupManifest.Entry board) {
     return appOf(board).isPresent();
@@ -55,7 +55,7 @@ public record BackupArchive(BackupManifest manifest, IntFunction<byte[]> records
     return new RestoreImage(seq, state.hash(), saved, board.judged());
   }
 
-  /** The hash tells whether it worked. */
+  /** Applies an edit. The caller detects any failure by checking the hash. */
   private static void apply(ArchiveRecords.Edit edit, State state) {
 
     if (!edit.wasHeld()) {

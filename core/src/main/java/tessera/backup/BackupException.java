@@ -8,7 +8,7 @@ public final class BackupException extends RuntimeException {
     super(message);
   }
 
-  /** The answer, if it is of the kind that means success. */
+  /** Returns the answer if it has the expected type, and otherwise throws. */
   static <T extends Answer> T expect(Class<T> kind, Answer answer, String subject) {
     if (kind.isInstance(answer)) {
       return kind.cast(answer);

@@ -7,7 +7,7 @@ import tessera.base.Decoder;
 import tessera.base.Encoder;
 
 /**
- * The cut that a backup came to, by name, and where in the archive each board's part of it lies.
+ * A backup's table of contents: each board's position in the cut, and its records in the archive.
  */
 public record BackupManifest(List<Entry> boards) {
   /**

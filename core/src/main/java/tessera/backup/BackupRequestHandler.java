@@ -21,10 +21,11 @@ import tessera.guard.GuardedApp;
 import tessera.routing.RoutingRefusals;
 
 /**
- * A server's part in backups and restores: it lists the directory's boards, and enters new ones.
+ * The server side of backup and restore. It lists the directory's boards, and adds entries for
+ * restored ones.
  */
 public final class BackupRequestHandler {
-  /** A whole list at once would hold up every edit. */
+  /** The list is paged, because building it all at once would delay every edit. */
   static final int BOARDS_PER_PAGE = 512;
 
   private final List<String> apps;
@@ -58,7 +59,7 @@ public final class BackupRequestHandler {
     BoardSpec spec = enter.spec();
     if (!appsEverywhere().contains(spec.app())) {
       answer.accept(impossible(adviceOn(spec.app())));
-    } else if (!CreateBoardHandler.isLawfulRoster(spec.replicas(), spec.pinned())) {
+    } else if (!CreateBoardHandler.isValidRoster(spec.replicas(), spec.pinned())) {
       answer.accept(impossible("board " + spec.name() + " needs from 3 to 9 different servers"));
     } else {
       var settings =
@@ -79,14 +80,14 @@ public final class BackupRequestHandler {
           : new Answer.Unknown(directory.outOfReach(outcome).message());
     }
     return switch (ChangeRejection.valueOf(rejected.reason())) {
-      // Whether it comes from this restore is for the board itself to say.
+      // The board itself will check whether it belongs to this restore.
       case STALE, CONFLICT -> new Answer.Created(false);
       case BUSY, UNFOUNDED -> RoutingRefusals.overloaded(rejected.message());
       default -> impossible("board " + board + " cannot be restored: " + rejected.message());
     };
   }
 
-  /** A board that is still being founded has taken no edit. */
+  /** Returns a page of boards. It omits those still being founded, which have accepted no edit. */
   private Answer pageAfter(String name) {
     if (!mirror.isWhole()) {
       return RoutingRefusals.catchingUp("this server has just given up the whole directory");
@@ -100,7 +101,7 @@ public final class BackupRequestHandler {
             .limit(BOARDS_PER_PAGE)
             .map(BackupRequestHandler::describe)
             .toList(),
-        mirror.directory().seats().stream()
+        mirror.directory().positions().stream()
             .filter(FleetPosition::isActive)
             .map(FleetPosition::id)
             .toList(),
@@ -120,7 +121,10 @@ public final class BackupRequestHandler {
     return new Answer.Listing.Entry(spec, board.roster().servers());
   }
 
-  /** A server that met a board of an app that it lacks would stop. */
+  /**
+   * Returns the apps that every server has. A server would stop if a board used an app that it
+   * lacks.
+   */
   private List<String> appsEverywhere() {
     return apps.stream()
         .filter(app -> GuardedApp.withoutVersion(app).equals(app) || isOnEveryServer(app))
@@ -128,10 +132,11 @@ public final class BackupRequestHandler {
   }
 
   private boolean isOnEveryServer(String app) {
-    return mirror.directory().seats().stream()
+    return mirror.directory().positions().stream()
         .allMatch(
-            seat ->
-                seat.duty() == FleetPosition.Duty.REMOVED || seat.server().apps().contains(app));
+            position ->
+                position.duty() == FleetPosition.Duty.REMOVED
+                    || position.server().apps().contains(app));
   }
 
   private static String adviceOn(String app) {

@@ -16,11 +16,11 @@ import tessera.api.Event;
 import tessera.app.StateHash;
 
 /**
- * What a backup knows of one board: a copy, the edits read since, and where the cut stands. Of the
- * edits it keeps only the multi-board ones in memory.
+ * The backup state of one board: its copy, the edits read since, and the position of the cut. Only
+ * the multi-board edits are kept in memory.
  */
 final class BoardBackup {
-  /** A multi-board edit, named alike on all its boards. */
+  /** A multi-board edit, identified in the same way on all its boards. */
   record Move(EditId id, List<String> boards) {
     static Move of(Event.Edit edit) {
       return new Move(
@@ -50,7 +50,7 @@ final class BoardBackup {
     return spec.name();
   }
 
-  /** Forgets all that it knew, as if the board had never been copied. */
+  /** Returns an empty state for the same board, as if it had never been copied. */
   BoardBackup afresh() {
     return new BoardBackup(spec);
   }
@@ -68,7 +68,10 @@ final class BoardBackup {
     readSeq = readsAll ? 0 : copySeq;
   }
 
-  /** False if the replica that was copied is contradicted, and one of the two has gone wrong. */
+  /**
+   * Records a mark. Returns false if its hash contradicts the copy, which means that one of the two
+   * replicas has diverged.
+   */
   boolean onMarked(Answer.Marked latest) {
     mark = latest;
     return !isCopied() || latest.seq() != copySeq || latest.hash().equals(copyHash);
@@ -78,7 +81,7 @@ final class BoardBackup {
     return mark == null ? 0 : mark.seq();
   }
 
-  /** The cut is to reach the latest mark, whatever later ones say. */
+  /** Fixes the latest mark as the position that the cut must reach, regardless of later marks. */
   void aimAtMark() {
     aimSeq = markSeq();
   }
@@ -111,12 +114,14 @@ final class BoardBackup {
     return seqs.containsKey(move);
   }
 
-  /** Moves the cut on to a move that it has read, and gives the moves that thereby enter. */
+  /** Advances the cut past a move that has been read, and returns the moves that enter the cut. */
   List<Move> cutAfter(Move move) {
     return cutAt(requireNonNull(seqs.get(move)));
   }
 
-  /** The same for a {@code seq} that it has read up to. */
+  /**
+   * Advances the cut to a {@code seq} that has been read, and returns the moves that enter the cut.
+   */
   List<Move> cutAt(long seq) {
     cutSeq = Math.max(cutSeq, seq);
     var entered = new ArrayList<Move>();
@@ -126,7 +131,10 @@ final class BoardBackup {
     return entered;
   }
 
-  /** The cut never passes the latest mark, so that mark's judged edits cover all that is in it. */
+  /**
+   * Returns the manifest entry. The cut never passes the latest mark, so that mark's deduplication
+   * watermarks cover every edit in the cut.
+   */
   BackupManifest.Entry toEntry() {
     return new BackupManifest.Entry(
         spec, cutSeq, requireNonNull(mark).judged(), List.copyOf(records));

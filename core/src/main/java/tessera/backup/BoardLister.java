@@ -10,7 +10,7 @@ import tessera.api.BackupRequest;
 final class BoardLister {
   private BoardLister() {}
 
-  /** It has every board that was founded before the call, and not deleted before the answer. */
+  /** Lists every board that was founded before the call and not deleted before the answer. */
   static void gather(ClusterClient cluster, Consumer<Answer.Listing> done) {
     gather(cluster, new ArrayList<>(), done);
   }

@@ -5,7 +5,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.BiConsumer;
 
-/** One task for each of many boards, a bounded number at a time. */
+/** Runs an asynchronous task for each item, with bounded concurrency. */
 final class BoundedTaskRunner<T> {
   private final Iterator<T> rest;
   private final BiConsumer<T, Runnable> task;

@@ -4,11 +4,12 @@ import java.util.function.Consumer;
 import tessera.api.Answer;
 import tessera.api.BackupRequest;
 
-/** The way to a cluster. */
+/** The connection through which a backup or a restore sends requests to a cluster. */
 public interface ClusterClient {
   /**
-   * Answers once, and never within the call. It tries again through other servers while the answer
-   * is "refused" or "unknown", so either of those means that it has given up.
+   * Answers exactly once, and never before this call returns. It retries through other servers
+   * while the answer is "refused" or "unknown", so either of those answers means that it has given
+   * up.
    */
   void ask(BackupRequest request, Consumer<Answer> answer);
 }

@@ -16,12 +16,13 @@ import tessera.base.ServerId;
 import tessera.board.RestoreUpload;
 
 /**
- * Fills an empty cluster from an {@link BackupArchive}: it <b>loads</b> every board, and only then
- * <b>opens</b> any. A board that is not open refuses everything, so wherever a restore is
- * interrupted, no client sees half a move, and none edits what the restore would overwrite.
+ * Fills an empty cluster from a {@link BackupArchive}. It <b>loads</b> every board before it
+ * <b>opens</b> any. A board that is not open refuses all requests, so even if the restore is
+ * interrupted, no client sees half a move or edits data that the restore would overwrite.
  *
- * <p>It keeps no state of its own. The boards know which restore they belong to and how far it has
- * come, so starting it again finishes it, and starting it once more changes nothing.
+ * <p>A restore keeps no state of its own. Each board records which restore it belongs to and how
+ * far that has got, so running an interrupted restore again completes it, and running a completed
+ * one changes nothing.
  */
 public final class Restore {
   /** A piece must fit one HTTP request, and one message of a group. */
@@ -47,12 +48,13 @@ public final class Restore {
   private int unpinned;
 
   /**
-   * A failure is thrown from within an answer, as a {@link BackupException}.
+   * Prepares a restore. A failure is thrown as a {@link BackupException} from within an answer's
+   * callback.
    *
-   * @param archiveId the same for the same archive, and for no other
-   * @param firstSeq where every board goes on from, as {@link #seqAt} gives it; or empty for its
-   *     own
-   * @param width how many boards are asked at a time
+   * @param archiveId a value that uniquely identifies the archive
+   * @param firstSeq the {@code seq} from which every board continues, as given by {@link #seqAt},
+   *     or empty to keep each board's own
+   * @param width how many boards are restored concurrently
    */
   public Restore(
       ClusterClient cluster,
@@ -70,12 +72,12 @@ public final class Restore {
   }
 
   /**
-   * A {@code seq} beyond all that any earlier cluster can have given, one that was itself restored
-   * from this archive included: the time in microseconds, which no board keeps up with. JavaScript
-   * counts that exactly until 2255.
+   * Returns a {@code seq} higher than any that an earlier cluster can have issued, even one
+   * restored from the same archive. It is the time in microseconds, which grows faster than any
+   * board's {@code seq}. JavaScript represents it exactly until the year 2255.
    *
-   * <p>A restore that is started again has a later one. A board keeps that of its first piece, and
-   * the others fit it, since all such numbers are equally long.
+   * <p>A restarted restore uses a later value. A board keeps the value from its first piece, and
+   * the remaining pieces still line up, because all such numbers have the same encoded length.
    */
   public static long seqAt(long wallMillis) {
     return Math.multiplyExact(wallMillis, 1_000);
@@ -100,7 +102,10 @@ public final class Restore {
     BoardLister.gather(cluster, this::inspect);
   }
 
-  /** Writes nothing until it is sure that the cluster is empty, or was begun by this restore. */
+  /**
+   * Checks, before writing anything, that the cluster is empty or was partly filled by this same
+   * restore.
+   */
   private void inspect(Answer.Listing listing) {
     servers = listing.servers();
     listing.boards().forEach(board -> entered.add(board.spec().name()));

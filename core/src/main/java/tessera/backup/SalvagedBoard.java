@@ -5,9 +5,9 @@ import java.util.function.ToIntFunction;
 import tessera.api.BoardSpec;
 import tessera.board.Salvage;
 
-/** Makes a backup of one board that was rebuilt from a copy that was set aside. */
+/** Builds a backup of a single board that was salvaged from a replica that had been set aside. */
 public final class SalvagedBoard {
-  /** The directory had the board's settings, and a replica does not know them. */
+  /** A default, because only the directory knew the board's settings. */
   private static final int REPLICAS = 3;
 
   private SalvagedBoard() {}

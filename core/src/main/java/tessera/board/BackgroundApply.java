@@ -10,17 +10,18 @@ import tessera.board.machine.BoardStateMachine;
 import tessera.group.api.Application.Delivered;
 
 /**
- * A {@link BoardStateMachine}'s time on another thread, with a run of messages that nobody here
- * waits for. Most deliveries are such, and they are two fifths of a server's work. What would reach
- * beyond the board is put off until it is back.
+ * Applies a batch of messages to a {@link BoardStateMachine} on a worker thread, when no request on
+ * this server is waiting for them. Most deliveries are of this kind, and they make up two fifths of
+ * a server's work. Side effects outside the board are deferred until the protocol thread takes the
+ * state machine back.
  */
 final class BackgroundApply implements Runnable {
   private final BoardStateMachine machine;
   private final List<Delivered> run;
-  private @Nullable List<Runnable> putOff;
+  private @Nullable List<Runnable> deferred;
 
-  // What it came to. Reading that from the machine would fetch its parts from the other core's
-  // cache.
+  // The results of the batch. Reading them from the state machine instead would pull its data from
+  // the other core's cache.
   private int rejected;
   private long applied;
   private int forgotten;
@@ -32,7 +33,7 @@ final class BackgroundApply implements Runnable {
     this.run = run;
   }
 
-  /** On the other thread. */
+  /** Runs on the worker thread. */
   @Override
   public void run() {
     long seqBefore = machine.content().seq();
@@ -48,21 +49,21 @@ final class BackgroundApply implements Runnable {
     digest = machine.content().digest();
   }
 
-  /** On the other thread. */
-  void putOff(Runnable effect) {
-    if (putOff == null) {
-      putOff = new ArrayList<>();
+  /** Defers a side effect. It is called on the worker thread. */
+  void defer(Runnable effect) {
+    if (deferred == null) {
+      deferred = new ArrayList<>();
     }
-    putOff.add(effect);
+    deferred.add(effect);
   }
 
-  /** On the server's thread, once the run has ended. */
-  void comeHome(BoardCounters counters) {
+  /** Runs the deferred effects on the protocol thread, once the batch has ended. */
+  void finishOnProtocolThread(BoardCounters counters) {
     counters.applied().add(applied);
     counters.rejected().add(rejected);
     counters.forgotten().add(forgotten);
-    if (putOff != null) {
-      putOff.forEach(Runnable::run);
+    if (deferred != null) {
+      deferred.forEach(Runnable::run);
     }
   }
 

@@ -6,7 +6,7 @@ import tessera.api.BackupRequest;
 import tessera.api.Request;
 import tessera.board.machine.BoardStateMachine;
 
-/** Answers a backup's reads. None of them leaves anything behind, or holds up an edit. */
+/** Answers a backup's reads. They leave no state behind, and never block an edit. */
 final class BackupReader {
   private BackupReader() {}
 

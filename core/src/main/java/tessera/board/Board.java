@@ -37,10 +37,10 @@ import tessera.guard.AppFailure;
 /**
  * This server's replica of one board.
  *
- * <p>A request is answered at most once, perhaps before its call returns, and has no timer: the
- * caller owns the deadline. A replica that is catching up or has diverged answers nothing but
- * "refused". One that is stalled still serves what may be old: {@code atLeast} reads, history,
- * watchers, and the outcomes that it remembers.
+ * <p>A request is answered at most once, possibly before its call returns. It has no timer, because
+ * the caller owns the deadline. A replica that is catching up or has diverged refuses every
+ * request. A stalled replica still serves requests that tolerate stale data: {@code atLeast} reads,
+ * history, watches, and resends whose outcome it remembers.
  */
 public final class Board implements Application, WatchedBoard, ParticipatingBoard {
 
@@ -67,8 +67,9 @@ public final class Board implements Application, WatchedBoard, ParticipatingBoar
     this.group = group;
     this.resources = resources;
     this.listener = listener;
-    this.lender = new StateMachineLender(resources, this::onClaimsChanged);
-    this.history = new EditHistory(group, resources.log(), resources.counters(), lender::atHome);
+    this.lender = new StateMachineLender(resources, this::onPreparedEditsChanged);
+    this.history =
+        new EditHistory(group, resources.log(), resources.counters(), lender::onProtocolThread);
     this.pendingRequests = new PendingRequests(group);
     this.reads = new ReadHandler(this, history, resources.counters());
     this.participant = new CommitParticipant(this, pendingRequests, resources.apps());
@@ -92,7 +93,7 @@ public final class Board implements Application, WatchedBoard, ParticipatingBoar
     return !lender.isEmpty();
   }
 
-  /** Whether its first message has made it, or has it await a restore. */
+  /** Returns whether the first message has created the board, or has made it wait for a restore. */
   public boolean isBegun() {
     return initializer.isBegun();
   }
@@ -118,7 +119,7 @@ public final class Board implements Application, WatchedBoard, ParticipatingBoar
     return lender.isEmpty() ? StateHash.ZERO : machine().content().state().hash();
   }
 
-  /** The state of a created board, to be looked at only. A restore replaces the object. */
+  /** Returns a created board's state, which is read-only. A restore replaces the object. */
   public State state() {
     return machine().content().state();
   }
@@ -138,19 +139,19 @@ public final class Board implements Application, WatchedBoard, ParticipatingBoar
     return inDoubtResolver.isInDoubt();
   }
 
-  /** The boards whose word it is in doubt for want of, or itself if its own app is the cause. */
+  /** Returns the deciders that it is in doubt about, or itself if its own app is the cause. */
   public List<String> doubts() {
     return isInDoubt() ? inDoubtResolver.doubts() : List.of();
   }
 
-  /** Multicasts the board's first message, unless it is created or one is on its way. */
+  /** Multicasts the board's first message, unless the board exists or that message is in flight. */
   public void create(String name, String app, byte[] initJson) {
     if (!closed) {
       initializer.create(new BoardMessage.Create(name, app, initJson), group);
     }
   }
 
-  /** Multicasts the message after which no replica takes an edit, unless one is on its way. */
+  /** Multicasts the message after which no replica accepts an edit, unless it is in flight. */
   public void seal() {
     if (!isSealed() && !sealing) {
       sealing = true;
@@ -164,8 +165,8 @@ public final class Board implements Application, WatchedBoard, ParticipatingBoar
   }
 
   /**
-   * Takes an edit whose first part is this board's. If it has others, this board decides it. The
-   * answer is "unknown" if the replica stalls while the edit is in flight.
+   * Submits an edit whose first part is this board's. If it has other parts, this board is its
+   * decider. The answer is "unknown" if the replica stalls while the edit is in flight.
    */
   public void edit(Request.Edit edit, Consumer<Answer> answer) {
     if (canAnswer()) {
@@ -175,7 +176,7 @@ public final class Board implements Application, WatchedBoard, ParticipatingBoar
     }
   }
 
-  /** Takes another board's step in a multi-board edit or read. */
+  /** Handles another board's step in a multi-board edit or read. */
   public void step(MultiBoardStep step, Consumer<Answer> answer) {
     if (canAnswer()) {
       participant.serve(step, answer);
@@ -192,7 +193,7 @@ public final class Board implements Application, WatchedBoard, ParticipatingBoar
     }
   }
 
-  /** Takes a backup's read, or a step of the restore that makes this board. */
+  /** Handles a backup's read, or a step of the restore that creates this board. */
   public void archive(BackupRequest request, Consumer<Answer> answer) {
     if (request instanceof BackupRequest.Export export) {
       BackupReader.serve(this, reads, export, answer);
@@ -206,7 +207,7 @@ public final class Board implements Application, WatchedBoard, ParticipatingBoar
     }
   }
 
-  /** Pages are bounded in bytes, so only an empty one says that there is no more. */
+  /** Reads a page of history. Pages are bounded in bytes, so only an empty page marks the end. */
   public void history(Request.History request, Consumer<Answer> answer) {
     if (canAnswer() && !isSealed()) {
       reads.history(request, answer);
@@ -216,9 +217,9 @@ public final class Board implements Application, WatchedBoard, ParticipatingBoar
   }
 
   /**
-   * Streams events, starting after this call has returned: the history from {@code after} on or
-   * else a snapshot, and then each delivery. A view installed right after edit {@code after} is
-   * included, so whoever splices two streams drops a view that it has seen.
+   * Streams events, starting after this call has returned: first the history from {@code after} on,
+   * or else a snapshot, and then each delivery. A view installed right after edit {@code after} is
+   * included, so a caller that splices two streams must drop any view that it has already seen.
    */
   public Service.Watch watch(OptionalLong after, Consumer<Event> events) {
     lender.recall();
@@ -244,7 +245,7 @@ public final class Board implements Application, WatchedBoard, ParticipatingBoar
     } else if (isCreated()) {
       Answer answer = lender.deliver(message, position);
       if (!(message instanceof BoardMessage.Edit) || inDoubtResolver.isInDoubt()) {
-        onClaimsChanged();
+        onPreparedEditsChanged();
       }
       if (ticket != NO_TICKET) {
         edits.recordTick();
@@ -255,7 +256,7 @@ public final class Board implements Application, WatchedBoard, ParticipatingBoar
 
   @Override
   public boolean canWorkAside() {
-    return lender.canSendOut();
+    return lender.canLend();
   }
 
   @Override
@@ -271,17 +272,17 @@ public final class Board implements Application, WatchedBoard, ParticipatingBoar
         }
       }
     }
-    // These must see the state as each message leaves it.
+    // Watchers that are catching up, and waiting commits, must see the state after each message.
     if (!watchers.areLive() || (hasSteps && participant.awaitsTurns())) {
       return 0;
     }
-    lender.sendOut(run, hasSteps, done);
+    lender.lend(run, hasSteps, done);
     return run.size();
   }
 
-  /** Whether another thread has been given messages, and their effects are yet to show. */
+  /** Returns whether a worker thread has a batch of messages whose effects are not yet visible. */
   public boolean isWorkingAside() {
-    return lender.isOut();
+    return lender.isLent();
   }
 
   private void onBegun() {
@@ -331,7 +332,7 @@ public final class Board implements Application, WatchedBoard, ParticipatingBoar
     history.restore(in);
     initializer.restore(in);
     if (hadPast) {
-      // The notes lead to messages that the group has dropped, and may tell of a diverged past.
+      // The history refers to messages that the group has dropped, and may have diverged.
       history.erase();
     } else {
       history.onStarted();
@@ -346,7 +347,7 @@ public final class Board implements Application, WatchedBoard, ParticipatingBoar
     if (isCreated()) {
 
       resources.counters().holdsRestored().add(machine().timestampQueue().pending().count());
-      onClaimsChanged();
+      onPreparedEditsChanged();
     }
     listener.accept(this);
   }
@@ -398,7 +399,7 @@ public final class Board implements Application, WatchedBoard, ParticipatingBoar
     reads.close();
   }
 
-  /** Whether what this replica has applied may be shown, though it may be old. */
+  /** Returns whether this replica's state may be shown to clients, though it may be stale. */
   @Override
   public boolean canAnswer() {
     lender.recall();
@@ -410,8 +411,8 @@ public final class Board implements Application, WatchedBoard, ParticipatingBoar
   }
 
   /**
-   * A survivor delivers the rest of its log before the view that begins an era. The lost servers
-   * may have confirmed other edits in those places, so nobody must act on these.
+   * After an accepted loss, a survivor delivers the rest of its log before the new era's view. The
+   * lost servers may have confirmed other edits at those positions, so nothing may act on these.
    */
   private boolean awaitsEra() {
     return state() instanceof EraAware && group.view().roster().era() < group.roster().era();
@@ -437,7 +438,7 @@ public final class Board implements Application, WatchedBoard, ParticipatingBoar
         : isSealed() ? BoardRefusals.sealed() : BoardRefusals.unfit(group);
   }
 
-  /** The board as it stands, unless its app fails to write it. */
+  /** Returns a snapshot of the board, or an error if its app cannot write one. */
   @Override
   public Answer show() {
     try {
@@ -470,7 +471,7 @@ public final class Board implements Application, WatchedBoard, ParticipatingBoar
     return lender.machine();
   }
 
-  /** Time has passed with claims open, or just after the last one ended. */
+  /** Is called periodically while prepared edits are open, and once after the last has ended. */
   @Override
   public void onHoldsChecked(boolean isLingering) {
     reads.reconsider();
@@ -482,9 +483,9 @@ public final class Board implements Application, WatchedBoard, ParticipatingBoar
     reads.whenCurrent(answer, action);
   }
 
-  private void onClaimsChanged() {
+  private void onPreparedEditsChanged() {
     lender.countOpen(openMultiBoardEntries());
-    inDoubtResolver.onClaimsChanged();
+    inDoubtResolver.onPreparedEditsChanged();
     reads.reconsider();
   }
 

@@ -21,8 +21,8 @@ import tessera.board.multiboard.PendingRequests;
 import tessera.group.api.Group;
 
 /**
- * How a board comes by its first state: from its first message, or from the {@link RestoreUpload}
- * of a restore that this announces.
+ * Gives a board its initial state, either from its first message or from the {@link RestoreUpload}
+ * that the first message announces.
  */
 final class BoardInitializer {
   private static final Logger LOG = LoggerFactory.getLogger(BoardInitializer.class);
@@ -34,12 +34,12 @@ final class BoardInitializer {
   private final BoardResources resources;
   private final Runnable onBegun;
 
-  // Replicated.
+  // This is replicated state.
   private @Nullable RestoreUpload upload;
 
   private boolean isMessageUnderWay;
 
-  /** The listener is told when the board has been made, or has begun to await its cargo. */
+  /** The listener is called when the board has been created, or has begun to wait for an upload. */
   BoardInitializer(
       StateMachineLender lender,
       ChangePublisher publisher,
@@ -115,12 +115,12 @@ final class BoardInitializer {
     return new Answer.Created(true);
   }
 
-  /** The first message may never come, and can be sent again. */
+  /** Allows the first message to be sent again, since it may now never be delivered. */
   void onGivenUp() {
     isMessageUnderWay = false;
   }
 
-  /** It comes last in a snapshot, and for most boards is nothing. */
+  /** Writes the last section of a snapshot, which is empty for most boards. */
   void write(Encoder out) {
     if (upload != null) {
       upload.write(out);

@@ -7,7 +7,7 @@ import tessera.log.Log;
 import tessera.runtime.Clock;
 import tessera.runtime.Workers;
 
-/** What all the boards on one server share. */
+/** The services that all boards on one server share. */
 record BoardResources(
     AppRegistry apps,
     Log log,

@@ -50,7 +50,7 @@ public final class BoardTable {
             new SerializedStateCache());
   }
 
-  /** Makes the application of a replica that has just come to be. */
+  /** Creates the board for a group replica that has just been opened. */
   public Board open(Group group) {
     var board = new Board(group, resources, this::tellListeners);
     invariant(byId.put(group.id(), board) == null, "a server has one replica of a group");
@@ -62,7 +62,9 @@ public final class BoardTable {
     return byId.get(id);
   }
 
-  /** A live view, in the order of opening: copy it in order to close boards while going round. */
+  /**
+   * Returns a live view, in the order of opening. Copy it in order to close boards while iterating.
+   */
   public Collection<Board> all() {
     return Collections.unmodifiableCollection(byId.values());
   }
@@ -76,7 +78,10 @@ public final class BoardTable {
     }
   }
 
-  /** The listener is told after a board is created or restored, gets a view, or changes status. */
+  /**
+   * The listener is called after a board is created or restored, installs a view, or changes
+   * status.
+   */
   public void addListener(Consumer<Board> listener) {
     listeners.add(listener);
   }

@@ -9,11 +9,11 @@ import tessera.board.machine.BoardContent;
 import tessera.board.machine.EditPart;
 
 /**
- * Passes each change of a board's content on to the history and the watchers, on whichever thread
- * it is made.
+ * Passes each change of a board's content to its history and its watchers, whichever thread makes
+ * the change.
  */
 final class ChangePublisher implements BoardContent.Observer {
-  /** About what a message takes beside its operations. */
+  /** The approximate size of a message, excluding its operations. */
   private static final int ENVELOPE_BYTES = 64;
 
   private final StateMachineLender lender;
@@ -21,7 +21,7 @@ final class ChangePublisher implements BoardContent.Observer {
   private final BoardWatchers watchers;
   private final BoardCounters counters;
 
-  // Replicated.
+  // This is replicated state.
   private long view;
 
   ChangePublisher(
@@ -47,34 +47,36 @@ final class ChangePublisher implements BoardContent.Observer {
 
   @Override
   public void onApplied(BoardContent content, EditPart part) {
-    var note =
+    var record =
         new HistoryRecord(
             part.position(), ENVELOPE_BYTES + part.opsJson().length, view, content.state().hash());
-    history.onApplied(content.seq(), note);
+    history.onApplied(content.seq(), record);
     if (watchers.size() > 0) {
-      Event.Edit event = note.toEvent(content.name(), content.seq(), part);
-      lender.atHome(() -> watchers.onEdit(event));
+      Event.Edit event = record.toEvent(content.name(), content.seq(), part);
+      lender.onProtocolThread(() -> watchers.onEdit(event));
     }
   }
 
-  /** An application that threw half way has left its mark on every replica alike. */
+  /**
+   * An application that threw part way through has changed every replica's state in the same way.
+   */
   @Override
   public void onAppFailed(boolean stateChanged) {
-    lender.atHome(counters.appFailures()::increment);
-    lender.atHome(lender::keepAtHome);
+    lender.onProtocolThread(counters.appFailures()::increment);
+    lender.onProtocolThread(lender::stopLending);
     if (stateChanged) {
-      lender.atHome(watchers::onStateReplaced);
+      lender.onProtocolThread(watchers::onStateReplaced);
     }
   }
 
-  /** A watcher that has applied the edit's operations to its own copy is wrong now. */
+  /** Resynchronises the watchers, whose copies are wrong if they applied the edit's operations. */
   @Override
   public void onPartLost() {
-    lender.atHome(watchers::onStateReplaced);
+    lender.onProtocolThread(watchers::onStateReplaced);
   }
 
   @Override
   public void onPartStuck() {
-    lender.atHome(counters.partsStuck()::increment);
+    lender.onProtocolThread(counters.partsStuck()::increment);
   }
 }

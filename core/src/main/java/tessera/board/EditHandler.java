@@ -17,10 +17,10 @@ import tessera.board.multiboard.PendingRequests;
 import tessera.group.api.Roster;
 
 /**
- * Takes in the edits that clients give to this replica, or turns them away.
+ * Accepts or refuses the edits that clients submit to this replica.
  *
- * <p>Even one that is sure to be rejected goes through the group's order: this replica may be
- * behind, and a copy of the edit may be on its way through another server.
+ * <p>Even an edit that looks certain to be rejected is ordered by the group: this replica may be
+ * behind, and a copy of the edit may be in flight through another server.
  */
 final class EditHandler {
   private final Board board;
@@ -63,7 +63,10 @@ final class EditHandler {
     }
   }
 
-  /** Only a replica that takes edits needs the history, so the others are spared it. */
+  /**
+   * Records the board's current tick. Only replicas that accept edits need the tick history, so the
+   * others do not pay for it.
+   */
   void recordTick() {
     ticks.record(board.machine().dedupTable().tick());
   }
@@ -96,7 +99,8 @@ final class EditHandler {
     if (board.isStalled()) {
       return BoardRefusals.noMajority(board.group());
     }
-    // The mark might be gone by the time that a copy is delivered, and its ticks would not tell.
+    // The settled mark might be gone by the time that a copy is delivered, and the copy's ticks
+    // would not reveal that.
     if (machine.dedupTable().isSettled(edit.id()) && machine.decisions().find(edit.id()) == null) {
       return DedupTable.settled(edit.id());
     }

@@ -9,9 +9,9 @@ import tessera.liveness.Liveness;
 import tessera.runtime.Clock;
 
 /**
- * Gives the <em>floor</em>: the oldest {@code at} that an edit may have now. It follows only a time
- * that this server and a majority of the roster have all reached, so that one clock that runs ahead
- * expires nothing. It falls again when the clocks do.
+ * Computes the <em>floor</em>: the oldest {@code at} that an edit may have now. The floor follows
+ * only a time that both this server and a majority of the roster have reached, so a single fast
+ * clock cannot expire edits. It moves back if the clocks do.
  */
 final class MajorityClock {
   private final Liveness liveness;
@@ -22,7 +22,10 @@ final class MajorityClock {
     this.clock = clock;
   }
 
-  /** Zero, which expires nothing, unless a majority's clocks are known, and two at least. */
+  /**
+   * Returns zero, which expires nothing, unless the clocks of a majority, and of at least two
+   * servers, are known.
+   */
   long floorMillis(Roster roster) {
     long ownMillis = Math.max(0, clock.wallMillis() - DedupTable.RESEND_WINDOW_MILLIS);
     return Math.min(ownMillis, majorityFloorMillis(roster));

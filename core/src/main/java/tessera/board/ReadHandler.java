@@ -18,7 +18,7 @@ final class ReadHandler {
   /** Beyond this many reads that wait for the group or the disk, new ones are refused. */
   static final int MAX_WAITING = 4_096;
 
-  /** A read that waits for the holds made up to a time of the logical clock. */
+  /** A read that waits for the holds that were made up to the given logical time. */
   private record BehindHolds(long id, long clock, Consumer<Consumer<Answer>> then) {}
 
   private final Board board;
@@ -44,9 +44,9 @@ final class ReadHandler {
   }
 
   /**
-   * Hands the answering over to {@code then} once this replica shows all that was confirmed, or
-   * shown on any board, before the call. A move that another board has shown is at least held here,
-   * so after the barrier it waits for the holds that it finds.
+   * Runs {@code then} once this replica reflects everything that was confirmed, or shown on any
+   * board, before the call. A move that another board has shown is at least held here, so after the
+   * barrier the read waits for the holds that exist at that point.
    */
   void whenCurrent(Consumer<Answer> answer, Consumer<Consumer<Answer>> then) {
     Answer refusal = whyNotCurrent();
@@ -69,11 +69,14 @@ final class ReadHandler {
     }
   }
 
-  /** Lets through the reads whose holds have ended, or refuses all if the board cannot tell. */
+  /**
+   * Releases the reads whose holds have ended, or refuses all of them if the board cannot serve
+   * linearizable reads.
+   */
   void reconsider() {
     while (!behindHolds.isEmpty()) {
-      // Looking at the board may end a run on another thread, which calls this method again. So
-      // the queue is read only afterwards, and may be empty by then.
+      // Accessing the board may finish a batch on the worker thread, which calls this method
+      // again. So the queue is read only afterwards, and may be empty by then.
       Answer refusal = whyNotCurrent();
       BehindHolds read = behindHolds.peekFirst();
       if (read == null || (refusal == null && isHeldUp(read))) {
@@ -101,8 +104,9 @@ final class ReadHandler {
   }
 
   /**
-   * A client looks for an expired edit in the history, so a page that ends early only because this
-   * replica lags would mislead it. Such a page waits for a barrier, where one can be had.
+   * Reads a page of history. A client searches the history for an expired edit, so a page that ends
+   * early only because this replica lags would mislead it. Such a page waits for a read barrier, if
+   * one is available.
    */
   void history(Request.History request, Consumer<Answer> answer) {
     if (!admit(answer)) {
@@ -143,7 +147,7 @@ final class ReadHandler {
     List.copyOf(waiting.keySet()).forEach(id -> finish(id, BoardRefusals.closed()));
   }
 
-  /** Files the read under {@link #lastId}, or refuses it. */
+  /** Registers the read under {@link #lastId}, or refuses it. */
   private boolean admit(Consumer<Answer> answer) {
     if (waiting.size() >= MAX_WAITING) {
       counters.overloads().increment();

@@ -7,9 +7,9 @@ import tessera.base.Metrics;
 import tessera.group.api.Group;
 import tessera.group.api.GroupId;
 
-/** Counts the replicas that are not at work, without a look at those that are. */
+/** Counts the replicas that are stalled or catching up, without iterating over the healthy ones. */
 final class ReplicaStatusCounts {
-  private final Map<GroupId, Group.Status> unwell = new HashMap<>();
+  private final Map<GroupId, Group.Status> unhealthy = new HashMap<>();
 
   ReplicaStatusCounts(Metrics metrics) {
     metrics.gauge(
@@ -26,15 +26,15 @@ final class ReplicaStatusCounts {
     if (status == Group.Status.MEMBER) {
       forget(id);
     } else {
-      unwell.put(id, status);
+      unhealthy.put(id, status);
     }
   }
 
   void forget(GroupId id) {
-    unwell.remove(id);
+    unhealthy.remove(id);
   }
 
   private long count(Group.Status status) {
-    return Collections.frequency(unwell.values(), status);
+    return Collections.frequency(unhealthy.values(), status);
   }
 }

@@ -20,9 +20,9 @@ import tessera.board.machine.DedupTable;
 import tessera.board.machine.PreparedEdit;
 
 /**
- * A restored board's {@link RestoreImage}, which is too large for one message, while it arrives;
- * and afterwards the memory of which restore it came from. Until it is opened the board is not
- * created, and so refuses all else.
+ * Collects a restored board's {@link RestoreImage}, which is too large for one message, and
+ * afterwards records which restore the board came from. Until the upload is opened the board is not
+ * created, and so refuses all other requests.
  *
  * <p>This is replicated state: it changes only in the group's order.
  */
@@ -30,7 +30,7 @@ public final class RestoreUpload {
   /** Several times the largest state of a built-in app. */
   public static final int MAX_BYTES = 64 << 20;
 
-  /** No client's {@code init} starts so, since that is JSON. */
+  /** No client's {@code init} can start with this, since it is JSON. */
   private static final String INIT_PREFIX = "restore:";
 
   private final String board;
@@ -49,7 +49,7 @@ public final class RestoreUpload {
     return INIT_PREFIX + origin;
   }
 
-  /** Null for an ordinary board. */
+  /** Returns the upload that the message announces, or null for an ordinary board. */
   static @Nullable RestoreUpload awaitedBy(BoardMessage.Create create) {
     String init = new String(create.initJson(), UTF_8);
     return init.startsWith(INIT_PREFIX)
@@ -58,7 +58,7 @@ public final class RestoreUpload {
         : null;
   }
 
-  /** The answer to a request that can change nothing, now or later; else null. */
+  /** Returns the answer to a request that can have no effect now or later, and otherwise null. */
   static @Nullable Answer settled(
       @Nullable RestoreUpload upload, boolean isOpen, BackupRequest.Import request) {
     if (upload == null || upload.origin != request.origin()) {
@@ -80,7 +80,9 @@ public final class RestoreUpload {
     return new Answer.Reached(image.size());
   }
 
-  /** Makes the board, or gives null. Either way the image is used up. */
+  /**
+   * Creates the board, or returns null if the image is invalid. The image is discarded either way.
+   */
   @Nullable BoardStateMachine open(
       AppRegistry apps, BoardContent.Observer observer, Consumer<PreparedEdit> onTurn) {
     App named = apps.named(app);
@@ -95,7 +97,7 @@ public final class RestoreUpload {
       var content = new BoardContent(board, named, state, whole.seq(), observer);
       return new BoardStateMachine(content, DedupTable.after(whole.judged()), onTurn);
     } catch (RuntimeException unfit) {
-      // The message is in every replica's log, and must not stop them all.
+      // The message is in every replica's log, so an exception here would crash them all.
       return null;
     }
   }

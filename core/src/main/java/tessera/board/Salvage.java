@@ -17,13 +17,16 @@ import tessera.board.machine.BoardMessage;
 import tessera.board.machine.BoardStateMachine;
 import tessera.board.machine.DedupTable;
 import tessera.board.machine.EditPart;
+import tessera.group.SetAsideReader;
 import tessera.group.api.Application;
 import tessera.group.api.SetAsideCopy;
 import tessera.log.Log;
 
 /** Rebuilds a board from a copy that was set aside. It runs in the operator's command. */
 public final class Salvage {
-  /** The board as the whole copy leaves it. Multi-board edits that were only held are left out. */
+  /**
+   * The board's state at the end of the copy. Multi-board edits that were only held are left out.
+   */
   public record Result(String app, Event.Snapshot snapshot, DedupWatermarks judged) {}
 
   private static final BoardContent.Observer UNOBSERVED =
@@ -50,13 +53,13 @@ public final class Salvage {
   }
 
   /**
-   * Gives nothing if the copy ends before the board was made.
+   * Returns nothing if the copy ends before the board was created.
    *
-   * @throws tessera.board.machine.MissingAppException if the board's app is not among these
+   * @throws tessera.board.machine.MissingAppException if the board's app is not among {@code apps}
    */
   public static Optional<Result> of(SetAsideCopy copy, Log log, List<App> apps) {
     var salvage = new Salvage(apps);
-    copy.replay(log, salvage::restore, salvage::deliver);
+    SetAsideReader.replay(copy, log, salvage::restore, salvage::deliver);
     return Optional.ofNullable(salvage.machine).map(Salvage::resultOf);
   }
 

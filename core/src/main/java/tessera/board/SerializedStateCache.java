@@ -5,11 +5,12 @@ import tessera.app.StateHash;
 import tessera.board.machine.BoardContent;
 
 /**
- * The large state that a server last wrote out for a reader. One read barrier releases thousands of
- * reads at once, and writing megabytes for each would keep the server from its peers for a minute.
+ * Caches the JSON of the last large state that this server serialized for a reader. One read
+ * barrier releases thousands of reads at once, and serializing megabytes for each would block the
+ * protocol thread for a minute.
  */
 final class SerializedStateCache {
-  /** A smaller state is cheap to write again, and must not push a large one out. */
+  /** A smaller state is cheap to serialize again, and must not evict a large one. */
   private static final int MIN_BYTES = 64 << 10;
 
   private record Shown(BoardContent content, long seq, StateHash hash, byte[] json) {}

@@ -13,36 +13,39 @@ import tessera.group.api.Application.Delivered;
 import tessera.runtime.Workers;
 
 /**
- * Keeps a board's {@link BoardStateMachine}, and may lend it to another thread for an {@link
- * BackgroundApply}. The only way to the machine leads through {@link #recall}, so nobody can tell
- * that it was away.
+ * Owns a board's {@link BoardStateMachine}, and may lend it to a worker thread for a {@link
+ * BackgroundApply}. Every access to the state machine goes through {@link #recall}, so callers
+ * never observe the loan.
  */
 final class StateMachineLender {
   private final Workers workers;
   private final BoardCounters counters;
-  private final Runnable onClaimsChanged;
+  private final Runnable onPreparedEditsChanged;
   private @Nullable BoardStateMachine machine;
-  private boolean mayGoOut;
+  private boolean mayLend;
   private @Nullable BackgroundApply backgroundApply;
   private Workers.@Nullable Job job;
-  private boolean outingHasSteps;
+  private boolean batchHasSteps;
 
-  // This board's shares of two gauges, which would stall the server if they asked every board.
+  // This board's contributions to two gauges. Polling every board would stall the server.
   private int countedOutcomes;
   private int countedOpen;
 
-  /** The listener is told after an outing that may have changed the claims. */
-  StateMachineLender(BoardResources resources, Runnable onClaimsChanged) {
+  /** The listener is called after a background batch that may have changed the prepared edits. */
+  StateMachineLender(BoardResources resources, Runnable onPreparedEditsChanged) {
     this.workers = resources.workers();
     this.counters = resources.counters();
-    this.onClaimsChanged = onClaimsChanged;
+    this.onPreparedEditsChanged = onPreparedEditsChanged;
   }
 
   boolean isEmpty() {
     return machine == null;
   }
 
-  /** Empty while there is no machine. It never changes, so there is no need to wait for it. */
+  /**
+   * Returns the board's name, or an empty string before it is created. The name never changes, so
+   * this need not wait for the worker thread.
+   */
   String name() {
     return machine == null ? "" : machine.content().name();
   }
@@ -57,11 +60,11 @@ final class StateMachineLender {
     return requireNonNull(machine, "the board is not created yet");
   }
 
-  /** Takes a machine in place of any other. */
+  /** Replaces the state machine. */
   void keep(@Nullable BoardStateMachine next) {
     recall();
     machine = next;
-    mayGoOut =
+    mayLend =
         next != null && next.content().app().isThreadSafe() && !next.timestampQueue().isStuck();
     countOutcomes(next == null ? 0 : next.dedupTable().entries());
   }
@@ -78,15 +81,15 @@ final class StateMachineLender {
     return answer;
   }
 
-  boolean canSendOut() {
-    return workers.areWilling() && mayGoOut;
+  boolean canLend() {
+    return workers.areWilling() && mayLend;
   }
 
-  /** Delivers on another, and later gives {@code done} the digest. */
-  void sendOut(List<Delivered> run, boolean hasSteps, LongConsumer done) {
+  /** Delivers the batch on a worker thread, and later passes the state's digest to {@code done}. */
+  void lend(List<Delivered> run, boolean hasSteps, LongConsumer done) {
     var begun = new BackgroundApply(machine(), run);
     backgroundApply = begun;
-    outingHasSteps = hasSteps;
+    batchHasSteps = hasSteps;
     job =
         workers.start(
             begun,
@@ -98,11 +101,14 @@ final class StateMachineLender {
             });
   }
 
-  boolean isOut() {
+  boolean isLent() {
     return backgroundApply != null;
   }
 
-  /** Ends any outing. The machine writes the history too, so whoever uses that needs this. */
+  /**
+   * Finishes any background batch. The batch also writes the history, so code that uses the history
+   * must call this too.
+   */
   void recall() {
     BackgroundApply ending = backgroundApply;
     if (ending != null) {
@@ -110,25 +116,28 @@ final class StateMachineLender {
       job = null;
       backgroundApply = null;
       countOutcomes(ending.remembered());
-      ending.comeHome(counters);
-      if (outingHasSteps) {
-        onClaimsChanged.run();
+      ending.finishOnProtocolThread(counters);
+      if (batchHasSteps) {
+        onPreparedEditsChanged.run();
       }
     }
   }
 
-  /** For the effects of a message that reach beyond the board, whichever thread applies it. */
-  void atHome(Runnable effect) {
+  /** Runs a side effect on the protocol thread, whichever thread is applying the message. */
+  void onProtocolThread(Runnable effect) {
     if (backgroundApply == null) {
       effect.run();
     } else {
-      backgroundApply.putOff(effect);
+      backgroundApply.defer(effect);
     }
   }
 
-  /** For a machine whose app has failed. If it is stuck, any edit may give a claim its turn. */
-  void keepAtHome() {
-    mayGoOut = false;
+  /**
+   * Stops lending a state machine whose app has failed. If it is stuck, any edit may cause a
+   * prepared edit to be applied.
+   */
+  void stopLending() {
+    mayLend = false;
   }
 
   void countOpen(int open) {

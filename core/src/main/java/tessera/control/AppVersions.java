@@ -16,9 +16,10 @@ import tessera.directory.ServerEntry;
 import tessera.guard.GuardedApp;
 
 /**
- * Keeps one rule: every running server has every version of an app that a board was made with. A
- * board can then be placed, repaired and reached anywhere. No board is made while a server lacks
- * its app, and a server that starts without one stops, and says which.
+ * Ensures that every running server has every app version that any board was created with, so that
+ * a board can be placed, repaired and reached anywhere. A board cannot be created while some server
+ * lacks its app. A server that starts without a required app stops, and reports which one is
+ * missing.
  */
 public final class AppVersions implements DirectoryMirror.Listener {
   private static final int MAX_SERVERS_NAMED = 8;
@@ -39,7 +40,10 @@ public final class AppVersions implements DirectoryMirror.Listener {
     return names.stream().filter(AppVersions::hasVersion).toList();
   }
 
-  /** A new board gets the version that was loaded last. One that exists keeps its own. */
+  /**
+   * Adds the app version to a request. A new board gets the version loaded last, and an existing
+   * board keeps its own.
+   */
   Request.CreateBoard withVersion(Request.CreateBoard request) {
     BoardEntry board = mirror.directory().board(request.board());
     String app =
@@ -63,8 +67,8 @@ public final class AppVersions implements DirectoryMirror.Listener {
       return null;
     }
     List<ServerId> lacking =
-        mirror.directory().seats().stream()
-            .filter(seat -> seat.duty() != FleetPosition.Duty.REMOVED)
+        mirror.directory().positions().stream()
+            .filter(position -> position.duty() != FleetPosition.Duty.REMOVED)
             .map(FleetPosition::server)
             .filter(server -> !server.apps().contains(request.app()))
             .map(ServerEntry::id)

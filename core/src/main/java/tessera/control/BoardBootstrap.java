@@ -31,26 +31,31 @@ import tessera.routing.MonitoredServers;
 import tessera.runtime.Clock;
 
 /**
- * Sees boards through their founding, if this server is on the roster or a client here waits.
+ * Drives the founding of new boards, if this server is on the roster or one of its clients is
+ * waiting.
  *
  * <ol>
- *   <li>The founders that the directory names log the group's first view.
+ *   <li>The founders chosen by the directory log the group's first view.
  *   <li>The sequencer multicasts the board's first message.
- *   <li>Once that is delivered, it has the directory mark the board founded. Edits may start.
+ *   <li>Once that is delivered, the sequencer asks the directory to mark the board founded. Edits
+ *       may then start.
  * </ol>
  *
- * <p>A founding that cannot finish is given up for another group. The directory accepts that or the
- * mark, never both, so a group that was given up has never taken an edit.
+ * <p>If a founding cannot finish, its group is abandoned and replaced. The directory accepts either
+ * the replacement or the mark, never both, so an abandoned group has never accepted an edit.
  */
 public final class BoardBootstrap implements DirectoryMirror.Listener {
   private static final long SWEEP_NANOS = MILLISECONDS.toNanos(100);
 
-  /** After this, any member does the sequencer's steps: it alone may be cut off from the seeds. */
+  /**
+   * After this long, any member performs the sequencer's steps, in case only the sequencer is cut
+   * off from the seeds.
+   */
   private static final long HELP_AFTER_NANOS = SECONDS.toNanos(1);
 
   /**
-   * A founding whose founders all seem well is given up only after this. Giving up a slow one
-   * sooner would add work just when the servers have too much.
+   * The timeout for a founding whose founders all appear healthy. Abandoning a slow founding sooner
+   * would add work just when the servers are overloaded.
    */
   private static final long GIVE_UP_AFTER_NANOS = SECONDS.toNanos(10);
 
@@ -59,7 +64,7 @@ public final class BoardBootstrap implements DirectoryMirror.Listener {
     final long sinceNanos;
     boolean logged;
 
-    /** Whether a change to the directory is under way, or has made this founding history. */
+    /** Whether a directory change is in flight, or has already ended this founding. */
     boolean changing;
 
     Founding(GroupId group, long sinceNanos) {
@@ -80,10 +85,13 @@ public final class BoardBootstrap implements DirectoryMirror.Listener {
   private final Clock.Timer sweeper;
   private final Clock.Timer stepper;
 
-  /** Bounded by what the directory lets be founded at once. */
+  /** The foundings in progress. The directory limits how many there can be. */
   private final Map<String, Founding> open = new LinkedHashMap<>();
 
-  /** News comes from within a group's deliveries, so it is acted on afterwards. */
+  /**
+   * The foundings to step next. The work is deferred because notifications arrive during a group's
+   * deliveries.
+   */
   private final Set<String> due = new LinkedHashSet<>();
 
   public BoardBootstrap(
@@ -195,18 +203,18 @@ public final class BoardBootstrap implements DirectoryMirror.Listener {
   }
 
   private boolean lacksFounders(BoardEntry board, BoardEntry.Founding plan) {
-    return plan.founders().stream().filter(this::seemsWell).count() < board.roster().majority();
+    return plan.founders().stream().filter(this::seemsHealthy).count() < board.roster().majority();
   }
 
-  private boolean seemsWell(Member founder) {
-    FleetPosition latest = requireNonNull(mirror.directory().seat(founder.server()));
+  private boolean seemsHealthy(Member founder) {
+    FleetPosition latest = requireNonNull(mirror.directory().position(founder.server()));
     return latest.server().member().equals(founder) && !monitoredServers.isDown(founder.server());
   }
 
   private boolean wouldFareBetter(BoardEntry board) {
     Stream<ServerId> candidates =
         board.settings().pinned().isEmpty()
-            ? mirror.directory().seats().stream()
+            ? mirror.directory().positions().stream()
                 .filter(FleetPosition::isActive)
                 .map(FleetPosition::id)
             : board.settings().pinned().stream();
@@ -225,7 +233,7 @@ public final class BoardBootstrap implements DirectoryMirror.Listener {
     directory.submit(
         change,
         answer -> {
-          // After a final outcome there is nothing to do but wait for the mirror to show it.
+          // Once the directory has decided, it only remains to wait for the mirror.
           founding.changing =
               answer instanceof Answer.Confirmed
                   || (answer instanceof Answer.Rejected rejected

@@ -26,18 +26,20 @@ import tessera.discovery.DirectoryClient;
 import tessera.routing.RoutingRefusals;
 import tessera.routing.TimeoutQueue;
 
-/** Takes the operator's {@link Command}s, on a server whose mirror is whole. */
+/** Executes operators' {@link Command}s. It runs only on a server whose mirror is whole. */
 public final class CommandHandler {
   /** Beyond this many open commands, new ones are refused. */
   private static final int MAX_OPEN = 4_096;
 
-  /** Long enough to find out that a server is down, and short enough to wait for. */
+  /**
+   * This is long enough to detect that a server is down, and short enough for an operator to wait.
+   */
   private static final long MAX_SURVEY_MILLIS = 3_000;
 
   /** The most boards that one command has every server report on, so that its request is small. */
   private static final int MAX_EXAMINED = 4_096;
 
-  /** So many other servers try to reach those that do not answer this one. */
+  /** This many other servers try to reach the servers that do not answer this one. */
   private static final int RELAYS = 3;
 
   private static final long POLL_NANOS = MILLISECONDS.toNanos(50);
@@ -171,7 +173,10 @@ public final class CommandHandler {
       }
     }
 
-    /** Goes on once the directory has the change, from this call or another, and the mirror too. */
+    /**
+     * Submits a change, and continues once both the directory and the mirror have it, even if
+     * another call made it.
+     */
     private void change(DirectoryChange change, Runnable then) {
       directory.submit(
           change,
@@ -181,16 +186,16 @@ public final class CommandHandler {
             if (failure != null) {
               finish(failure);
             } else {
-              directory.afterMirroring(outcome, () -> whenLevel(outcome, then));
+              directory.afterMirroring(outcome, () -> whenCaughtUp(outcome, then));
             }
           });
     }
 
-    private void whenLevel(Answer outcome, Runnable then) {
+    private void whenCaughtUp(Answer outcome, Runnable then) {
       if (mirror.seq() >= DirectoryClient.seqOf(outcome)) {
         then.run();
       } else if (!isDone) {
-        deadlines.after(POLL_NANOS, () -> whenLevel(outcome, then));
+        deadlines.after(POLL_NANOS, () -> whenCaughtUp(outcome, then));
       }
     }
 
@@ -242,7 +247,7 @@ public final class CommandHandler {
       // A seed may be lost before it has registered.
       Optional<ServerId> unknown =
           servers.stream()
-              .filter(server -> copy.seat(server) == null && !copy.roster().contains(server))
+              .filter(server -> copy.position(server) == null && !copy.roster().contains(server))
               .findFirst();
       Consumer<SurveyAnalysis> decide =
           found ->
@@ -260,8 +265,8 @@ public final class CommandHandler {
     }
 
     /**
-     * Surveys the fleet twice. The first survey is cheap, as a working replica reports nothing, and
-     * so it only yields suspects. The second has every server report on those.
+     * Surveys the fleet twice. The first survey is cheap, because working replicas report nothing,
+     * but it only identifies suspects. The second asks every server about those boards.
      *
      * @param named servers to ask even if they have been removed
      */
@@ -309,18 +314,21 @@ public final class CommandHandler {
           findings -> then.accept(first.examined(suspects, findings, mirror)));
     }
 
-    /** In the order of joining, which keeps the shares, and so the links, much the same. */
+    /**
+     * Returns the servers in order of their numbers, so that successive surveys are split alike and
+     * reuse the same links.
+     */
     private Stream<ServerId> listedServers() {
       Directory copy = mirror.directory();
       return Stream.concat(
-          copy.seats().stream()
-              .filter(seat -> ReportBuilder.isListed(seat, copy))
+          copy.positions().stream()
+              .filter(position -> ReportBuilder.isListed(position, copy))
               .sorted(Comparator.comparingInt(FleetPosition::number))
               .map(FleetPosition::id),
           ReportBuilder.unregisteredSeeds(copy));
     }
 
-    /** That fraction of the time that is left. */
+    /** Returns the given fraction of the remaining time, up to the limit for a survey. */
     private long surveyMillis(int numerator, int denominator) {
       long leftMillis = NANOSECONDS.toMillis(deadlineNanos - deadlines.nanos());
       return Math.min(MAX_SURVEY_MILLIS, leftMillis * numerator / denominator);
@@ -331,7 +339,8 @@ public final class CommandHandler {
         isDone = true;
         deadline.cancel();
         open--;
-        // What it has concluded from a missing entry is void if its mirror is an excerpt by now.
+        // If the mirror has become an excerpt, any conclusion drawn from a missing entry is
+        // invalid.
         answer.accept(mirror.isWhole() ? last : new Answer.Unknown("ask again"));
       }
     }

@@ -29,7 +29,8 @@ import tessera.routing.RoutingRefusals;
 import tessera.routing.TimeoutQueue;
 
 /**
- * Answers {@link Request.CreateBoard}: enters the board in the directory, and awaits its founding.
+ * Handles {@link Request.CreateBoard} by adding the board to the directory and waiting for it to be
+ * founded.
  */
 public final class CreateBoardHandler implements DirectoryMirror.Listener {
   /** Beyond this many open requests, new ones are refused. */
@@ -38,7 +39,7 @@ public final class CreateBoardHandler implements DirectoryMirror.Listener {
   static final int MIN_REPLICAS = 3;
   static final int MAX_REPLICAS = 9;
 
-  /** The entry, {@code init} and all, must fit one message of the directory's group. */
+  /** The entry, including its {@code init}, must fit in one message of the directory's group. */
   static final int MAX_ENTRY_BYTES = 384 << 10;
 
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(100);
@@ -101,7 +102,7 @@ public final class CreateBoardHandler implements DirectoryMirror.Listener {
     }
   }
 
-  public static boolean isLawfulRoster(int replicas, List<ServerId> pinned) {
+  public static boolean isValidRoster(int replicas, List<ServerId> pinned) {
     return replicas >= MIN_REPLICAS
         && replicas <= MAX_REPLICAS
         && (pinned.isEmpty()
@@ -113,7 +114,7 @@ public final class CreateBoardHandler implements DirectoryMirror.Listener {
     if (request.replicas() < MIN_REPLICAS || request.replicas() > MAX_REPLICAS) {
       return malformed("replicas must be from " + MIN_REPLICAS + " to " + MAX_REPLICAS);
     }
-    if (!isLawfulRoster(request.replicas(), pinned)) {
+    if (!isValidRoster(request.replicas(), pinned)) {
       return malformed(
           "servers must name " + request.replicas() + " different servers, one for each replica");
     }
@@ -166,14 +167,17 @@ public final class CreateBoardHandler implements DirectoryMirror.Listener {
     private final long deadlineNanos;
     private final TimeoutQueue.Deadline deadline;
 
-    /** Until then, servers that the board needs may be about to register: fleets start together. */
+    /**
+     * Until this time the request waits for missing servers to register, because a fleet's servers
+     * often start together.
+     */
     private final long patienceNanos;
 
     private boolean asking;
 
     /**
-     * How far the directory had come when it said that the board is entered, or 0. The mirror alone
-     * will not do: what it shows under that name may have been deleted since.
+     * The directory's {@code seq} when it confirmed the entry, or 0. The mirror alone is not
+     * enough, because the board that it shows under this name may have been deleted since.
      */
     private long enteredAtSeq;
 
@@ -191,8 +195,8 @@ public final class CreateBoardHandler implements DirectoryMirror.Listener {
     }
 
     /**
-     * A board that the mirror knows can say itself that it is not deleted, and needs no directory.
-     * If it cannot, the directory is asked.
+     * Starts the request. If the mirror lists the board, a barrier on the board proves that it
+     * still exists, without involving the directory. If that fails, the directory is asked.
      */
     void begin() {
       BoardEntry board = mirror.directory().board(request.board());

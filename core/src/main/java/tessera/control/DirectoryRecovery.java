@@ -22,14 +22,14 @@ import tessera.group.api.Roster;
 import tessera.runtime.Clock;
 
 /**
- * This server's part after the directory has lost edits. It offers the directory what its own
- * mirror had and the boards that it holds, however late it learns of the loss.
+ * Helps the directory recover after it has lost edits. This server offers it the entries from its
+ * former mirror and the boards that it holds, however late it learns of the loss.
  */
 public final class DirectoryRecovery implements DirectoryMirror.Listener {
   /**
-   * For so long the directory makes no board and denies none. It cannot wait for every server
-   * instead, since it may have forgotten some. A later offer is still taken, but may find its name
-   * in use.
+   * For this long the directory neither creates boards nor reports that a board does not exist. It
+   * cannot wait for every server instead, because it may have lost the record of some. A later
+   * offer is still accepted, but the board's name may have been taken.
    */
   private static final long RECOVERY_NANOS = SECONDS.toNanos(5);
 
@@ -104,8 +104,9 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
   }
 
   /**
-   * A replica without an edit may be left over from a founding that was given up. It is offered
-   * only while its group works, and is otherwise kept as it is.
+   * Queues a replica's board to be offered. A replica with no edits may be left over from an
+   * abandoned founding, so it is offered only while its group is working, and is otherwise left
+   * alone.
    */
   private void noteIfFounded(GroupId group) {
     Board replica = boards.get(group);

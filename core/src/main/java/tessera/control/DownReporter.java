@@ -22,16 +22,19 @@ import tessera.liveness.Liveness;
 import tessera.runtime.Clock;
 
 /**
- * Tells the directory of a neighbour that is gone, and contradicts it if it says so of this server,
- * as in SWIM. The directory thus hears of each death and each return, and of no heartbeat.
+ * Reports failed neighbours to the directory, and refutes any such report about this server, as in
+ * SWIM. The directory thus learns of each failure and recovery without receiving heartbeats.
  */
 public final class DownReporter implements DirectoryMirror.Listener {
   /**
-   * Dozens miss a server at one moment. They speak at random within this, and the first will do.
+   * Dozens of servers detect a failure at the same time. Each reports after a random delay up to
+   * this long, and the first report suffices.
    */
   private static final long JITTER_NANOS = SECONDS.toNanos(3);
 
-  /** A server that only this one cannot reach will contradict it every time. */
+  /**
+   * Repeats are infrequent, because a server that only this one cannot reach refutes every report.
+   */
   private static final long REPEAT_NANOS = SECONDS.toNanos(60);
 
   private static final long RETRY_NANOS = SECONDS.toNanos(1);
@@ -48,10 +51,13 @@ public final class DownReporter implements DirectoryMirror.Listener {
   /** When each neighbour that is gone is to be reported next. */
   private final Map<ServerId, Long> dueNanos = new TreeMap<>();
 
-  /** So that somebody would miss even a server that shares no board. */
-  private @Nullable ServerId ward;
+  /**
+   * An extra server that this one monitors, so that even a server with no boards is monitored by
+   * someone.
+   */
+  private @Nullable ServerId successor;
 
-  private boolean isProtesting;
+  private boolean isRefuting;
 
   public DownReporter(
       Member self,
@@ -71,7 +77,7 @@ public final class DownReporter implements DirectoryMirror.Listener {
     liveness.addListener(this::onVerdict);
   }
 
-  /** The servers that this one believes to be down. It judges only those that it deals with. */
+  /** Returns the servers that this one believes to be down, among those that it monitors. */
   public List<ServerId> serversDown() {
     missed.removeIf(server -> !isDown(server));
     return List.copyOf(missed);
@@ -83,8 +89,8 @@ public final class DownReporter implements DirectoryMirror.Listener {
   }
 
   @Override
-  public void onSeatChanged(FleetPosition seat) {
-    timer.setWithin(seat.id().equals(self.server()) && seat.isDown() ? 0 : RETRY_NANOS);
+  public void onPositionChanged(FleetPosition position) {
+    timer.setWithin(position.id().equals(self.server()) && position.isDown() ? 0 : RETRY_NANOS);
   }
 
   private void onVerdict(ServerId server) {
@@ -99,11 +105,12 @@ public final class DownReporter implements DirectoryMirror.Listener {
   }
 
   private void step() {
-    FleetPosition own = mirror.directory().seat(self.server());
+    FleetPosition own = mirror.directory().position(self.server());
     if (own != null && own.isDown() && own.server().member().equals(self)) {
-      protest();
+      refute();
     }
-    watchOver(own == null || own.number() == FleetPosition.NONE ? null : wardOf(own.number()));
+    monitorSuccessor(
+        own == null || own.number() == FleetPosition.NONE ? null : successorOf(own.number()));
     dueNanos
         .keySet()
         .removeIf(
@@ -112,24 +119,24 @@ public final class DownReporter implements DirectoryMirror.Listener {
     List.copyOf(dueNanos.keySet()).forEach(this::reportIfDue);
   }
 
-  private void protest() {
-    if (!isProtesting && !isDown(self.server())) {
-      isProtesting = true;
-      directory.submit(new DirectoryChange.Testify(self, false), unused -> isProtesting = false);
+  private void refute() {
+    if (!isRefuting && !isDown(self.server())) {
+      isRefuting = true;
+      directory.submit(new DirectoryChange.Testify(self, false), unused -> isRefuting = false);
     }
     timer.setWithin(RETRY_NANOS);
   }
 
   private void reportIfDue(ServerId server) {
-    FleetPosition seat = mirror.directory().seat(server);
-    if (seat == null || seat.isDown()) {
+    FleetPosition position = mirror.directory().position(server);
+    if (position == null || position.isDown()) {
       return;
     }
     if (requireNonNull(dueNanos.get(server)) <= clock.nanos()) {
       dueNanos.put(server, clock.nanos() + REPEAT_NANOS);
 
       directory.submit(
-          new DirectoryChange.Testify(seat.server().member(), true),
+          new DirectoryChange.Testify(position.server().member(), true),
           outcome -> {
             if (DirectoryClient.seqOf(outcome) == 0) {
               dueNanos.replace(
@@ -142,22 +149,22 @@ public final class DownReporter implements DirectoryMirror.Listener {
   }
 
   /** The nearest server after this one by number that is not known to be down. */
-  private @Nullable ServerId wardOf(int own) {
-    for (int number = own + 1; number <= own + ExcerptFilter.WARDS; number++) {
-      FleetPosition seat = mirror.directory().seatNumbered(number);
-      if (seat != null && !seat.isDown()) {
-        return seat.id();
+  private @Nullable ServerId successorOf(int own) {
+    for (int number = own + 1; number <= own + ExcerptFilter.SUCCESSORS; number++) {
+      FleetPosition position = mirror.directory().positionNumbered(number);
+      if (position != null && !position.isDown()) {
+        return position.id();
       }
     }
     return null;
   }
 
-  private void watchOver(@Nullable ServerId next) {
-    if (!Objects.equals(next, ward)) {
-      if (ward != null) {
-        liveness.release(ward);
+  private void monitorSuccessor(@Nullable ServerId next) {
+    if (!Objects.equals(next, successor)) {
+      if (successor != null) {
+        liveness.release(successor);
       }
-      ward = next;
+      successor = next;
       if (next != null) {
         liveness.monitor(next);
       }

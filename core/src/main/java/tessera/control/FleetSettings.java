@@ -4,16 +4,17 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
- * How patient the fleet is. The values on the directory's sequencer are the ones that count.
+ * Timing and size settings for fleet management. The timings on the directory's sequencer are the
+ * ones that take effect.
  *
- * @param replaceAfterNanos how long a server is reported down before its replicas are rebuilt
- * @param calmNanos how long no server must have joined, and no board been made, before load is
- *     evened out
+ * @param replaceAfterNanos how long a server must be reported down before its replicas are rebuilt
+ * @param calmNanos how long there must have been no new server or board before load is balanced
  * @param keepers how many servers keep the whole directory. All servers must agree on this
  */
 public record FleetSettings(long replaceAfterNanos, long calmNanos, int keepers) {
   /**
-   * The root of the largest fleet, so that none has more servers to feed than there are keepers.
+   * The square root of the largest fleet size, so that a keeper has no more subscribers than there
+   * are keepers.
    */
   private static final int KEEPERS = 64;
 

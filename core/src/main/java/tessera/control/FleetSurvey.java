@@ -22,13 +22,15 @@ import tessera.routing.ServerRequestHandler;
 import tessera.routing.TimeoutQueue;
 
 /**
- * Asks many servers about themselves, within a deadline. A long list is cut into shares, and one
- * server of each share asks the rest of it, so nobody talks to more than a few others.
+ * Collects status from many servers within a deadline. A long list is split into shares, and one
+ * delegate in each share surveys the rest of it, so no server contacts more than a few others.
  */
 public final class FleetSurvey {
   private static final int FAN_OUT = 16;
 
-  /** So many of a share are tried as its delegate at a time, in case the first is down. */
+  /**
+   * How many servers of a share are tried as its delegate in one call, in case the first is down.
+   */
   private static final int DELEGATES = 3;
 
   /** Beyond this many in one answer, replicas are left out. */
@@ -85,12 +87,12 @@ public final class FleetSurvey {
     return findings.replicas().size() >= MAX_REPLICAS;
   }
 
-  /** Answers once, within the survey's timeout, with what it has by then. */
+  /** Calls back exactly once, within the survey's timeout, with the findings gathered by then. */
   void gather(Command.Survey survey, Consumer<Report.Findings> done) {
     new PendingSurvey(survey, done).begin();
   }
 
-  /** Has one of these servers serve a request itself. */
+  /** Sends a command to one of these servers, which executes it locally. */
   void call(List<ServerId> servers, Command command, long deadlineNanos, Consumer<Answer> answer) {
     var route = new Route("the server", ServerRequestHandler.GROUP, new Roster(servers));
     router.submit(route, command, deadlineNanos, reply -> answer.accept(reply.answer()));
@@ -160,7 +162,8 @@ public final class FleetSurvey {
     }
 
     /**
-     * The server that is asked must give up on the silent, and answer, before this one gives up.
+     * Gives the delegate a shorter timeout, so that it can give up on silent servers and still
+     * answer in time.
      */
     private Command.Survey surveyOf(List<ServerId> share) {
       long timeoutMillis = NANOSECONDS.toMillis(deadlineNanos - deadlines.nanos()) * 3 / 4;

@@ -9,11 +9,14 @@ import tessera.api.Answer;
 import tessera.api.Reply;
 import tessera.runtime.Clock;
 
-/** How many edits this server has confirmed to its clients of late, and how long they waited. */
+/**
+ * Measures the rate and latency of the edits that this server has recently confirmed to its
+ * clients.
+ */
 public final class LatencyHistogram {
   private static final long WINDOW_NANOS = SECONDS.toNanos(5);
 
-  /** Each doubling of the wait has eight buckets, so a percentile is at most an eighth too high. */
+  /** Each doubling of latency has eight buckets, so a percentile is at most one eighth too high. */
   private static final int SUB_BITS = 3;
 
   private static final int BUCKETS = 32 << SUB_BITS;
@@ -45,7 +48,7 @@ public final class LatencyHistogram {
     return Math.round(count() * 1e9 / Math.max(1, spanNanos));
   }
 
-  /** 0 if there were no edits. */
+  /** Returns the 99th percentile of recent latencies, or 0 if there were no edits. */
   long p99Micros() {
     roll();
     long slower = count() / 100;

@@ -26,7 +26,10 @@ import tessera.group.api.GroupId;
 import tessera.group.api.Roster;
 import tessera.group.replica.ReplicaManager;
 
-/** What this server says of itself in a survey, and does to itself in a rescue. It asks nobody. */
+/**
+ * Reports this server's state in a survey, and applies an operator's recovery orders to its
+ * replicas. It contacts no other server.
+ */
 public final class LocalStatusReporter {
   private static final Logger LOG = LoggerFactory.getLogger(LocalStatusReporter.class);
   private static final Roster NO_ROSTER = new Roster(List.of());
@@ -109,9 +112,9 @@ public final class LocalStatusReporter {
   }
 
   /**
-   * A replica that has gone back to work since the survey, or on to another roster, is left alone,
-   * and the answer says so. The answer waits for the disk, so that a crash cannot take back a
-   * decree that was reported done.
+   * Applies recovery orders. A replica that has resumed work or changed its roster since the survey
+   * is skipped, and the answer says so. The answer waits for a sync, so that a crash cannot undo a
+   * forced reconfiguration that was reported as done.
    */
   void rescue(Command.Rescue rescue, Consumer<Answer> done) {
     int rescued = 0;
@@ -139,7 +142,10 @@ public final class LocalStatusReporter {
     return status == Group.Status.MEMBER || status == Group.Status.CHANGING_VIEW;
   }
 
-  /** A wiped server hears of a group from its other members, unless they are gone too. */
+  /**
+   * Describes a replica that should be here but is not. A wiped server learns of a group from its
+   * other members, unless they are gone too.
+   */
   private Report.Replica missing(GroupId id, Roster known) {
     return new Report.Replica(
         self,

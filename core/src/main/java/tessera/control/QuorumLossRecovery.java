@@ -17,9 +17,9 @@ import tessera.base.ServerId;
 import tessera.directory.DirectoryChange;
 
 /**
- * The two ways out for a board that waits on a lost disk. Both put an operator's word in the place
- * of a proof, so they are offered only for a board of which a survey of every server has just found
- * no working replica.
+ * Implements {@code vouch} and {@code accept-loss}, the two ways to recover a board whose quorum
+ * depends on a lost disk. Both rely on an operator's assertion instead of a proof, so they are
+ * allowed only if a survey of all servers has just found no working replica of the board.
  */
 final class QuorumLossRecovery {
   private static final String VOUCH_WARNING =
@@ -38,15 +38,18 @@ final class QuorumLossRecovery {
           + " only cut off, the board may still be working, and ends when they return. A server"
           + " that returns with a copy sets it aside for 7 days.";
 
-  /** Changes the directory and goes on, or else answers the operator itself. */
-  interface Registrar {
+  /**
+   * Submits a directory change. It continues on success, and answers the operator itself on
+   * failure.
+   */
+  interface ChangeSubmitter {
     void change(DirectoryChange change, Runnable then);
   }
 
   private final FleetSurvey fleetSurvey;
   private final SurveyAnalysis analysis;
   private final long deadlineNanos;
-  private final Registrar registrar;
+  private final ChangeSubmitter submitter;
   private final Consumer<Answer> answer;
   private final Map<ServerId, List<Order>> orders = new TreeMap<>();
   private final List<String> boards = new ArrayList<>();
@@ -57,12 +60,12 @@ final class QuorumLossRecovery {
       FleetSurvey fleetSurvey,
       SurveyAnalysis analysis,
       long deadlineNanos,
-      Registrar registrar,
+      ChangeSubmitter submitter,
       Consumer<Answer> answer) {
     this.fleetSurvey = fleetSurvey;
     this.analysis = analysis;
     this.deadlineNanos = deadlineNanos;
-    this.registrar = registrar;
+    this.submitter = submitter;
     this.answer = answer;
   }
 
@@ -120,7 +123,10 @@ final class QuorumLossRecovery {
     conclude(loss.board(), loss.lost(), loss.isConfirmed(), warning.toString());
   }
 
-  /** Why the board may have a copy that the operator has not taken into account. */
+  /**
+   * Returns a reason why the board may have a copy that the operator has overlooked, if there is
+   * one.
+   */
   private Optional<String> obstacleTo(StalledBoard stall, List<ServerId> lost) {
     // By name, so that the refusal does not depend on the order in which the servers answered.
     Optional<Report.Replica> copy =
@@ -146,9 +152,9 @@ final class QuorumLossRecovery {
   }
 
   /**
-   * A server that is named as lost stays if it answers with a damaged or partial copy, since that
-   * may hold entries that the others lack. So does the server with the furthest copy, even if it is
-   * a former member or a newcomer.
+   * Returns the new roster. A server declared lost stays on it if it reports a damaged or partial
+   * copy, because that copy may hold entries that the others lack. The server with the most
+   * advanced copy is always included, even if it is a former or a joining member.
    */
   private static List<ServerId> survivors(
       StalledBoard stall, List<ServerId> lost, ServerId furthest) {
@@ -165,7 +171,7 @@ final class QuorumLossRecovery {
         new Report.Rescue(
             loss.isConfirmed(), List.of(loss.board()), LAST_COPY_WARNING.formatted(loss.lost()));
     if (loss.isConfirmed()) {
-      registrar.change(
+      submitter.change(
           new DirectoryChange.Abandon(stall.board().group(), loss.lost()),
           () -> answer.accept(report));
     } else {

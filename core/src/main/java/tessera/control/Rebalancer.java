@@ -23,20 +23,23 @@ import tessera.group.api.GroupId;
 import tessera.runtime.Clock;
 
 /**
- * Looks for boards that should move, while this server is the directory's sequencer. It only names
- * them: the directory chooses where they go, and paces them, by its own true counts. So two
- * reviewers at once, or one with an old mirror, do no harm.
+ * Scans for boards that should move, while this server is the directory's sequencer. It only
+ * nominates them. The directory chooses their targets and limits the rate of moves from its own
+ * current counts, so two concurrent rebalancers, or one with a stale mirror, do no harm.
  */
 public final class Rebalancer implements DirectoryMirror.Listener {
-  /** A pass over the boards goes in slices, so that it never holds up this server's edits. */
+  /** Boards are scanned in slices, so that a pass never delays this server's edits. */
   private static final int BOARDS_PER_SLICE = 256;
 
   private static final long SLICE_NANOS = MILLISECONDS.toNanos(20);
   private static final long PASS_NANOS = MILLISECONDS.toNanos(200);
   private static final int MAX_REVIEWS = 64;
 
-  /** A fleet that never stops making boards is evened out after so many calm periods anyway. */
-  private static final int MAX_RESTLESS_PERIODS = 30;
+  /**
+   * If boards are created continuously, load is balanced anyway after this many multiples of the
+   * quiet period.
+   */
+  private static final int MAX_GROWTH_PERIODS = 30;
 
   private final FleetSettings settings;
   private final DirectoryMirror mirror;
@@ -46,13 +49,13 @@ public final class Rebalancer implements DirectoryMirror.Listener {
   private final Clock.Timer timer;
   private final Map<ServerId, Long> downSinceNanos = new TreeMap<>();
   private int servers;
-  private long stirredNanos;
-  private long restlessSinceNanos;
+  private long lastGrowthNanos;
+  private long growingSinceNanos;
 
   /** Whether anything has happened since the present pass began. */
   private boolean hasNews;
 
-  private RebalanceScope mandate = new RebalanceScope(List.of(), false);
+  private RebalanceScope scope = new RebalanceScope(List.of(), false);
   private String cursor = "";
   private boolean isReviewing;
 
@@ -78,22 +81,22 @@ public final class Rebalancer implements DirectoryMirror.Listener {
   }
 
   @Override
-  public void onSeatChanged(FleetPosition seat) {
-    if (seat.isDown()) {
-      downSinceNanos.putIfAbsent(seat.id(), clock.nanos());
+  public void onPositionChanged(FleetPosition position) {
+    if (position.isDown()) {
+      downSinceNanos.putIfAbsent(position.id(), clock.nanos());
     } else {
-      downSinceNanos.remove(seat.id());
+      downSinceNanos.remove(position.id());
     }
-    if (servers != mirror.directory().seats().size()) {
-      servers = mirror.directory().seats().size();
-      stir();
+    if (servers != mirror.directory().positions().size()) {
+      servers = mirror.directory().positions().size();
+      noteGrowth();
     }
   }
 
   @Override
   public void onBoardChanged(BoardEntry board) {
     if (board.founding() != null) {
-      stir();
+      noteGrowth();
     }
   }
 
@@ -102,11 +105,11 @@ public final class Rebalancer implements DirectoryMirror.Listener {
     wake();
   }
 
-  private void stir() {
-    if (clock.nanos() - stirredNanos > settings.calmNanos()) {
-      restlessSinceNanos = clock.nanos();
+  private void noteGrowth() {
+    if (clock.nanos() - lastGrowthNanos > settings.calmNanos()) {
+      growingSinceNanos = clock.nanos();
     }
-    stirredNanos = clock.nanos();
+    lastGrowthNanos = clock.nanos();
   }
 
   private void wake() {
@@ -122,7 +125,7 @@ public final class Rebalancer implements DirectoryMirror.Listener {
       return;
     }
     if (!own.group().isSequencer() || mirror.needsSnapshot() || !mirror.isWhole()) {
-      // The token may come here without a word to the application.
+      // Keep polling, because the application is not notified when the ordering token arrives.
       timer.setWithin(5 * PASS_NANOS);
       return;
     }
@@ -137,7 +140,7 @@ public final class Rebalancer implements DirectoryMirror.Listener {
     isReviewing = true;
     hasNews = true;
     directory.submit(
-        new DirectoryChange.Review(wanting, mandate),
+        new DirectoryChange.Review(wanting, scope),
         outcome -> directory.afterMirroring(outcome, this::onReviewed));
   }
 
@@ -146,7 +149,7 @@ public final class Rebalancer implements DirectoryMirror.Listener {
     timer.setWithin(cursor.isEmpty() ? PASS_NANOS : SLICE_NANOS);
   }
 
-  /** False if it would find what the last pass did. */
+  /** Prepares a pass. Returns false if nothing has changed since the previous one. */
   private boolean beginPass() {
     boolean mayReplace = !downSinceNanos.isEmpty() && !mirror.directory().hasOutage();
     var dead = new ArrayList<ServerId>();
@@ -161,16 +164,16 @@ public final class Rebalancer implements DirectoryMirror.Listener {
     boolean isCalm =
         isPast(
             Math.min(
-                stirredNanos + settings.calmNanos(),
-                restlessSinceNanos + MAX_RESTLESS_PERIODS * settings.calmNanos()));
+                lastGrowthNanos + settings.calmNanos(),
+                growingSinceNanos + MAX_GROWTH_PERIODS * settings.calmNanos()));
     var next = new RebalanceScope(dead, isCalm && (mayReplace || downSinceNanos.isEmpty()));
-    boolean isWorthIt = hasNews || !next.equals(mandate);
-    mandate = next;
+    boolean isWorthIt = hasNews || !next.equals(scope);
+    scope = next;
     hasNews = false;
     return isWorthIt;
   }
 
-  /** If not, the reviewer wakes when it is. */
+  /** Whether this time has passed. If not, sets the timer for it. */
   private boolean isPast(long nanos) {
     if (nanos > clock.nanos()) {
       timer.setWithin(nanos - clock.nanos());
@@ -185,7 +188,7 @@ public final class Rebalancer implements DirectoryMirror.Listener {
     for (int i = 0; i < BOARDS_PER_SLICE && wanting.size() < MAX_REVIEWS && rest.hasNext(); i++) {
       BoardEntry board = rest.next();
       cursor = board.name();
-      if (copy.wantsReview(board, mandate)) {
+      if (copy.wantsReview(board, scope)) {
         wanting.add(board.group());
       }
     }

@@ -21,11 +21,14 @@ import tessera.group.api.GroupId;
 import tessera.group.replica.ReplicaManager;
 import tessera.runtime.Clock;
 
-/** Gives each of this server's groups its board, and dissolves the groups that are no more. */
+/**
+ * Creates a board for each group on this server, and dissolves groups that have been deleted or
+ * abandoned.
+ */
 public final class ReplicaLifecycle implements ApplicationFactory, DirectoryMirror.Listener {
   private static final long VETTING_DELAY_NANOS = MILLISECONDS.toNanos(200);
 
-  /** How often, and about how many groups, it asks for entries that its excerpt lacks. */
+  /** How often this server asks a keeper for entries that its excerpt lacks. */
   private static final long ASKING_NANOS = MILLISECONDS.toNanos(500);
 
   private static final int MAX_ASKED = 4_096;
@@ -112,13 +115,13 @@ public final class ReplicaLifecycle implements ApplicationFactory, DirectoryMirr
       BoardEntry board = directory.boardOf(id);
       Board replica = boards.get(id);
       if (board == null && !directory.isOrphan(id)) {
-        // A whole copy may have forgotten the group, which then waits here to be adopted.
+        // A whole copy may have lost the entry. The group then waits to be adopted.
         if (!directory.isWhole()) {
           unlisted.add(number);
         }
         continue;
       } else if (board == null) {
-        // A group that was given up never took an edit. If the mirror says otherwise, it is wrong.
+        // An abandoned group never accepted an edit, so if this one has, the mirror is wrong.
         if (replica == null || replica.seq() == 0 || directory.wasDeleted(id)) {
           groups.dissolve(id);
         }
@@ -134,13 +137,16 @@ public final class ReplicaLifecycle implements ApplicationFactory, DirectoryMirr
     }
   }
 
-  /** An excerpt starts with the boards that the directory puts here, and the disk may have more. */
+  /**
+   * Asks a keeper about local groups that the excerpt lacks. An excerpt starts with the boards
+   * assigned to this server, but the disk may hold others.
+   */
   private void askAbout(List<Integer> unlisted) {
-    var buried = new HashSet<>(groups.tombstones());
+    var tombstones = new HashSet<>(groups.tombstones());
     var held = new ArrayList<Integer>();
     for (int number : unlisted) {
       var id = new GroupId(number);
-      if (boards.get(id) == null && !buried.contains(id)) {
+      if (boards.get(id) == null && !tombstones.contains(id)) {
         unvetted.remove(number);
       } else if (held.size() < MAX_ASKED) {
         held.add(number);

@@ -10,7 +10,7 @@ import tessera.directory.BoardEntry;
 import tessera.directory.Directory;
 import tessera.directory.FleetPosition;
 
-/** Words the mirror and a survey's findings as reports for an operator. */
+/** Builds operators' reports from the mirror and the findings of a survey. */
 final class ReportBuilder {
   private static final int MAX_MOVES_SHOWN = 100;
   private static final int MAX_CHANGES_SHOWN = 1_000;
@@ -18,31 +18,34 @@ final class ReportBuilder {
   private ReportBuilder() {}
 
   /** Whether a server is still of interest: it is not removed, or has yet to be emptied. */
-  static boolean isListed(FleetPosition seat, Directory directory) {
-    return seat.duty() != FleetPosition.Duty.REMOVED || directory.replicasOn(seat.id()) > 0;
+  static boolean isListed(FleetPosition position, Directory directory) {
+    return position.duty() != FleetPosition.Duty.REMOVED || directory.replicasOn(position.id()) > 0;
   }
 
-  /** They hold the directory from the start, and can register only while that has its majority. */
+  /**
+   * Returns the seeds that have not registered. They hold the directory from the start, but can
+   * register only while it has a majority.
+   */
   static Stream<ServerId> unregisteredSeeds(Directory directory) {
-    return directory.roster().servers().stream().filter(id -> directory.seat(id) == null);
+    return directory.roster().servers().stream().filter(id -> directory.position(id) == null);
   }
 
   static Report.Fleet fleet(ServerId self, Directory directory, SurveyAnalysis analysis) {
-    List<FleetPosition> seats =
-        directory.seats().stream().filter(seat -> isListed(seat, directory)).toList();
+    List<FleetPosition> positions =
+        directory.positions().stream().filter(position -> isListed(position, directory)).toList();
     List<BoardEntry> moving =
         directory.boards().stream().filter(board -> !board.target().isEmpty()).toList();
     return new Report.Fleet(
         self,
-        seats.stream().map(seat -> server(seat, directory, analysis)).toList(),
-        Stream.concat(seats.stream().map(FleetPosition::id), unregisteredSeeds(directory))
+        positions.stream().map(position -> server(position, directory, analysis)).toList(),
+        Stream.concat(positions.stream().map(FleetPosition::id), unregisteredSeeds(directory))
             .filter(id -> !analysis.hasAnswered(id))
             .toList(),
         directory.boards().size() - 1,
         directory.roster().servers(),
         analysis.troubles(),
         Stream.concat(
-                seats.stream().map(seat -> progress(seat, directory)),
+                positions.stream().map(position -> progress(position, directory)),
                 directory.boards().stream().map(ReportBuilder::progress))
             .flatMap(Optional::stream)
             .limit(MAX_CHANGES_SHOWN)
@@ -97,36 +100,36 @@ final class ReportBuilder {
   }
 
   private static Report.Server server(
-      FleetPosition seat, Directory directory, SurveyAnalysis analysis) {
-    int replicas = directory.replicasOn(seat.id());
+      FleetPosition position, Directory directory, SurveyAnalysis analysis) {
+    int replicas = directory.replicasOn(position.id());
     String state =
-        switch (seat.duty()) {
+        switch (position.duty()) {
           case ACTIVE -> "active";
           case DRAINED -> replicas > 0 ? "draining" : "drained";
           case REMOVED -> "removing";
         };
     return new Report.Server(
-        seat.id(),
-        seat.server().address().toString(),
-        seat.server().zone(),
+        position.id(),
+        position.server().address().toString(),
+        position.server().zone(),
         state,
-        analysis.hasAnswered(seat.id()) ? "up" : seat.isDown() ? "down" : "silent",
-        seat.cell(),
+        analysis.hasAnswered(position.id()) ? "up" : position.isDown() ? "down" : "silent",
+        position.cell(),
         replicas,
-        directory.neighboursOf(seat.id()),
-        analysis.vitalsOf(seat.id()));
+        directory.neighboursOf(position.id()),
+        analysis.vitalsOf(position.id()));
   }
 
-  private static Optional<Report.Progress> progress(FleetPosition seat, Directory directory) {
-    int left = directory.replicasOn(seat.id());
+  private static Optional<Report.Progress> progress(FleetPosition position, Directory directory) {
+    int left = directory.replicasOn(position.id());
     String kind =
-        switch (seat.duty()) {
+        switch (position.duty()) {
           case ACTIVE -> "replace";
           case DRAINED -> "drain";
           case REMOVED -> "remove";
         };
-    return left > 0 && (seat.isDown() || !seat.isActive())
-        ? Optional.of(new Report.Progress(kind, seat.id().name(), left))
+    return left > 0 && (position.isDown() || !position.isActive())
+        ? Optional.of(new Report.Progress(kind, position.id().name(), left))
         : Optional.empty();
   }
 

@@ -21,14 +21,17 @@ import tessera.group.api.Roster;
 import tessera.runtime.Clock;
 
 /**
- * Keeps this server's replicas and the directory in step. It tells each group the next roster that
- * the directory wants, tells the directory the one that the group has installed, and sees a board
- * that is being deleted to its end. It has a timer only while some board is in between.
+ * Reconciles this server's replicas with the directory. It gives each group the next roster that
+ * the directory wants, reports installed rosters to the directory, and completes the deletion of
+ * boards. Its timer runs only while some board is in transition.
  */
 public final class RosterReconciler implements DirectoryMirror.Listener {
   private static final long SWEEP_NANOS = MILLISECONDS.toNanos(50);
 
-  /** After this, any member does the sequencer's part: that one may be cut off, or far behind. */
+  /**
+   * After this long, any member does the sequencer's work, because the sequencer may be cut off or
+   * far behind.
+   */
   private static final long HELP_AFTER_NANOS = SECONDS.toNanos(2);
 
   private static final long RETRY_NANOS = SECONDS.toNanos(1);
@@ -36,7 +39,7 @@ public final class RosterReconciler implements DirectoryMirror.Listener {
 
   private static final class Task {
     /** When this replica first had something to tell the directory, or to multicast. */
-    long owedSinceNanos = Clock.NEVER;
+    long pendingSinceNanos = Clock.NEVER;
 
     long quietUntilNanos;
   }
@@ -89,7 +92,10 @@ public final class RosterReconciler implements DirectoryMirror.Listener {
         && board.roster().epoch() == replica.group().roster().epoch();
   }
 
-  /** News comes from within a group's deliveries, so it is acted on afterwards. */
+  /**
+   * Schedules a group for the next sweep. The work is deferred because notifications arrive during
+   * a group's deliveries.
+   */
   private void attend(GroupId group) {
     open.computeIfAbsent(group, unused -> new Task());
     sweeper.setWithin(SWEEP_NANOS);
@@ -128,14 +134,14 @@ public final class RosterReconciler implements DirectoryMirror.Listener {
     Roster roster = replica.group().roster();
     boolean isAhead = roster.epoch() > board.roster().epoch();
     if (!isAhead && !board.isClosing()) {
-      task.owedSinceNanos = Clock.NEVER;
+      task.pendingSinceNanos = Clock.NEVER;
       task.quietUntilNanos = 0;
       return;
     }
-    task.owedSinceNanos = Math.min(task.owedSinceNanos, clock.nanos());
+    task.pendingSinceNanos = Math.min(task.pendingSinceNanos, clock.nanos());
     boolean isOurs =
         self.equals(replica.group().sequencer())
-            || clock.nanos() - task.owedSinceNanos > HELP_AFTER_NANOS;
+            || clock.nanos() - task.pendingSinceNanos > HELP_AFTER_NANOS;
     if (!isOurs || clock.nanos() < task.quietUntilNanos) {
       return;
     }

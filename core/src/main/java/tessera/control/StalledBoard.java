@@ -7,15 +7,18 @@ import tessera.base.ServerId;
 import tessera.directory.BoardEntry;
 
 /**
- * What a survey has found of a board that lacks its majority.
+ * A survey's findings about a board that lacks a majority.
  *
- * @param roster the latest that anyone knows of
- * @param epoch that roster's
- * @param replicas all that were reported, also by servers that are not on the roster
+ * @param roster the latest roster that any server knows
+ * @param epoch the epoch of that roster
+ * @param replicas all reported replicas, including those on servers outside the roster
  */
 record StalledBoard(
     BoardEntry board, List<ServerId> roster, long epoch, List<Report.Replica> replicas) {
-  /** With the directory down, a group may be ahead of it. */
+  /**
+   * Uses the latest reported roster, because a group may be ahead of the directory while the
+   * directory is down.
+   */
   static StalledBoard of(BoardEntry board, List<Report.Replica> replicas) {
     List<ServerId> roster = board.roster().servers();
     long epoch = board.roster().epoch();
@@ -28,7 +31,10 @@ record StalledBoard(
     return new StalledBoard(board, roster, epoch, replicas);
   }
 
-  /** A replica that started empty or damaged lists itself among those that it waits for. */
+  /**
+   * Whether a replica is intact. One that started empty or damaged lists itself among the servers
+   * that it waits for.
+   */
   static boolean isIntact(Report.Replica replica) {
     return replica.roster().contains(replica.server())
         && !replica.waitingFor().contains(replica.server());
@@ -46,7 +52,7 @@ record StalledBoard(
         .toList();
   }
 
-  /** The roster, and any newcomer without whom a change of roster cannot be finished. */
+  /** Returns the roster, plus any joining server that is needed to complete a roster change. */
   List<ServerId> needed() {
     return Stream.concat(
             roster.stream(), idle().stream().flatMap(replica -> replica.waitingFor().stream()))

@@ -20,11 +20,11 @@ import tessera.directory.DirectoryMirror;
 import tessera.group.api.GroupId;
 
 /**
- * What the surveys' findings mean for the boards that the mirror knows.
+ * Interprets survey findings for the boards that the mirror knows.
  *
- * <p>The first survey lists only troubled replicas. It cannot tell a working replica from none, so
- * it yields only <em>suspects</em>. A suspect is a {@link StalledBoard} once it has been
- * <em>examined</em> by a second survey, which lists all its replicas, and none of those works.
+ * <p>The first survey lists only unhealthy replicas. It cannot distinguish a working replica from a
+ * missing one, so it yields only <em>suspects</em>. A second survey <em>examines</em> the suspects
+ * by listing all their replicas. A suspect with no working replica is a {@link StalledBoard}.
  */
 final class SurveyAnalysis {
   /** One survey's findings, by server and by group. */
@@ -55,7 +55,7 @@ final class SurveyAnalysis {
   private boolean isTruncated;
   private boolean isMirrorCurrent;
 
-  /** From the first survey, of these servers. */
+  /** Creates an analysis from the first survey of these servers. */
   SurveyAnalysis(Directory directory, List<ServerId> servers, Report.Findings findings) {
     this(directory, servers, Index.of(findings));
   }
@@ -66,7 +66,10 @@ final class SurveyAnalysis {
     this.first = first;
   }
 
-  /** With a second survey, of these boards and the directory, and the mirror as it is by now. */
+  /**
+   * Returns an analysis that adds a second survey, of these boards and the directory, and uses the
+   * current mirror.
+   */
   SurveyAnalysis examined(
       List<BoardEntry> boards, Report.Findings findings, DirectoryMirror mirror) {
     var next = new SurveyAnalysis(mirror.directory(), servers, first);
@@ -116,7 +119,10 @@ final class SurveyAnalysis {
     return suspectsOn(some).stream().anyMatch(board -> !done.contains(board.group()));
   }
 
-  /** The examined boards of which no replica works. One that works has a majority behind it. */
+  /**
+   * Returns the examined boards that have no working replica. One working replica would imply a
+   * majority.
+   */
   List<StalledBoard> stalls() {
     var stalls = new ArrayList<StalledBoard>();
     for (GroupId group : examined) {
@@ -131,9 +137,9 @@ final class SurveyAnalysis {
   }
 
   /**
-   * The servers that have not answered, and may hold a copy. A roster changes by a majority, so the
-   * lost servers may have brought in any server without the survivors' knowledge. Only a directory
-   * that is known to be up to date rules that out, as it has ordered every change.
+   * Returns the servers that have not answered and may hold a copy. A roster change needs only a
+   * majority, so the lost servers may have added any server without the survivors' knowledge. Only
+   * an up-to-date directory rules that out, because it initiates every change.
    */
   List<ServerId> silentPossibleHolders(StalledBoard stall) {
     List<ServerId> possible = isMirrorCurrent ? stall.board().involved() : servers;

@@ -1,11 +1,13 @@
 /**
- * Keeps the fleet as the directory says it should be, and takes the operator's commands.
+ * The control plane, which brings the fleet into line with the directory and executes operators'
+ * commands.
  *
- * <p>Founding, moving and deleting boards, and reporting the dead, each compare the mirror with
- * what is, and do what is missing. None keeps anything that matters, so a crash may come anywhere.
- * Looking at the fleet and rescuing a stalled board need no directory.
+ * <p>The components that found, move and delete boards, and that report failed servers, are
+ * reconcilers: each compares the mirror with the actual state and does what is missing. None holds
+ * essential state, so a crash at any point is safe. Fleet status and the recovery of a stalled
+ * board work even when the directory is down.
  *
- * <p>The server's one thread owns everything here.
+ * <p>Everything in this package runs on the server's event loop.
  */
 @NullMarked
 package tessera.control;

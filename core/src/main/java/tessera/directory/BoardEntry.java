@@ -9,14 +9,15 @@ import tessera.group.api.GroupId;
 import tessera.group.api.Roster;
 
 /**
- * A board, and the group that holds it.
+ * The directory's record of one board and of the group that replicates it.
  *
- * @param roster the latest that the group's members have reported; the group itself holds the truth
- * @param replicas how many servers should hold it
- * @param target the servers that the roster is on its way to, or empty if it is at rest
- * @param founding null once the board is founded. Until then the board takes no edits, so its group
- *     may be given up for another; from then on the group is the board's for good
- * @param isClosing whether it is being deleted
+ * @param roster the latest roster that the group's members have reported; the group's own is
+ *     authoritative
+ * @param replicas how many servers should hold the board
+ * @param target the servers that the roster is moving to, or empty if no move is in progress
+ * @param founding null once the board is founded. Until then the board accepts no edits, so its
+ *     group may be abandoned and replaced. Afterwards the board keeps its group permanently
+ * @param isClosing whether the board is being deleted
  */
 public record BoardEntry(
     String name,
@@ -33,10 +34,10 @@ public record BoardEntry(
   private static final int MAX_NAME_CHARS = 64;
 
   /**
-   * What it takes to found the group.
+   * The data needed to bootstrap the board's group.
    *
-   * @param founders the only incarnations that may log its first view. A server that lost its disk
-   *     is another incarnation, and so cannot found it a second time
+   * @param founders the only incarnations that may log the first view. A server that has lost its
+   *     disk is a different incarnation, so it cannot found the group a second time
    */
   public record Founding(List<Member> founders, String initJson) {}
 
@@ -65,19 +66,21 @@ public record BoardEntry(
         : roster.servers().stream().filter(server -> !target.contains(server)).toList();
   }
 
-  /** The roster and its newcomers. */
+  /** Returns the servers on the roster, followed by those that the target adds. */
   public List<ServerId> involved() {
     return target.isEmpty()
         ? roster.servers()
         : Stream.concat(roster.servers().stream(), newcomers().stream()).toList();
   }
 
-  /** The servers that will hold it once it is at rest. */
+  /** Returns the servers that will hold the board once any move in progress has finished. */
   List<ServerId> intended() {
     return target.isEmpty() ? roster.servers() : target;
   }
 
-  /** Whether asking for these settings again is asking for this board, as made or as resized. */
+  /**
+   * Whether a create request with these settings refers to this board, as created or as resized.
+   */
   public boolean fits(BoardSettings asked) {
     return asked.equals(settings)
         || asked.equals(settings.withReplicas(replicas))
@@ -85,8 +88,9 @@ public record BoardEntry(
   }
 
   /**
-   * Whether the directory forgot this board, and its name went to another before it was adopted. It
-   * is then on record under a name that it does not know itself by, and can only be read.
+   * Whether the directory lost this board's entry and gave its name to another board before the
+   * entry was recovered. The board is then recorded under a substitute name, which its replicas do
+   * not know, and it is read-only.
    */
   public boolean isDisplaced() {
     return name.startsWith(DISPLACED) && name.startsWith(displacedName("", group));
@@ -121,7 +125,10 @@ public record BoardEntry(
     return other.size() == target.size() && target.containsAll(other.servers());
   }
 
-  /** A target that is reached is dropped, and so is one that was chosen before a decree. */
+  /**
+   * Returns this entry with a newly installed roster. The target is cleared if it has been reached,
+   * or if the roster comes from a forced reconfiguration.
+   */
   BoardEntry at(Roster installed) {
 
     List<ServerId> left = isTarget(installed) || installed.isDecreed() ? List.of() : target;

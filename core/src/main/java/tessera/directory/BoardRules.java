@@ -11,15 +11,22 @@ import tessera.base.ServerId;
 import tessera.group.api.GroupId;
 import tessera.group.api.Roster;
 
-/** How the directory's boards may change. A rule that objects has changed nothing. */
+/**
+ * Validates and applies the directory changes that concern boards. A rejected change has no effect.
+ */
 record BoardRules(
     Directory directory, LoadIndex loads, Placement placement, RebalancePlanner planner) {
   static final int MAX_BOARDS = 500_000;
 
-  /** Boards and graves together. It bounds the graves, of which none may ever be dropped. */
+  /**
+   * The limit on live and deleted boards together. It bounds the records of deleted boards, which
+   * can never be discarded.
+   */
   static final int MAX_NAMES = 1_000_000;
 
-  /** Bounds the {@code init}s that wait here for their boards to be founded. */
+  /**
+   * Limits the total size of the {@code init} documents stored for boards that are being founded.
+   */
   static final int MAX_FOUNDING_CHARS = 16 << 20;
 
   Optional<Rejection> apply(DirectoryChange change) {
@@ -50,10 +57,10 @@ record BoardRules(
 
   Optional<String> obstacleTo(BoardSettings settings) {
     for (ServerId server : settings.pinned()) {
-      FleetPosition seat = directory.seat(server);
-      if (seat == null) {
+      FleetPosition position = directory.position(server);
+      if (position == null) {
         return Optional.of("no server named " + server + " has joined the cluster");
-      } else if (!seat.isActive()) {
+      } else if (!position.isActive()) {
         return Optional.of("server " + server + " has been drained or removed");
       }
     }
@@ -67,11 +74,14 @@ record BoardRules(
     return Optional.empty();
   }
 
-  /** During a recovery a board's size and servers may be out of date, so it stays where it is. */
-  @Nullable List<ServerId> targetFor(BoardEntry board, RebalanceScope mandate) {
+  /**
+   * Returns the planner's target for a board. Users' boards are not moved during a recovery,
+   * because their recorded size and servers may be out of date.
+   */
+  @Nullable List<ServerId> targetFor(BoardEntry board, RebalanceScope scope) {
     return directory.isRecovering() && !board.isDirectory()
         ? null
-        : planner.targetFor(board, mandate);
+        : planner.targetFor(board, scope);
   }
 
   private Optional<Rejection> create(DirectoryChange.CreateBoard create) {
@@ -83,10 +93,10 @@ record BoardRules(
           ? ChangeRejection.STALE.because("the board exists")
           : ChangeRejection.CONFLICT.because("the board exists with other settings");
     }
-    if (directory.graves().contains(create.board())) {
+    if (directory.deletedBoards().contains(create.board())) {
       return ChangeRejection.RETIRED.because("a board of that name was deleted");
     }
-    if (directory.boards().size() + directory.graves().size() >= MAX_NAMES) {
+    if (directory.boards().size() + directory.deletedBoards().size() >= MAX_NAMES) {
       return ChangeRejection.FULL.because(
           "a cluster makes at most " + MAX_NAMES + " boards in its life");
     }
@@ -124,13 +134,15 @@ record BoardRules(
       return ChangeRejection.FULL.because("the cluster has used up its group numbers");
     }
     Roster roster = placement.choose(settings, down);
-    List<FleetPosition> seats =
-        roster.servers().stream().map(id -> requireNonNull(directory.seat(id))).toList();
+    List<FleetPosition> positions =
+        roster.servers().stream().map(id -> requireNonNull(directory.position(id))).toList();
     List<FleetPosition> up =
-        seats.stream().filter(seat -> !seat.isDown() && !down.contains(seat.id())).toList();
+        positions.stream()
+            .filter(position -> !position.isDown() && !down.contains(position.id()))
+            .toList();
     List<Member> founders =
-        (up.size() >= roster.majority() ? up : seats)
-            .stream().map(seat -> seat.server().member()).toList();
+        (up.size() >= roster.majority() ? up : positions)
+            .stream().map(position -> position.server().member()).toList();
     var founding = new BoardEntry.Founding(founders, initJson);
     GroupId group = directory.takeGroup();
     return put(
@@ -175,7 +187,7 @@ record BoardRules(
     if (old == null || !old.isClosing()) {
       return ChangeRejection.STALE.because("that board is not being deleted");
     }
-    return bury(old);
+    return recordDeletion(old);
   }
 
   private Optional<Rejection> abandon(DirectoryChange.Abandon abandon) {
@@ -184,18 +196,21 @@ record BoardRules(
       return ChangeRejection.STALE.because("that board is gone");
     }
     return !old.isDirectory() && abandon.without().containsAll(old.involved())
-        ? bury(old)
+        ? recordDeletion(old)
         : ChangeRejection.CONFLICT.because(
             LiveServers.nameOf(old) + " may have a copy on one of " + old.involved());
   }
 
-  private Optional<Rejection> bury(BoardEntry board) {
+  private Optional<Rejection> recordDeletion(BoardEntry board) {
     directory.remove(board);
-    directory.graves().add(new DeletedBoard(board.name(), board.group()));
+    directory.deletedBoards().add(new DeletedBoard(board.name(), board.group()));
     return Optional.empty();
   }
 
-  /** A group's installed rosters form one chain, so the higher epoch is always the later. */
+  /**
+   * Records reported rosters. A group's rosters form a single chain, so a higher epoch is always
+   * later.
+   */
   private Optional<Rejection> report(DirectoryChange.Report report) {
     boolean isNews = false;
     for (DirectoryChange.Report.Installed installed : report.rosters()) {

@@ -7,10 +7,12 @@ import tessera.api.Request;
 import tessera.base.ServerId;
 
 /**
- * What a board was made with. Two requests ask for the same board if these are equal.
+ * The settings that a board was created with. Two create requests refer to the same board if their
+ * settings are equal.
  *
- * @param pinned the roster that was asked for, or empty
- * @param initDigest stands for the {@code init}, which the directory drops once it is used
+ * @param pinned the roster that was requested, or empty
+ * @param initDigest a hash of the {@code init} document, which the directory discards after
+ *     founding
  */
 public record BoardSettings(
     String app, int replicas, String affinity, List<ServerId> pinned, String initDigest) {
@@ -24,7 +26,7 @@ public record BoardSettings(
         HexFormat.of().formatHex(digest.toByteArray()));
   }
 
-  /** For a board that is known only from its replicas, which keep nothing but its app. */
+  /** Returns settings for a board recovered from its replicas, which record only its app. */
   public static BoardSettings unknown(String app, int replicas) {
     return new BoardSettings(app, replicas, "", List.of(), "");
   }

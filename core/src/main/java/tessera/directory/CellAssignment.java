@@ -9,22 +9,23 @@ import tessera.directory.LoadIndex.Cell;
 import tessera.directory.LoadIndex.Load;
 
 /**
- * Divides the active servers into cells. A board at rest lies within one cell, which is what bounds
- * a server's neighbours however large the fleet is.
+ * Divides the active servers into cells. A board that is not moving has all its replicas in one
+ * cell, which bounds each server's number of neighbours however large the fleet is.
  *
- * <p>Cells grow and split as the nodes of a B-tree do, and each has a like share of every zone, in
- * whatever order the servers join.
+ * <p>Cells grow and split like the nodes of a B-tree. Each gets a similar share of every zone,
+ * regardless of the order in which servers join.
  */
 final class CellAssignment {
   /**
-   * Leaves room among a server's neighbours for the directory's roster and for boards in transit.
+   * This is below the limit on a server's neighbours, to leave room for the directory's roster and
+   * for boards that are moving.
    */
   static final int MAX_CELL = 30;
 
-  /** A cell that is drained below this is dissolved into the others. */
+  /** A cell that shrinks below this size is dissolved, and its servers join other cells. */
   static final int MIN_CELL = 12;
 
-  /** What a board of nine needs of each of three zones. */
+  /** A board with nine replicas needs this many servers in each of three zones. */
   private static final int MIN_OF_A_ZONE = 3;
 
   private final Directory directory;
@@ -35,9 +36,12 @@ final class CellAssignment {
     this.loads = loads;
   }
 
-  /** Seats an active server in the cell that has the fewest of its zone, and then the most work. */
-  void join(FleetPosition seat) {
-    String zone = seat.server().zone();
+  /**
+   * Adds an active server to the cell with the fewest servers of its zone. Ties go to the most
+   * loaded cell.
+   */
+  void join(FleetPosition position) {
+    String zone = position.server().zone();
     int id =
         loads.lightestFirst().stream()
             .min(
@@ -46,30 +50,33 @@ final class CellAssignment {
                     .thenComparingInt(Cell::size))
             .map(cell -> cell.id)
             .orElse(0);
-    directory.put(seat.inCell(id));
-    Cell cell = requireNonNull(loads.of(seat.id()).cell);
+    directory.put(position.inCell(id));
+    Cell cell = requireNonNull(loads.of(position.id()).cell);
     if (cell.size() > MAX_CELL) {
       split(cell);
     }
   }
 
-  /** Records a server that is no longer active, and mends the cell that it leaves. */
-  void leave(FleetPosition seat) {
-    Cell cell = loads.of(seat.id()).cell;
-    directory.put(seat.inCell(FleetPosition.NONE));
+  /** Records that a server is no longer active, and repairs the cell that it leaves. */
+  void leave(FleetPosition position) {
+    Cell cell = loads.of(position.id()).cell;
+    directory.put(position.inCell(FleetPosition.NONE));
     if (cell == null || loads.lightestFirst().size() < 2) {
       return;
     }
     if (cell.size() < MIN_CELL) {
-      List<FleetPosition> rest = cell.members().stream().map(this::seatOf).toList();
+      List<FleetPosition> rest = cell.members().stream().map(this::positionOf).toList();
       rest.forEach(each -> directory.put(each.inCell(FleetPosition.NONE)));
       rest.forEach(this::join);
     } else {
-      borrow(cell, seat.server().zone());
+      borrow(cell, position.server().zone());
     }
   }
 
-  /** Deals the servers out in turn, so that both halves get half of each zone and of the load. */
+  /**
+   * Splits a cell by taking alternate servers, so that each half gets half of each zone and of the
+   * load.
+   */
   private void split(Cell cell) {
     List<Load> members =
         cell.members().stream()
@@ -79,7 +86,7 @@ final class CellAssignment {
             .toList();
     int other = loads.unusedCellId();
     for (int i = 1; i < members.size(); i += 2) {
-      directory.put(seatOf(members.get(i)).inCell(other));
+      directory.put(positionOf(members.get(i)).inCell(other));
     }
   }
 
@@ -91,11 +98,11 @@ final class CellAssignment {
             Comparator.comparingInt(List::size));
     if (has < MIN_OF_A_ZONE && richest.size() > has + 1) {
       Load lightest = Collections.min(richest, Comparator.comparingInt(load -> load.replicas));
-      directory.put(seatOf(lightest).inCell(poor.id));
+      directory.put(positionOf(lightest).inCell(poor.id));
     }
   }
 
-  private FleetPosition seatOf(Load load) {
-    return requireNonNull(directory.seat(load.id));
+  private FleetPosition positionOf(Load load) {
+    return requireNonNull(directory.position(load.id));
   }
 }

@@ -15,15 +15,18 @@ public enum ChangeRejection {
   RETIRED,
   /** The servers that the board needs have not registered. */
   UNPLACEABLE,
-  /** Too many boards are being founded at the moment. */
+  /**
+   * The request may succeed later: too many boards are being founded, this board is being founded
+   * or deleted, or the directory is recovering.
+   */
   BUSY,
-  /** It names no server on record. */
+  /** The change names an unknown server. */
   NO_SUCH_SERVER,
-  /** It names no board on record. */
+  /** The change names an unknown board. */
   NO_SUCH_BOARD,
-  /** It needs a board's majority, and too many of that board's servers are down. */
+  /** The change needs a majority of a board's replicas, and too many of them are down. */
   NO_MAJORITY,
-  /** The directory holds as much as it may. */
+  /** The directory has reached one of its size limits. */
   FULL;
 
   Optional<Rejection> because(String message) {

@@ -8,24 +8,25 @@ import tessera.app.StateHash;
 import tessera.group.api.GroupId;
 
 /**
- * Every board that was ever deleted. Clients and other boards know a board by its name alone, so a
- * second board of that name would be handed the first one's {@code seq}s, resends and votes.
+ * The record of every board that was ever deleted, which prevents the reuse of names. Clients and
+ * other boards identify a board only by name, so a second board with the same name would receive
+ * {@code seq}s, resends and votes meant for the first.
  */
 final class DeletedBoards {
-  private final TreeMap<String, DeletedBoard> graves = new TreeMap<>();
+  private final TreeMap<String, DeletedBoard> byName = new TreeMap<>();
 
   // All that follows is derived from the above.
   private final Set<GroupId> groups = new HashSet<>();
   private StateHash hash = StateHash.ZERO;
 
-  void add(DeletedBoard grave) {
-    graves.put(grave.name(), grave);
-    groups.add(grave.group());
-    hash = hash.plus(DirectoryJson.hash(grave));
+  void add(DeletedBoard board) {
+    byName.put(board.name(), board);
+    groups.add(board.group());
+    hash = hash.plus(DirectoryJson.hash(board));
   }
 
   boolean contains(String name) {
-    return graves.containsKey(name);
+    return byName.containsKey(name);
   }
 
   boolean contains(GroupId group) {
@@ -33,11 +34,11 @@ final class DeletedBoards {
   }
 
   int size() {
-    return graves.size();
+    return byName.size();
   }
 
   List<DeletedBoard> all() {
-    return List.copyOf(graves.values());
+    return List.copyOf(byName.values());
   }
 
   StateHash hash() {

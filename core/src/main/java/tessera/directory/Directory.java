@@ -23,11 +23,11 @@ import tessera.group.api.GroupId;
 import tessera.group.api.Roster;
 
 /**
- * The directory's state: its tables, their hash, and what is derived from them. {@link ServerRules}
- * and {@link BoardRules} say how they may change.
+ * The directory's replicated state: the tables of servers and boards, their hash, and derived
+ * indexes. {@link ServerRules} and {@link BoardRules} define the valid changes.
  *
- * <p>A copy that is not {@link #isWhole} has only what its {@link DirectoryExcerpt}s gave it. It
- * answers truly about those entries, and nothing may be concluded from what it lacks.
+ * <p>A copy that is not {@link #isWhole} contains only the entries that it received in {@link
+ * DirectoryExcerpt}s. Those entries are correct, but the absence of an entry proves nothing.
  */
 public final class Directory implements State, EraAware {
 
@@ -45,22 +45,25 @@ public final class Directory implements State, EraAware {
       List<BoardEntry> boards,
       List<DeletedBoard> graves) {}
 
-  /** Hears of each entry as it is written, which may be in the middle of a change. */
+  /** Is notified as each entry is written, which may be in the middle of a change. */
   interface Observer {
-    default void onSeat(FleetPosition seat) {}
+    default void onPosition(FleetPosition position) {}
 
     default void onBoard(@Nullable BoardEntry before, @Nullable BoardEntry after) {}
   }
 
-  /** One that is forgotten is asked about again, if it ever matters. */
+  /**
+   * Limits the orphans that an excerpt remembers. The server asks about an evicted one again if it
+   * needs to.
+   */
   private static final int MAX_ORPHANS = 16_384;
 
   private Header header = new Header(0, DirectoryApp.GROUP.number(), null);
-  private final TreeMap<ServerId, FleetPosition> seats = new TreeMap<>();
+  private final TreeMap<ServerId, FleetPosition> positions = new TreeMap<>();
   private final TreeMap<String, BoardEntry> boards = new TreeMap<>();
-  private final DeletedBoards graves = new DeletedBoards();
+  private final DeletedBoards deletedBoards = new DeletedBoards();
 
-  /** Null in a whole copy. The latest orphans that an excerpt was told of. */
+  /** The most recent orphans that an excerpt has received, or null in a whole copy. */
   private final @Nullable Map<GroupId, DirectoryExcerpt.Orphan> orphans;
 
   // All that follows is derived from the above.
@@ -69,7 +72,7 @@ public final class Directory implements State, EraAware {
 
   private final Map<String, BoardEntry> boardsByName = new HashMap<>();
 
-  private final Map<Integer, FleetPosition> seatsByNumber = new HashMap<>();
+  private final Map<Integer, FleetPosition> positionsByNumber = new HashMap<>();
   private final BitSet numbersTaken = new BitSet();
 
   private final Map<GroupId, BoardEntry> boardsByGroup = new HashMap<>();
@@ -96,7 +99,7 @@ public final class Directory implements State, EraAware {
     directory.header = document.header();
     document.seats().forEach(directory::put);
     document.boards().forEach(directory::put);
-    document.graves().forEach(directory.graves::add);
+    document.graves().forEach(directory.deletedBoards::add);
     return directory;
   }
 
@@ -120,17 +123,17 @@ public final class Directory implements State, EraAware {
     return own == null ? new Roster(List.of()) : own.roster();
   }
 
-  public @Nullable FleetPosition seat(ServerId id) {
-    return seats.get(id);
+  public @Nullable FleetPosition position(ServerId id) {
+    return positions.get(id);
   }
 
-  public @Nullable FleetPosition seatNumbered(int number) {
-    return seatsByNumber.get(number);
+  public @Nullable FleetPosition positionNumbered(int number) {
+    return positionsByNumber.get(number);
   }
 
-  /** Every server on record by name, the removed ones too. */
-  public Collection<FleetPosition> seats() {
-    return Collections.unmodifiableCollection(seats.values());
+  /** Returns all recorded servers in name order, including removed ones. */
+  public Collection<FleetPosition> positions() {
+    return Collections.unmodifiableCollection(positions.values());
   }
 
   /** How many rosters a server is on. */
@@ -139,18 +142,19 @@ public final class Directory implements State, EraAware {
     return load.replicas - load.arriving + load.departing;
   }
 
-  /** How many servers it shares a board with, or is about to. */
+  /** Returns how many servers share a board with this one, including boards that are moving. */
   public int neighboursOf(ServerId server) {
     return loads.of(server).shared.size();
   }
 
   /**
-   * Whether over a quarter of the servers that hold anything are down. That is likelier a zone or a
-   * switch than so many dead machines, and rebuilding it all would bury the rest.
+   * Whether more than a quarter of the servers that hold replicas are down. A failed zone or switch
+   * is then more likely than so many dead machines, and rebuilding all their replicas would
+   * overload the remaining servers.
    */
   public boolean hasOutage() {
     List<FleetPosition> holders =
-        seats().stream().filter(seat -> replicasOn(seat.id()) > 0).toList();
+        positions().stream().filter(position -> replicasOn(position.id()) > 0).toList();
     long down = holders.stream().filter(FleetPosition::isDown).count();
     return down > 1 && down * 4 > holders.size();
   }
@@ -163,7 +167,7 @@ public final class Directory implements State, EraAware {
     return boardsByGroup.get(group);
   }
 
-  /** Every board by name, the directory's own among them. */
+  /** Returns all boards in name order, including the directory's own. */
   public Collection<BoardEntry> boards() {
     return Collections.unmodifiableCollection(boards.values());
   }
@@ -178,8 +182,9 @@ public final class Directory implements State, EraAware {
   }
 
   /**
-   * Whether the group was given up or deleted. Numbers are not reused, so an old copy may say so
-   * too. A group that the directory may merely have forgotten is no orphan.
+   * Whether the group was abandoned during founding or deleted. Group numbers are never reused, so
+   * even a stale copy can safely answer true. A group whose entry may merely have been lost is not
+   * an orphan.
    */
   public boolean isOrphan(GroupId group) {
     if (boardOf(group) != null) {
@@ -187,10 +192,12 @@ public final class Directory implements State, EraAware {
     } else if (orphans != null) {
       return orphans.containsKey(group);
     }
-    return era().mayHaveForgotten(group) ? graves.contains(group) : group.number() < nextGroup();
+    return era().mayHaveForgotten(group)
+        ? deletedBoards.contains(group)
+        : group.number() < nextGroup();
   }
 
-  /** It rises whenever the directory goes on from a loss of its edits. */
+  /** Returns the era number, which increases whenever the directory resumes after losing edits. */
   public int eraNumber() {
     return era().number();
   }
@@ -200,7 +207,7 @@ public final class Directory implements State, EraAware {
     return Era.of(group) < eraNumber();
   }
 
-  /** Whether edits were lost just now, so that a board may exist though it is not on record. */
+  /** Whether the directory has recently lost edits, so that a board may exist without an entry. */
   public boolean isRecovering() {
     return era().isRecovering();
   }
@@ -216,15 +223,13 @@ public final class Directory implements State, EraAware {
 
   public boolean wasDeleted(GroupId group) {
     return orphans == null
-        ? graves.contains(group)
+        ? deletedBoards.contains(group)
         : new DirectoryExcerpt.Orphan(group, true).equals(orphans.get(group));
   }
 
-  /**
-   * Whether a {@link DirectoryChange.Review} under this mandate would change the board's target.
-   */
-  public boolean wantsReview(BoardEntry board, RebalanceScope mandate) {
-    return boardRules().targetFor(board, mandate) != null;
+  /** Whether a {@link DirectoryChange.Review} with this scope would change the board's target. */
+  public boolean wantsReview(BoardEntry board, RebalanceScope scope) {
+    return boardRules().targetFor(board, scope) != null;
   }
 
   /** The board's roster one step nearer to its target, or null if it is there. */
@@ -269,13 +274,13 @@ public final class Directory implements State, EraAware {
 
   @Override
   public StateHash hash() {
-    return entriesHash.plus(graves.hash()).plus(DirectoryJson.hash(header));
+    return entriesHash.plus(deletedBoards.hash()).plus(DirectoryJson.hash(header));
   }
 
   @Override
   public byte[] toJson() {
     return DirectoryJson.write(
-        new Document(header, List.copyOf(seats()), List.copyOf(boards()), graves.all()));
+        new Document(header, List.copyOf(positions()), List.copyOf(boards()), deletedBoards.all()));
   }
 
   Header header() {
@@ -290,20 +295,21 @@ public final class Directory implements State, EraAware {
     header = new Header(cluster(), Math.max(nextGroup(), era.firstGroup()), era);
   }
 
-  /** An excerpt knows no deleted board's name. */
-  List<DeletedBoard> knownGraves() {
+  /** Returns the known deleted boards. In an excerpt their names are empty. */
+  List<DeletedBoard> knownDeletedBoards() {
     return orphans == null
-        ? graves.all()
+        ? deletedBoards.all()
         : orphans.values().stream()
             .filter(DirectoryExcerpt.Orphan::wasDeleted)
             .map(orphan -> new DeletedBoard("", orphan.group()))
             .toList();
   }
 
-  /** All of a copy that is not whole. */
+  /** Returns the entire contents of a copy that is not whole. */
   DirectoryExcerpt toExcerpt() {
     List<DirectoryExcerpt.Orphan> told = List.copyOf(requireNonNull(orphans).values());
-    return new DirectoryExcerpt(header, apps(), List.copyOf(seats()), told, List.copyOf(boards()));
+    return new DirectoryExcerpt(
+        header, apps(), List.copyOf(positions()), told, List.copyOf(boards()));
   }
 
   void adopt(Header latest, List<String> apps) {
@@ -311,7 +317,7 @@ public final class Directory implements State, EraAware {
     appsElsewhere = apps;
   }
 
-  void disown(DirectoryExcerpt.Orphan orphan) {
+  void addOrphan(DirectoryExcerpt.Orphan orphan) {
     BoardEntry board = boardOf(orphan.group());
     if (board != null) {
       remove(board);
@@ -339,28 +345,28 @@ public final class Directory implements State, EraAware {
     return foundingChars;
   }
 
-  DeletedBoards graves() {
-    return graves;
+  DeletedBoards deletedBoards() {
+    return deletedBoards;
   }
 
-  void put(FleetPosition seat) {
-    FleetPosition old = seats.put(seat.id(), seat);
-    // An excerpt may tell of a number's next owner before it tells of the last.
-    if (old != null && seatsByNumber.remove(old.number(), old)) {
+  void put(FleetPosition position) {
+    FleetPosition old = positions.put(position.id(), position);
+    // An excerpt may report a number's new owner before it reports that the old one released it.
+    if (old != null && positionsByNumber.remove(old.number(), old)) {
       numbersTaken.clear(old.number());
     }
-    if (seat.number() != FleetPosition.NONE) {
-      seatsByNumber.put(seat.number(), seat);
-      numbersTaken.set(seat.number());
+    if (position.number() != FleetPosition.NONE) {
+      positionsByNumber.put(position.number(), position);
+      numbersTaken.set(position.number());
     }
-    loads.seat(seat);
-    rehash(old, seat);
-    observer.onSeat(seat);
+    loads.update(position);
+    rehash(old, position);
+    observer.onPosition(position);
   }
 
   /** Drops a server that is removed and holds nothing. */
-  void remove(FleetPosition seat) {
-    rehash(seats.remove(seat.id()), null);
+  void remove(FleetPosition position) {
+    rehash(positions.remove(position.id()), null);
   }
 
   void put(BoardEntry board) {

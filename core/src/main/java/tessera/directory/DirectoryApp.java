@@ -4,7 +4,9 @@ import tessera.app.App;
 import tessera.app.State;
 import tessera.group.api.GroupId;
 
-/** The directory as an application. */
+/**
+ * Adapts the directory to the {@link App} interface, so that it is replicated like any other board.
+ */
 public final class DirectoryApp implements App {
   public static final GroupId GROUP = new GroupId(0);
 

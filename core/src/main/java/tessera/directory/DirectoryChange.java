@@ -8,8 +8,8 @@ import tessera.group.api.GroupId;
 import tessera.group.api.Roster;
 
 /**
- * An edit of the directory. Each names what it expects to find, so one that arrives late or twice
- * is rejected and does no harm.
+ * An edit of the directory. Each change states what it expects to find, so a delayed or duplicate
+ * change is rejected harmlessly.
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "op")
 public sealed interface DirectoryChange {
@@ -17,25 +17,27 @@ public sealed interface DirectoryChange {
   record FoundCluster(long cluster, Roster seeds) implements DirectoryChange {}
 
   /**
-   * Records a server's start.
+   * Records that a server has started.
    *
-   * @param replaces the incarnation on record, or 0. Without it, a dead incarnation's delayed
-   *     registration could overwrite its successor's
+   * @param replaces the incarnation currently recorded, or 0. Without this check, a delayed
+   *     registration from a dead incarnation could overwrite its successor's
    */
   record Register(ServerEntry server, long replaces) implements DirectoryChange {}
 
   /**
-   * Places a new board and names its founders.
+   * Places a new board and chooses its founders.
    *
-   * @param down the servers that the asker believes to be down
+   * @param down the servers that the sender believes to be down
    */
   record CreateBoard(String board, BoardSettings settings, String initJson, List<ServerId> down)
       implements DirectoryChange {}
 
-  /** Gives up a group whose founding has not finished, and places its board afresh. */
+  /**
+   * Abandons a group whose founding has not finished, and places its board again in a new group.
+   */
   record Refound(String board, GroupId group, List<ServerId> down) implements DirectoryChange {}
 
-  /** Opens a board to edits: its first message is safe in this group. */
+  /** Opens a board to edits, once its first message is safe in this group. */
   record MarkFounded(String board, GroupId group) implements DirectoryChange {}
 
   /** Gives a board another number of replicas. */
@@ -48,18 +50,22 @@ public sealed interface DirectoryChange {
   record Forget(GroupId group) implements DirectoryChange {}
 
   /**
-   * Drops a board of which no copy is left, and which therefore cannot close itself.
+   * Removes a board that has no replica left, and therefore cannot close itself.
    *
-   * @param without the servers whose disks an operator has given up. The asker's mirror may be old,
-   *     and the board alive on others
+   * @param without the servers whose disks an operator has declared lost. The directory checks them
+   *     again, because the sender's mirror may be stale and the board may have moved to other
+   *     servers
    */
   record Abandon(GroupId group, List<ServerId> without) implements DirectoryChange {}
 
-  /** Drains a server, removes it, or takes it back. */
+  /** Drains a server, removes it, or returns it to service. */
   record Assign(ServerId server, FleetPosition.Duty duty, List<ServerId> down)
       implements DirectoryChange {}
 
-  /** A neighbour's word that an incarnation is gone, or that incarnation's own that it is not. */
+  /**
+   * A neighbour's report that an incarnation is down, or that incarnation's refutation of the
+   * report.
+   */
   record Testify(Member member, boolean isDown) implements DirectoryChange {}
 
   /** Records rosters that groups have installed. */
@@ -71,11 +77,11 @@ public sealed interface DirectoryChange {
   /** Gives those of these boards that need one a new target. */
   record Review(List<GroupId> groups, RebalanceScope mandate) implements DirectoryChange {}
 
-  /** Offers entries that the directory may have lost. It takes those that are news to it. */
+  /** Offers entries that the directory may have lost. The directory adopts those that it lacks. */
   record Adopt(List<ServerEntry> servers, List<BoardEntry> boards, List<DeletedBoard> graves)
       implements DirectoryChange {}
 
-  /** The servers have had their time to offer what the directory lost as that era began. */
+  /** Ends an era's recovery period, in which servers could offer the entries that were lost. */
   record EndRecovery(int era) implements DirectoryChange {}
 
   static DirectoryChange fromJson(byte[] json) {

@@ -6,12 +6,14 @@ import tessera.app.StateHash;
 import tessera.group.api.GroupId;
 
 /**
- * Entries of the directory for a server that does not keep it whole, as they stood at one {@code
- * seq}. The first of a feed replaces what the server had, and each sequel is added to it.
+ * A subset of the directory's entries at one {@code seq}, for a server that does not keep the whole
+ * directory. The first excerpt of a stream replaces the server's copy, and each later one (a
+ * sequel) updates it.
  *
- * <p>It carries entries and not edits, since an edit can be applied only to the whole.
+ * <p>An excerpt carries entries instead of edits, because an edit can be applied only to a whole
+ * copy.
  *
- * @param apps every app that a board anywhere was made with
+ * @param apps every app that any board in the cluster was created with
  */
 record DirectoryExcerpt(
     Directory.Header header,
@@ -20,11 +22,14 @@ record DirectoryExcerpt(
     List<Orphan> orphans,
     List<BoardEntry> boards) {
 
-  // A feed's events are snapshots of a board of one of these names.
+  // An excerpt is sent as a snapshot event with one of these board names.
   private static final String FIRST = ".excerpt";
   private static final String SEQUEL = ".sequel";
 
-  /** A group that was deleted, or else given up. An excerpt's silence proves neither. */
+  /**
+   * A group that was deleted or abandoned. It is listed explicitly, because absence from an excerpt
+   * proves nothing.
+   */
   record Orphan(GroupId group, boolean wasDeleted) {}
 
   static boolean isFirst(Event event) {
@@ -47,7 +52,7 @@ record DirectoryExcerpt(
   void addTo(Directory copy) {
     copy.adopt(header, apps);
     seats.forEach(copy::put);
-    orphans.forEach(copy::disown);
+    orphans.forEach(copy::addOrphan);
     boards.forEach(copy::put);
   }
 }

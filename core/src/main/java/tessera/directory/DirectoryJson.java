@@ -12,7 +12,7 @@ import tessera.group.api.GroupId;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 
-/** The directory's records as JSON. Equal records have equal bytes. */
+/** Serialises the directory's records as JSON. Equal records produce equal bytes. */
 final class DirectoryJson {
   private interface AsName {
     @JsonValue

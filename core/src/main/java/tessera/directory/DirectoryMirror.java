@@ -10,64 +10,72 @@ import tessera.api.Event;
 import tessera.base.ServerId;
 
 /**
- * One server's copy of the directory, kept by watching it. It is a state that the directory was in,
- * and may be old. A few dozen {@link #keepers} hold it whole, and every other server an {@link
- * DirectoryExcerpt}.
+ * One server's copy of the directory, maintained by watching it. The copy is always a state that
+ * the directory has been in, but it may be stale. A few dozen {@link #keepers} hold the whole
+ * directory, and every other server holds a {@link DirectoryExcerpt}.
  *
- * <p>The exception is a replica that has diverged, which may feed it a wrong edit or snapshot just
- * before the audit finds out. That shows when an edit does not fit. The mirror cannot tell whether
- * it or the edit is at fault, so it takes no more edits until it has had a fresh snapshot.
+ * <p>The exception is that a diverged replica may send a wrong edit or snapshot just before hash
+ * comparison detects the divergence. The mirror notices when a later edit is rejected or gives the
+ * wrong hash. It cannot tell whether its copy or the edit is wrong, so it ignores edits until it
+ * has received a new snapshot.
  */
 public final class DirectoryMirror {
-  /** Hears of changes once the mirror shows them. */
+  /** Is notified of changes after the mirror has applied them. */
   public interface Listener {
-    default void onSeatChanged(FleetPosition seat) {}
+    default void onPositionChanged(FleetPosition position) {}
 
     default void onBoardChanged(BoardEntry board) {}
 
     /**
-     * The entry's group has been deleted, or given up for another that may bear its name already.
-     * Or else it is left out of a new excerpt, as {@link Directory#isOrphan} tells.
+     * Called when the entry's group has been deleted, or replaced by another group that may already
+     * have its name. It is also called when a new excerpt omits the entry; {@link
+     * Directory#isOrphan} distinguishes that case.
      */
     default void onBoardGone(BoardEntry board) {}
 
     /**
-     * The mirror has taken this {@link #isStep step}, or with any other event has jumped, and has
-     * told what changed.
+     * Called after the other callbacks, once the mirror has applied an incremental {@link #isStep
+     * step} or replaced its copy.
      */
     default void onAdvanced(Event event) {}
 
     /**
-     * The directory has lost edits.
+     * Called when the directory has lost edits.
      *
-     * @param former the mirror's former copy if it showed any of them, and otherwise an empty one
+     * @param former the mirror's previous copy if it included any of the lost edits, and otherwise
+     *     an empty directory
      */
     default void onEraBegun(Directory former) {}
 
-    /** The present watch is of no more use: the mirror {@link #needsSnapshot}. */
+    /**
+     * Called when the current watch must be replaced, because the mirror {@link #needsSnapshot}.
+     */
     default void onDisagreement() {}
   }
 
   private final List<Listener> listeners = new ArrayList<>();
 
-  /** What the edit in hand has changed. It is told only once the edit has proved to fit. */
-  private final List<Consumer<Listener>> news = new ArrayList<>();
+  /**
+   * The notifications for the edit being applied. They are delivered only after its hash has been
+   * verified.
+   */
+  private final List<Consumer<Listener>> notifications = new ArrayList<>();
 
   private final Directory.Observer collector =
       new Directory.Observer() {
         @Override
-        public void onSeat(FleetPosition seat) {
+        public void onPosition(FleetPosition position) {
           keepers = null;
-          news.add(listener -> listener.onSeatChanged(seat));
+          notifications.add(listener -> listener.onPositionChanged(position));
         }
 
         @Override
         public void onBoard(@Nullable BoardEntry before, @Nullable BoardEntry after) {
           if (before != null && (after == null || !after.group().equals(before.group()))) {
-            news.add(listener -> listener.onBoardGone(before));
+            notifications.add(listener -> listener.onBoardGone(before));
           }
           if (after != null) {
-            news.add(listener -> listener.onBoardChanged(after));
+            notifications.add(listener -> listener.onBoardChanged(after));
           }
         }
       };
@@ -91,7 +99,7 @@ public final class DirectoryMirror {
     listeners.add(listener);
   }
 
-  /** The present copy. Ask again after any event: a snapshot replaces it. */
+  /** Returns the current copy. Do not keep it across events, because a snapshot replaces it. */
   public Directory directory() {
     return directory;
   }
@@ -103,12 +111,15 @@ public final class DirectoryMirror {
   /** The servers that keep the whole directory for the others, by number. */
   public List<ServerId> keepers() {
     if (keepers == null) {
-      keepers = KeeperSelection.among(directory.seats(), maxKeepers);
+      keepers = KeeperSelection.among(directory.positions(), maxKeepers);
     }
     return keepers;
   }
 
-  /** Whether the server should keep the whole: in a small fleet, even before it has joined. */
+  /**
+   * Whether the server should keep the whole directory. In a small fleet every server does, even
+   * before it has joined.
+   */
   public boolean isKeeper(ServerId server) {
     BoardEntry own = directory.boardOf(DirectoryApp.GROUP);
     return keepers().size() < maxKeepers
@@ -134,7 +145,7 @@ public final class DirectoryMirror {
   }
 
   /**
-   * Starts from events that were kept on disk. Listeners hear only of how things stand at the end.
+   * Restores the mirror from events stored on disk. Listeners are notified only of the final state.
    */
   public void restore(List<Event> events) {
     var quiet = new DirectoryMirror(maxKeepers);
@@ -155,7 +166,8 @@ public final class DirectoryMirror {
   }
 
   private void onSnapshot(Event.Snapshot snapshot) {
-    // Going back could show a founding again, to a founder that has dissolved that very group.
+    // An older snapshot could show a founding again to a founder that has already dissolved that
+    // group.
     if (snapshot.seq() < seq) {
       disagree();
       return;
@@ -173,21 +185,21 @@ public final class DirectoryMirror {
   }
 
   private void adopt(Directory next) {
-    // The edit that did not fit may have changed an entry without a word to the listeners.
-    boolean tellsAll = needsSnapshot;
+    // The failed edit may have changed an entry without notifying the listeners.
+    boolean notifiesAll = needsSnapshot;
     Directory old = directory;
     needsSnapshot = false;
     directory = next;
     keepers = null;
     if (next.eraNumber() > old.eraNumber()) {
-      // A copy that was behind the survivor has nothing to add, and could undo an edit that is
+      // A copy that was behind the surviving replica adds nothing, and could undo an edit that was
       // kept.
-      Directory ahead = !tellsAll && seq > next.era().keptSeq() ? old : new Directory();
-      news.add(listener -> listener.onEraBegun(ahead));
+      Directory ahead = !notifiesAll && seq > next.era().keptSeq() ? old : new Directory();
+      notifications.add(listener -> listener.onEraBegun(ahead));
     }
-    for (FleetPosition seat : directory.seats()) {
-      if (tellsAll || !seat.equals(old.seat(seat.id()))) {
-        collector.onSeat(seat);
+    for (FleetPosition position : directory.positions()) {
+      if (notifiesAll || !position.equals(old.position(position.id()))) {
+        collector.onPosition(position);
       }
     }
     for (BoardEntry board : old.boards()) {
@@ -196,7 +208,7 @@ public final class DirectoryMirror {
       }
     }
     for (BoardEntry board : directory.boards()) {
-      if (tellsAll || !board.equals(old.board(board.name()))) {
+      if (notifiesAll || !board.equals(old.board(board.name()))) {
         collector.onBoard(null, board);
       }
     }
@@ -215,14 +227,14 @@ public final class DirectoryMirror {
 
   private void advance(long to, Event event) {
     seq = to;
-    var told = List.copyOf(news);
-    news.clear();
+    var told = List.copyOf(notifications);
+    notifications.clear();
     told.forEach(listeners::forEach);
     listeners.forEach(listener -> listener.onAdvanced(event));
   }
 
   private void disagree() {
-    news.clear();
+    notifications.clear();
     needsSnapshot = true;
     listeners.forEach(Listener::onDisagreement);
   }

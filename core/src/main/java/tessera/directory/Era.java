@@ -5,17 +5,21 @@ import java.util.List;
 import tessera.group.api.GroupId;
 
 /**
- * The time since the directory last lost edits by {@code accept-loss}. Each era has its own range
- * of group numbers, so the directory need not remember a number in order never to repeat it.
+ * The period since the directory last lost edits through {@code accept-loss}. Each era has its own
+ * range of group numbers, so the directory never reuses a number even if it has lost the record of
+ * it.
  *
  * @param keptSeq the last edit before this era that was not lost
- * @param isRecovering whether servers are still being given time to report what was forgotten
- * @param completeBelow for each earlier era, the group number below which nothing was forgotten
+ * @param isRecovering whether servers are still being given time to report lost entries
+ * @param completeBelow for each earlier era, the group number below which no entry was lost
  */
 record Era(int number, long keptSeq, boolean isRecovering, List<Integer> completeBelow) {
   static final Era FIRST = new Era(0, 0, false, List.of());
 
-  /** An era has four numbers for each board that a cluster may make, for foundings that fail. */
+  /**
+   * An era has four group numbers for each board that a cluster may create, to allow for failed
+   * foundings.
+   */
   private static final int GROUP_BITS = 22;
 
   /** From this era on there are no numbers left, and no board can be made. */
@@ -45,7 +49,7 @@ record Era(int number, long keptSeq, boolean isRecovering, List<Integer> complet
     return of(group) < completeBelow.size() && group.number() >= completeBelow.get(of(group));
   }
 
-  /** A later era, given the number below which this one's record is complete. */
+  /** Returns a later era, given the group number below which this era's record is complete. */
   Era succeededBy(int later, long kept, int complete) {
     var bounds = new ArrayList<>(completeBelow);
     while (bounds.size() < Math.min(later, EXHAUSTED)) {

@@ -12,15 +12,17 @@ import tessera.base.ServerId;
 import tessera.group.api.GroupId;
 
 /**
- * What of the directory concerns one server, and how much of that it has yet to be told: its own
- * boards and the directory's, their servers, the keepers, and the servers that it may watch over.
+ * Selects the directory entries that one server needs, and tracks which of them it has yet to be
+ * sent. These are its own boards and the directory's, the servers of those boards, the keepers, and
+ * the servers that it may have to monitor.
  *
- * <p>An entry that was told once is told at each change, for as long as the feed lasts. So the
- * server hears how a board fares that it has left, and never holds an entry that has gone stale.
+ * <p>Once an entry has been sent, every change to it is sent for as long as the stream lasts. The
+ * server therefore keeps hearing about a board that it has left, and none of its entries stays
+ * stale.
  */
 public final class ExcerptFilter {
-  /** How many servers after its own, by number, a server knows. */
-  public static final int WARDS = 8;
+  /** The excerpt includes this many servers whose numbers follow the server's own. */
+  public static final int SUCCESSORS = 8;
 
   private final ServerId server;
   private final DirectoryMirror mirror;
@@ -29,7 +31,7 @@ public final class ExcerptFilter {
   private final Set<GroupId> changedGroups = new LinkedHashSet<>();
   private final Set<ServerId> changedServers = new LinkedHashSet<>();
 
-  /** The era of the feed's latest first excerpt, if there has been one. */
+  /** The era in which the stream's latest full excerpt was sent, or -1 if none has been. */
   private int era = -1;
 
   public ExcerptFilter(ServerId server, DirectoryMirror mirror) {
@@ -37,13 +39,13 @@ public final class ExcerptFilter {
     this.mirror = mirror;
   }
 
-  public void onSeatChanged(FleetPosition seat) {
-    if (servers.contains(seat.id())) {
-      changedServers.add(seat.id());
+  public void onPositionChanged(FleetPosition position) {
+    if (servers.contains(position.id())) {
+      changedServers.add(position.id());
     }
   }
 
-  /** Also for a board that is gone. */
+  /** Notes that a board has changed or has been removed. */
   public void onBoardChanged(BoardEntry board) {
     if (concerns(board) || groups.contains(board.group())) {
       include(board.group());
@@ -55,7 +57,7 @@ public final class ExcerptFilter {
     changedGroups.add(group);
   }
 
-  /** Whether the next excerpt will say more than how far the directory has come. */
+  /** Whether the next excerpt will contain more than a new {@code seq}. */
   public boolean hasNews() {
     return needsFirst() || !changedGroups.isEmpty() || !changedServers.isEmpty();
   }
@@ -77,22 +79,25 @@ public final class ExcerptFilter {
       BoardEntry board = whole.boardOf(group);
       if (board != null) {
         boards.add(board);
-        board.involved().forEach(this::introduce);
+        board.involved().forEach(this::includeServer);
       } else if (whole.isOrphan(group)) {
         orphans.add(new DirectoryExcerpt.Orphan(group, whole.wasDeleted(group)));
         groups.remove(group);
       }
     }
-    introduceAcquaintances(whole);
-    List<FleetPosition> seats =
-        changedServers.stream().map(whole::seat).filter(Objects::nonNull).toList();
+    includeRequiredServers(whole);
+    List<FleetPosition> positions =
+        changedServers.stream().map(whole::position).filter(Objects::nonNull).toList();
     changedGroups.clear();
     changedServers.clear();
-    return new DirectoryExcerpt(whole.header(), whole.apps(), seats, orphans, boards)
+    return new DirectoryExcerpt(whole.header(), whole.apps(), positions, orphans, boards)
         .toEvent(isFirst, mirror.seq());
   }
 
-  /** A sequel has no way to say that an entry was lost. */
+  /**
+   * Whether a full excerpt is needed. A new era needs one, because a sequel cannot say that an
+   * entry was lost.
+   */
   private boolean needsFirst() {
     return era != mirror.directory().eraNumber();
   }
@@ -103,19 +108,19 @@ public final class ExcerptFilter {
         || board.isDirectory();
   }
 
-  private void introduceAcquaintances(Directory whole) {
-    introduce(server);
-    mirror.keepers().forEach(this::introduce);
-    FleetPosition own = whole.seat(server);
-    for (int ahead = 1; own != null && ahead <= WARDS; ahead++) {
-      FleetPosition ward = whole.seatNumbered(own.number() + ahead);
-      if (ward != null) {
-        introduce(ward.id());
+  private void includeRequiredServers(Directory whole) {
+    includeServer(server);
+    mirror.keepers().forEach(this::includeServer);
+    FleetPosition own = whole.position(server);
+    for (int ahead = 1; own != null && ahead <= SUCCESSORS; ahead++) {
+      FleetPosition successor = whole.positionNumbered(own.number() + ahead);
+      if (successor != null) {
+        includeServer(successor.id());
       }
     }
   }
 
-  private void introduce(ServerId other) {
+  private void includeServer(ServerId other) {
     if (servers.add(other)) {
       changedServers.add(other);
     }

@@ -3,16 +3,21 @@ package tessera.directory;
 import tessera.base.ServerId;
 
 /**
- * A server's place in the fleet.
+ * The directory's record of one server: its registration, number, cell and status.
  *
- * @param number its place in the tree that feeds the mirrors, or {@link #NONE} once it is removed
- * @param cell the servers that it may share boards with, or {@link #NONE} unless it is active
- * @param isDown whether a neighbour has reported it gone, and it has not said otherwise since
+ * @param number its position in the tree that distributes the directory, or {@link #NONE} once it
+ *     is removed
+ * @param cell the set of servers that it may share boards with, or {@link #NONE} unless it is
+ *     active
+ * @param isDown whether a neighbour has reported it down, and it has not refuted that since
  */
 public record FleetPosition(ServerEntry server, int number, int cell, Duty duty, boolean isDown) {
   public static final int NONE = -1;
 
-  /** Its number indexes a table, whose size no snapshot may dictate. */
+  /**
+   * Checks the number, because it indexes a table that a malformed snapshot must not be able to
+   * inflate.
+   */
   public FleetPosition {
     if (number < NONE || number >= ServerRules.MAX_SERVERS) {
       throw new IllegalArgumentException("a seat's number is out of range");
@@ -22,9 +27,12 @@ public record FleetPosition(ServerEntry server, int number, int cell, Duty duty,
   /** What the operator wants of a server. */
   public enum Duty {
     ACTIVE,
-    /** It is to hold no replicas, but still takes requests. */
+    /** The server should hold no replicas, but it still accepts requests. */
     DRAINED,
-    /** As drained, and clients are no longer told of it. Starting it again changes nothing. */
+    /**
+     * The server is drained, and is no longer listed to clients. Restarting it does not change
+     * that.
+     */
     REMOVED
   }
 

@@ -8,30 +8,33 @@ import java.util.List;
 import tessera.base.ServerId;
 
 /**
- * Chooses the servers that keep the whole directory: the first to have joined in each zone, from
- * the zones in turn, so that no zone's loss takes them all.
+ * Chooses the keepers, which are the servers that hold the whole directory. It takes the
+ * lowest-numbered servers of each zone in round-robin order, so that losing one zone does not lose
+ * them all.
  *
- * <p>Any set of seats that includes the keepers gives the same choice. An excerpt does.
+ * <p>Any subset of the servers that includes the keepers gives the same result, so the choice can
+ * also be computed from an excerpt.
  */
 final class KeeperSelection {
-  private record Candidate(FleetPosition seat, int rankInZone) {}
+  private record Candidate(FleetPosition position, int rankInZone) {}
 
   private KeeperSelection() {}
 
-  /** By number. */
-  static List<ServerId> among(Collection<FleetPosition> seats, int count) {
+  /** Returns the keepers in order of their numbers. */
+  static List<ServerId> among(Collection<FleetPosition> positions, int count) {
     var inZone = new HashMap<String, Integer>();
     var candidates = new ArrayList<Candidate>();
-    for (FleetPosition seat :
-        seats.stream().sorted(Comparator.comparingInt(FleetPosition::number)).toList()) {
-      if (seat.number() != FleetPosition.NONE) {
-        candidates.add(new Candidate(seat, inZone.merge(seat.server().zone(), 1, Integer::sum)));
+    for (FleetPosition position :
+        positions.stream().sorted(Comparator.comparingInt(FleetPosition::number)).toList()) {
+      if (position.number() != FleetPosition.NONE) {
+        candidates.add(
+            new Candidate(position, inZone.merge(position.server().zone(), 1, Integer::sum)));
       }
     }
     return candidates.stream()
         .sorted(Comparator.comparingInt(Candidate::rankInZone))
         .limit(count)
-        .map(Candidate::seat)
+        .map(Candidate::position)
         .sorted(Comparator.comparingInt(FleetPosition::number))
         .map(FleetPosition::id)
         .toList();

@@ -6,9 +6,9 @@ import tessera.app.Rejection;
 import tessera.base.ServerId;
 
 /**
- * Who is up, for judging an operator's order.
+ * The servers that are up, for checking whether an operator's command can be carried out.
  *
- * @param down the servers that the asker misses, which the directory may not have heard of yet
+ * @param down the servers that the sender believes to be down, which the directory may not know yet
  */
 record LiveServers(Directory directory, List<ServerId> down) {
   static String nameOf(BoardEntry board) {
@@ -17,7 +17,7 @@ record LiveServers(Directory directory, List<ServerId> down) {
 
   /** The servers that could be given a replica. */
   List<ServerId> available() {
-    return directory.seats().stream()
+    return directory.positions().stream()
         .filter(FleetPosition::isActive)
         .map(FleetPosition::id)
         .filter(this::isUp)
@@ -36,7 +36,7 @@ record LiveServers(Directory directory, List<ServerId> down) {
   }
 
   private boolean isUp(ServerId server) {
-    FleetPosition seat = directory.seat(server);
-    return seat != null && !seat.isDown() && !down.contains(server);
+    FleetPosition position = directory.position(server);
+    return position != null && !position.isDown() && !down.contains(server);
   }
 }

@@ -13,11 +13,11 @@ import org.jspecify.annotations.Nullable;
 import tessera.base.ServerId;
 
 /**
- * What the boards ask of each server and each cell. It is derived from the directory's entries, and
- * kept up at a cost that depends on the size of a roster and not of the fleet.
+ * An index of the load that boards put on each server and cell. It is derived from the directory's
+ * entries. The cost of an update depends on the size of a roster, not on the size of the fleet.
  */
 final class LoadIndex {
-  /** One server's share. */
+  /** The load on one server. */
   static final class Load {
     final ServerId id;
     String zone = "";
@@ -26,11 +26,14 @@ final class LoadIndex {
     /** Null unless the server is active. */
     @Nullable Cell cell;
 
-    /** Replicas that it will hold once all boards are at rest. */
+    /** The number of replicas that the server will hold once all moves have finished. */
     int replicas;
 
-    /** Rosters that it will lead at rest, and whose ordering token it will therefore hold. */
-    int homes;
+    /**
+     * The number of boards for which it will be the preferred sequencer once all moves have
+     * finished.
+     */
+    int preferredSequencerCount;
 
     int arriving;
     int departing;
@@ -42,7 +45,7 @@ final class LoadIndex {
       this.id = id;
     }
 
-    /** How many neighbours it would have if it shared a board with all of these. */
+    /** Returns how many neighbours the server would have if it shared a board with all of these. */
     int neighboursWith(Collection<Load> company) {
       int count = shared.size();
       for (Load other : company) {
@@ -52,7 +55,10 @@ final class LoadIndex {
     }
   }
 
-  /** Active servers that share boards with each other, and at rest with nobody else. */
+  /**
+   * A set of active servers that share boards only with each other, apart from boards that are
+   * moving.
+   */
   static final class Cell {
     final int id;
     private final Map<ServerId, Load> members = new TreeMap<>();
@@ -108,16 +114,18 @@ final class LoadIndex {
     return active;
   }
 
-  void seat(FleetPosition seat) {
-    Load load = of(seat.id());
-    load.zone = seat.server().zone();
-    load.isDown = seat.isDown();
+  void update(FleetPosition position) {
+    Load load = of(position.id());
+    load.zone = position.server().zone();
+    load.isDown = position.isDown();
     if (load.cell != null) {
       change(load.cell, -load.replicas, cell -> cell.members.remove(load.id));
       active--;
     }
     load.cell =
-        seat.cell() == FleetPosition.NONE ? null : cells.computeIfAbsent(seat.cell(), Cell::new);
+        position.cell() == FleetPosition.NONE
+            ? null
+            : cells.computeIfAbsent(position.cell(), Cell::new);
     if (load.cell != null) {
       change(load.cell, load.replicas, cell -> cell.members.put(load.id, load));
       active++;
@@ -132,7 +140,7 @@ final class LoadIndex {
         change(load.cell, sign, unused -> {});
       }
     }
-    of(board.intended().get(0)).homes += sign;
+    of(board.intended().get(0)).preferredSequencerCount += sign;
     board.newcomers().forEach(server -> of(server).arriving += sign);
     board.leavers().forEach(server -> of(server).departing += sign);
     List<Load> involved = of(board.involved());
@@ -145,7 +153,7 @@ final class LoadIndex {
     }
   }
 
-  /** A cell is out of the sorted set while what it is sorted by changes. */
+  /** Modifies a cell, removing it from the sorted set while its sort key changes. */
   private void change(Cell cell, int replicas, Consumer<Cell> edit) {
     lightestFirst.remove(cell);
     cell.replicas += replicas;

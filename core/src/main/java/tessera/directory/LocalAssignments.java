@@ -7,7 +7,10 @@ import java.util.Set;
 import tessera.base.ServerId;
 import tessera.group.api.GroupId;
 
-/** The founded groups that the mirror says one server holds, and is to go on holding. */
+/**
+ * The founded groups that the mirror assigns to one server, excluding those that the server is
+ * leaving.
+ */
 public final class LocalAssignments implements DirectoryMirror.Listener {
   private final ServerId server;
   private final Set<GroupId> groups = new LinkedHashSet<>();

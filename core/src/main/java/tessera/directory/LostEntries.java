@@ -8,9 +8,9 @@ import java.util.Set;
 import java.util.function.Predicate;
 
 /**
- * What one server's mirror had before the directory lost edits, until it has been offered back. It
- * is bounded by the size of a mirror for each loss, and lives in memory only: the boards themselves
- * are also reported by the servers that hold them.
+ * The entries that one server's mirror held before the directory lost edits, kept until they have
+ * been offered back to it. Each loss adds at most one mirror's worth. They are kept only in memory,
+ * because the servers that hold the boards also report them.
  */
 public final class LostEntries {
   private static final int MAX_OF_A_KIND = 128;
@@ -20,33 +20,37 @@ public final class LostEntries {
   private final Set<DeletedBoard> graves = new LinkedHashSet<>();
 
   public void addAll(Directory former) {
-    former.seats().stream()
-        .filter(seat -> seat.duty() != FleetPosition.Duty.REMOVED)
-        .forEach(seat -> servers.add(seat.server()));
+    former.positions().stream()
+        .filter(position -> position.duty() != FleetPosition.Duty.REMOVED)
+        .forEach(position -> servers.add(position.server()));
     boards.addAll(former.boards());
-    graves.addAll(former.knownGraves());
+    graves.addAll(former.knownDeletedBoards());
   }
 
   public void add(BoardEntry board) {
     boards.add(board);
   }
 
-  /** Some of what would be news to the directory, if it is as this copy shows it. */
+  /**
+   * Returns a batch of the entries that are missing or outdated in the given copy of the directory.
+   */
   public DirectoryChange.Adopt nextOffer(Directory copy) {
     return new DirectoryChange.Adopt(
-        first(servers, server -> copy.seat(server.id()) == null),
+        first(servers, server -> copy.position(server.id()) == null),
         first(boards, board -> RecoveryRules.merge(copy, board) != null),
         first(graves, grave -> !copy.wasDeleted(grave.group())));
   }
 
-  /** The directory has judged the offer. */
+  /** Discards the entries of an offer that the directory has processed. */
   public void remove(DirectoryChange.Adopt offer) {
     offer.servers().forEach(servers::remove);
     offer.boards().forEach(boards::remove);
     offer.graves().forEach(graves::remove);
   }
 
-  /** Drops what is no news, on the way. */
+  /**
+   * Returns the first few entries that the directory needs, discarding any others that it passes.
+   */
   private static <T> List<T> first(Set<T> entries, Predicate<T> isNews) {
     var found = new ArrayList<T>();
     for (Iterator<T> rest = entries.iterator(); rest.hasNext() && found.size() < MAX_OF_A_KIND; ) {

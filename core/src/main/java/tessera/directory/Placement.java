@@ -16,29 +16,35 @@ import tessera.directory.LoadIndex.Load;
 import tessera.group.api.Roster;
 
 /**
- * Chooses a new board's roster: in its affinity's cell or else the lightest, on servers that are
- * up, in as many zones as there are, the least loaded first.
+ * Chooses a new board's roster. It uses the cell of the board's affinity, or else the least loaded
+ * cell. Within the cell it prefers servers that are up, then distinct zones, then low load.
  *
- * <p>It runs inside the directory's state machine, so a burst of new boards is spread by the true
- * load. Servers that each chose from their mirror would all pick the same idle server.
+ * <p>Placement runs inside the directory's state machine, so a burst of new boards is spread
+ * according to the current load. If each server chose from its own mirror, all would pick the same
+ * idle server.
  */
 final class Placement {
   static final int MAX_NEIGHBOURS = 48;
 
-  /** New boards and spreading stop here, so that there is always room to repair and to drain. */
+  /**
+   * The lower neighbour limit for new boards and load balancing, which leaves room for repairs and
+   * drains.
+   */
   static final int EASY_NEIGHBOURS = 40;
 
-  /** So that no choice costs more in a larger fleet. */
+  /** Keeps the cost of a placement independent of the size of the fleet. */
   private static final int MAX_CELLS_TRIED = 8;
 
-  /** How much heavier than the lightest a cell may get for the sake of an affinity. */
+  /**
+   * How many times the lightest cell's load a cell may carry and still be chosen for an affinity.
+   */
   private static final double AFFINITY_SHARE = 1.25;
 
   private static final int AFFINITY_REPLICAS = 20;
 
   private final LoadIndex loads;
 
-  /** Each affinity's boards by group number. The latest says where the affinity is at home. */
+  /** Each affinity's boards by group number. The newest board determines the affinity's cell. */
   private final Map<String, TreeMap<Integer, BoardEntry>> byAffinity = new HashMap<>();
 
   Placement(LoadIndex loads) {
@@ -62,7 +68,10 @@ final class Placement {
         });
   }
 
-  /** Chooses among the active servers, which are enough. A pinned roster keeps the order given. */
+  /**
+   * Chooses a roster. The caller has checked that enough servers are active. A pinned roster keeps
+   * its order.
+   */
   Roster choose(BoardSettings settings, List<ServerId> down) {
     if (!settings.pinned().isEmpty()) {
       return new Roster(settings.pinned());
@@ -85,7 +94,7 @@ final class Placement {
         requireNonNull(best).chosen().stream()
             .sorted(
                 Comparator.<Load, Boolean>comparing(load -> !isUp.test(load))
-                    .thenComparingInt(load -> load.homes))
+                    .thenComparingInt(load -> load.preferredSequencerCount))
             .map(load -> load.id)
             .toList());
   }
@@ -112,7 +121,10 @@ final class Placement {
     return boards == null ? null : loads.of(boards.lastEntry().getValue().intended().get(0)).cell;
   }
 
-  /** Whether a board would be better off in the lightest cell. Affinities get more leeway. */
+  /**
+   * Whether the board should move to the least loaded cell. The threshold is higher if it has an
+   * affinity.
+   */
   boolean isOverloaded(Cell cell, BoardEntry board) {
     double least = lightest().replicasPerServer();
     return cell.replicasPerServer()

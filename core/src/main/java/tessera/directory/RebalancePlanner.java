@@ -14,16 +14,22 @@ import tessera.directory.LoadIndex.Load;
 import tessera.group.api.Roster;
 
 /**
- * Says where a board should go next. It is a function of the directory alone, and compares what is
- * with what should be, so it does not matter where a crash interrupted the last move.
+ * Decides where a board's replicas should move next. The decision depends only on the directory's
+ * state, and compares the actual placement with the desired one, so it does not matter at which
+ * point a crash interrupted the previous move.
  */
 final class RebalancePlanner {
-  /** How many replicas a server may be receiving at once, and giving up. */
+  /**
+   * How many replicas a server may be receiving at once. The next constant limits departures
+   * likewise.
+   */
   static final int MAX_ARRIVING = 32;
 
   static final int MAX_DEPARTING = 128;
 
-  /** Spreading takes only this share of either, so it never keeps a repair waiting. */
+  /**
+   * Load balancing may use only this fraction of either limit, so that it never delays a repair.
+   */
   private static final int SPREADING_DIVISOR = 2;
 
   private final LoadIndex loads;
@@ -34,13 +40,16 @@ final class RebalancePlanner {
     this.placement = placement;
   }
 
-  /** A new target; an empty one, to cancel the present; or null, to leave the board as it is. */
-  @Nullable List<ServerId> targetFor(BoardEntry board, RebalanceScope mandate) {
+  /**
+   * Returns a new target, an empty list to cancel the current target, or null to leave the board
+   * alone.
+   */
+  @Nullable List<ServerId> targetFor(BoardEntry board, RebalanceScope scope) {
     List<Load> holders = loads.of(board.roster().servers());
     long up = holders.stream().filter(load -> !load.isDown).count();
     boolean hasMajority = up >= board.roster().majority();
     if (!board.target().isEmpty()) {
-      return hasMajority && !isOverturned(board) ? null : List.of();
+      return hasMajority && !isTargetObsolete(board) ? null : List.of();
     }
     if (board.founding() != null
         || board.isClosing()
@@ -48,18 +57,20 @@ final class RebalancePlanner {
         || loads.activeServers() == 0) {
       return null;
     }
-    List<Load> fit = holders.stream().filter(load -> mayStay(load, board, mandate)).toList();
+    List<Load> fit = holders.stream().filter(load -> mayStay(load, board, scope)).toList();
     if (fit.size() != holders.size() || fit.size() != board.replicas()) {
-      return homeFirst(board, paced(holders, mended(board, holders, fit), 1));
+      return withPreferredSequencerFirst(board, paced(holders, repaired(board, holders, fit), 1));
     }
-    return mandate.maySpread() && up == holders.size() && board.settings().pinned().isEmpty()
-        ? homeFirst(board, paced(holders, improved(board, holders), SPREADING_DIVISOR))
+    return scope.maySpread() && up == holders.size() && board.settings().pinned().isEmpty()
+        ? withPreferredSequencerFirst(
+            board, paced(holders, improved(board, holders), SPREADING_DIVISOR))
         : null;
   }
 
   /**
-   * A newcomer comes before a leaver goes, so the board never has fewer copies than it should, nor
-   * two too many. The target's first server leads from the last step on.
+   * Returns the next roster on the way to the target, or null. Additions and removals alternate,
+   * addition first, so the board never has too few replicas, nor two too many. The last step also
+   * puts the target's first server first.
    */
   @Nullable Roster nextRoster(BoardEntry board) {
     Roster roster = board.roster();
@@ -70,17 +81,19 @@ final class RebalancePlanner {
                 .max(Comparator.comparing(server -> loads.of(server).isDown))
                 .map(roster::without)
                 .orElse(null);
-    return next != null && board.isTarget(next) && isHomeFree(board)
+    return next != null && board.isTarget(next) && mayChooseSequencer(board)
         ? next.ledBy(board.target().get(0))
         : next;
   }
 
   /**
-   * A move is the time to find the token a new home. If newcomers simply went last, new servers
-   * would order next to nothing. A pinned board keeps the order that it was given.
+   * Chooses the preferred sequencer of a moving board, and puts it first in the target. If new
+   * members always went last, new servers would sequence almost nothing. A pinned board keeps its
+   * order.
    */
-  private @Nullable List<ServerId> homeFirst(BoardEntry board, @Nullable List<ServerId> target) {
-    if (target == null || !isHomeFree(board)) {
+  private @Nullable List<ServerId> withPreferredSequencerFirst(
+      BoardEntry board, @Nullable List<ServerId> target) {
+    if (target == null || !mayChooseSequencer(board)) {
       return target;
     }
     ServerId present = board.roster().server(0);
@@ -89,18 +102,20 @@ final class RebalancePlanner {
         Collections.min(
             loads.of(target),
             Comparator.<Load, Boolean>comparing(load -> load.isDown)
-                .thenComparingInt(load -> load.homes - (load.id.equals(present) ? 1 : 0)));
+                .thenComparingInt(
+                    load -> load.preferredSequencerCount - (load.id.equals(present) ? 1 : 0)));
     return new Roster(target).ledBy(home.id).servers();
   }
 
-  private static boolean isHomeFree(BoardEntry board) {
+  private static boolean mayChooseSequencer(BoardEntry board) {
     return !board.isDirectory() && board.settings().pinned().isEmpty();
   }
 
   /**
-   * Whether a newcomer can no longer come, or a sound server would leave while a dead one stays.
+   * Whether the target should be cancelled, because a new member is no longer eligible or because a
+   * healthy server would leave while a dead one stays.
    */
-  private boolean isOverturned(BoardEntry board) {
+  private boolean isTargetObsolete(BoardEntry board) {
     return !loads.of(board.newcomers()).stream().allMatch(RebalancePlanner::isEligible)
         || (loads.of(board.target()).stream().anyMatch(load -> load.isDown)
             && loads.of(board.leavers()).stream().anyMatch(RebalancePlanner::isEligible));
@@ -110,13 +125,16 @@ final class RebalancePlanner {
     return load.cell != null && !load.isDown;
   }
 
-  private static boolean mayStay(Load load, BoardEntry board, RebalanceScope mandate) {
-    boolean isDead = load.isDown && mandate.dead().contains(load.id);
+  private static boolean mayStay(Load load, BoardEntry board, RebalanceScope scope) {
+    boolean isDead = load.isDown && scope.dead().contains(load.id);
     return load.cell != null && (!isDead || board.settings().pinned().contains(load.id));
   }
 
-  /** Brings a roster to its size, on servers that may hold it. */
-  private @Nullable RosterBuilder mended(BoardEntry board, List<Load> holders, List<Load> fit) {
+  /**
+   * Builds a roster of the right size from servers that may hold the board, or returns null to
+   * wait.
+   */
+  private @Nullable RosterBuilder repaired(BoardEntry board, List<Load> holders, List<Load> fit) {
     int size = board.replicas();
     RosterBuilder builder = new RosterBuilder(holders, fit, MAX_NEIGHBOURS).trim(size);
     for (Load pin : loads.of(board.settings().pinned())) {
@@ -124,29 +142,31 @@ final class RebalancePlanner {
         builder.add(pin);
       }
     }
-    builder.fill(size, homeOf(board, fit), RebalancePlanner::isEligible);
+    builder.fill(size, cellFor(board, fit), RebalancePlanner::isEligible);
     placement.cellsFor("").forEach(cell -> builder.fill(size, cell, RebalancePlanner::isEligible));
-    // A server leaves only if another takes its place, and the dead leave first.
+    // A server leaves only if another takes its place, and dead servers leave first.
     holders.stream()
         .filter(load -> !builder.chosen().contains(load))
         .sorted(Comparator.comparing(load -> load.isDown))
         .limit(size - builder.size())
         .forEach(builder::add);
-    // Moves under way will give neighbours back. If there are none, the board matters more.
+    // Moves in progress will free up neighbours. If there are none, exceed the limit to repair the
+    // board.
     boolean mayWait = holders.stream().anyMatch(load -> load.arriving + load.departing > 0);
     return builder.isWithinLimit() || !mayWait ? builder : null;
   }
 
   private @Nullable RosterBuilder improved(BoardEntry board, List<Load> holders) {
-    Cell home = homeOf(board, holders);
+    Cell home = cellFor(board, holders);
     if (board.isDirectory()) {
-      // It may straddle cells, and is moved only for the sake of zones: the seeds should keep it.
+      // The directory may span cells. It moves only to improve its spread over zones, because it
+      // should stay on the seeds.
       return swapped(holders, home, false);
     }
     if (placement.isOverloaded(home, board)) {
-      RosterBuilder abroad = within(placement.lightest(), holders, EASY_NEIGHBOURS);
-      if (abroad != null) {
-        return abroad;
+      RosterBuilder relocated = within(placement.lightest(), holders, EASY_NEIGHBOURS);
+      if (relocated != null) {
+        return relocated;
       }
     }
     return holders.stream().allMatch(load -> load.cell == home)
@@ -165,7 +185,10 @@ final class RebalancePlanner {
     return isNoWorse && builder.isWithinLimit() ? builder : null;
   }
 
-  /** One server exchanged for another: for a better spread over zones, or for a lighter one. */
+  /**
+   * Replaces one server with another, to improve the spread over zones or to use a less loaded
+   * server.
+   */
   private static @Nullable RosterBuilder swapped(List<Load> holders, Cell cell, boolean forLoad) {
     int crowding = new RosterBuilder(holders, holders, MAX_NEIGHBOURS).crowding();
     RosterBuilder best = null;
@@ -194,8 +217,11 @@ final class RebalancePlanner {
     return best;
   }
 
-  /** Its affinity's cell if it has a server there, or else the cell that has most of them. */
-  private Cell homeOf(BoardEntry board, List<Load> holders) {
+  /**
+   * Returns the cell of the board's affinity if it has a replica there, and otherwise the cell with
+   * most of its replicas.
+   */
+  private Cell cellFor(BoardEntry board, List<Load> holders) {
     List<Cell> cells = holders.stream().map(load -> load.cell).filter(Objects::nonNull).toList();
     Cell near = placement.cellOf(board.settings().affinity());
     if (near != null && cells.contains(near)) {
@@ -208,7 +234,10 @@ final class RebalancePlanner {
         .orElseGet(placement::lightest);
   }
 
-  /** The draft's servers, unless that changes nothing or one of them has enough to do. */
+  /**
+   * Returns the builder's servers, or null if they are unchanged or one of them has too many moves
+   * in progress.
+   */
   private static @Nullable List<ServerId> paced(
       List<Load> holders, @Nullable RosterBuilder builder, int divisor) {
     if (builder == null

@@ -4,10 +4,10 @@ import java.util.List;
 import tessera.base.ServerId;
 
 /**
- * What a review may do beyond the operator's orders. These depend on time, which the directory's
- * state machine does not have.
+ * What a rebalancing review may do in addition to carrying out operators' commands. The sender
+ * decides this, because it depends on time and the directory's state machine has no clock.
  *
  * @param dead the servers that have been down for long enough to be replaced
- * @param maySpread whether the fleet has been calm for long enough to even out its load
+ * @param maySpread whether the fleet has been quiet for long enough to balance its load
  */
 public record RebalanceScope(List<ServerId> dead, boolean maySpread) {}

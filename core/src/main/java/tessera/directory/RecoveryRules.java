@@ -7,11 +7,15 @@ import tessera.app.Rejection;
 import tessera.group.api.GroupId;
 import tessera.group.api.Roster;
 
-/** How the directory goes on after it has lost edits, and takes back what the servers remember. */
+/**
+ * The rules by which the directory resumes after losing edits, and adopts the entries that servers
+ * still have.
+ */
 record RecoveryRules(Directory directory, ServerRules servers) {
   /**
-   * Drops every founding under way. The lost edits may have finished it, given it up, or given its
-   * number to another board. If it came to anything, its servers will offer it for adoption.
+   * Starts a new era and drops every founding in progress. The lost edits may have completed such a
+   * founding, abandoned it, or given its group number to another board. If it did complete, its
+   * servers will offer the board for adoption.
    */
   void beginEra(Roster own, long keptSeq) {
     Era era = directory.era();
@@ -42,8 +46,8 @@ record RecoveryRules(Directory directory, ServerRules servers) {
     for (ServerEntry server : adopt.servers()) {
       isNews |= servers.register(new DirectoryChange.Register(server, 0)).isEmpty();
     }
-    for (DeletedBoard grave : adopt.graves()) {
-      isNews |= bury(grave);
+    for (DeletedBoard deleted : adopt.graves()) {
+      isNews |= recordDeletion(deleted);
     }
     for (BoardEntry offered : adopt.boards()) {
       BoardEntry merged = merge(directory, offered);
@@ -56,7 +60,10 @@ record RecoveryRules(Directory directory, ServerRules servers) {
     return isNews ? Optional.empty() : ChangeRejection.STALE.because("all that is known");
   }
 
-  /** The entry that this copy should have, given the offer; or null if the offer is no news. */
+  /**
+   * Returns the entry that results from merging the offer into this copy, or null if nothing would
+   * change.
+   */
   static @Nullable BoardEntry merge(Directory copy, BoardEntry offered) {
     if (offered.isDirectory()
         || offered.founding() != null
@@ -74,7 +81,7 @@ record RecoveryRules(Directory directory, ServerRules servers) {
             && offered.settings().isKnown()
             && (!copy.isWhole()
                 || offered.replicas()
-                    <= copy.seats().stream().filter(FleetPosition::isActive).count())
+                    <= copy.positions().stream().filter(FleetPosition::isActive).count())
             && offered.roster().epoch() >= known.roster().epoch();
     var merged =
         new BoardEntry(
@@ -94,8 +101,8 @@ record RecoveryRules(Directory directory, ServerRules servers) {
     return merged.equals(known) ? null : merged;
   }
 
-  private boolean bury(DeletedBoard grave) {
-    GroupId group = grave.group();
+  private boolean recordDeletion(DeletedBoard deleted) {
+    GroupId group = deleted.group();
     if (group.equals(DirectoryApp.GROUP)
         || !directory.isOfEarlierEra(group)
         || directory.wasDeleted(group)) {
@@ -105,12 +112,15 @@ record RecoveryRules(Directory directory, ServerRules servers) {
     if (known != null) {
       directory.remove(known);
     }
-    String name = known != null ? known.name() : freeName(grave.name(), group);
-    directory.graves().add(new DeletedBoard(name, group));
+    String name = known != null ? known.name() : freeName(deleted.name(), group);
+    directory.deletedBoards().add(new DeletedBoard(name, group));
     return true;
   }
 
-  /** Whichever board has the name keeps it, since clients may be using that one by now. */
+  /**
+   * Returns the wanted name, or a substitute if it is taken. The board that has the name keeps it,
+   * because clients may already be using that board.
+   */
   private String freeName(String wanted, GroupId group) {
     String name = wanted;
     for (int attempt = 0; !isFree(name); attempt++) {
@@ -120,6 +130,8 @@ record RecoveryRules(Directory directory, ServerRules servers) {
   }
 
   private boolean isFree(String name) {
-    return !name.isEmpty() && directory.board(name) == null && !directory.graves().contains(name);
+    return !name.isEmpty()
+        && directory.board(name) == null
+        && !directory.deletedBoards().contains(name);
   }
 }

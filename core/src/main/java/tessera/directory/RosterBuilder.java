@@ -9,18 +9,20 @@ import tessera.base.ServerId;
 import tessera.directory.LoadIndex.Cell;
 import tessera.directory.LoadIndex.Load;
 
-/** A roster that is being chosen, one server at a time: by zone first, and then by load. */
+/** Builds a roster one server at a time, choosing first by zone and then by load. */
 final class RosterBuilder {
   private final List<Load> chosen;
 
-  /** The chosen, and those who hold the board now: they are all neighbours while it moves. */
-  private final List<Load> company;
+  /**
+   * The chosen servers and the current members, all of which are neighbours while the board moves.
+   */
+  private final List<Load> participants;
 
   private final int maxNeighbours;
 
   RosterBuilder(List<Load> holders, List<Load> kept, int maxNeighbours) {
     this.chosen = new ArrayList<>(kept);
-    this.company = new ArrayList<>(holders);
+    this.participants = new ArrayList<>(holders);
     this.maxNeighbours = maxNeighbours;
   }
 
@@ -36,14 +38,14 @@ final class RosterBuilder {
     return chosen.stream().map(load -> load.id).toList();
   }
 
-  /** Adds eligible servers of the cell until there are so many, or none is left. */
+  /** Adds eligible servers from the cell until the roster has this size, or none is left. */
   RosterBuilder fill(int size, Cell cell, Predicate<Load> isEligible) {
     Comparator<Load> fittest =
         Comparator.<Load>comparingInt(load -> inZoneOf(load))
             .thenComparing(load -> !hasRoomFor(load))
-            .thenComparing(load -> !company.contains(load))
+            .thenComparing(load -> !participants.contains(load))
             .thenComparingInt(load -> load.replicas)
-            .thenComparingInt(load -> load.homes);
+            .thenComparingInt(load -> load.preferredSequencerCount);
     while (size() < size) {
       Load best = null;
       for (Load load : cell.members()) {
@@ -63,12 +65,15 @@ final class RosterBuilder {
 
   void add(Load load) {
     chosen.add(load);
-    if (!company.contains(load)) {
-      company.add(load);
+    if (!participants.contains(load)) {
+      participants.add(load);
     }
   }
 
-  /** Drops servers until there are so many: those that are down, then from the fullest zone. */
+  /**
+   * Shrinks the roster to this size, dropping first the servers that are down and then those in the
+   * fullest zone.
+   */
   RosterBuilder trim(int size) {
     Comparator<Load> worst =
         Comparator.<Load, Boolean>comparing(load -> load.isDown)
@@ -80,27 +85,30 @@ final class RosterBuilder {
     return this;
   }
 
-  /** How many pairs share a zone, roughly. The fewer, the less the loss of one zone takes. */
+  /**
+   * Returns a measure of how many pairs of servers share a zone. A lower value means that losing a
+   * zone costs fewer replicas.
+   */
   int crowding() {
     return chosen.stream().mapToInt(this::inZoneOf).sum();
   }
 
-  /** Whether nobody gains a neighbour beyond the limit. */
+  /** Whether no server gains a neighbour beyond the limit. */
   boolean isWithinLimit() {
-    return company.stream().allMatch(load -> admits(load, load.neighboursWith(company)));
+    return participants.stream().allMatch(load -> admits(load, load.neighboursWith(participants)));
   }
 
   private boolean hasRoomFor(Load candidate) {
-    for (Load member : company) {
+    for (Load member : participants) {
       boolean isNew = member != candidate && !member.shared.containsKey(candidate);
       if (isNew
-          && member.shared.size() + company.size() > maxNeighbours
-          && member.neighboursWith(company) >= maxNeighbours) {
+          && member.shared.size() + participants.size() > maxNeighbours
+          && member.neighboursWith(participants) >= maxNeighbours) {
         return false;
       }
     }
-    return candidate.shared.size() + company.size() <= maxNeighbours
-        || admits(candidate, candidate.neighboursWith(company));
+    return candidate.shared.size() + participants.size() <= maxNeighbours
+        || admits(candidate, candidate.neighboursWith(participants));
   }
 
   private boolean admits(Load load, int neighbours) {

@@ -5,19 +5,22 @@ import java.util.Optional;
 import tessera.app.Rejection;
 import tessera.base.ServerId;
 
-/** How the directory's servers may change. A rule that objects has changed nothing. */
+/**
+ * Validates and applies the directory changes that concern servers. A rejected change has no
+ * effect.
+ */
 record ServerRules(Directory directory, LoadIndex loads) {
   static final int MAX_SERVERS = 4096;
 
   Optional<Rejection> register(DirectoryChange.Register register) {
     ServerEntry server = register.server();
-    FleetPosition old = directory.seat(server.id());
+    FleetPosition old = directory.position(server.id());
     if (register.replaces() != (old == null ? 0 : old.server().member().incarnation())) {
       return ChangeRejection.STALE.because("another incarnation has registered since");
     }
     if (old != null) {
       directory.put(new FleetPosition(server, old.number(), old.cell(), old.duty(), false));
-    } else if (directory.seats().size() < MAX_SERVERS || forgetOneRemoved()) {
+    } else if (directory.positions().size() < MAX_SERVERS || forgetOneRemoved()) {
       cellAssignment()
           .join(
               new FleetPosition(
@@ -33,18 +36,18 @@ record ServerRules(Directory directory, LoadIndex loads) {
   }
 
   Optional<Rejection> testify(DirectoryChange.Testify testify) {
-    FleetPosition seat = directory.seat(testify.member().server());
-    if (seat == null
-        || !seat.server().member().equals(testify.member())
-        || seat.isDown() == testify.isDown()) {
+    FleetPosition position = directory.position(testify.member().server());
+    if (position == null
+        || !position.server().member().equals(testify.member())
+        || position.isDown() == testify.isDown()) {
       return ChangeRejection.STALE.because("that is known, or the server has restarted");
     }
-    directory.put(seat.withDown(testify.isDown()));
+    directory.put(position.withDown(testify.isDown()));
     return Optional.empty();
   }
 
   Optional<Rejection> assign(DirectoryChange.Assign assign) {
-    FleetPosition old = directory.seat(assign.server());
+    FleetPosition old = directory.position(assign.server());
     if (old == null) {
       return ChangeRejection.NO_SUCH_SERVER.because("there is no server " + assign.server());
     }
@@ -57,18 +60,21 @@ record ServerRules(Directory directory, LoadIndex loads) {
           assign.duty() == FleetPosition.Duty.REMOVED
               ? FleetPosition.NONE
               : old.number() == FleetPosition.NONE ? directory.freeNumber() : old.number();
-      var seat =
+      var position =
           new FleetPosition(old.server(), number, FleetPosition.NONE, assign.duty(), old.isDown());
-      if (seat.isActive()) {
-        cellAssignment().join(seat);
+      if (position.isActive()) {
+        cellAssignment().join(position);
       } else {
-        cellAssignment().leave(seat);
+        cellAssignment().leave(position);
       }
     }
     return objection;
   }
 
-  /** Each of the server's boards needs a majority to change by, and a server to change to. */
+  /**
+   * Checks that a server can be drained. Each of its boards needs a live majority and a replacement
+   * server.
+   */
   private Optional<Rejection> objectionToEmptying(DirectoryChange.Assign assign) {
     ServerId leaver = assign.server();
     var liveServers = new LiveServers(directory, assign.down());
@@ -76,7 +82,7 @@ record ServerRules(Directory directory, LoadIndex loads) {
         liveServers.available().stream().filter(id -> !id.equals(leaver)).toList();
     for (BoardEntry board : directory.boards()) {
       if (!board.involved().contains(leaver)) {
-        // It may be growing or being moved off another server, and so count on this one.
+        // The board may be growing or moving off another server, and may need this one.
         if (board.replicas() >= loads.activeServers()) {
           return tooFewFor(board, leaver);
         }
@@ -86,7 +92,7 @@ record ServerRules(Directory directory, LoadIndex loads) {
       if (stalled.isPresent()) {
         return stalled;
       }
-      // Other leavers of this board have the first claim on the servers that are free.
+      // Other servers that are leaving this board need replacements too.
       long staying =
           loads.of(board.roster().servers()).stream()
               .filter(load -> load.cell != null && !load.id.equals(leaver))
@@ -115,11 +121,11 @@ record ServerRules(Directory directory, LoadIndex loads) {
 
   private boolean forgetOneRemoved() {
     Optional<FleetPosition> removed =
-        directory.seats().stream()
+        directory.positions().stream()
             .filter(
-                seat ->
-                    seat.duty() == FleetPosition.Duty.REMOVED
-                        && directory.neighboursOf(seat.id()) == 0)
+                position ->
+                    position.duty() == FleetPosition.Duty.REMOVED
+                        && directory.neighboursOf(position.id()) == 0)
             .findFirst();
     removed.ifPresent(directory::remove);
     return removed.isPresent();

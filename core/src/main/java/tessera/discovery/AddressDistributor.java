@@ -7,20 +7,29 @@ import tessera.base.ServerId;
 import tessera.directory.DirectoryMirror;
 import tessera.link.DatagramLinks;
 
-/** Passes servers' addresses on, since an excerpt has only those of its server's neighbours. */
+/**
+ * Attaches servers' addresses to messages and learns them from messages, because an excerpt holds
+ * only the addresses of a server's neighbours.
+ */
 public record AddressDistributor(DirectoryMirror mirror, DatagramLinks links) {
-  /** Of those that are on record here. */
+  /** Returns the addresses of those servers that the mirror knows. */
   public List<Report.Site> sitesOf(List<ServerId> servers) {
     return servers.stream()
-        .map(mirror.directory()::seat)
+        .map(mirror.directory()::position)
         .filter(Objects::nonNull)
-        .map(seat -> new Report.Site(seat.id(), seat.server().address(), seat.server().zone()))
+        .map(
+            position ->
+                new Report.Site(
+                    position.id(), position.server().address(), position.server().zone()))
         .toList();
   }
 
-  /** Hearsay gives way to the mirror, which is kept up to date. */
+  /**
+   * Learns an address from another server, unless the mirror has one. The mirror wins because it is
+   * kept up to date.
+   */
   public void learn(Report.Site site) {
-    if (mirror.directory().seat(site.server()) == null) {
+    if (mirror.directory().position(site.server()) == null) {
       links.learn(site.server(), site.address());
     }
   }

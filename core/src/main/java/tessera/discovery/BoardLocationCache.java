@@ -19,13 +19,17 @@ import tessera.routing.Route;
 import tessera.runtime.Clock;
 
 /**
- * Finds boards that this server's excerpt lacks, by asking a keeper, and remembers the latest. What
- * it remembers may be old, as a mirror may, and is put right when the former members refuse.
+ * Looks up boards that this server's excerpt lacks by asking a keeper, and caches the results. Like
+ * a mirror, the cache may be stale. An entry is corrected when the board's former members refuse a
+ * request.
  */
 public final class BoardLocationCache {
   static final int MAX_REMEMBERED = 4_096;
 
-  /** A watch that has lost its feed asks for the route twice a second, and is given news. */
+  /**
+   * A watch that has lost its source asks for the route twice a second. This is shorter, so that
+   * each request triggers a refresh.
+   */
   private static final long FRESH_NANOS = MILLISECONDS.toNanos(400);
 
   private static final long REFRESH_TIMEOUT_NANOS = SECONDS.toNanos(2);
@@ -36,12 +40,15 @@ public final class BoardLocationCache {
   private final AddressDistributor addresses;
   private final Clock clock;
 
-  /** The least recently used first. */
-  private final Map<String, CachedLocation> cacheds = new LinkedHashMap<>(16, 0.75f, true);
+  /** The cached locations, least recently used first. */
+  private final Map<String, CachedLocation> cache = new LinkedHashMap<>(16, 0.75f, true);
 
   private final Set<GroupId> deleted = new LinkedHashSet<>();
 
-  /** At most one for each board that is watched, or has somebody present. */
+  /**
+   * The lookups in progress. There is at most one for each board that has a watcher or a presence
+   * participant.
+   */
   private final Set<String> refreshing = new HashSet<>();
 
   public BoardLocationCache(
@@ -51,11 +58,11 @@ public final class BoardLocationCache {
     this.clock = clock;
   }
 
-  @Nullable CachedLocation cardOf(String board) {
-    return cacheds.get(board);
+  @Nullable CachedLocation cached(String board) {
+    return cache.get(board);
   }
 
-  /** Calls one of the two by the deadline. */
+  /** Asks a keeper, and calls {@code found} or {@code failed} by the deadline. */
   void fetch(
       Command.Locate question, long deadlineNanos, Consumer<Route> found, Consumer<Answer> failed) {
     directoryForwarder.refer(
@@ -67,29 +74,30 @@ public final class BoardLocationCache {
             return;
           }
           if (answer instanceof Answer.Invalid) {
-            cacheds.remove(question.board());
+            cache.remove(question.board());
           }
           failed.accept(answer);
         });
   }
 
   /**
-   * As {@link BoardResolver#latest}. It asks in the background, so the next call may know better.
+   * Works like {@link BoardResolver#latest}. It refreshes the cache in the background, so a later
+   * call may return a newer route.
    */
   @Nullable Route latest(Route route) {
-    CachedLocation cached = cacheds.get(route.board());
+    CachedLocation cached = cache.get(route.board());
     if (deleted.contains(route.group())
         || (cached != null && cached.route().group().number() > route.group().number())) {
       return null;
     }
     if (cached == null || clock.nanos() - cached.fetchedNanos() > FRESH_NANOS) {
-      // The group was founded before the question is asked, so "no such board" means "no longer".
+      // The group was founded before this lookup, so "no such board" means that it was deleted.
       refresh(route.board(), () -> addBounded(deleted, route.group()));
     }
     return cached != null && isLater(cached.route(), route) ? cached.route() : route;
   }
 
-  /** Asks in the background, unless it is asking already. */
+  /** Starts a background lookup, unless one is in progress. */
   void refresh(String board, Runnable ifMissing) {
     if (refreshing.add(board)) {
       fetch(
@@ -109,17 +117,17 @@ public final class BoardLocationCache {
     String board = question.board();
     var roster = new Roster(location.epoch(), location.roster(), location.isDecreed());
     var route = new Route(board, new GroupId(location.group()), roster);
-    CachedLocation old = cacheds.get(board);
+    CachedLocation old = cache.get(board);
     // After the directory has lost edits, a name may go back to a group with a lower number.
     if (old != null
         && isLater(old.route(), route)
         && (!question.isFresh() || old.route().group().equals(route.group()))) {
-      return old.route(); // That keeper is behind the last one.
+      return old.route(); // This keeper is behind the one asked before.
     }
-    deleted.remove(route.group()); // It may have been forgotten, and adopted since.
+    deleted.remove(route.group()); // Its entry may have been lost and recovered.
     location.sites().forEach(addresses::learn);
-    cacheds.put(board, new CachedLocation(route, location.app(), clock.nanos()));
-    dropEldest(cacheds.keySet());
+    cache.put(board, new CachedLocation(route, location.app(), clock.nanos()));
+    dropEldest(cache.keySet());
     return route;
   }
 

@@ -25,10 +25,12 @@ import tessera.routing.Router;
 import tessera.routing.RoutingRefusals;
 import tessera.runtime.Clock;
 
-/** Finds a board's group by its name, and finds it again if it turns out to have moved. */
+/**
+ * Resolves a board's name to a route to its group, and resolves it again if the board has moved.
+ */
 public final class BoardResolver {
-  /** A refusal waits only this long for the directory to say whether the route was old. */
-  private static final long SECOND_THOUGHTS_NANOS = MILLISECONDS.toNanos(750);
+  /** How long a refusal is held back while the directory is asked whether the route was stale. */
+  private static final long RECHECK_NANOS = MILLISECONDS.toNanos(750);
 
   private final DirectoryMirror mirror;
   private final DirectoryClient directory;
@@ -37,7 +39,10 @@ public final class BoardResolver {
   private final Router router;
   private final Clock clock;
 
-  /** The latest group of each name that a replica here has borne, until the mirror knows it too. */
+  /**
+   * For each name, the latest group that has a replica here and is not yet listed as founded in the
+   * mirror.
+   */
   private final Map<String, GroupId> unlisted = new HashMap<>();
 
   public BoardResolver(
@@ -82,15 +87,16 @@ public final class BoardResolver {
     if (route != null || board != null || mirror.isWhole()) {
       return route;
     }
-    BoardLocationCache.CachedLocation cached = locations.cardOf(name);
+    BoardLocationCache.CachedLocation cached = locations.cached(name);
     return cached == null || mirror.directory().isOrphan(cached.route().group())
         ? null
         : cached.route();
   }
 
   /**
-   * Only a founded group is given edits, so one that has applied any needs no directory. But if the
-   * directory has lost edits since, the name may be another board's by now.
+   * Returns a route based on a local replica alone. Only a founded group receives edits, so a
+   * replica that has applied one needs no confirmation from the directory. The exception is when
+   * the directory has since lost edits, because the name may now belong to another board.
    */
   private @Nullable Route unlistedRoute(String name) {
     GroupId group = unlisted.get(name);
@@ -104,7 +110,7 @@ public final class BoardResolver {
         : null;
   }
 
-  /** The routes that this server knows by its replicas alone. */
+  /** Returns the routes that this server knows only from its own replicas. */
   public List<Route> unlistedRoutes() {
     return unlisted.keySet().stream()
         .sorted()
@@ -113,7 +119,10 @@ public final class BoardResolver {
         .toList();
   }
 
-  /** The same group's route by the latest roster known here, or null if its board is deleted. */
+  /**
+   * Returns the route to the same group with the latest roster known here, or null if the board was
+   * deleted.
+   */
   public @Nullable Route latest(Route route) {
     BoardEntry board = mirror.directory().boardOf(route.group());
     if (mirror.directory().isOrphan(route.group()) || (board != null && board.isDisplaced())) {
@@ -131,7 +140,10 @@ public final class BoardResolver {
         known.board(), known.group(), known.roster().orLater(replica.group().roster()));
   }
 
-  /** Empty unless this server knows the board without asking, though it may know next time. */
+  /**
+   * Returns the board's roster if it is known locally. Otherwise it returns an empty list and may
+   * start a lookup.
+   */
   public List<ServerId> rosterOf(String name) {
     Route route = known(name);
     if (!mirror.isWhole()) {
@@ -144,7 +156,7 @@ public final class BoardResolver {
     return route == null ? List.of() : route.roster().servers();
   }
 
-  /** The kind of a board that this server has just been given a route to. */
+  /** Returns the app of a board whose route has just been resolved. */
   public String appOf(Route route) {
     BoardEntry board = mirror.directory().boardOf(route.group());
     if (board != null) {
@@ -153,23 +165,29 @@ public final class BoardResolver {
     Board replica = boards.get(route.group());
     return replica != null && replica.isCreated()
         ? replica.app()
-        : requireNonNull(locations.cardOf(route.board())).app();
+        : requireNonNull(locations.cached(route.board())).app();
   }
 
-  /** Calls one of the two by the deadline. "No such board" is said only on the directory's word. */
+  /**
+   * Calls {@code found} or {@code failed} by the deadline. It reports "no such board" only after
+   * checking with the directory.
+   */
   public void resolve(
       String name, long deadlineNanos, Consumer<Route> found, Consumer<Answer> failed) {
     Route route = known(name);
     if (route != null) {
       found.accept(route);
     } else if (mirror.isWhole()) {
-      directory.catchUp(deadlineNanos, () -> onLevel(name, found, failed), failed::accept);
+      directory.catchUp(deadlineNanos, () -> onCaughtUp(name, found, failed), failed::accept);
     } else {
       locations.fetch(new Command.Locate(name, false), deadlineNanos, found, failed);
     }
   }
 
-  /** As {@link #resolve}, but by the directory's latest word, or else by the best that is known. */
+  /**
+   * Works like {@link #resolve}, but consults the directory first, and falls back on the local
+   * route if the directory is unavailable.
+   */
   public void resolveAfresh(
       String name, long deadlineNanos, Consumer<Route> found, Consumer<Answer> failed) {
     Consumer<Answer> unlessKnown =
@@ -182,18 +200,21 @@ public final class BoardResolver {
           }
         };
     if (mirror.isWhole()) {
-      directory.catchUp(deadlineNanos, () -> onLevel(name, found, failed), unlessKnown::accept);
+      directory.catchUp(deadlineNanos, () -> onCaughtUp(name, found, failed), unlessKnown::accept);
     } else {
       locations.fetch(new Command.Locate(name, true), deadlineNanos, found, unlessKnown);
     }
   }
 
-  /** Calls one of the two by the deadline: the first once no route here is older than this call. */
-  public void catchUp(long deadlineNanos, Runnable level, Runnable failed) {
-    directory.catchUp(deadlineNanos, level, unused -> failed.run());
+  /**
+   * Runs the first callback once the mirror has caught up with the directory as of this call, or
+   * the second by the deadline.
+   */
+  public void catchUp(long deadlineNanos, Runnable caughtUp, Runnable failed) {
+    directory.catchUp(deadlineNanos, caughtUp, unused -> failed.run());
   }
 
-  /** Takes a request to the board of that name, and replies once, by the deadline. */
+  /** Routes a request to the named board, and replies exactly once, by the deadline. */
   public void submit(String name, Request request, long deadlineNanos, Consumer<Reply> reply) {
     resolve(
         name,
@@ -203,9 +224,9 @@ public final class BoardResolver {
   }
 
   public void submit(Route route, Request request, long deadlineNanos, Consumer<Reply> reply) {
-    ServerId relief = request instanceof Request.Edit ? router.reliefFor(route) : null;
+    ServerId relief = request instanceof Request.Edit ? router.redirectTargetFor(route) : null;
     if (relief != null) {
-      // Were it forwarded, the answer would have to come back in by the way that is jammed.
+      // If the edit were forwarded, its answer would return through the same congested input.
       reply.accept(
           new Reply(RoutingRefusals.catchingUp("this server can't keep up; ask another"), relief));
       return;
@@ -229,8 +250,9 @@ public final class BoardResolver {
   }
 
   /**
-   * After a whole roster has refused, which had no effect, offers another route or else an answer.
-   * A replica here would have heard of a move, so only without one is the directory asked.
+   * Handles a refusal by the whole roster, which had no effect, by supplying either a newer route
+   * or a final answer. A local replica would know of a move, so a missing majority is checked with
+   * the directory only if there is no such replica.
    */
   public void reconsider(
       Route tried,
@@ -250,19 +272,16 @@ public final class BoardResolver {
         refused.reason() == Answer.Refused.Reason.CATCHING_UP
             || (refused.reason() == Answer.Refused.Reason.NO_MAJORITY
                 && boards.get(tried.group()) == null);
-    // A deadline may be met a little early, and a request that has met it must not start again.
-    if (!mayHaveMoved || deadlineNanos - clock.nanos() < SECOND_THOUGHTS_NANOS / 8) {
+    // A deadline may fire slightly early, and a request that has timed out must not start again.
+    if (!mayHaveMoved || deadlineNanos - clock.nanos() < RECHECK_NANOS / 8) {
       failed.accept(refused);
       return;
     }
     resolveAfresh(
-        tried.board(),
-        Math.min(deadlineNanos, clock.nanos() + SECOND_THOUGHTS_NANOS),
-        unlessSame,
-        failed);
+        tried.board(), Math.min(deadlineNanos, clock.nanos() + RECHECK_NANOS), unlessSame, failed);
   }
 
-  private void onLevel(String name, Consumer<Route> found, Consumer<Answer> failed) {
+  private void onCaughtUp(String name, Consumer<Route> found, Consumer<Answer> failed) {
     Route route = known(name);
     if (route != null) {
       found.accept(route);
@@ -283,7 +302,10 @@ public final class BoardResolver {
     return new Answer.Invalid(Answer.Invalid.Reason.NO_SUCH_BOARD, "there is no board " + name);
   }
 
-  /** Of two groups that bear a name, only the later can be the board. */
+  /**
+   * Records a replica that the mirror does not list. If two groups have the same name, only the
+   * later can be the board.
+   */
   private void onReplicaChanged(Board replica) {
     GroupId group = replica.group().id();
     BoardEntry board = mirror.directory().boardOf(group);

@@ -19,8 +19,9 @@ import tessera.routing.ServerRequestHandler;
 import tessera.routing.TimeoutQueue;
 
 /**
- * One {@link Request.FoundCluster}, on any server. It is answered "created" once boards can be
- * made: the cluster has an id, the directory works, and every seed has registered.
+ * Carries out one {@link Request.FoundCluster}, on any server. It answers "created" once boards can
+ * be created, which means that the cluster has an id, the directory works, and every seed has
+ * registered.
  */
 public final class ClusterBootstrap {
   private static final long POLL_NANOS = MILLISECONDS.toNanos(50);
@@ -62,7 +63,7 @@ public final class ClusterBootstrap {
     } else if (!seeds.silent().isEmpty()) {
       retry("waiting for the seeds at " + seeds.silent());
     } else {
-      // The edit comes first, so that a wiped seed of a founded cluster disturbs nobody.
+      // Try the edit first, so that a wiped seed does not disturb a cluster that already exists.
       directory.submit(
           new DirectoryChange.FoundCluster(proposedId, seeds.answered()),
           deadlineNanos,
@@ -90,7 +91,7 @@ public final class ClusterBootstrap {
   private void awaitSeeds() {
     Directory copy = mirror.directory();
     List<ServerId> missing =
-        copy.roster().servers().stream().filter(seed -> copy.seat(seed) == null).toList();
+        copy.roster().servers().stream().filter(seed -> copy.position(seed) == null).toList();
     if (missing.isEmpty()) {
       answer.accept(new Answer.Created(copy.cluster() == proposedId));
     } else {

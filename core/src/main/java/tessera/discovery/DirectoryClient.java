@@ -28,25 +28,31 @@ import tessera.routing.RoutingRefusals;
 import tessera.routing.TimeoutQueue;
 import tessera.runtime.Clock;
 
-/** This server as a client of the directory: it edits it, and catches up with it. */
+/**
+ * Submits this server's changes to the directory, and lets callers wait for the mirror to catch up
+ * with it.
+ */
 public final class DirectoryClient {
   /** Beyond this many requests that wait for the mirror, new ones are refused. */
   static final int MAX_CATCH_UPS = 50_000;
 
   private static final long CALL_NANOS = SECONDS.toNanos(5);
 
-  /** A mirror that stays behind for this long is given another source. */
+  /** If the mirror stays behind for this long, it switches to another source. */
   private static final long LAG_NANOS = MILLISECONDS.toNanos(500);
 
-  /** A request that waits for the mirror to show all that the directory did when it arrived. */
+  /**
+   * A request that waits until the mirror includes every edit that the directory had when the
+   * request arrived.
+   */
   private final class CatchUp {
-    private final Runnable level;
+    private final Runnable caughtUp;
     private final Consumer<Answer.Refused> failed;
     private final TimeoutQueue.Deadline deadline;
     private long seq = Long.MAX_VALUE;
 
-    CatchUp(long deadlineNanos, Runnable level, Consumer<Answer.Refused> failed) {
-      this.level = level;
+    CatchUp(long deadlineNanos, Runnable caughtUp, Consumer<Answer.Refused> failed) {
+      this.caughtUp = caughtUp;
       this.failed = failed;
       this.deadline =
           deadlines.at(
@@ -65,12 +71,12 @@ public final class DirectoryClient {
       if (mirror.seq() < wanted) {
         lagTimer.setWithin(LAG_NANOS);
       }
-      finishIfLevel();
+      finishIfCaughtUp();
     }
 
-    void finishIfLevel() {
+    void finishIfCaughtUp() {
       if (mirror.seq() >= seq && !mirror.needsSnapshot() && end()) {
-        level.run();
+        caughtUp.run();
       }
     }
 
@@ -150,7 +156,10 @@ public final class DirectoryClient {
         });
   }
 
-  /** A server whose clock is slow must still be able to register, and not be told "expired". */
+  /**
+   * Returns the latest wall-clock time among this server and the directory's members. Otherwise a
+   * server with a slow clock could not register, because its edits would be rejected as expired.
+   */
   private long latestWallMillis(Roster roster) {
     long millis = clock.wallMillis();
     for (ServerId seed : roster.servers()) {
@@ -160,21 +169,22 @@ public final class DirectoryClient {
   }
 
   /**
-   * Runs {@code level} once the mirror shows every change confirmed before this call, or else
-   * {@code failed}, by the deadline. Only then does what the mirror lacks not exist.
+   * Runs {@code caughtUp} once the mirror includes every change confirmed before this call, or else
+   * calls {@code failed} by the deadline. Only after catching up may a caller conclude that an
+   * entry missing from the mirror does not exist.
    */
-  public void catchUp(long deadlineNanos, Runnable level, Consumer<Answer.Refused> failed) {
+  public void catchUp(long deadlineNanos, Runnable caughtUp, Consumer<Answer.Refused> failed) {
     if (catchUps.size() >= MAX_CATCH_UPS) {
       failed.accept(RoutingRefusals.overloaded("too many requests wait for the directory"));
       return;
     }
-    catchUps.add(new CatchUp(deadlineNanos, level, failed));
+    catchUps.add(new CatchUp(deadlineNanos, caughtUp, failed));
     startBarrier();
   }
 
   /**
-   * Runs the action once the mirror shows what the directory did when it gave this outcome; at once
-   * if there is no such moment, and after a few seconds in any case.
+   * Runs the action once the mirror has reached the {@code seq} of this outcome. It runs at once if
+   * the outcome has no {@code seq}, and after a few seconds at the latest.
    */
   public void afterMirroring(Answer outcome, Runnable action) {
     if (catchUps.size() >= MAX_CATCH_UPS) {
@@ -186,7 +196,9 @@ public final class DirectoryClient {
     waiting.await(seqOf(outcome));
   }
 
-  /** How far the directory had come when it gave an outcome; 0 for any other answer. */
+  /**
+   * Returns the directory's {@code seq} in a confirmation or rejection, or 0 for any other answer.
+   */
   public static long seqOf(Answer outcome) {
     if (outcome instanceof Answer.Confirmed confirmed) {
       return requireNonNull(confirmed.seqs().get(DirectoryApp.NAME));
@@ -194,7 +206,10 @@ public final class DirectoryClient {
     return outcome instanceof Answer.Rejected rejected ? rejected.seq() : 0;
   }
 
-  /** One barrier serves all who came before it was sent, and nobody who came after. */
+  /**
+   * Sends one barrier for all waiting requests. Requests that arrive after it was sent must wait
+   * for the next.
+   */
   private void startBarrier() {
     if (barrierUnderWay) {
       return;
@@ -227,11 +242,13 @@ public final class DirectoryClient {
 
   private void finishCatchUps() {
     if (!catchUps.isEmpty()) {
-      new ArrayList<>(catchUps).forEach(CatchUp::finishIfLevel);
+      new ArrayList<>(catchUps).forEach(CatchUp::finishIfCaughtUp);
     }
   }
 
-  /** Puts a failed call to the directory in words for the client on whose behalf it was made. */
+  /**
+   * Converts a failed call to the directory into a refusal for the client whose request needed it.
+   */
   public Answer.Refused outOfReach(Answer answer) {
     if (mirror.directory().cluster() == 0) {
       return RoutingRefusals.catchingUp(

@@ -17,10 +17,16 @@ import tessera.routing.Router;
 import tessera.routing.ServerRequestHandler;
 import tessera.runtime.Clock;
 
-/** Has a keeper serve what this server can't, for want of the whole directory. */
+/**
+ * Forwards to a keeper the requests that need the whole directory, when this server has only an
+ * excerpt.
+ */
 public final class DirectoryForwarder {
-  /** Each is monitored while it is asked, so a refusal is taken to only so many others. */
-  private static final int SECOND_OPINIONS = 6;
+  /**
+   * How many other keepers are tried after a refusal. The number is limited because each one asked
+   * must be monitored.
+   */
+  private static final int MAX_FALLBACK_KEEPERS = 6;
 
   private final MirrorSubscriber mirrorSubscriber;
   private final Router router;
@@ -36,8 +42,8 @@ public final class DirectoryForwarder {
   }
 
   /**
-   * Answers once, by the deadline. The keeper that feeds this server is asked first, since it is
-   * known to be alive without a round trip to find out.
+   * Forwards a request, and answers exactly once, by the deadline. It first tries the keeper that
+   * supplies this server's excerpt, which is known to be alive without an extra round trip.
    */
   public void refer(Request request, long deadlineNanos, Consumer<Answer> answer) {
     referred.increment();
@@ -51,7 +57,7 @@ public final class DirectoryForwarder {
             List<ServerId> others =
                 mirrorSubscriber.keepers().stream()
                     .filter(keeper -> !feeder.contains(keeper))
-                    .limit(SECOND_OPINIONS)
+                    .limit(MAX_FALLBACK_KEEPERS)
                     .toList();
             ask(others, request, deadlineNanos, answer);
           } else {
@@ -60,19 +66,22 @@ public final class DirectoryForwarder {
         });
   }
 
-  /** Asks that this server's excerpt show these groups. If it does not soon, ask again. */
+  /**
+   * Asks the keeper to add these groups to this server's excerpt. The caller retries if they do not
+   * appear.
+   */
   public void follow(ServerId self, List<Integer> groups, long deadlineNanos) {
     ask(mirrorSubscriber.feeders(), new Command.Follow(self, groups), deadlineNanos, unused -> {});
   }
 
-  /** A deadline may be met a little early, and a request that has met it must not start again. */
+  /** A deadline may fire slightly early, and a request that has timed out must not start again. */
   private boolean hasTimeUntil(long deadlineNanos) {
     return deadlineNanos - clock.nanos() > MILLISECONDS.toNanos(50);
   }
 
   private void ask(
       List<ServerId> keepers, Request request, long deadlineNanos, Consumer<Answer> answer) {
-    // The keeper must give up, and say why, before this server gives up on it.
+    // The keeper must time out first, so that it can report the reason.
     long timeoutMillis = NANOSECONDS.toMillis(Math.max(0, deadlineNanos - clock.nanos())) * 7 / 8;
     router.submit(
         new Route("the directory's copy", ServerRequestHandler.GROUP, new Roster(keepers)),

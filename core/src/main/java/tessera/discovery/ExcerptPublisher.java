@@ -21,22 +21,22 @@ import tessera.directory.FleetPosition;
 import tessera.group.api.GroupId;
 import tessera.runtime.Clock;
 
-/** Feeds, from a keeper's mirror, the excerpts of the servers that draw on it. */
+/** Runs on a keeper, and streams excerpts of its mirror to the servers that subscribe to it. */
 public final class ExcerptPublisher implements DirectoryMirror.Listener {
   static final Event NOT_A_KEEPER =
       new Event.Stalled(DirectoryApp.NAME, "this server no longer keeps the whole directory");
 
-  /** A burst of edits shares one excerpt. */
+  /** The batching delay, which lets a burst of edits share one excerpt. */
   private static final long NEWS_NANOS = MILLISECONDS.toNanos(2);
 
-  /** A server that no edit concerns is told only this often how far the directory has come. */
+  /** How often a subscriber is sent the directory's {@code seq} when no edit concerns it. */
   private static final long PROGRESS_NANOS = MILLISECONDS.toNanos(100);
 
   private static final class Follower {
     final ExcerptFilter filter;
     final Consumer<Event> events;
 
-    /** It is told nothing older than what it has. */
+    /** The {@code seq} that the subscriber has. It is never sent anything older. */
     long seq;
 
     Follower(ExcerptFilter filter, long seq, Consumer<Event> events) {
@@ -61,7 +61,10 @@ public final class ExcerptPublisher implements DirectoryMirror.Listener {
     mirror.addListener(this);
   }
 
-  /** Events start after this call returns. Null if there is nothing fit to pass on. */
+  /**
+   * Subscribes a server. Events start after this call returns. Returns null if this mirror is
+   * empty, partial or suspect.
+   */
   public Service.@Nullable Watch follow(
       ServerId server, OptionalLong after, Consumer<Event> events) {
     if (mirror.seq() == 0 || mirror.needsSnapshot() || !mirror.isWhole()) {
@@ -73,7 +76,7 @@ public final class ExcerptPublisher implements DirectoryMirror.Listener {
     return () -> followers.remove(server, follower);
   }
 
-  /** Adds groups to a server's excerpt. False if it is not fed from here. */
+  /** Adds groups to a server's excerpt. Returns false if that server is not subscribed here. */
   public boolean include(ServerId server, List<Integer> groups) {
     Follower follower = followers.get(server);
     if (follower != null) {
@@ -84,8 +87,8 @@ public final class ExcerptPublisher implements DirectoryMirror.Listener {
   }
 
   @Override
-  public void onSeatChanged(FleetPosition seat) {
-    followers.values().forEach(follower -> follower.filter.onSeatChanged(seat));
+  public void onPositionChanged(FleetPosition position) {
+    followers.values().forEach(follower -> follower.filter.onPositionChanged(position));
   }
 
   @Override

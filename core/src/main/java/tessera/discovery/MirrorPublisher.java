@@ -15,24 +15,29 @@ import tessera.base.Metrics;
 import tessera.directory.DirectoryMirror;
 import tessera.runtime.Clock;
 
-/** Passes the directory's edits on from this server's mirror to those that are fed by it. */
+/**
+ * Relays the directory's edits from this server's mirror to the whole mirrors that subscribe to it.
+ */
 public final class MirrorPublisher implements DirectoryMirror.Listener {
   /** A follower that is further behind than either of these gets a snapshot. */
   private static final int MAX_RECENT_EDITS = 4_096;
 
   private static final int MAX_RECENT_BYTES = 1 << 20;
 
-  /** A burst of edits is kept only for those who fall behind in it. Then just its end is left. */
+  /**
+   * After this long without an edit, the buffer is trimmed to its last few edits. The rest are
+   * needed only by subscribers that fall behind during a burst.
+   */
   private static final long BURST_NANOS = SECONDS.toNanos(1);
 
   private static final int EDITS_AT_REST = 128;
 
   private final DirectoryMirror mirror;
   private final Clock.Timer starter;
-  private final Clock.Timer forgetter;
+  private final Clock.Timer trimTimer;
   private final ArrayDeque<Event.Edit> recent = new ArrayDeque<>();
 
-  /** The routing layer bounds them. */
+  /** The subscribers. The routing layer bounds their number. */
   private final Set<Follower> followers = new LinkedHashSet<>();
 
   private int recentBytes;
@@ -40,12 +45,15 @@ public final class MirrorPublisher implements DirectoryMirror.Listener {
   public MirrorPublisher(DirectoryMirror mirror, Clock clock, Metrics metrics) {
     this.mirror = mirror;
     this.starter = clock.timer(this::feedAll);
-    this.forgetter = clock.timer(() -> keepLatest(EDITS_AT_REST));
+    this.trimTimer = clock.timer(() -> keepLatest(EDITS_AT_REST));
     metrics.gauge("mirrors_fed", "Servers whose mirror is fed by this one's.", followers::size);
     mirror.addListener(this);
   }
 
-  /** Events start after this call returns. Null if there is nothing fit to pass on. */
+  /**
+   * Adds a subscriber. Events start after this call returns. Returns null if this mirror is empty,
+   * partial or suspect.
+   */
   public Service.@Nullable Watch follow(OptionalLong after, Consumer<Event> events) {
     if (mirror.seq() == 0 || mirror.needsSnapshot() || !mirror.isWhole()) {
       return null;
@@ -61,7 +69,7 @@ public final class MirrorPublisher implements DirectoryMirror.Listener {
     if (event instanceof Event.Edit edit) {
       recent.add(edit);
       recentBytes += edit.opsJson().length;
-      forgetter.setAfter(BURST_NANOS);
+      trimTimer.setAfter(BURST_NANOS);
     } else {
       keepLatest(0);
     }
@@ -107,7 +115,10 @@ public final class MirrorPublisher implements DirectoryMirror.Listener {
       seq = Math.max(seq, mirror.seq());
     }
 
-    /** A follower whose link is full is dropped in the middle of a run. */
+    /**
+     * Checks the subscription each time, because a follower whose link fills up is dropped in the
+     * middle of a batch.
+     */
     private void send(Event event) {
       if (followers.contains(this)) {
         events.accept(event);

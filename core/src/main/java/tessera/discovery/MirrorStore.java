@@ -15,8 +15,8 @@ import tessera.log.Log;
 import tessera.runtime.Clock;
 
 /**
- * Keeps the mirror on disk, as a checkpoint and the edits since. Nothing waits for these writes,
- * and a copy that is old, or lost, costs only the time to fetch it again.
+ * Persists the mirror as a checkpoint followed by later edits. Nothing waits for these writes,
+ * because a stale or lost copy costs only the time to fetch it again.
  */
 public final class MirrorStore implements DirectoryMirror.Listener {
   /** A burst of edits shares one record, and so one sync. */
@@ -25,7 +25,10 @@ public final class MirrorStore implements DirectoryMirror.Listener {
   private static final long FULL_DISK_DELAY_NANOS = SECONDS.toNanos(5);
   private static final int MAX_RECORD_BYTES = 256 << 10;
 
-  /** Edits are folded into a checkpoint once they outweigh both it and this. */
+  /**
+   * A new checkpoint is written once the later edits exceed both this size and that of the current
+   * checkpoint.
+   */
   private static final int MIN_TAIL_BYTES = 1 << 20;
 
   private final DirectoryMirror mirror;
@@ -45,7 +48,7 @@ public final class MirrorStore implements DirectoryMirror.Listener {
     this.saver = clock.timer(this::save);
   }
 
-  /** Fills the mirror with what was kept, and keeps it from then on. */
+  /** Restores the mirror from disk, and starts persisting its changes. */
   public void recover() {
     if (ledger.wasDamaged()) {
       ledger.erase();

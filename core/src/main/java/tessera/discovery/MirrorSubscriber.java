@@ -32,23 +32,27 @@ import tessera.routing.ServerRequestHandler;
 import tessera.runtime.Clock;
 
 /**
- * Keeps the mirror fed. The keepers form a tree by their numbers: the first few watch the
- * directory's replicas, and each of the others its parent's mirror. Every other server draws its
- * excerpt from one keeper. A source that fails is shunned for a while, in favour of the next.
+ * Chooses and watches the source of this server's mirror. The keepers form a tree by their numbers:
+ * the first few watch the directory's replicas, and each of the others watches its parent's mirror.
+ * Every other server gets an excerpt from one keeper. A source that fails is avoided for a while,
+ * and the next one is used.
  */
 public final class MirrorSubscriber implements DirectoryMirror.Listener {
-  /** So many servers are fed by the directory itself: four for each of three replicas. */
+  /** This many keepers watch the directory directly: four for each of three replicas. */
   static final int ROOTS = 12;
 
   static final int FAN_OUT = 4;
 
-  /** In this zone, and again in the others. All must be tried before the first is forgiven. */
+  /**
+   * How many keepers are tried in this zone, and again in other zones. There must be time to try
+   * them all before the first becomes eligible again.
+   */
   private static final int KEEPERS_TRIED = 3;
 
   private static final long WATCH_NANOS = SECONDS.toNanos(5);
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(50);
-  private static final long SHUN_MIRROR_NANOS = SECONDS.toNanos(10);
-  private static final long SHUN_REPLICAS_NANOS = SECONDS.toNanos(1);
+  private static final long AVOID_MIRROR_NANOS = SECONDS.toNanos(10);
+  private static final long AVOID_REPLICAS_NANOS = SECONDS.toNanos(1);
 
   private final ServerId self;
   private final SeedList seeds;
@@ -58,12 +62,12 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
   private final Clock.Timer chooser;
   private final Counter resyncs;
 
-  /** Until when. Only the present sources are kept. */
-  private final Map<Route, Long> shunned = new HashMap<>();
+  /** The time until which each failed source is avoided. Only current sources have entries. */
+  private final Map<Route, Long> avoidedUntil = new HashMap<>();
 
   private Service.@Nullable Watch watch;
   private @Nullable Route watched;
-  private int replicasShunned;
+  private int replicaFailures;
 
   public MirrorSubscriber(
       ServerId self,
@@ -85,8 +89,9 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
   }
 
   /**
-   * The way to the directory. Until the cluster is known, it has the seeds that have answered. It
-   * ends with the newcomers: one may be in already, and the only survivor to whom that can be told.
+   * Returns the route to the directory. Until the cluster is known, it lists the seeds that have
+   * answered. Servers that the directory is moving to come last, because one may already be a
+   * member, and may be the only survivor that knows it.
    */
   Route route() {
     BoardEntry own = mirror.directory().boardOf(DirectoryApp.GROUP);
@@ -97,15 +102,17 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
     return new Route(DirectoryApp.NAME, DirectoryApp.GROUP, roster);
   }
 
-  /** The source answers, but is itself behind, or cut off from the directory. */
+  /**
+   * Switches away from a source that responds but is itself behind, or cut off from the directory.
+   */
   void onLagging() {
     if (watched != null && !watched.group().equals(DirectoryApp.GROUP)) {
-      shun(watched);
+      avoid(watched);
     }
   }
 
   @Override
-  public void onSeatChanged(FleetPosition seat) {
+  public void onPositionChanged(FleetPosition position) {
     chooser.setWithin(RETRY_NANOS);
   }
 
@@ -131,8 +138,8 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
   }
 
   /**
-   * The keepers that are not known to be down, in an order of this server's own (rendezvous
-   * hashing), so that they share the work evenly and few servers move when one comes or goes.
+   * Returns the keepers that are not known to be down, ordered by rendezvous hashing. They thus
+   * share the work evenly, and few servers switch when a keeper is added or removed.
    */
   List<ServerId> keepers() {
     return Stream.concat(mirror.keepers().stream(), mirror.directory().roster().servers().stream())
@@ -147,41 +154,44 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
   }
 
   private boolean isUp(ServerId server) {
-    FleetPosition seat = mirror.directory().seat(server);
-    return seat != null && !seat.isDown();
+    FleetPosition position = mirror.directory().position(server);
+    return position != null && !position.isDown();
   }
 
   private boolean isInOwnZone(ServerId server) {
-    FleetPosition seat = mirror.directory().seat(server);
-    return seat != null && seat.server().zone().equals(seeds.ownZone());
+    FleetPosition position = mirror.directory().position(server);
+    return position != null && position.server().zone().equals(seeds.ownZone());
   }
 
-  /** The best first. */
+  /** Returns the possible sources, best first. */
   private List<Route> sources() {
-    // A seed keeps the whole, for a server whose old mirror knows no keeper that is left.
+    // A seed keeps the whole directory, to serve servers whose stale mirror lists no remaining
+    // keeper.
     boolean isKeeper = mirror.isKeeper(self) || seeds.includeThisServer();
-    var sources = new ArrayList<>(isKeeper ? ancestors() : excerpters());
+    var sources = new ArrayList<>(isKeeper ? ancestors() : excerptSources());
     sources.add(isKeeper ? route() : excerptFrom(route().roster().servers()));
-    // The directory may have left the seeds, and even every server that an old mirror knows it on.
-    // Those may be the seeds themselves. They take turns, since one of them may be as far behind.
-    var guides = new ArrayList<>(seeds.answered().servers());
-    guides.remove(self);
-    Collections.rotate(guides, replicasShunned);
-    if (!guides.isEmpty()) {
-      sources.add(isKeeper ? mirrorsOf(guides) : excerptFrom(guides));
+    // The directory may have moved off the seeds, and even off every server that a stale mirror
+    // lists for it, so the seeds' mirrors are the last resort. They are rotated, because one of
+    // them may be equally stale.
+    var otherSeeds = new ArrayList<>(seeds.answered().servers());
+    otherSeeds.remove(self);
+    Collections.rotate(otherSeeds, replicaFailures);
+    if (!otherSeeds.isEmpty()) {
+      sources.add(isKeeper ? mirrorsOf(otherSeeds) : excerptFrom(otherSeeds));
     }
     return sources;
   }
 
   /**
-   * A server that has no place in the tree yet follows the mirrors of the directory's members.
-   * Thousands may start together, and a replica serves each that falls behind from its disk.
+   * Returns this keeper's live ancestors in the tree. A server that has not registered yet follows
+   * the mirrors of the directory's members instead of their replicas, because thousands may start
+   * together, and a replica reads from disk for each watcher that falls behind.
    */
   private List<Route> ancestors() {
     Directory directory = mirror.directory();
     if (directory.cluster() == 0 || directory.roster().contains(self)) {
       return List.of();
-    } else if (directory.seat(self) == null) {
+    } else if (directory.position(self) == null) {
       return List.of(mirrorsOf(directory.roster().servers()));
     }
     var ancestors = new ArrayList<Route>();
@@ -194,8 +204,11 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
     return ancestors;
   }
 
-  /** Those of its own zone first: they are near, and another zone's loss then goes unnoticed. */
-  private List<Route> excerpters() {
+  /**
+   * Returns the keepers to ask for an excerpt. Those in this zone come first, because they are near
+   * and are unaffected by the loss of another zone.
+   */
+  private List<Route> excerptSources() {
     List<ServerId> keepers = keepers();
     return Stream.concat(
             keepers.stream().filter(this::isInOwnZone).limit(KEEPERS_TRIED),
@@ -214,17 +227,20 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
 
   private void choose() {
     List<Route> sources = sources();
-    shunned.entrySet().removeIf(entry -> entry.getValue() <= clock.nanos());
-    shunned.keySet().retainAll(sources);
-    shunned.values().forEach(untilNanos -> chooser.setWithin(untilNanos - clock.nanos()));
+    avoidedUntil.entrySet().removeIf(entry -> entry.getValue() <= clock.nanos());
+    avoidedUntil.keySet().retainAll(sources);
+    avoidedUntil.values().forEach(untilNanos -> chooser.setWithin(untilNanos - clock.nanos()));
     if (mirror.seq() == 0) {
       chooser.setWithin(RETRY_NANOS); // More seeds may answer.
     }
-    if (shunned.size() == new HashSet<>(sources).size() && !sources.contains(route())) {
-      shunned.clear(); // An excerpt has no last resort, and goes round its sources again.
+    if (avoidedUntil.size() == new HashSet<>(sources).size() && !sources.contains(route())) {
+      avoidedUntil.clear(); // An excerpt has no last resort, so start over.
     }
     Route best =
-        sources.stream().filter(source -> !shunned.containsKey(source)).findFirst().orElse(route());
+        sources.stream()
+            .filter(source -> !avoidedUntil.containsKey(source))
+            .findFirst()
+            .orElse(route());
     if (!best.equals(watched)) {
       stop();
       start(best);
@@ -246,21 +262,22 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
             answer -> {
               if (!(answer instanceof Answer.Watching)) {
                 watched = null;
-                shun(source);
+                avoid(source);
               }
             },
             event -> {
               if (event instanceof Event.Stalled) {
-                shun(source);
+                avoid(source);
               }
               mirror.onEvent(event);
             });
   }
 
-  private void shun(Route source) {
-    replicasShunned += source.group().equals(DirectoryApp.GROUP) ? 1 : 0;
+  private void avoid(Route source) {
+    replicaFailures += source.group().equals(DirectoryApp.GROUP) ? 1 : 0;
     boolean isMirror = !source.group().equals(DirectoryApp.GROUP) && mirror.seq() > 0;
-    shunned.put(source, clock.nanos() + (isMirror ? SHUN_MIRROR_NANOS : SHUN_REPLICAS_NANOS));
+    avoidedUntil.put(
+        source, clock.nanos() + (isMirror ? AVOID_MIRROR_NANOS : AVOID_REPLICAS_NANOS));
     chooser.setWithin(RETRY_NANOS);
   }
 

@@ -14,8 +14,8 @@ import tessera.group.replica.ReplicaManager;
 import tessera.routing.RoutingRefusals;
 
 /**
- * A seed's part in founding the cluster: it founds the directory's group when asked, and creates
- * the directory's board in it.
+ * A seed's part in founding the cluster. On request it founds the directory's group, and then
+ * creates the directory's board in that group.
  */
 public final class SeedBootstrap {
   private final ServerId self;
@@ -36,7 +36,10 @@ public final class SeedBootstrap {
     boards.addListener(SeedBootstrap::createIfDirectory);
   }
 
-  /** Has a try at founding. That it succeeded shows in the directory, not in the answer. */
+  /**
+   * Attempts to found the directory's group. Success is visible in the directory, not in the
+   * answer.
+   */
   public Answer tryFounding() {
     if (identity.cluster() == 0 && !seeds.knowOfACluster()) {
       Roster roster = seeds.answered();
@@ -48,7 +51,10 @@ public final class SeedBootstrap {
     return new Answer.Created(false);
   }
 
-  /** Any member may: the group exists only because somebody asked, and only the first counts. */
+  /**
+   * Creates the directory's board. Any member may do so, because the group exists only on request
+   * and only the first creation takes effect.
+   */
   private static void createIfDirectory(Board board) {
     Group group = board.group();
     if (!board.isCreated()

@@ -8,7 +8,8 @@ import tessera.group.api.Roster;
 import tessera.link.DatagramLinks;
 
 /**
- * The servers through which this one finds its cluster. They are addresses, and tell their names.
+ * The seed servers through which this server finds its cluster. They are configured by address, and
+ * their names are learned when they answer.
  */
 public final class SeedList {
   private final ServerEntry self;
@@ -22,7 +23,10 @@ public final class SeedList {
     addresses.forEach(links::greet);
   }
 
-  /** Sorted, so that every seed makes the same roster of them, whatever its command line. */
+  /**
+   * Returns the seeds that have answered, sorted so that every seed builds the same roster whatever
+   * the order on its command line.
+   */
   Roster answered() {
     return new Roster(
         addresses.stream()
@@ -50,14 +54,17 @@ public final class SeedList {
   }
 
   /**
-   * Whether any belongs to a cluster, though it may hold no replica of the directory to prove it.
+   * Whether any seed already belongs to a cluster, even if it holds no replica of the directory.
    */
   boolean knowOfACluster() {
     return addresses.stream().anyMatch(links::isFounded);
   }
 
-  /** Whether the seeds disown this server. One stray seed must not end a healthy server. */
-  boolean disownThisServer() {
+  /**
+   * Whether most seeds, or all the others, belong to a different cluster. One misconfigured seed
+   * must not stop a healthy server.
+   */
+  boolean belongToAnotherCluster() {
     int foreign = foreign().size();
     long others = addresses.stream().filter(seed -> !isSelf(seed)).count();
     return foreign > addresses.size() / 2 || (foreign > 0 && foreign == others);

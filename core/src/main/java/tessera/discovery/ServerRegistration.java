@@ -20,7 +20,10 @@ import tessera.group.ServerIdentity;
 import tessera.link.DatagramLinks;
 import tessera.runtime.Clock;
 
-/** Joins the cluster at each start, and lends the mirror to the links as their address book. */
+/**
+ * Registers this server with the directory at each start, and lets the links look up addresses in
+ * the mirror.
+ */
 public final class ServerRegistration implements DirectoryMirror.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(ServerRegistration.class);
   private static final long POLL_NANOS = MILLISECONDS.toNanos(50);
@@ -61,20 +64,22 @@ public final class ServerRegistration implements DirectoryMirror.Listener {
     poller.setAfter(0);
   }
 
-  /** Whether the mirror shows this very incarnation, and so is no older than this start. */
+  /**
+   * Whether the mirror lists this incarnation, which proves that it is no older than this process.
+   */
   public boolean hasJoined() {
     return self.equals(recorded(self.id()));
   }
 
   public boolean isRemoved() {
-    FleetPosition seat = mirror.directory().seat(self.id());
-    return seat != null && seat.duty() == FleetPosition.Duty.REMOVED;
+    FleetPosition position = mirror.directory().position(self.id());
+    return position != null && position.duty() == FleetPosition.Duty.REMOVED;
   }
 
   @Override
-  public void onSeatChanged(FleetPosition seat) {
-    if (!seat.id().equals(self.id())) {
-      links.lookUpAgain(seat.id());
+  public void onPositionChanged(FleetPosition position) {
+    if (!position.id().equals(self.id())) {
+      links.lookUpAgain(position.id());
       return;
     }
     poller.setWithin(0);
@@ -83,7 +88,9 @@ public final class ServerRegistration implements DirectoryMirror.Listener {
     }
   }
 
-  /** This start's registration may be lost, and an earlier incarnation's be on record again. */
+  /**
+   * The lost edits may include this registration, so an earlier incarnation may be on record again.
+   */
   @Override
   public void onEraBegun(Directory former) {
     joined = false;
@@ -104,8 +111,8 @@ public final class ServerRegistration implements DirectoryMirror.Listener {
   }
 
   private @Nullable ServerEntry recorded(ServerId server) {
-    FleetPosition seat = mirror.directory().seat(server);
-    return seat == null ? null : seat.server();
+    FleetPosition position = mirror.directory().position(server);
+    return position == null ? null : position.server();
   }
 
   private @Nullable Address addressOf(ServerId server) {
@@ -121,13 +128,13 @@ public final class ServerRegistration implements DirectoryMirror.Listener {
         LOG.info("{} has joined cluster {}", self.id(), Long.toHexString(identity.cluster()));
       }
     } else if (joined && recorded != null) {
-      // Registering again would only take the name back and forth for ever.
+      // If this server registered again, the two would take the name from each other for ever.
       fatal.accept(
           "another server, at " + recorded.address() + ", has taken the name " + self.id());
     } else if (links.isNameTaken()) {
       fatal.accept(
           "another server named " + self.id() + " is running: stop it, or choose another name");
-    } else if (seeds.disownThisServer()) {
+    } else if (seeds.belongToAnotherCluster()) {
       fatal.accept(
           "the data folder belongs to another cluster than the seeds at "
               + seeds.foreign()

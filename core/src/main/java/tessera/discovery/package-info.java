@@ -1,12 +1,12 @@
 /**
- * Makes a server part of its cluster: founding it, joining it, and keeping a mirror of its
- * directory.
+ * Founds a cluster, joins it, keeps a mirror of its directory, and resolves board names to groups.
  *
- * <p>A fixed number of <em>keepers</em> mirror it whole, and are fed along a tree. Any other server
- * has an excerpt from a keeper, and refers to one for the rest. Both are kept on disk, so that a
- * server that restarts while the directory is down still knows its way.
+ * <p>A fixed number of <em>keepers</em> mirror the whole directory, and receive its edits through a
+ * tree. Every other server gets an excerpt from a keeper, and asks a keeper about anything else.
+ * Both kinds of mirror are stored on disk, so a server that restarts while the directory is down
+ * can still route requests.
  *
- * <p>The server's one thread owns everything here.
+ * <p>Everything in this package runs on the server's event loop.
  */
 @NullMarked
 package tessera.discovery;

@@ -6,16 +6,22 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.json.JsonFactory;
 
-/** Checks what an application hands back, before it is mixed with other boards' affairs. */
+/**
+ * Validates what an application returns, before it reaches code and messages that other boards
+ * share.
+ */
 final class AppResultValidator {
-  /** A rejection is remembered for minutes, on every replica. */
+  /** Rejections are limited in size because every replica remembers each one for minutes. */
   static final int MAX_REJECTION_CHARS = 4_096;
 
   private static final JsonFactory JSON = new JsonFactory();
 
   private AppResultValidator() {}
 
-  /** A state goes into frames as it is, and a broken one would spoil its neighbours there. */
+  /**
+   * Returns a state's JSON after checking that it is exactly one value. The JSON is copied into
+   * frames verbatim, so a malformed state would corrupt the rest of the frame.
+   */
   static byte[] jsonOf(State state) {
     byte[] json = state.toJson();
     try (JsonParser in = JSON.createParser(ObjectReadContext.empty(), json)) {

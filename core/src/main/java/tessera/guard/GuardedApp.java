@@ -6,8 +6,9 @@ import tessera.app.BadInputException;
 import tessera.app.State;
 
 /**
- * One version of a user's app. The version is part of its name, and a board records that name when
- * it is made. So no replica can ever run a board with other code than its peers do.
+ * Wraps one version of a user's app. The version is part of the app's name, and a board records
+ * that name when it is created. A replica therefore never runs a board with different code from its
+ * peers.
  */
 public final class GuardedApp implements App {
   private static final char VERSION_MARK = '@';
@@ -20,7 +21,7 @@ public final class GuardedApp implements App {
     this.name = app.name() + VERSION_MARK + version;
   }
 
-  /** The name that clients know an app by, whether it is built in or not. */
+  /** Returns the name that clients use for an app, whether or not it is built in. */
   public static String withoutVersion(String name) {
     int mark = name.indexOf(VERSION_MARK);
     return mark < 0 ? name : name.substring(0, mark);
@@ -35,19 +36,19 @@ public final class GuardedApp implements App {
   public State create(byte[] initJson) {
     ReplayLog replayLog = onInput(() -> ReplayLog.of(app.create(initJson)));
     try {
-      return new GuardedState(app, replayLog, replayLog.make(app));
+      return new GuardedState(app, replayLog, replayLog.rebuild(app));
     } catch (Throwable thrown) {
       throw new AppFailure(thrown);
     }
   }
 
-  /** Takes a {@link GuardedState#snapshot}, and never fails. */
+  /** Restores a state from a {@link GuardedState#snapshot}. It never fails. */
   @Override
   public State restore(byte[] snapshot) {
     return GuardedState.restore(app, ReplayLog.read(snapshot));
   }
 
-  /** Takes a {@link State#toJson}, as a backup keeps it. */
+  /** Restores a state from the output of {@link State#toJson}, which is what a backup stores. */
   public State restoreJson(byte[] stateJson) {
     State state = onInput(() -> app.restore(stateJson));
     return new GuardedState(app, onInput(() -> ReplayLog.of(state)), state);
@@ -65,8 +66,8 @@ public final class GuardedApp implements App {
   private static <T> T onInput(Supplier<T> call) {
     try {
       return call.get();
-    } catch (BadInputException advice) {
-      throw advice;
+    } catch (BadInputException badInput) {
+      throw badInput;
     } catch (Throwable thrown) {
       throw new AppFailure(thrown);
     }

@@ -15,21 +15,30 @@ import tessera.app.Rejection;
 import tessera.app.State;
 import tessera.app.StateHash;
 
-/** A user's state, which is thrown away and made again whenever a call to it fails. */
+/**
+ * Wraps the state of a user's app. Whenever a call to the state fails, it is discarded and rebuilt
+ * from a {@link ReplayLog}.
+ */
 public final class GuardedState implements State {
   private static final Logger LOG = LoggerFactory.getLogger(GuardedState.class);
 
-  /** Differs from the peers' hash, if they still have the state, so that an audit steps in. */
+  /**
+   * The hash of a lost state. It differs from that of any peer that still has the state, so the
+   * hash comparison detects the loss.
+   */
   private static final StateHash LOST = new StateHash(-1, -1);
 
   private final App app;
   private final Set<GuardedHold> holds = new LinkedHashSet<>();
   private ReplayLog replayLog;
 
-  /** Null if even the recipe has failed, which takes an app that is not deterministic. */
+  /** Null if even the replay failed, which happens only if the app is not deterministic. */
   private @Nullable State state;
 
-  /** Kept until the next edit, or every read would cost a recovery. */
+  /**
+   * The last failure of {@code toJson}. It is cached until the next edit, or every read would cause
+   * a rebuild.
+   */
   private @Nullable AppFailure writeFailure;
 
   GuardedState(App app, ReplayLog replayLog, @Nullable State state) {
@@ -40,11 +49,14 @@ public final class GuardedState implements State {
 
   static GuardedState restore(App app, ReplayLog replayLog) {
     var restored = new GuardedState(app, replayLog, null);
-    restored.remake();
+    restored.rebuild();
     return restored;
   }
 
-  /** What {@link GuardedApp#restore} takes. It runs none of the app's code, and so cannot fail. */
+  /**
+   * Returns the input for {@link GuardedApp#restore}. It runs none of the app's code, and so cannot
+   * fail.
+   */
   public byte[] snapshot() {
     return replayLog.toBytes();
   }
@@ -117,37 +129,40 @@ public final class GuardedState implements State {
   }
 
   /**
-   * Starts a new recipe, and goes on with the state that it makes. So no recipe is relied on that
-   * has not worked, and a replica that restarts is no different from one that did not.
+   * Starts a new replay log and continues with the state that it rebuilds. Every log is thus tested
+   * before it is relied on, and a replica that restarts has the same state as one that did not.
    */
   private void rebase() {
     ReplayLog next = ReplayLog.of(state());
-    state = withHolds(next.make(app), null);
+    state = withHolds(next.rebuild(app), null);
     replayLog = next;
     writeFailure = null;
   }
 
-  /** A held part is past rejecting. If its state has no recipe, the old one must grow. */
-  private void shortenRecipe() {
+  /**
+   * Rebases a long replay log after a held part. The part can no longer be rejected, so if the
+   * rebase fails, the old log keeps growing.
+   */
+  private void rebaseIfLong() {
     if (replayLog.isLong()) {
       try {
         rebase();
       } catch (Throwable thrown) {
-        remake();
+        rebuild();
       }
     }
   }
 
   private AppFailure undo(Throwable thrown) {
     if (state != null) {
-      remake();
+      rebuild();
     }
     return new AppFailure(thrown);
   }
 
-  private void remake() {
+  private void rebuild() {
     try {
-      state = withHolds(replayLog.make(app), null);
+      state = withHolds(replayLog.rebuild(app), null);
     } catch (Throwable thrown) {
       state = null;
       LOG.error("an app is not deterministic, and a board's state is lost here", thrown);
@@ -165,7 +180,10 @@ public final class GuardedState implements State {
   private final class GuardedHold implements Hold {
     final byte[] opsJson;
 
-    /** Null if the app did not grant it again. The part then takes its chance. */
+    /**
+     * Null if the app did not grant the hold again after a rebuild. The part is then tried as an
+     * ordinary edit.
+     */
     @Nullable Hold inner;
 
     GuardedHold(byte[] opsJson, Hold inner) {
@@ -173,14 +191,14 @@ public final class GuardedState implements State {
       this.inner = inner;
     }
 
-    /** If it throws, nothing has changed, and the part is still held. */
+    /** Applies the held part. If this throws, nothing has changed and the part is still held. */
     @Override
     public void apply(long seq) {
       if (inner == null || !applyHeld(inner, seq)) {
         applyAsAnEdit(seq);
       }
       holds.remove(this);
-      shortenRecipe();
+      rebaseIfLong();
     }
 
     private boolean applyHeld(Hold granted, long seq) {
@@ -194,10 +212,13 @@ public final class GuardedState implements State {
       }
     }
 
-    /** The contract gives both ways one effect. The state is made anew, and without this hold. */
+    /**
+     * Rebuilds the state without this hold and applies the part as an edit, which by the app
+     * contract has the same effect.
+     */
     private void applyAsAnEdit(long seq) {
       try {
-        state = withHolds(replayLog.make(app), this);
+        state = withHolds(replayLog.rebuild(app), this);
         AppResultValidator.require(state.apply(opsJson, seq).isEmpty(), "a held part applies");
         onApplied(new ReplayLog.Step(opsJson, seq, false));
       } catch (Throwable thrown) {

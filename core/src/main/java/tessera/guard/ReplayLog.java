@@ -11,16 +11,19 @@ import tessera.app.StateHash;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 
-/** How to make a state: an earlier one's JSON, and the edits that were applied since. */
+/**
+ * What is needed to rebuild a state: the JSON of an earlier state (the base), and the edits applied
+ * since.
+ */
 final class ReplayLog {
-  /** A new base then costs a byte written and read back for every four bytes of edits. */
+  /** With this ratio, rebasing writes and reads back one byte for every four bytes of edits. */
   static final int STEP_BYTES_PER_BASE_BYTE = 4;
 
   static final int MIN_STEP_BYTES = 8 << 10;
 
   private static final int MAX_EDIT_BYTES = 256 << 10;
 
-  /** About what a step takes in memory beside its operations. */
+  /** The approximate memory that a step takes in addition to its operations. */
   private static final int STEP_OVERHEAD_BYTES = 48;
 
   record Step(byte[] opsJson, long seq, boolean wasHeld) {}
@@ -57,7 +60,7 @@ final class ReplayLog {
         .toBytes();
   }
 
-  /** Of the state that it makes. */
+  /** Returns the hash of the state that this log rebuilds. */
   StateHash hash() {
     return hash;
   }
@@ -66,7 +69,10 @@ final class ReplayLog {
     return stepBytes >= budgetBytes();
   }
 
-  /** Only held parts get it this far, and only while no new base can be had. */
+  /**
+   * Returns whether the log is far over its budget. Only held parts can cause that, and only while
+   * rebasing fails.
+   */
   boolean isOverlong() {
     return stepBytes >= 2 * budgetBytes() + MAX_EDIT_BYTES;
   }
@@ -77,8 +83,11 @@ final class ReplayLog {
     stepBytes += STEP_OVERHEAD_BYTES + step.opsJson.length;
   }
 
-  /** Throws whatever the app throws, and also if it does not arrive where it did before. */
-  State make(App app) {
+  /**
+   * Rebuilds the state. It throws whatever the app throws, and also throws if the result differs
+   * from the original.
+   */
+  State rebuild(App app) {
     State state = app.restore(baseJson);
     for (Step step : steps) {
       if (step.wasHeld) {

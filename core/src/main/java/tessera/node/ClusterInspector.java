@@ -35,7 +35,7 @@ import tessera.routing.Route;
 import tessera.routing.Router;
 import tessera.runtime.Clock;
 
-/** Describes the cluster as this server sees it, asking nobody. */
+/** Describes the cluster from this server's local state, without contacting other servers. */
 final class ClusterInspector implements DirectoryMirror.Listener {
   private static final int BOARDS_PER_SLICE = 512;
   private static final long RECOUNT_NANOS = SECONDS.toNanos(1);
@@ -81,7 +81,10 @@ final class ClusterInspector implements DirectoryMirror.Listener {
     caughtUpUntilNanos = 0;
   }
 
-  /** Anyone may ask, without a token, so a yes is not worked out again while nothing changes. */
+  /**
+   * Whether this server has joined and caught up. Unauthenticated callers may ask, so a positive
+   * result is cached while nothing changes.
+   */
   boolean isReady() {
     if (!registration.hasJoined() || registration.isRemoved()) {
       return false;
@@ -103,11 +106,15 @@ final class ClusterInspector implements DirectoryMirror.Listener {
 
   List<Report.Site> sites() {
     Directory directory = mirror.directory();
-    return directory.seats().stream()
+    return directory.positions().stream()
         .filter(
-            seat ->
-                seat.duty() != FleetPosition.Duty.REMOVED || directory.replicasOn(seat.id()) > 0)
-        .map(seat -> new Report.Site(seat.id(), seat.server().address(), seat.server().zone()))
+            position ->
+                position.duty() != FleetPosition.Duty.REMOVED
+                    || directory.replicasOn(position.id()) > 0)
+        .map(
+            position ->
+                new Report.Site(
+                    position.id(), position.server().address(), position.server().zone()))
         .toList();
   }
 
@@ -143,7 +150,7 @@ final class ClusterInspector implements DirectoryMirror.Listener {
         placementOf(slice), isLast ? null : slice.get(BOARDS_PER_SLICE - 1).name());
   }
 
-  /** A keeper's slice, with what this server knows better of its own boards. */
+  /** Updates a slice from a keeper with this server's more recent knowledge of its own boards. */
   Map<String, List<ServerId>> amended(Map<String, List<ServerId>> slice) {
     var rosters = new LinkedHashMap<>(slice);
     rosters.replaceAll(
@@ -158,7 +165,7 @@ final class ClusterInspector implements DirectoryMirror.Listener {
     return inSlices(boards.all(), this::describe);
   }
 
-  /** At least one slice, each described only when it is taken. */
+  /** Splits the items into one or more slices, and describes each slice lazily. */
   private static <T, R> Iterator<R> inSlices(Collection<T> all, Function<List<T>, R> describe) {
     var items = new ArrayList<>(all);
     return IntStream.rangeClosed(0, items.size() / BOARDS_PER_SLICE)
@@ -178,7 +185,7 @@ final class ClusterInspector implements DirectoryMirror.Listener {
             board.name(), sequencerFirst(new Route(board.name(), board.group(), board.roster())));
       }
     }
-    if (slice.size() < BOARDS_PER_SLICE) { // The last.
+    if (slice.size() < BOARDS_PER_SLICE) { // This is the last slice.
       resolver.unlistedRoutes().forEach(route -> rosters.put(route.board(), sequencerFirst(route)));
     }
     return rosters;
@@ -220,9 +227,9 @@ final class ClusterInspector implements DirectoryMirror.Listener {
   }
 
   /**
-   * A replica that has yet to deliver the board's first message has no hash to stand by. And until
-   * its founding is known to be complete, it may be given up, and the name go to another group with
-   * views of its own.
+   * Returns the status to report, which is "catching up" until the board is known to be founded. A
+   * replica that has not delivered the board's first message has no meaningful hash. Also, an
+   * incomplete founding may be abandoned, and the name given to another group with different views.
    */
   private static Group.Status statusOf(Board replica, @Nullable BoardEntry board) {
     boolean isFounded = replica.seq() > 0 || (board != null && board.founding() == null);

@@ -19,8 +19,8 @@ import tessera.routing.Route;
 import tessera.routing.RoutingRefusals;
 
 /**
- * Takes the requests that need the whole directory. A keeper serves them, for its own clients and
- * for other servers; any other server refers them to a keeper.
+ * Dispatches the requests that need the whole directory. A keeper serves them, for its own clients
+ * and for other servers. Any other server forwards them to a keeper.
  */
 record DirectoryRequestHandler(
     DirectoryMirror mirror,
@@ -40,7 +40,7 @@ record DirectoryRequestHandler(
         || request instanceof BackupRequest.Enter;
   }
 
-  /** Answers one that it {@link #includes} exactly once, by the deadline. */
+  /** Answers a request that this handler {@link #includes} exactly once, by the deadline. */
   void submit(Request request, long deadlineNanos, Consumer<Answer> answer) {
     if (!mirror.isWhole()) {
       directoryForwarder.refer(request, deadlineNanos, answer);
@@ -58,7 +58,7 @@ record DirectoryRequestHandler(
     }
   }
 
-  /** Likewise what another server has referred here, which is never passed on. */
+  /** Answers a request that another server has forwarded here. It is never forwarded again. */
   void serve(Request request, long deadlineNanos, Consumer<Answer> answer) {
     if (!mirror.isWhole() || mirror.seq() == 0) {
       answer.accept(

@@ -17,9 +17,12 @@ import tessera.discovery.DirectoryForwarder;
 import tessera.routing.RoutingRefusals;
 import tessera.runtime.Clock;
 
-/** Lists the whole fleet's servers and boards: from the mirror, or else as a keeper does. */
+/**
+ * Lists all the fleet's servers and boards, from the mirror if it is whole and otherwise by asking
+ * a keeper.
+ */
 final class FleetLister {
-  /** Each holds all the rosters until its last page has come. */
+  /** Limits concurrent listings, because each buffers all rosters until its last page arrives. */
   private static final int MAX_OPEN = 32;
 
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(4);

@@ -11,9 +11,10 @@ import tessera.liveness.FailureDetector;
 import tessera.runtime.Clock;
 
 /**
- * A planned stop. It adds nothing to the protocol: the server calls itself slow for good, so its
- * tokens and its clients' edits go elsewhere, and it stops once it is a follower that nobody needs.
- * The stop itself is a crash like any other, and no promise depends on any of this.
+ * Stops a server with little disruption, without adding anything to the protocol. The server
+ * permanently declares itself slow, so its ordering tokens and its clients' edits move elsewhere.
+ * It stops once it is only a follower that no group needs. To the other servers the stop is an
+ * ordinary crash, and no guarantee depends on this class.
  */
 public final class GracefulShutdown {
   public static final long PATIENCE_NANOS = SECONDS.toNanos(20);
@@ -31,12 +32,14 @@ public final class GracefulShutdown {
     this.clock = clock;
   }
 
-  /** Starts to hand over. The server goes on voting, and answering whoever still asks it. */
+  /** Starts the handover. The server continues to vote and to answer requests. */
   public void begin() {
     liveness.leave();
   }
 
-  /** Runs {@code stop} as soon as waiting would help no group, or patience is at an end. */
+  /**
+   * Runs {@code stop} as soon as further waiting would help no group, or when the timeout expires.
+   */
   public void finish(Runnable stop) {
     poll(clock.nanos() + PATIENCE_NANOS, stop);
   }

@@ -17,16 +17,17 @@ import tessera.routing.RoutingRefusals;
 import tessera.routing.TimeoutQueue;
 
 /**
- * Reads several boards as one cut. It is an empty multi-board edit: it takes a place in the one
- * order over all boards, and each board is copied when that place comes up.
+ * Reads a consistent cut of several boards. The read acts as an empty multi-board edit: it takes a
+ * position in the global order, and each board is copied when it reaches that position.
  *
- * <p>It changes nothing, so it needs no decider. A board may drop its fence at any time, and the
- * read is then refused.
+ * <p>The read changes nothing, so it needs no decider. A board may drop its fence at any time, in
+ * which case the read is refused.
  */
 final class MultiBoardRead {
   /**
-   * Moves queue up behind a fence, and only its vote names it. So a step is given at least this
-   * long, however soon the reader gives up: a vote that nobody awaited would leave its fence up.
+   * The minimum timeout of a step, however soon the reader gives up. Moves queue behind a fence,
+   * and releasing it requires its vote, so a vote that arrived after the timeout would leave the
+   * fence in place.
    */
   private static final long STEP_NANOS = SECONDS.toNanos(1);
 
@@ -57,7 +58,7 @@ final class MultiBoardRead {
             () -> fail(RoutingRefusals.noMajority("not all of " + boards + " answered in time")));
   }
 
-  /** Begins under a name that no other read or edit has. */
+  /** Starts the read, with an id that no other read or edit has. */
   void begin(EditId id) {
     boards.forEach(
         board -> send(new MultiBoardStep.Fence(board, id), given -> onVote(board, given)));

@@ -13,7 +13,7 @@ import tessera.board.multiboard.StepSender;
 import tessera.discovery.BoardResolver;
 import tessera.routing.TimeoutQueue;
 
-/** Where a client's request that names several boards enters the cluster. */
+/** The entry point for clients' edits and reads that involve several boards. */
 final class MultiBoardRequestHandler {
   private final Member self;
   private final BoardResolver resolver;
@@ -39,8 +39,9 @@ final class MultiBoardRequestHandler {
   }
 
   /**
-   * Sends an edit to its decider, the first of its boards by name. Since the set of boards alone
-   * fixes that, a resend finds the same outcome, and racing moves meet on the same board first.
+   * Sends an edit to its decider, which is the first of its boards by name. The decider depends
+   * only on the set of boards, so a resend finds the same outcome, and competing moves reach the
+   * same board first.
    */
   void edit(Request.Edit edit, long deadlineNanos, Consumer<Reply> reply) {
     List<Request.Part> parts =
@@ -58,14 +59,15 @@ final class MultiBoardRequestHandler {
   }
 
   void read(Request.ReadCut read, long deadlineNanos, Consumer<Answer> answer) {
-    // No token has an empty subject, so no client's edit has this name.
+    // No token has an empty subject, so this id cannot collide with a client's edit.
     var id = new EditId("", Long.toHexString(self.incarnation()), ++reads);
     new MultiBoardRead(read.boards(), stepSender, deadlines, deadlineNanos, answer).begin(id);
   }
 
   /**
-   * Looks at each part, the decider's last. A missing board or a malformed part is told here, while
-   * the edit can still be called invalid; once boards are asked, it could only be aborted.
+   * Validates each part, the decider's last. A missing board or a malformed part must be reported
+   * here, while the edit can still be called invalid. Once the boards have been asked, it could
+   * only be aborted.
    */
   private void vet(Request.Edit edit, int index, long deadlineNanos, Consumer<Reply> reply) {
     Request.Part part = edit.parts().get(index);

@@ -71,8 +71,8 @@ import tessera.runtime.Workers;
 
 /**
  * One Tessera server process: boards, routing and the directory, built on a {@link GroupNode}. The
- * real event loop and the simulator drive that node alike, and call the {@link #service} within its
- * turns.
+ * real event loop and the simulator drive that node in the same way, and call the {@link #service}
+ * within its turns.
  */
 public final class Node {
   /** The gauges that add up to all the memory held for resending. */
@@ -108,7 +108,7 @@ public final class Node {
   }
 
   /**
-   * Does the same with a decorator of the applications, through which every delivery can be seen.
+   * Recovers the boards with a decorator around the applications, which can observe every delivery.
    */
   public Node(
       NodeConfig config,
@@ -288,12 +288,14 @@ public final class Node {
     return metrics;
   }
 
-  /** Replaces the configured secret: the links speak under the first, and listen under all. */
+  /**
+   * Replaces the configured secret. The links send with the first secret, and accept any of them.
+   */
   public void useSecrets(List<byte[]> secrets) {
     links.useSecrets(secrets);
   }
 
-  /** The boards come before the router that serves from them, and send through it. */
+  /** Breaks a construction cycle: the boards are built before the router, but send through it. */
   private void sendStep(MultiBoardStep step, long timeoutNanos, Consumer<Answer> answer) {
     stepSender.send(step, timeoutNanos, answer);
   }
@@ -309,7 +311,10 @@ public final class Node {
     return random.nextLong(1, Long.MAX_VALUE);
   }
 
-  /** The router comes before the parts that serve its peers, as they send through it. */
+  /**
+   * Breaks a construction cycle: the router is built before the handlers that it calls, because
+   * they send through it.
+   */
   private final class PeerRequestHandler implements ServerRequestHandler {
     @Override
     public void serve(Request request, Consumer<Answer> answer) {

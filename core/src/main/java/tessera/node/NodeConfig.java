@@ -10,14 +10,14 @@ import tessera.group.api.GroupSettings;
 import tessera.log.LogSettings;
 
 /**
- * What a server is started with. A restart uses the same, also after its disk was wiped.
+ * A server's startup configuration. A restart uses the same values, even after the disk was wiped.
  *
- * @param advertised where peers and clients reach it
- * @param seeds the servers that found the cluster, and that others find it by; they may include
- *     this one
+ * @param advertised the address at which peers and clients reach it
+ * @param seeds the servers that found the cluster and through which others find it; they may
+ *     include this one
  * @param secret the cluster's secret, from which the links derive their keys
- * @param apps the kinds of board that clients may make
- * @param datagramBudget how many a second the machine can afford to send, and to receive
+ * @param apps the kinds of board that clients may create
+ * @param datagramBudget how many datagrams a second the machine can afford to send, and to receive
  */
 public record NodeConfig(
     ServerId name,

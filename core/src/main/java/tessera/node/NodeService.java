@@ -22,7 +22,7 @@ import tessera.presence.PresenceRelay;
 import tessera.routing.Router;
 import tessera.routing.TimeoutQueue;
 
-/** The {@link Service} of one node: it hands each request to the part that sees it through. */
+/** The {@link Service} of one node, which dispatches each request to its handler. */
 final class NodeService implements Service {
   /** Starts a {@link tessera.discovery.ClusterBootstrap}. */
   interface ClusterCreator {
@@ -130,7 +130,7 @@ final class NodeService implements Service {
     return watch;
   }
 
-  /** A little early, so that the answer has time to reach the client. */
+  /** Returns a slightly early deadline, so that the answer has time to reach the client. */
   private long deadlineAfter(long timeoutMillis) {
     long timeoutNanos = MILLISECONDS.toNanos(Math.min(timeoutMillis, MAX_TIMEOUT_MILLIS));
     return deadlines.nanos() + timeoutNanos - timeoutNanos / 32;

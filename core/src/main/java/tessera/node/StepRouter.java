@@ -7,7 +7,10 @@ import tessera.board.multiboard.StepSender;
 import tessera.discovery.BoardResolver;
 import tessera.runtime.Clock;
 
-/** Delivers the boards' steps as it would a client's requests: by name, to whoever can serve. */
+/**
+ * Routes the steps of multi-board edits like clients' requests: by board name, to any member that
+ * can serve them.
+ */
 final class StepRouter implements StepSender {
   private final BoardResolver resolver;
   private final Clock clock;

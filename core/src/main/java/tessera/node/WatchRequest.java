@@ -19,9 +19,9 @@ import tessera.routing.Router;
 import tessera.routing.RoutingRefusals;
 import tessera.routing.TimeoutQueue;
 
-/** A client's watch, which can be cancelled also while its board is still being looked for. */
+/** A client's watch, which can be cancelled even while its board is still being resolved. */
 final class WatchRequest implements Service.Watch {
-  /** How often a local watch looks for a replica that the roster promises. */
+  /** How often a local watch checks for a replica that the roster says should be here. */
   private static final long POLL_NANOS = MILLISECONDS.toNanos(20);
 
   private static final long CATCH_UP_PATIENCE_NANOS = MILLISECONDS.toNanos(1_500);
@@ -34,8 +34,8 @@ final class WatchRequest implements Service.Watch {
   private int attempts;
   private boolean cancelled;
   private boolean toldCatchingUp;
-  private boolean isLevelling;
-  private boolean isMirrorLevel;
+  private boolean isMirrorCatchingUp;
+  private boolean isMirrorCaughtUp;
 
   WatchRequest(
       OptionalLong after, long deadlineNanos, Consumer<Reply> reply, Consumer<Event> events) {
@@ -45,7 +45,7 @@ final class WatchRequest implements Service.Watch {
     this.events = events;
   }
 
-  /** Draws on whichever member can serve. */
+  /** Watches through any member that can serve. */
   void beginAnywhere(Route route, Router router, BoardResolver resolver) {
     Consumer<Answer> first =
         given -> {
@@ -64,14 +64,15 @@ final class WatchRequest implements Service.Watch {
     Service.Watch opened =
         router.watch(route, resolver::latest, after, deadlineNanos, first, events);
     if (attempt == attempts) {
-      draw(opened);
+      setSource(opened);
     }
   }
 
   /**
-   * Draws on this server's own replica, through all its ups and downs. One that has yet to catch up
-   * may have been replaced while its server was down, and the mirror on its disk knows no better.
-   * So the answer waits until the replica has caught up, or the mirror has (promise 6).
+   * Watches this server's own replica, whatever its status later becomes. A replica that has not
+   * caught up may have been replaced while the server was down, and the mirror on disk would not
+   * show that. The answer therefore waits until either the replica or the mirror has caught up
+   * (promise 6).
    */
   void beginLocally(
       Route first,
@@ -95,30 +96,32 @@ final class WatchRequest implements Service.Watch {
                   + "; ask one of "
                   + route.roster().servers()));
     } else if (replica != null
-        && (isMirrorLevel || replica.group().status() != Group.Status.CATCHING_UP)) {
-      draw(replica.watch(after, event -> onLocalEvent(route.board(), event)));
+        && (isMirrorCaughtUp || replica.group().status() != Group.Status.CATCHING_UP)) {
+      setSource(replica.watch(after, event -> onLocalEvent(route.board(), event)));
       answer(new Answer.Watching());
-      mindCatchingUp(route.board(), replica, deadlines);
+      reportSlowCatchUp(route.board(), replica, deadlines);
     } else if (deadlines.nanos() + POLL_NANOS < deadlineNanos) {
-      levelMirror(resolver);
+      catchUpMirror(resolver);
       deadlines.after(POLL_NANOS, () -> beginLocally(route, self, resolver, boards, deadlines));
     } else {
       answer(RoutingRefusals.catchingUp(self + " has yet to catch up with " + route.board()));
     }
   }
 
-  private void levelMirror(BoardResolver resolver) {
-    if (!isLevelling) {
-      isLevelling = true;
-      resolver.catchUp(deadlineNanos, () -> isMirrorLevel = true, () -> isLevelling = false);
+  private void catchUpMirror(BoardResolver resolver) {
+    if (!isMirrorCatchingUp) {
+      isMirrorCatchingUp = true;
+      resolver.catchUp(
+          deadlineNanos, () -> isMirrorCaughtUp = true, () -> isMirrorCatchingUp = false);
     }
   }
 
   /**
-   * A replica is silent until it has caught up, and may not even know its name. If that lasts, as
-   * it does on a minority side, the watcher must not take it for a quiet board.
+   * Reports a stall if the replica takes long to catch up, as it does in a minority partition.
+   * Until it has caught up, a replica emits no events and may not know its name, so the watcher
+   * could mistake it for an idle board.
    */
-  private void mindCatchingUp(String name, Board replica, TimeoutQueue deadlines) {
+  private void reportSlowCatchUp(String name, Board replica, TimeoutQueue deadlines) {
     Group.Status status = replica.group().status();
     if (cancelled) {
       return;
@@ -135,7 +138,7 @@ final class WatchRequest implements Service.Watch {
                   new Event.Stalled(
                       name, "this server's replica has yet to catch up with its group"));
             }
-            mindCatchingUp(name, replica, deadlines);
+            reportSlowCatchUp(name, replica, deadlines);
           });
     } else if (toldCatchingUp) {
       toldCatchingUp = false;
@@ -143,7 +146,10 @@ final class WatchRequest implements Service.Watch {
     }
   }
 
-  /** Once the replica says that it is stalled, it will also say when that ends. */
+  /**
+   * Forwards an event. Once the replica itself reports a stall, it will also report the end of that
+   * stall.
+   */
   private void onLocalEvent(String name, Event event) {
     if (event instanceof Event.Ended) {
       cancelled = true;
@@ -168,7 +174,7 @@ final class WatchRequest implements Service.Watch {
     }
   }
 
-  private void draw(Service.Watch opened) {
+  private void setSource(Service.Watch opened) {
     source = opened;
     if (cancelled) {
       opened.cancel();

@@ -1,12 +1,11 @@
 /**
- * One whole server, without its sockets and files: {@link tessera.node.Node} wires the layers
- * together and offers them as a {@link tessera.api.Service}.
+ * One complete server, apart from its sockets and files. {@link tessera.node.Node} wires the layers
+ * together and exposes them as a {@link tessera.api.Service}.
  *
- * <p>The rest of the package takes a client's request from a board's name to its answer. Joining
- * the cluster belongs to {@code tessera.cluster}, and making and moving boards to {@code
- * tessera.fleet}.
+ * <p>The rest of the package dispatches clients' requests. Joining the cluster belongs to {@code
+ * tessera.discovery}, and creating and moving boards to {@code tessera.control}.
  *
- * <p>One thread owns a node.
+ * <p>A node is confined to one thread.
  */
 @NullMarked
 package tessera.node;

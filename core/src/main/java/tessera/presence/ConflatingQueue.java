@@ -13,17 +13,17 @@ import tessera.link.Links;
 import tessera.runtime.Clock;
 
 /**
- * The notes that wait for room on the link to one peer. A newer note takes the place of an older
- * one on its topic, so a slow link carries fewer cursors, not later ones. All presence shares one
- * stream, and so takes at most one board's share of the link.
+ * The presence messages that are waiting for room on the link to one peer. A newer message replaces
+ * an older one on the same topic, so a slow link carries fewer cursor updates instead of older
+ * ones. All presence shares one stream, and so takes at most one board's share of the link.
  */
 final class ConflatingQueue implements Links.Source {
-  /** When it is full, the note that has waited longest is dropped. */
-  static final int MAX_NOTES = 2_048;
+  /** The queue's capacity. When it is full, the oldest message is dropped. */
+  static final int MAX_MESSAGES = 2_048;
 
   private static final long STALE_NANOS = SECONDS.toNanos(2);
 
-  private record Waiting(PresenceMessage note, long sinceNanos) {}
+  private record Waiting(PresenceMessage message, long sinceNanos) {}
 
   private final Links.Channel channel;
   private final Clock clock;
@@ -36,10 +36,10 @@ final class ConflatingQueue implements Links.Source {
     this.channel = links.channel(peer, Links.Protocol.PRESENCE, 0, this);
   }
 
-  void add(PresenceMessage note) {
-    if (byTopic.put(note.topic(), new Waiting(note, clock.nanos())) != null) {
+  void add(PresenceMessage message) {
+    if (byTopic.put(message.topic(), new Waiting(message, clock.nanos())) != null) {
       dropped.increment();
-    } else if (byTopic.size() > MAX_NOTES) {
+    } else if (byTopic.size() > MAX_MESSAGES) {
       takeOldest();
       dropped.increment();
     }
@@ -51,7 +51,7 @@ final class ConflatingQueue implements Links.Source {
     while (!byTopic.isEmpty()) {
       Waiting waiting = takeOldest();
       if (clock.nanos() - waiting.sinceNanos() < STALE_NANOS) {
-        return waiting.note().toBytes();
+        return waiting.message().toBytes();
       }
       dropped.increment();
     }

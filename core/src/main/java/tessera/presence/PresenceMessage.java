@@ -4,18 +4,18 @@ import tessera.api.Presence;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 
-/** What servers tell each other. A {@code LISTEN} names only a board. */
+/** A presence message between servers. A {@code LISTEN} carries only a board's name. */
 record PresenceMessage(Kind kind, Presence presence) {
   enum Kind {
-    /** To a relay: send me this board's presence for a while. */
+    /** Asks a relay to send this board's presence for the length of a lease. */
     LISTEN,
-    /** To a relay: pass this on. */
+    /** Asks a relay to forward this update to its listeners. */
     OFFER,
-    /** From a relay, to be shown and go no further. */
+    /** An update from a relay. It is delivered to local participants and not forwarded again. */
     RELAYED
   }
 
-  /** Of two notes with the same topic, only the later is worth sending. */
+  /** The conflation key: of two messages with the same topic, only the later needs to be sent. */
   record Topic(Kind kind, String board, String subject, String client) {}
 
   static PresenceMessage listen(String board) {

@@ -19,17 +19,23 @@ import tessera.base.ServerId;
 import tessera.link.Links;
 import tessera.runtime.Clock;
 
-/** One server's part in presence: its own clients' seats, and relaying for its boards. */
+/**
+ * Handles presence on one server. It serves the participants among its own clients, and relays
+ * updates for the boards that it replicates.
+ */
 public final class PresenceRelay {
-  static final int MAX_WORDS_PER_SEAT_PER_SECOND = 30;
+  static final int MAX_UPDATES_PER_PARTICIPANT_PER_SECOND = 30;
   static final long RENEW_NANOS = SECONDS.toNanos(2);
   static final long LEASE_NANOS = 3 * RENEW_NANOS;
 
-  /** Over all boards, to seats and to peers: edits must never wait behind cursors. */
+  /**
+   * The limit on copies to participants and peers, over all boards. It keeps edits from waiting
+   * behind cursor updates.
+   */
   private static final int MAX_COPIES_PER_SECOND = 50_000;
 
-  /** Seats and listeners beyond this many boards hear nothing. */
-  private static final int MAX_ROOMS = 20_000;
+  /** Participants and listeners on boards beyond this number receive nothing. */
+  private static final int MAX_BOARDS = 20_000;
 
   private final ServerId self;
   private final Links links;
@@ -44,10 +50,10 @@ public final class PresenceRelay {
   private final Map<ServerId, ConflatingQueue> queues = new HashMap<>();
 
   /**
-   * Starts listening to peers.
+   * Creates the relay and registers it with the links.
    *
-   * @param rosters gives a board's roster, or none if this server does not know the board
-   * @param isUp whether a server is worth sending to
+   * @param rosters gives a board's roster, or an empty list if this server does not know the board
+   * @param isUp whether a server may be up, and so is worth sending to
    */
   public PresenceRelay(
       ServerId self,
@@ -68,7 +74,7 @@ public final class PresenceRelay {
     links.register(Links.Protocol.PRESENCE, new Receiver());
   }
 
-  /** The listener must not call back into presence. */
+  /** Adds a participant to a board. The listener must not call back into this class. */
   public Presence.Participant join(String board, Consumer<Presence> listener) {
     PresenceSubscribers subscribers = open(board);
     var participant = new Participant(subscribers);
@@ -83,7 +89,7 @@ public final class PresenceRelay {
     PresenceSubscribers subscribers = byBoard.get(board);
     if (subscribers == null) {
       subscribers = new PresenceSubscribers(board);
-      if (byBoard.size() < MAX_ROOMS) {
+      if (byBoard.size() < MAX_BOARDS) {
         byBoard.put(board, subscribers);
         renewal.setWithin(RENEW_NANOS);
       }
@@ -112,17 +118,17 @@ public final class PresenceRelay {
     }
   }
 
-  private void publish(PresenceSubscribers subscribers, Presence presence, Participant speaker) {
-    show(subscribers, presence, speaker);
+  private void publish(PresenceSubscribers subscribers, Presence presence, Participant sender) {
+    deliverLocally(subscribers, presence, sender);
     List<ServerId> roster = rosters.apply(subscribers.board);
     if (roster.contains(self)) {
       relay(subscribers, presence, self);
       return;
     }
-    // From the end, since the first is most likely the sequencer, which has enough to do.
+    // Search from the end, since the first server is probably the sequencer and so the busiest.
     for (int rank = roster.size() - 1; rank >= 0; rank--) {
       if (isUp.test(roster.get(rank))) {
-        if (afford(subscribers, 1)) {
+        if (takeTokens(subscribers, 1)) {
           send(roster.get(rank), new PresenceMessage(PresenceMessage.Kind.OFFER, presence));
         }
         return;
@@ -130,12 +136,12 @@ public final class PresenceRelay {
     }
   }
 
-  private void show(
-      PresenceSubscribers subscribers, Presence presence, @Nullable Participant speaker) {
-    if (afford(subscribers, subscribers.participants.size() - (speaker == null ? 0 : 1))) {
+  private void deliverLocally(
+      PresenceSubscribers subscribers, Presence presence, @Nullable Participant sender) {
+    if (takeTokens(subscribers, subscribers.participants.size() - (sender == null ? 0 : 1))) {
       subscribers.participants.forEach(
           (participant, listener) -> {
-            if (!participant.equals(speaker)) {
+            if (!participant.equals(sender)) {
               listener.accept(presence);
             }
           });
@@ -143,37 +149,40 @@ public final class PresenceRelay {
   }
 
   private void relay(PresenceSubscribers subscribers, Presence presence, ServerId origin) {
-    if (afford(
+    if (takeTokens(
         subscribers,
         subscribers.listeners.size() - (subscribers.listeners.containsKey(origin) ? 1 : 0))) {
-      var note = new PresenceMessage(PresenceMessage.Kind.RELAYED, presence);
+      var message = new PresenceMessage(PresenceMessage.Kind.RELAYED, presence);
       for (ServerId listener : subscribers.listeners.keySet()) {
         if (!listener.equals(origin)) {
-          send(listener, note);
+          send(listener, message);
         }
       }
     }
   }
 
-  private boolean afford(PresenceSubscribers subscribers, int count) {
-    boolean afforded =
+  private boolean takeTokens(PresenceSubscribers subscribers, int count) {
+    boolean isAllowed =
         subscribers.copies.take(count, clock.nanos()) && copies.take(count, clock.nanos());
-    (afforded ? passed : dropped).add(count);
-    return afforded;
+    (isAllowed ? passed : dropped).add(count);
+    return isAllowed;
   }
 
-  private void send(ServerId peer, PresenceMessage note) {
+  private void send(ServerId peer, PresenceMessage message) {
     queues
         .computeIfAbsent(peer, unused -> new ConflatingQueue(peer, links, clock, dropped))
-        .add(note);
+        .add(message);
   }
 
   private final class Participant implements Presence.Participant {
     private final PresenceSubscribers subscribers;
-    private final TokenBucket words = new TokenBucket(MAX_WORDS_PER_SEAT_PER_SECOND);
+    private final TokenBucket updates = new TokenBucket(MAX_UPDATES_PER_PARTICIPANT_PER_SECOND);
 
-    /** What the others last heard from it, unless that was its leaving. */
-    private @Nullable Presence said;
+    /**
+     * The last update published for this participant, or null if there is none or it has been
+     * withdrawn.
+     */
+    private @Nullable Presence lastPublished;
 
     Participant(PresenceSubscribers subscribers) {
       this.subscribers = subscribers;
@@ -183,8 +192,8 @@ public final class PresenceRelay {
     public void announce(Presence presence) {
       if (presence.dataJson() == null) {
         withdraw();
-      } else if (words.take(1, clock.nanos())) {
-        said = presence;
+      } else if (updates.take(1, clock.nanos())) {
+        lastPublished = presence;
         publish(subscribers, presence, this);
       } else {
         dropped.increment();
@@ -198,9 +207,9 @@ public final class PresenceRelay {
     }
 
     private void withdraw() {
-      if (said != null) {
-        publish(subscribers, said.left(), this);
-        said = null;
+      if (lastPublished != null) {
+        publish(subscribers, lastPublished.left(), this);
+        lastPublished = null;
       }
     }
   }
@@ -213,16 +222,16 @@ public final class PresenceRelay {
 
     @Override
     public void onMessage(Member from, int stream, Decoder message) {
-      PresenceMessage note = PresenceMessage.read(message.rest());
-      Presence presence = note.presence();
-      if (note.kind() == PresenceMessage.Kind.LISTEN) {
+      PresenceMessage received = PresenceMessage.read(message.rest());
+      Presence presence = received.presence();
+      if (received.kind() == PresenceMessage.Kind.LISTEN) {
         open(presence.board()).listeners.put(from.server(), clock.nanos() + LEASE_NANOS);
         return;
       }
       PresenceSubscribers subscribers = byBoard.get(presence.board());
       if (subscribers != null) {
-        show(subscribers, presence, null);
-        if (note.kind() == PresenceMessage.Kind.OFFER) {
+        deliverLocally(subscribers, presence, null);
+        if (received.kind() == PresenceMessage.Kind.OFFER) {
           relay(subscribers, presence, from.server());
         }
       }

@@ -2,7 +2,7 @@ package tessera.presence;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-/** A rate limit that needs no timer: a token bucket that holds one second's worth. */
+/** A token bucket rate limiter that holds one second of tokens and needs no timer. */
 final class TokenBucket {
   private static final long BURST_NANOS = SECONDS.toNanos(1);
 
@@ -13,7 +13,10 @@ final class TokenBucket {
     this.nanosEach = BURST_NANOS / perSecond;
   }
 
-  /** May overdraw, so that a word for more seats than the rate allows is slowed, not silenced. */
+  /**
+   * Takes tokens unless the bucket is empty. It may overdraw, so that an update with more
+   * recipients than the bucket holds can still be sent occasionally.
+   */
   boolean take(int count, long nowNanos) {
     if (spentUntilNanos - nowNanos >= BURST_NANOS) {
       return false;

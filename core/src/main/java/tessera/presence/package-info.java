@@ -1,16 +1,16 @@
 /**
- * Passes cursors and drags between the people on a board.
+ * Passes presence, such as cursor positions and drags, between the people on a board.
  *
- * <p>Presence is the opposite of an edit: never logged, never ordered, and dropped at the first
- * sign of pressure, since a newer word is always on its way. No server keeps it. Clients repeat
- * themselves, and forget those who don't.
+ * <p>Unlike an edit, a presence update is never logged or ordered, and it is dropped under load
+ * because a newer one will follow. No server stores presence. Clients resend their own periodically
+ * and expire those who stop.
  *
- * <p>A server with a seat on a board <em>listens</em> at every server of the board's roster, and
- * <em>offers</em> each word to just one of them, which relays it. So servers need not agree on who
- * the relay is, and a relay's death loses only what was sent before it was noticed. A board on
- * which nobody has a seat costs nothing.
+ * <p>A server with a participant on a board <em>listens</em> at every server in the board's roster,
+ * and <em>offers</em> each update to just one of them, which relays it. Servers therefore need not
+ * agree on which is the relay, and a relay's failure loses only what was sent before it was
+ * detected. A board with no participants costs nothing.
  *
- * <p>The node's thread owns everything here.
+ * <p>Everything here runs on the server's event loop.
  */
 @NullMarked
 package tessera.presence;

@@ -2,12 +2,18 @@ package tessera.routing;
 
 import tessera.api.Event;
 
-/** Takes the events of one replica, on this server or another. No call comes before it is open. */
+/**
+ * Receives the events of one replica, on this server or another. No event arrives before {@link
+ * #onOpened}.
+ */
 interface EventFeed {
   void onOpened(boolean stalled);
 
   void onEvent(Event event);
 
-  /** The last call: the replica cannot serve, is out of reach, or this server fell behind it. */
+  /**
+   * The last call. It means that the replica cannot serve, is unreachable, or is too far ahead of
+   * this server.
+   */
   void onClosed();
 }

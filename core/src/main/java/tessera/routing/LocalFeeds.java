@@ -13,8 +13,8 @@ import tessera.board.Board;
 import tessera.group.api.GroupId;
 
 /**
- * Feeds from this server's own replicas. A replica that must catch up merely falls silent; here its
- * feeds are closed, so that their watchers move to another member.
+ * The event feeds from this server's own replicas. A replica that has to catch up simply stops
+ * producing events, so this class closes its feeds and their watchers move to another member.
  */
 final class LocalFeeds {
   private final LocalReplicaHandler replicas;
@@ -24,7 +24,10 @@ final class LocalFeeds {
     this.replicas = replicas;
   }
 
-  /** Opens the feed within this call, or returns null if there is no replica fit to show. */
+  /**
+   * Opens the feed within this call, or returns null if there is no local replica that may be
+   * watched.
+   */
   Service.@Nullable Watch open(GroupId group, OptionalLong after, EventFeed feed) {
     Board board = replicas.watchable(group);
     if (board == null) {

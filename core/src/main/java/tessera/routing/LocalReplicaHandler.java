@@ -14,7 +14,7 @@ import tessera.board.BoardTable;
 import tessera.group.api.Group;
 import tessera.group.api.GroupId;
 
-/** Serves requests from this server's own replicas, whoever asks. */
+/** Serves requests from this server's own replicas, for local clients and for peers alike. */
 final class LocalReplicaHandler {
   private final ServerId self;
   private final BoardTable boards;
@@ -26,7 +26,10 @@ final class LocalReplicaHandler {
     this.serverHandler = serverHandler;
   }
 
-  /** Replies at most once, perhaps at once, and names the sequencer if that is another server. */
+  /**
+   * Serves a request. It replies at most once, possibly within this call, and names the sequencer
+   * if that is another server.
+   */
   void serve(GroupId group, Request request, Consumer<Reply> reply) {
     if (group.equals(ServerRequestHandler.GROUP)) {
       serverHandler.serve(request, given -> reply.accept(new Reply(given, null)));
@@ -71,7 +74,7 @@ final class LocalReplicaHandler {
     }
   }
 
-  /** The replica, if what it has delivered may be shown to a watcher. */
+  /** Returns the local replica if what it has delivered may be shown to a watcher, or else null. */
   @Nullable Board watchable(GroupId group) {
     Board board = boards.get(group);
     return board != null
@@ -84,9 +87,10 @@ final class LocalReplicaHandler {
   }
 
   /**
-   * False if the local replica knows that the peer is as stalled as itself. Were an edit sent
-   * there, and the peer then fell silent, a sure "refused" would have become an "unknown". A leaver
-   * can't know: those who have parted from it no longer tell it how they fare.
+   * Returns false if the local replica is stalled and knows that the peer is too. If an edit were
+   * sent there and the peer then stopped answering, a definite "refused" would have become
+   * "unknown". A replica that is leaving cannot know, because members that have removed it no
+   * longer report their status to it.
    */
   boolean mayTakeEdits(GroupId group, ServerId peer) {
     Board board = boards.get(group);

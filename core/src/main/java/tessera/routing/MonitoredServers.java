@@ -15,16 +15,17 @@ import tessera.liveness.Liveness.Verdict;
 import tessera.runtime.Clock;
 
 /**
- * Has the failure detector judge the servers that requests go to, for as long as they are in use.
- * Judging the whole fleet all the time would cost every server a heartbeat to every other.
+ * Has the failure detector monitor the servers that requests go to, under a lease that lasts while
+ * they are in use. Monitoring the whole fleet all the time would require all-to-all heartbeats.
  *
- * <p>Leases are short. Judging a server costs twenty datagrams a second, and starting afresh one
- * round trip; and within half a minute a server's moves to other ports touch hundreds of others.
+ * <p>Leases are short. Monitoring a server costs twenty datagrams a second, whereas starting again
+ * costs one round trip, and within half a minute a server's moves to other ports touch hundreds of
+ * other servers.
  */
 public final class MonitoredServers {
   private static final long LEASE_NANOS = MILLISECONDS.toNanos(500);
 
-  /** For those who ask now and then, and do not wait for a verdict. */
+  /** The lease for callers that ask only occasionally and do not wait for a verdict. */
   private static final long LONG_LEASE_NANOS = SECONDS.toNanos(30);
 
   private static final long SWEEP_NANOS = LEASE_NANOS / 2;
@@ -38,7 +39,10 @@ public final class MonitoredServers {
   private final Clock.Timer sweeper;
   private final Map<ServerId, Lease> leases = new LinkedHashMap<>();
 
-  /** Bounded by the requests and watches that are open: each waits here at most once. */
+  /**
+   * The actions that wait for a verdict. Each open request or watch appears at most once, which
+   * bounds the set.
+   */
   private final Set<Runnable> awaitingVerdict = new LinkedHashSet<>();
 
   public MonitoredServers(Liveness liveness, Clock clock) {
@@ -48,7 +52,7 @@ public final class MonitoredServers {
     liveness.addListener(server -> wakeAll());
   }
 
-  /** Starts judging the server, or goes on doing so. */
+  /** Starts monitoring the server, or renews its lease. */
   public void use(ServerId server) {
     lease(server, LEASE_NANOS);
   }
@@ -72,19 +76,25 @@ public final class MonitoredServers {
     return liveness.isSlow(server);
   }
 
-  /** Whether it is believed down. One that is not being judged is neither alive nor down. */
+  /**
+   * Returns whether the server is believed to be down. A server that is not monitored is neither
+   * alive nor down.
+   */
   public boolean isDown(ServerId server) {
     Verdict verdict = liveness.verdict(server);
     return verdict == Verdict.SUSPECTED || verdict == Verdict.GONE;
   }
 
-  /** Whether it is not believed down. Asking counts as using it, so that a belief is formed. */
+  /**
+   * Returns true unless the server is believed to be down. It also starts monitoring the server, so
+   * that later calls have a verdict.
+   */
   public boolean mayBeUp(ServerId server) {
     lease(server, LONG_LEASE_NANOS);
     return !isDown(server);
   }
 
-  /** Runs the action once, at the next change in any verdict, or when it must renew its leases. */
+  /** Runs the action once, at the next change in any verdict or when leases must be renewed. */
   void awaitVerdict(Runnable action) {
     awaitingVerdict.add(action);
   }

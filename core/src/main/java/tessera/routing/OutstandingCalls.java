@@ -16,7 +16,7 @@ import tessera.base.ServerId;
 import tessera.group.api.GroupId;
 import tessera.liveness.Liveness;
 
-/** The requests that this server has forwarded, and whose answers it awaits. */
+/** The requests that this server has forwarded and that have not yet been answered. */
 final class OutstandingCalls {
   /** One forwarded request. */
   final class Call {
@@ -36,7 +36,7 @@ final class OutstandingCalls {
     /**
      * Stops waiting for the answer.
      *
-     * @return true if the request never left, and now never will
+     * @return true if the request was never sent, and now never will be
      */
     boolean withdraw() {
       close(peer, number);
@@ -57,12 +57,15 @@ final class OutstandingCalls {
         metrics.counter("requests_forwarded_total", "Requests sent on to another server");
   }
 
-  /** Forwards a request, or returns null if too much waits for that peer. The reply comes later. */
+  /**
+   * Forwards a request, or returns null if the queue to that peer is full. The reply comes after
+   * this call.
+   */
   @Nullable Call call(ServerId peer, GroupId group, Request request, Consumer<Reply> reply) {
 
     long number = ++lastNumber;
-    var ask = new RpcMessage.Call(number, liveness.latestStampNanos(peer), group, request);
-    RpcStream.QueuedMessage queued = rpcStreams.offer(peer, RpcStreams.CALLS, ask);
+    var message = new RpcMessage.Call(number, liveness.latestStampNanos(peer), group, request);
+    RpcStream.QueuedMessage queued = rpcStreams.offer(peer, RpcStreams.CALLS, message);
     if (queued == null) {
       return null;
     }
@@ -73,14 +76,14 @@ final class OutstandingCalls {
     return call;
   }
 
-  void onTell(ServerId peer, RpcMessage.Response tell) {
-    Call call = close(peer, tell.call());
+  void onResponse(ServerId peer, RpcMessage.Response response) {
+    Call call = close(peer, response.call());
     if (call != null) {
-      call.reply.accept(tell.reply());
+      call.reply.accept(response.reply());
     }
   }
 
-  /** Ends the calls to a peer that has fallen silent or restarted. */
+  /** Fails the calls to a peer that has stopped answering, become slow or restarted. */
   void onLost(ServerId peer) {
     String message = peer + " stopped answering";
     for (Call call : new ArrayList<>(openTo(peer).values())) {

@@ -12,7 +12,7 @@ import tessera.base.ServerId;
 import tessera.group.api.GroupId;
 import tessera.liveness.Liveness;
 
-/** The feeds that this server draws from its peers' replicas. */
+/** The event feeds that this server receives from its peers' replicas. */
 final class RemoteFeeds {
   private final RpcStreams rpcStreams;
   private final Liveness liveness;
@@ -24,11 +24,11 @@ final class RemoteFeeds {
     this.liveness = liveness;
   }
 
-  /** Asks for a feed, which is opened or closed later. */
+  /** Subscribes to a peer's replica. The feed is opened or closed after this call. */
   Service.Watch open(ServerId peer, GroupId group, OptionalLong after, EventFeed feed) {
     long number = ++lastNumber;
     from(peer).put(number, feed);
-    // A quiet board sends nothing, so only the detector can tell that its feed has died.
+    // An idle board sends nothing, so only the failure detector can notice a dead feed.
     liveness.monitor(peer);
     rpcStreams.send(peer, RpcStreams.CALLS, new RpcMessage.Subscribe(number, group, after));
     return () -> unsubscribe(peer, number);
@@ -55,7 +55,7 @@ final class RemoteFeeds {
     }
   }
 
-  /** Closes the feeds from a peer that has fallen silent or restarted. */
+  /** Closes the feeds from a peer that has stopped answering, become slow or restarted. */
   void onLost(ServerId peer) {
     for (long number : new ArrayList<>(from(peer).keySet())) {
       EventFeed feed = unsubscribe(peer, number);

@@ -15,7 +15,10 @@ import tessera.base.ServerId;
 import tessera.group.api.GroupId;
 import tessera.runtime.Clock;
 
-/** Sees requests through: to the local replica first, then round the roster. */
+/**
+ * Drives each request to an answer. It tries the local replica first, and then the other members of
+ * the roster in turn.
+ */
 final class RequestForwarder {
   /** Beyond this many open requests, new ones are refused as overloaded. */
   static final int MAX_OPEN = 100_000;
@@ -29,8 +32,11 @@ final class RequestForwarder {
   private final Counter open;
   private final Counter timedOut;
 
-  /** Where a group's token was last said to be, if not at home. At most one entry a board. */
-  private final Map<GroupId, ServerId> strayTokens = new HashMap<>();
+  /**
+   * The last reported sequencer of each group whose sequencer is not the preferred one. There is at
+   * most one entry per board.
+   */
+  private final Map<GroupId, ServerId> movedSequencers = new HashMap<>();
 
   RequestForwarder(
       ServerId self,
@@ -61,32 +67,33 @@ final class RequestForwarder {
   }
 
   int likelySequencerRank(Route route) {
-    ServerId stray = strayTokens.get(route.group());
-    return stray == null ? 0 : Math.max(0, route.roster().rankOf(stray));
+    ServerId moved = movedSequencers.get(route.group());
+    return moved == null ? 0 : Math.max(0, route.roster().rankOf(moved));
   }
 
   /**
-   * One request, with one attempt under way at a time. Trying an edit again elsewhere is safe,
-   * because a board applies it once; what needs care is what may be said when all attempts fail.
+   * One request, with one attempt in progress at a time. Retrying an edit elsewhere is safe,
+   * because a board applies it only once. The subtle part is which answer may be given when all
+   * attempts fail.
    */
   private final class ForwardedRequest implements Runnable {
     private final Route route;
     private final Request request;
     private final Consumer<Reply> reply;
     private final TimeoutQueue.Deadline deadline;
-    private @Nullable RosterIterator round;
+    private @Nullable RosterIterator candidates;
     private OutstandingCalls.@Nullable Call call;
     private boolean isLocalUntried;
     private boolean withLocalReplica;
     private boolean done;
 
-    /** Whether the call under way is a {@link #probe}, which leaves no doubt however it ends. */
+    /** Whether the current call is a {@link #probe}, which cannot put the outcome in doubt. */
     private boolean isProbing;
 
     /** Whether an attempt that has ended may yet take effect. */
     private boolean inDoubt;
 
-    /** The most telling of the failures so far. */
+    /** The most informative failure so far. */
     private @Nullable Answer failure;
 
     ForwardedRequest(Route route, Request request, long deadlineNanos, Consumer<Reply> reply) {
@@ -97,17 +104,20 @@ final class RequestForwarder {
     }
 
     void start() {
-      // A server whose own disk has stalled does better to ask the others.
+      // A server whose own disk has stalled skips its local replica and asks the others.
       isLocalUntried = route.roster().rankOf(self) >= 0 && !monitoredServers.isDown(self);
-      if (isLocalUntried && !(monitoredServers.isSlow(self) && needsTheOrder())) {
+      if (isLocalUntried && !(monitoredServers.isSlow(self) && needsOrdering())) {
         serveLocally();
       } else {
         run();
       }
     }
 
-    /** A slow replica may be seconds behind, and answers these only when it has caught up. */
-    private boolean needsTheOrder() {
+    /**
+     * Returns whether the request must pass through the group's total order. A slow replica may be
+     * seconds behind, and answers such a request only once it has caught up.
+     */
+    private boolean needsOrdering() {
       return request instanceof Request.Edit || request instanceof MultiBoardStep;
     }
 
@@ -132,15 +142,15 @@ final class RequestForwarder {
       if (done) {
         return;
       }
-      if (round == null) {
-        round =
+      if (candidates == null) {
+        candidates =
             new RosterIterator(route.roster(), likelySequencerRank(route), self, monitoredServers);
       }
-      ServerId peer = isLocalUntried ? round.nextBrisk() : round.next();
+      ServerId peer = isLocalUntried ? candidates.nextNotSlow() : candidates.next();
       while (peer != null
           && request instanceof Request.Edit
           && !replicas.mayTakeEdits(route.group(), peer)) {
-        peer = isLocalUntried ? round.nextBrisk() : round.next();
+        peer = isLocalUntried ? candidates.nextNotSlow() : candidates.next();
       }
       if (peer != null && request instanceof Request.Edit && !seesMajority()) {
         probe(peer);
@@ -148,7 +158,7 @@ final class RequestForwarder {
         forwardTo(peer);
       } else if (isLocalUntried) {
         serveLocally();
-      } else if (round.isOver()) {
+      } else if (candidates.isOver()) {
         fail(
             failure != null
                 ? failure
@@ -170,9 +180,9 @@ final class RequestForwarder {
     }
 
     /**
-     * Has the peer show, by a barrier, that it reaches a majority which this server does not. Were
-     * it cut off with us, and fell silent with the edit in its hands, a sure "refused" would have
-     * become an "unknown".
+     * Sends a barrier to check that the peer reaches a majority, which this server does not. If the
+     * peer were in our minority partition and stopped answering after it received the edit, a
+     * definite "refused" would have become "unknown".
      */
     private void probe(ServerId peer) {
       isProbing = true;
@@ -224,7 +234,7 @@ final class RequestForwarder {
         run();
       } else if (answer instanceof Answer.Invalid invalid) {
         if (invalid.reason() == Answer.Invalid.Reason.GONE) {
-          // Each member keeps as much history as its own disk allows.
+          // Another member may still have the history, since each keeps what its disk allows.
           failure = answer;
           run();
         } else {
@@ -241,9 +251,9 @@ final class RequestForwarder {
 
     private void noteSequencer(ServerId sequencer) {
       if (sequencer.equals(route.roster().server(0))) {
-        strayTokens.remove(route.group());
+        movedSequencers.remove(route.group());
       } else {
-        strayTokens.put(route.group(), sequencer);
+        movedSequencers.put(route.group(), sequencer);
       }
     }
 
@@ -254,7 +264,10 @@ final class RequestForwarder {
       fail(RoutingRefusals.noMajority(route.board() + " did not answer in time"));
     }
 
-    /** Refused and invalid both promise that nothing happened, so doubt outranks them. */
+    /**
+     * Ends the request with a failure. "Refused" and "invalid" both promise that nothing happened,
+     * so the answer is "unknown" if an attempt is still in doubt.
+     */
     private void fail(Answer answer) {
       if (inDoubt && request instanceof Request.Referral referral && !referral.isQuestion()) {
         finish(new Reply(new Answer.Unknown("the outcome is not known: ask again"), null));

@@ -11,9 +11,9 @@ import tessera.group.api.Roster;
  * One pass over the other members of a roster, which yields each at most once, and only while it is
  * known to be alive.
  *
- * <p>Sending to a server that merely is not suspected would be quicker on first contact. But then a
- * server that was cut off long ago would send its first edit into the void, and would have to call
- * it unknown where the contract wants it refused.
+ * <p>Sending to any server that is not suspected would be quicker on first contact. But then a
+ * server that was partitioned long ago would send its first edit to an unreachable peer, and would
+ * have to answer "unknown" where the contract requires "refused".
  */
 final class RosterIterator {
   private final MonitoredServers monitoredServers;
@@ -31,23 +31,25 @@ final class RosterIterator {
   }
 
   /**
-   * The next member to try, or null if there is none for now. A slow one is the last resort, so it
-   * waits for the verdicts on the others. Were each taken as it was first heard, the same news that
-   * it is slow would end the attempt, and a round could use up a roster that is all alive.
+   * Returns the next member to try, or null if there is none for now. A slow member is the last
+   * resort, and is returned only once all untried members have a verdict. If it were returned as
+   * soon as it was first heard, the report that it is slow would also end the attempt, and a pass
+   * could exhaust a roster whose members are all alive.
    */
   @Nullable ServerId next() {
-    ServerId brisk = nextBrisk();
-    return brisk != null || !areAllJudged() ? brisk : take(monitoredServers::isAlive);
+    ServerId fast = nextNotSlow();
+    return fast != null || !allHaveVerdicts() ? fast : take(monitoredServers::isAlive);
   }
 
-  private boolean areAllJudged() {
+  private boolean allHaveVerdicts() {
     return untried.stream()
         .allMatch(each -> monitoredServers.isAlive(each) || monitoredServers.isDown(each));
   }
 
-  /** As {@link #next}, but never one that is slow. */
-  @Nullable ServerId nextBrisk() {
-    // All at once, so that a dead roster takes one timeout to find out and not one each.
+  /** Like {@link #next}, but never returns a slow member. */
+  @Nullable ServerId nextNotSlow() {
+    // Monitor all at once, so that a dead roster is detected in one timeout and not one per
+    // member.
     untried.forEach(monitoredServers::use);
     return take(server -> monitoredServers.isAlive(server) && !monitoredServers.isSlow(server));
   }
@@ -61,7 +63,10 @@ final class RosterIterator {
     return null;
   }
 
-  /** Whether every member is tried or down. Otherwise a verdict is worth waiting for. */
+  /**
+   * Returns whether every member has been tried or is down. If not, the caller should wait for a
+   * verdict.
+   */
   boolean isOver() {
     return untried.stream().allMatch(monitoredServers::isDown);
   }

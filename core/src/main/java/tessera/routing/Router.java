@@ -19,7 +19,10 @@ import tessera.liveness.Liveness;
 import tessera.liveness.Liveness.Verdict;
 import tessera.runtime.Clock;
 
-/** Takes requests and watches for boards whose route is known, and dispatches peers' messages. */
+/**
+ * The entry point of this package. It accepts requests and watches for boards whose route is known,
+ * and dispatches routing messages from peers.
+ */
 public final class Router {
   private final Liveness liveness;
   private final MonitoredServers monitoredServers;
@@ -59,15 +62,16 @@ public final class Router {
     boards.addListener(localFeeds::onBoardChanged);
   }
 
-  /** Replies exactly once, by the deadline, and perhaps within this call. */
+  /** Submits a request. It replies exactly once, by the deadline, and possibly within this call. */
   public void submit(Route route, Request request, long deadlineNanos, Consumer<Reply> reply) {
     forwarder.submit(route, request, deadlineNanos, reply);
   }
 
   /**
-   * Answers exactly once, by the deadline. A watch that has begun lasts until it is cancelled.
+   * Starts a watch. It answers exactly once, by the deadline, and a watch that has begun lasts
+   * until it is cancelled.
    *
-   * @param latest gives the same group's route as it is now, or null once the board is deleted
+   * @param latest gives the same group's current route, or null once the board is deleted
    */
   public Service.Watch watch(
       Route route,
@@ -79,8 +83,11 @@ public final class Router {
     return subscriptions.watch(route, latest, after, deadlineNanos, answer, events);
   }
 
-  /** A member to send the board's clients to, if this server is swamped and that one is well. */
-  public @Nullable ServerId reliefFor(Route route) {
+  /**
+   * Returns a healthy member to redirect the board's clients to if this server is overloaded, or
+   * else null.
+   */
+  public @Nullable ServerId redirectTargetFor(Route route) {
     if (!liveness.isSwamped()) {
       return null;
     }
@@ -90,7 +97,10 @@ public final class Router {
         .orElse(null);
   }
 
-  /** Who held the board's token when this server last forwarded to it, or else its home. */
+  /**
+   * Returns the board's sequencer as of the last request that this server forwarded, or else its
+   * preferred sequencer.
+   */
   public ServerId likelySequencer(Route route) {
     return route.roster().server(forwarder.likelySequencerRank(route));
   }
@@ -131,10 +141,10 @@ public final class Router {
     public void onMessage(Member from, int stream, Decoder frame) {
       ServerId peer = from.server();
       RpcMessage message = rpcStreams.onFrame(peer, stream, frame.rest());
-      if (message instanceof RpcMessage.Call ask) {
-        rpcServer.onAsk(from, ask);
-      } else if (message instanceof RpcMessage.Response tell) {
-        calls.onTell(peer, tell);
+      if (message instanceof RpcMessage.Call call) {
+        rpcServer.onCall(from, call);
+      } else if (message instanceof RpcMessage.Response response) {
+        calls.onResponse(peer, response);
       } else if (message instanceof RpcMessage.Publish publish) {
         remoteFeeds.onPublish(peer, publish);
       } else if (message instanceof RpcMessage.Subscribe subscribe) {

@@ -2,7 +2,7 @@ package tessera.routing;
 
 import tessera.api.Answer;
 
-/** Refusals, each with the pause that suits its reason. */
+/** Creates refusals, each with a retry delay that suits its reason. */
 public final class RoutingRefusals {
   private RoutingRefusals() {}
 

@@ -12,29 +12,30 @@ import tessera.base.Encoder;
 import tessera.base.ServerId;
 import tessera.group.api.GroupId;
 
-/** What routers say to each other. The asking side numbers its calls and its subscriptions. */
+/** The messages between routers. The requesting side numbers its own calls and subscriptions. */
 sealed interface RpcMessage {
   /**
-   * Serve this from your own replica.
+   * Asks the recipient to serve a request from its own replica.
    *
-   * @param echoNanos a reading of the recipient's monotonic clock, from before this was sent
+   * @param echoNanos a reading of the recipient's monotonic clock from before this was sent, which
+   *     bounds the call's age
    */
   record Call(long call, long echoNanos, GroupId group, Request request) implements RpcMessage {}
 
-  /** The answer to an {@link Call}, with the group's sequencer if that is another server. */
+  /** The answer to a {@link Call}, with the group's sequencer if that is another server. */
   record Response(long call, Reply reply) implements RpcMessage {}
 
-  /** Send me your replica's events. */
+  /** Asks the recipient to stream its replica's events. */
   record Subscribe(long feed, GroupId group, OptionalLong after) implements RpcMessage {}
 
   record Unsubscribe(long feed) implements RpcMessage {}
 
-  /** Events follow. */
+  /** Accepts a subscription. Its events follow. */
   record Opened(long feed, boolean stalled) implements RpcMessage {}
 
   record Publish(long feed, Event event) implements RpcMessage {}
 
-  /** No more events follow, or none at all. Those that came had no gap. */
+  /** Ends or refuses a subscription. Any events that came before it had no gap. */
   record Closed(long feed) implements RpcMessage {}
 
   /** The tag that comes first on the wire. */
@@ -49,12 +50,15 @@ sealed interface RpcMessage {
   }
 
   static void write(RpcMessage message, Encoder out) {
-    if (message instanceof Call ask) {
-      out.choice(Kind.ASK).number(ask.call()).number(ask.echoNanos()).number(ask.group().number());
-      RequestCodec.write(ask.request(), out);
-    } else if (message instanceof Response tell) {
-      AnswerCodec.write(tell.reply().answer(), out.choice(Kind.TELL).number(tell.call()));
-      ServerId sooner = tell.reply().sooner();
+    if (message instanceof Call call) {
+      out.choice(Kind.ASK)
+          .number(call.call())
+          .number(call.echoNanos())
+          .number(call.group().number());
+      RequestCodec.write(call.request(), out);
+    } else if (message instanceof Response response) {
+      AnswerCodec.write(response.reply().answer(), out.choice(Kind.TELL).number(response.call()));
+      ServerId sooner = response.reply().sooner();
       out.flag(sooner != null);
       if (sooner != null) {
         sooner.write(out);

@@ -25,23 +25,26 @@ import tessera.liveness.Liveness;
 import tessera.runtime.Clock;
 
 /**
- * Answers peers' calls and feeds their subscriptions, from this server's own replicas.
+ * Answers peers' calls and streams events for their subscriptions, from this server's own replicas.
  *
- * <p>Nothing piles up for a slow peer. Its feed is closed behind the events already queued, and it
- * subscribes again from the last that it got: the board's history is the buffer.
+ * <p>Events do not accumulate for a slow peer. Its feed is closed after the events that are already
+ * queued, and it subscribes again from the last one that it received. The board's history serves as
+ * the buffer.
  */
 final class RpcServer {
   static final int MAX_FEEDS_PER_PEER = 100_000;
 
   /**
-   * A link delivers after a partition of any length. An edit's outcome may be forgotten by then,
-   * and a stamp from a fast clock would not show the edit's age.
+   * The greatest age at which a forwarded edit is accepted. A link still delivers after a partition
+   * of any length. By then the edit's earlier outcome may have been forgotten, and a timestamp from
+   * a fast clock would not reveal the edit's age.
    */
   private static final long LONGEST_TRANSIT_NANOS = MINUTES.toNanos(1);
 
   /**
-   * A decider waits only a second for a vote. A server that wakes from a pause would otherwise make
-   * holds that nobody wants, and each keeps later moves waiting until its vigil gives it up.
+   * The greatest age at which a request for a vote is accepted. A decider waits only a second for a
+   * vote. Without this limit, a server that resumes after a pause would make holds that nobody
+   * wants, and each would block later moves until in-doubt resolution released it.
    */
   private static final long LONGEST_VOTE_TRANSIT_NANOS = SECONDS.toNanos(1);
 
@@ -78,18 +81,18 @@ final class RpcServer {
         metrics.counter("feeds_overflowed_total", "Subscriptions closed because the peer was slow");
   }
 
-  void onAsk(Member from, RpcMessage.Call ask) {
-    long call = ask.call();
-    if (isStale(ask)) {
-      tell(
+  void onCall(Member from, RpcMessage.Call message) {
+    long call = message.call();
+    if (isStale(message)) {
+      respond(
           from,
           call,
           false,
           new Reply(RoutingRefusals.noMajority("it was too long on its way"), null));
       return;
     }
-    boolean isStep = ask.request() instanceof MultiBoardStep;
-    replicas.serve(ask.group(), ask.request(), reply -> tell(from, call, isStep, reply));
+    boolean isStep = message.request() instanceof MultiBoardStep;
+    replicas.serve(message.group(), message.request(), reply -> respond(from, call, isStep, reply));
   }
 
   private boolean isStale(RpcMessage.Call ask) {
@@ -100,21 +103,22 @@ final class RpcServer {
         || (ask.request() instanceof MultiBoardStep.Ask && ageNanos > LONGEST_VOTE_TRANSIT_NANOS);
   }
 
-  private void tell(Member asker, long call, boolean isStep, Reply reply) {
-    ServerId peer = asker.server();
-    // The asker's successor numbers its calls afresh, and would take this for one of its own.
-    if (!asker.equals(links.sessionWith(peer))) {
+  private void respond(Member caller, long call, boolean isStep, Reply reply) {
+    ServerId peer = caller.server();
+    // A new incarnation of the caller reuses call numbers, and would mistake this for the answer
+    // to one of its own calls.
+    if (!caller.equals(links.sessionWith(peer))) {
       return;
     }
-    var tell = new RpcMessage.Response(call, reply);
+    var response = new RpcMessage.Response(call, reply);
     if (!(reply.answer() instanceof Answer.Found || reply.answer() instanceof Answer.Edits)) {
-      rpcStreams.offer(peer, RpcStreams.CALLS, tell);
+      rpcStreams.offer(peer, RpcStreams.CALLS, response);
     } else if ((isStep
-            ? rpcStreams.offerForCut(peer, tell)
-            : rpcStreams.offer(peer, RpcStreams.BULK, tell))
+            ? rpcStreams.offerForCut(peer, response)
+            : rpcStreams.offer(peer, RpcStreams.BULK, response))
         == null) {
-      tell(
-          asker,
+      respond(
+          caller,
           call,
           isStep,
           new Reply(RoutingRefusals.overloaded("too many reads are under way"), null));

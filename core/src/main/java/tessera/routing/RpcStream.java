@@ -11,16 +11,16 @@ import tessera.base.ServerId;
 import tessera.link.Links;
 
 /**
- * One stream to and from one peer. It queues messages of any size, and cuts them into frames that
- * the link can carry: a byte of flags, then a piece of the message.
+ * One stream to and from one peer. It queues messages of any size and splits them into frames that
+ * the link can carry. Each frame is a byte of flags followed by a fragment of the message.
  */
 final class RpcStream implements Links.Source {
   static final int FRAME_BYTES = 64 << 10;
 
-  /** The largest message that is put together again. The whole directory must fit. */
+  /** The largest message that is reassembled. The whole directory must fit. */
   static final int MAX_MESSAGE_BYTES = 256 << 20;
 
-  /** A lane that holds this much has no room. One message may overshoot it. */
+  /** A stream that has this much queued is full. One message may overshoot the limit. */
   static final int MAX_QUEUED_BYTES = 4 << 20;
 
   private static final int FIRST = 1;
@@ -41,7 +41,7 @@ final class RpcStream implements Links.Source {
     }
 
     /**
-     * Takes the message back if its last frame has not left.
+     * Cancels the message if its last frame has not been sent.
      *
      * @return true if the peer will never see it
      */
@@ -84,15 +84,16 @@ final class RpcStream implements Links.Source {
   }
 
   /**
-   * Queues a message, and counts it in {@code total} meanwhile. An expendable one is dropped by
-   * {@link #shed}.
+   * Queues a message, and counts its bytes in {@code total} until it is sent. {@link #shed} may
+   * drop an expendable one.
    */
   QueuedMessage send(byte[] message, boolean expendable, Counter total) {
     var queued = new QueuedMessage(message, expendable, total);
     queue.add(queued);
     queued.account(message.length);
     if (isUrgent) {
-      // Every call shares this one lane, which on a full link would wait behind each group in turn.
+      // All calls share this stream. Without priority it would wait behind every group's stream on
+      // a full link.
       channel.wakeUrgently();
     } else {
       channel.wake();
@@ -100,12 +101,12 @@ final class RpcStream implements Links.Source {
     return queued;
   }
 
-  /** Frees what a peer that is gone can do without. */
+  /** Drops the expendable messages, to free memory when the peer is gone. */
   void shed() {
     queue.removeIf(queued -> (queued.expendable || queued.bytes == null) && queued.withdraw());
   }
 
-  /** Forgets all that belonged to the last session. */
+  /** Discards everything that belonged to the previous session. */
   void reset() {
     queue.forEach(QueuedMessage::withdraw);
     queue.clear();
@@ -139,14 +140,14 @@ final class RpcStream implements Links.Source {
     return frame;
   }
 
-  /** Takes a frame from the peer, and gives the message that it completes, if any. */
+  /** Accepts a frame from the peer, and returns the message that it completes, if any. */
   @Nullable Decoder onFrame(byte[] frame) {
     if (frame.length == 0) {
       throw new MalformedException("an empty frame");
     }
     boolean last = (frame[0] & LAST) != 0;
     if ((frame[0] & FIRST) != 0) {
-      // This also ends a message that its sender withdrew half way.
+      // This also discards a message that its sender withdrew part way through.
       arriving = last ? null : new ByteArrayOutputStream();
       if (last) {
         return new Decoder(frame, 1, frame.length - 1);

@@ -15,27 +15,32 @@ import tessera.base.ServerId;
 import tessera.link.Links;
 
 /**
- * A server's {@link RpcStream}s, and which message takes which, so that bulk never delays an edit.
+ * Holds a server's {@link RpcStream}s and bounds their memory. Each kind of message has its own
+ * streams, so that bulk data never delays an edit.
  */
 final class RpcStreams {
-  /** Edits and their answers, the asking half of reads, and the opening and closing of feeds. */
+  /**
+   * The stream for edits and their answers, read requests, and requests to open and close feeds.
+   */
   static final int CALLS = 0;
 
-  /** The answers to reads. */
+  /** The stream for the answers to reads. */
   static final int BULK = 1;
 
   private static final int FIRST_FEED = 2;
-  private static final int FEED_LANES = 4;
+  private static final int FEED_STREAMS = 4;
 
   /**
-   * Beyond this over all peers, a lane other than {@link #CALLS} has room only within its share.
+   * Once this much is queued over all peers, a stream other than {@link #CALLS} may queue only up
+   * to {@link #SHARE_BYTES}.
    */
-  private static final int EASY_BYTES = 6 << 20;
+  private static final int SOFT_LIMIT_BYTES = 6 << 20;
 
   private static final int SHARE_BYTES = 64 << 10;
 
   /**
-   * All that is offered keeps to this, which has room for the largest board beside the easy part.
+   * The hard limit for {@link #offer}. It leaves room for the largest board on top of the soft
+   * limit.
    */
   static final int MAX_QUEUED_BYTES = 24 << 20;
 
@@ -58,22 +63,28 @@ final class RpcStreams {
             "Copies for reads of several boards, and outsize snapshots, that wait for a link");
   }
 
-  /** The stream of a feed's events. One board's snapshot delays only a share of the others. */
+  /**
+   * Returns the stream for a feed's events. Feeds are spread over several streams, so that one
+   * board's snapshot delays only some of the others.
+   */
   static int streamOf(long feed) {
-    return FIRST_FEED + Math.floorMod(feed, FEED_LANES);
+    return FIRST_FEED + Math.floorMod(feed, FEED_STREAMS);
   }
 
   /** Queues a message if there is room, and otherwise returns null. */
   RpcStream.@Nullable QueuedMessage offer(ServerId peer, int stream, RpcMessage message) {
-    RpcStream rpcStream = lane(peer, stream);
+    RpcStream rpcStream = streamTo(peer, stream);
     long queued = queuedBytes.value();
     if (!rpcStream.hasRoom()
-        || (queued >= EASY_BYTES && stream != CALLS && rpcStream.queuedBytes() >= SHARE_BYTES)) {
+        || (queued >= SOFT_LIMIT_BYTES
+            && stream != CALLS
+            && rpcStream.queuedBytes() >= SHARE_BYTES)) {
       return null;
     }
     byte[] bytes = encode(message);
-    if (bytes.length > MAX_QUEUED_BYTES - EASY_BYTES) {
-      // The whole directory of a large fleet. It might never fit, so one at a time goes beside.
+    if (bytes.length > MAX_QUEUED_BYTES - SOFT_LIMIT_BYTES) {
+      // This is the whole directory of a large fleet. It might never fit within the limit, so one
+      // such message at a time is queued outside it.
       return outsizeBytes.value() == 0
           ? rpcStream.send(bytes, isExpendable(message), outsizeBytes)
           : null;
@@ -84,18 +95,22 @@ final class RpcStreams {
   }
 
   /**
-   * The copies for a read of several boards are made at one moment, and none can be asked for
-   * again. If the first took the room of the second, that read would be refused every time.
+   * Queues one board's snapshot for a read of several boards, under a separate limit. The snapshots
+   * are taken at one moment, and none can be requested again. If the first used up the room for the
+   * second, that read would be refused every time.
    */
   RpcStream.@Nullable QueuedMessage offerForCut(ServerId peer, RpcMessage message) {
     return outsizeBytes.value() < MAX_QUEUED_BYTES_FOR_CUTS
-        ? lane(peer, BULK).send(encode(message), isExpendable(message), outsizeBytes)
+        ? streamTo(peer, BULK).send(encode(message), isExpendable(message), outsizeBytes)
         : null;
   }
 
-  /** For the few bytes that open or close a feed, which must not be lost. */
+  /**
+   * Queues a message regardless of the limits. It is for the small messages that open or close a
+   * feed, which must not be lost.
+   */
   void send(ServerId peer, int stream, RpcMessage message) {
-    lane(peer, stream).send(encode(message), false, queuedBytes);
+    streamTo(peer, stream).send(encode(message), false, queuedBytes);
   }
 
   private static byte[] encode(RpcMessage message) {
@@ -104,41 +119,44 @@ final class RpcStreams {
     return out.toBytes();
   }
 
-  /** A lost answer ends in a timeout, and lost events are followed by a Closed. */
+  /**
+   * Returns whether a message may be dropped. A lost answer ends in a timeout, and lost events are
+   * followed by a {@code Closed}.
+   */
   private static boolean isExpendable(RpcMessage message) {
     return message instanceof RpcMessage.Response || message instanceof RpcMessage.Publish;
   }
 
   @Nullable RpcMessage onFrame(ServerId peer, int stream, byte[] frame) {
-    if (stream < 0 || stream >= FIRST_FEED + FEED_LANES) {
+    if (stream < 0 || stream >= FIRST_FEED + FEED_STREAMS) {
       throw new MalformedException("no lane has stream " + stream);
     }
-    Decoder message = lane(peer, stream).onFrame(frame);
+    Decoder message = streamTo(peer, stream).onFrame(frame);
     return message == null ? null : RpcMessage.read(message);
   }
 
   void forEach(ServerId peer, Consumer<RpcStream> action) {
-    @Nullable RpcStream[] lanes = byPeer.get(peer);
-    if (lanes != null) {
-      Arrays.stream(lanes).filter(Objects::nonNull).forEach(action);
+    @Nullable RpcStream[] streams = byPeer.get(peer);
+    if (streams != null) {
+      Arrays.stream(streams).filter(Objects::nonNull).forEach(action);
     }
   }
 
   void forgetIfIdle(ServerId peer) {
-    @Nullable RpcStream[] lanes = byPeer.get(peer);
-    if (lanes != null
-        && Arrays.stream(lanes).allMatch(rpcStream -> rpcStream == null || rpcStream.isIdle())) {
+    @Nullable RpcStream[] streams = byPeer.get(peer);
+    if (streams != null
+        && Arrays.stream(streams).allMatch(rpcStream -> rpcStream == null || rpcStream.isIdle())) {
       byPeer.remove(peer);
     }
   }
 
-  private RpcStream lane(ServerId peer, int stream) {
-    @Nullable RpcStream[] lanes =
-        byPeer.computeIfAbsent(peer, unused -> new RpcStream[FIRST_FEED + FEED_LANES]);
-    RpcStream rpcStream = lanes[stream];
+  private RpcStream streamTo(ServerId peer, int stream) {
+    @Nullable RpcStream[] streams =
+        byPeer.computeIfAbsent(peer, unused -> new RpcStream[FIRST_FEED + FEED_STREAMS]);
+    RpcStream rpcStream = streams[stream];
     if (rpcStream == null) {
       rpcStream = new RpcStream(links, peer, stream);
-      lanes[stream] = rpcStream;
+      streams[stream] = rpcStream;
     }
     return rpcStream;
   }

@@ -10,15 +10,18 @@ import tessera.api.Service;
 import tessera.base.ServerId;
 import tessera.group.api.GroupId;
 
-/** Serves the peers' requests and feeds that are for this server itself, and not for a replica. */
+/**
+ * Serves the requests and feeds that peers address to this server itself, rather than to one of its
+ * replicas.
+ */
 public interface ServerRequestHandler {
-  /** The group that such a request or feed is addressed to. No board has it. */
+  /** The reserved group id that such a request or feed is addressed to. No board has it. */
   GroupId GROUP = new GroupId(Integer.MAX_VALUE);
 
-  /** Stands for the feed of a peer's own excerpt of the directory. No board has it either. */
+  /** The reserved group id for the feed of a peer's own excerpt of the directory. */
   GroupId EXCERPT = new GroupId(Integer.MAX_VALUE - 1);
 
-  /** Answers at most once, perhaps at once. */
+  /** Serves a request. It answers at most once, possibly within this call. */
   void serve(Request request, Consumer<Answer> answer);
 
   /** The name under which the group's board is on record, if another board has taken its own. */
@@ -27,6 +30,6 @@ public interface ServerRequestHandler {
   /** Streams this server's copy of the directory, after this call returns; null if it has none. */
   Service.@Nullable Watch relay(OptionalLong after, Consumer<Event> events);
 
-  /** Likewise, but only what concerns the peer. */
+  /** Like {@link #relay}, but streams only the entries that concern the peer. */
   Service.@Nullable Watch excerpt(ServerId peer, OptionalLong after, Consumer<Event> events);
 }

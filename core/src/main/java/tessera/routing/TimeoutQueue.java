@@ -7,14 +7,18 @@ import tessera.runtime.Clock;
 /**
  * Timeouts that are cheap to set and to cancel, because nearly all of them are cancelled.
  *
- * <p>A deadline is rounded down to a slot, and a slot is a linked list. Requests that arrive
- * together share a slot, so setting one is a comparison and a link, and all share one timer.
+ * <p>A deadline is rounded down to a slot, and each slot is a circular linked list. Requests that
+ * arrive together share a slot, so setting a timeout takes one comparison and one list insertion.
+ * All slots share one timer.
  */
 public final class TimeoutQueue {
-  /** About 17 ms. A short timeout gets a finer slot, of at most a sixteenth of it. */
+  /**
+   * The widest slot, about 17 ms. A short timeout gets a narrower slot, of at most a sixteenth of
+   * its length.
+   */
   private static final long MAX_SLOT_NANOS = 1 << 24;
 
-  /** An action that waits in its slot's ring. */
+  /** A scheduled action, which is also a node in its slot's list. */
   public static final class Deadline {
     private final Runnable action;
     private Deadline previous = this;
@@ -24,7 +28,10 @@ public final class TimeoutQueue {
       this.action = action;
     }
 
-    /** Unlinks it at once, so that an answered request is garbage while it is young. */
+    /**
+     * Unlinks the deadline at once, so that an answered request can be collected in the young
+     * generation.
+     */
     public void cancel() {
       previous.next = next;
       next.previous = previous;
@@ -36,7 +43,7 @@ public final class TimeoutQueue {
   private final Clock clock;
   private final Clock.Timer timer;
 
-  /** The head of each slot's ring, which stands for no action. */
+  /** The sentinel node of each slot's list. */
   private final TreeMap<Long, Deadline> slots = new TreeMap<>();
 
   private long lastSlotNanos;

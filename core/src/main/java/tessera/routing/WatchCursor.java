@@ -6,8 +6,8 @@ import java.util.OptionalLong;
 import tessera.api.Event;
 
 /**
- * How far a watcher has come. It makes one stream of the feeds of several members, each of which
- * may repeat what the last one said, or be behind it.
+ * A watcher's position in a board's events. It joins the feeds of successive members into one
+ * stream, although each feed may repeat events from the previous one or be behind it.
  */
 final class WatchCursor {
   private static final long NOWHERE = -1;
@@ -21,12 +21,12 @@ final class WatchCursor {
     this.seq = after.orElse(NOWHERE);
   }
 
-  /** Where the next feed must start. */
+  /** Returns the position after which the next feed must start. */
   OptionalLong after() {
     return seq == NOWHERE ? OptionalLong.empty() : OptionalLong.of(seq);
   }
 
-  /** Moves past the event, or returns false if it is no news. */
+  /** Moves past the event, or returns false if it is a duplicate or out of date. */
   boolean advance(Event event) {
     if (event instanceof Event.Edit edit) {
       if (edit.seq() <= seq) {
@@ -58,8 +58,8 @@ final class WatchCursor {
     return seq > other.seq || (seq == other.seq && view > other.view);
   }
 
-  /** Whether the two watchers are due exactly the same events from here on. */
-  boolean isLevelWith(WatchCursor other) {
+  /** Returns whether the two watchers must receive exactly the same events from now on. */
+  boolean isAtSamePositionAs(WatchCursor other) {
     return seq != NOWHERE
         && seq == other.seq
         && view == other.view

@@ -19,11 +19,12 @@ import tessera.base.ServerId;
 import tessera.group.api.GroupId;
 
 /**
- * This server's watches, each kept supplied by whichever member can serve it.
+ * Supplies each of this server's watches with events from whichever member can serve it.
  *
- * <p>Watchers start at different places, so each starts with a subscription of its own. One that
- * draws level with the board's foremost subscription joins it. A board's events thus cross the
- * network once a server, however many watch it there, and nothing is buffered to arrange that.
+ * <p>Watchers start at different positions, so each starts with its own subscription. A
+ * subscription that catches up with the board's leading subscription is merged into it. A board's
+ * events thus cross the network once per server, however many watchers it has, and no buffering is
+ * needed.
  */
 final class WatchSubscriptions {
   static final int MAX_WATCHERS = 1_000_000;
@@ -31,7 +32,10 @@ final class WatchSubscriptions {
   /** How long a subscription without a live feed waits before it looks for one again. */
   private static final long SEARCH_PAUSE_NANOS = MILLISECONDS.toNanos(500);
 
-  /** The same after a feed was closed; only so long that a feed that always closes cannot spin. */
+  /**
+   * The delay before searching after a feed was closed. It only prevents a busy loop on a feed that
+   * always closes.
+   */
   private static final long RESUME_PAUSE_NANOS = MILLISECONDS.toNanos(10);
 
   private final ServerId self;
@@ -40,7 +44,7 @@ final class WatchSubscriptions {
   private final MonitoredServers monitoredServers;
   private final TimeoutQueue deadlines;
   private final Counter watchersOpen;
-  private final Map<GroupId, Subscription> foremost = new HashMap<>();
+  private final Map<GroupId, Subscription> leading = new HashMap<>();
 
   WatchSubscriptions(
       ServerId self,
@@ -150,7 +154,7 @@ final class WatchSubscriptions {
     private Route route;
     private Service.@Nullable Watch feed;
     private boolean feedOpened;
-    private @Nullable RosterIterator round;
+    private @Nullable RosterIterator candidates;
     private TimeoutQueue.@Nullable Deadline nextSearch;
     private int searches;
     private boolean ended;
@@ -161,7 +165,10 @@ final class WatchSubscriptions {
       this.cursor = new WatchCursor(after);
     }
 
-    /** Looks for a feed: the local replica, unless that is what has just proved stalled. */
+    /**
+     * Looks for a feed. The local replica is tried first, unless the current feed is being dropped
+     * because it stalled.
+     */
     void search() {
       boolean leavingStalledFeed = feed != null;
       dropFeed();
@@ -175,21 +182,21 @@ final class WatchSubscriptions {
         // Servers start at different ranks, so that a fleet's mirrors spread over the seeds.
         int firstRank =
             Math.floorMod(self.name().hashCode() + searches++, Math.max(1, route.roster().size()));
-        round = new RosterIterator(route.roster(), firstRank, self, monitoredServers);
+        candidates = new RosterIterator(route.roster(), firstRank, self, monitoredServers);
         run();
       }
     }
 
-    /** Asks the round's next member, waits until one can be asked, or gives up for a while. */
+    /** Subscribes to the next member, waits until one can be tried, or gives up for a while. */
     @Override
     public void run() {
-      if (ended || round == null) {
+      if (ended || candidates == null) {
         return;
       }
-      ServerId peer = round.next();
+      ServerId peer = candidates.next();
       if (peer != null) {
         feed = remoteFeeds.open(peer, route.group(), cursor.after(), this);
-      } else if (!round.isOver()) {
+      } else if (!candidates.isOver()) {
         monitoredServers.awaitVerdict(this);
       } else if (!openLocalFeed()) {
         String reason = "none of " + route.roster().servers() + " can serve the board to " + self;
@@ -202,7 +209,7 @@ final class WatchSubscriptions {
       feed = localFeeds.open(route.group(), cursor.after(), this);
       boolean opened = feed != null;
       if (ended) {
-        dropFeed(); // The watcher cancelled as it was answered.
+        dropFeed(); // The watcher cancelled when it was answered.
       }
       return opened;
     }
@@ -210,12 +217,13 @@ final class WatchSubscriptions {
     @Override
     public void onOpened(boolean stalled) {
       feedOpened = true;
-      round = null;
+      candidates = null;
       everyWatcher().forEach(watcher -> watcher.answer(new Answer.Watching()));
-      // The new feed will name the holds that linger, but not the end of those that the last named.
+      // The new feed reports long-lived holds, but not the end of those that the previous feed
+      // reported, so clear them.
       onEvent(new Event.Pending(route.board(), List.of()));
       if (!stalled) {
-        // A stalled replica says so itself, after the history that it has.
+        // A stalled replica reports the stall itself, after sending the history that it has.
         onEvent(new Event.Live(route.board()));
       } else {
         searchAfter(SEARCH_PAUSE_NANOS);
@@ -225,7 +233,7 @@ final class WatchSubscriptions {
     @Override
     public void onEvent(Event event) {
       if (event instanceof Event.Stalled) {
-        // The cut may be that member's alone, so the others are tried in turn until one is live.
+        // Only that member may be partitioned, so the others are tried until one is live.
         searchAfter(SEARCH_PAUSE_NANOS);
       } else if (event instanceof Event.Live) {
         cancelSearch();
@@ -236,7 +244,7 @@ final class WatchSubscriptions {
             watcher.events.accept(event);
           }
         }
-        joinForemost();
+        mergeWithLeading();
       }
     }
 
@@ -251,19 +259,19 @@ final class WatchSubscriptions {
       }
     }
 
-    /** A copy, since a watcher may cancel any watch while it is being called. */
+    /** Returns a copy of the list, since a watcher's callback may cancel any watch. */
     private List<Watcher> everyWatcher() {
       return List.copyOf(watchers);
     }
 
-    private void joinForemost() {
+    private void mergeWithLeading() {
       if (ended || cursor.isStalled()) {
         return;
       }
-      Subscription other = foremost.get(route.group());
+      Subscription other = leading.get(route.group());
       if (other == null || cursor.isAheadOf(other.cursor)) {
-        foremost.put(route.group(), this);
-      } else if (other != this && cursor.isLevelWith(other.cursor)) {
+        leading.put(route.group(), this);
+      } else if (other != this && cursor.isAtSamePositionAs(other.cursor)) {
         watchers.forEach(watcher -> watcher.join(other));
         watchers.clear();
         end();
@@ -297,7 +305,7 @@ final class WatchSubscriptions {
       dropFeed();
       cancelSearch();
       monitoredServers.stopAwaiting(this);
-      foremost.remove(route.group(), this);
+      leading.remove(route.group(), this);
     }
   }
 }

@@ -15,7 +15,7 @@ import tessera.board.history.HistoryPageReader;
 import tessera.group.api.Group.Status;
 
 class HistoryTest {
-  private static final int SHEET = EditHistory.NOTES_PER_SHEET;
+  private static final int SHEET = EditHistory.RECORDS_PER_BATCH;
 
   private final ScriptedReplica replica = ScriptedReplica.created();
 

@@ -41,7 +41,7 @@ class DirectoryTest {
     apply(new DirectoryChange.Register(server(1, 13), 1));
 
     assertThat(apply(new DirectoryChange.Register(server(1, 12), 1))).isEqualTo("STALE");
-    assertThat(requireNonNull(directory.seat(new ServerId("s1"))).server())
+    assertThat(requireNonNull(directory.position(new ServerId("s1"))).server())
         .isEqualTo(server(1, 13));
   }
 
@@ -152,7 +152,7 @@ class DirectoryTest {
             roster ->
                 assertThat(
                         roster.stream()
-                            .map(id -> requireNonNull(directory.seat(id)).server().zone())
+                            .map(id -> requireNonNull(directory.position(id)).server().zone())
                             .distinct())
                     .hasSize(3));
   }

@@ -90,7 +90,7 @@ final class ModelFleet {
   }
 
   FleetPosition seat(ServerId server) {
-    return requireNonNull(directory.seat(server));
+    return requireNonNull(directory.position(server));
   }
 
   Optional<Rejection> assign(ServerId server, FleetPosition.Duty duty) {

@@ -89,7 +89,7 @@ class RecoveryRulesTest {
             List.of(), List.of(), List.of(new DeletedBoard("north", FORGOTTEN))));
 
     assertThat(groupOf("north")).isEqualTo(group);
-    assertThat(directory.graves().contains("north")).isFalse();
+    assertThat(directory.deletedBoards().contains("north")).isFalse();
   }
 
   @Test

@@ -10,7 +10,10 @@ import tessera.app.Rejection;
 import tessera.app.State;
 import tessera.app.StateHash;
 
-/** Its state is its last edit, a word. It fails where that word says, after it has changed. */
+/**
+ * A test app whose state is its last edit, a single word. It fails at the point that the word
+ * names, after changing its state.
+ */
 final class FaultyApp implements App {
   int restores;
   int writes;
@@ -45,7 +48,7 @@ final class FaultyApp implements App {
     return new String(json, UTF_8).replace("\"", "");
   }
 
-  /** By a real overflow of the stack, which is no RuntimeException. */
+  /** Fails with a real stack overflow, which is not a RuntimeException. */
   private static String failIf(String place, String word) {
     return word.equals(place) ? failIf(place, word) + "!" : word;
   }

@@ -95,7 +95,10 @@ class GuardTest {
     assertThat(wordIn(state.toJson())).isEqualTo("mended");
   }
 
-  /** One of the two copies restarts after every edit, and must give up at the very same one. */
+  /**
+   * One of the two copies restarts after every edit, and must start failing at the same edit as the
+   * other.
+   */
   @ParameterizedTest
   @ValueSource(strings = {"toJson", "restore"})
   void aStateThatCannotBeSavedTakesOnlySoManyEditsOnEveryReplica(String failure) {

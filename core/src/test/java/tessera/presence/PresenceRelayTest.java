@@ -19,7 +19,10 @@ import tessera.link.TestNetwork;
 import tessera.link.TestServer;
 import tessera.runtime.Clock;
 
-/** Every board is on a, b and c. The servers x and y only have clients. */
+/**
+ * Tests presence across servers. Every board is replicated on a, b and c. The servers x and y only
+ * have clients.
+ */
 class PresenceRelayTest {
   private final TestNetwork network = new TestNetwork(1);
   private final Map<String, TestServer> servers = new HashMap<>();
@@ -96,7 +99,7 @@ class PresenceRelayTest {
     ines.participant.leave();
 
     assertThat(omar.heard)
-        .hasSizeBetween(2, PresenceRelay.MAX_WORDS_PER_SEAT_PER_SECOND + 2)
+        .hasSizeBetween(2, PresenceRelay.MAX_UPDATES_PER_PARTICIPANT_PER_SECOND + 2)
         .endsWith("ines left");
   }
 

@@ -83,7 +83,7 @@ class RpcStreamTest {
     return bytes;
   }
 
-  /** The test polls by hand. */
+  /** Links that do nothing, because the test polls the stream itself. */
   private static final class NoLinks implements Links, Links.Channel {
     @Override
     public void register(Protocol protocol, Receiver receiver) {}

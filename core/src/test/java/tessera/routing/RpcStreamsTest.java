@@ -10,7 +10,7 @@ import tessera.base.ServerId;
 import tessera.link.TestNetwork;
 import tessera.link.TestServer;
 
-/** What waits for the links keeps to one bound, however many peers are slow. */
+/** Tests that the bytes queued for the links stay within one bound, however many peers are slow. */
 class RpcStreamsTest {
   private final TestServer server = new TestNetwork(1).start("a");
   private final RpcStreams rpcStreams = new RpcStreams(server.links, server.metrics);

@@ -41,10 +41,10 @@ class WatchCursorTest {
   void watchersAreLevelOnlyOnceBothHaveSeenTheSameView() {
     var other = new WatchCursor(OptionalLong.of(4));
     news(snapshot(4, 2));
-    assertThat(other.isLevelWith(cursor)).isFalse();
+    assertThat(other.isAtSamePositionAs(cursor)).isFalse();
 
     other.advance(view(2, 4));
-    assertThat(other.isLevelWith(cursor)).isTrue();
+    assertThat(other.isAtSamePositionAs(cursor)).isTrue();
   }
 
   private List<Event> news(Event... events) {

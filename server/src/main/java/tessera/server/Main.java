@@ -29,7 +29,10 @@ import tessera.server.cli.VerifyCommand;
 import tessera.server.cli.dev.DevCommand;
 import tessera.server.runtime.StartupException;
 
-/** {@code ./tessera}. A mistake of the operator's ends in one line, and never in a stack trace. */
+/**
+ * The entry point of {@code ./tessera}. An operator's mistake is reported in one line, never as a
+ * stack trace.
+ */
 @Command(
     name = "tessera",
     description = "Keeps copies of shared boards identical across machines.",
@@ -118,7 +121,7 @@ public final class Main {
       throw new TypeConversionException("'" + text + "' is not HOST:PORT, such as 127.0.0.1:7400");
     }
     String host = parts.group(1) != null ? parts.group(1) : parts.group(2);
-    // One spelling for each IP address, so that the core can compare them.
+    // Each IP address is normalised, so that the core can compare addresses as text.
     InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
     return new Address(
         literal == null ? host : NetUtil.toAddressString(literal),

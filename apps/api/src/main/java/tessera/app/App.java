@@ -1,30 +1,36 @@
 package tessera.app;
 
-/** A kind of board. It holds no state of its own, and is shared by all boards of its kind. */
+/**
+ * A type of board, and the factory for its states. An app holds no state of its own, and all boards
+ * of its type share one instance.
+ */
 public interface App {
-  /** The name that a board is made with, such as {@code berth-plan}. */
+  /** Returns the name that clients give when they create a board, such as {@code berth-plan}. */
   String name();
 
   /**
-   * Makes a board's state at {@code seq} 0 from the {@code init} that the board was made with.
+   * Creates a board's state at {@code seq} 0 from the {@code init} that the board was created with.
    *
-   * @throws BadInputException if {@code initJson} describes no lawful state
+   * @throws BadInputException if {@code initJson} does not describe a valid state
    */
   State create(byte[] initJson);
 
-  /** Makes a state that behaves exactly as the one whose {@link State#toJson} this is. */
+  /**
+   * Restores a state from the output of {@link State#toJson}. It must behave exactly like the
+   * original.
+   */
   State restore(byte[] stateJson);
 
   /**
-   * Checks an edit's form, before it costs anything to replicate.
+   * Checks that an edit is well formed, before any work is done to replicate it.
    *
-   * @throws BadInputException if no state could make sense of {@code opsJson}
+   * @throws BadInputException if {@code opsJson} is malformed regardless of the state
    */
   void validate(byte[] opsJson);
 
   /**
-   * Whether different states may be used by different threads at once, which a busy server then
-   * does. An app from a jar is kept to one thread whatever it says.
+   * Returns whether different threads may use different states at the same time, which a busy
+   * server then does. An app loaded from a jar always runs on one thread, whatever it returns.
    */
   default boolean isThreadSafe() {
     return false;

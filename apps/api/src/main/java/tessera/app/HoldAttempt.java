@@ -1,4 +1,4 @@
 package tessera.app;
 
-/** What came of {@link State#hold}. */
+/** The result of {@link State#hold}: either a {@link Hold} or a {@link Rejection}. */
 public sealed interface HoldAttempt permits Hold, Rejection {}

@@ -3,8 +3,8 @@ package tessera.app;
 import java.util.HexFormat;
 
 /**
- * A 128-bit hash of a state. Hashes add up, so a state's hash can be the sum of its parts' and an
- * edit pays only for the parts that it changes.
+ * A 128-bit hash of a state. Hashes can be added and subtracted, so a state's hash can be the sum
+ * of the hashes of its parts, and an edit need only rehash the parts that it changes.
  */
 public record StateHash(long high, long low) {
   public static final StateHash ZERO = new StateHash(0, 0);
@@ -17,7 +17,7 @@ public record StateHash(long high, long low) {
     return new StateHash(high - part.high, low - part.low);
   }
 
-  /** The 32 hexadecimal digits that clients see. */
+  /** Returns the 32 hexadecimal digits that clients see. */
   @Override
   public String toString() {
     var hex = HexFormat.of();

@@ -4,16 +4,17 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /**
- * Blocks of bytes in one array, each known by a <em>slot</em>: a small number that stays the same
- * when the block moves. A block that outgrows its place moves to the top, and when the top is
- * reached all slide down over the holes. So an arena whose contents change, but not their size,
- * allocates nothing and gives the collector nothing to trace.
+ * A compacting allocator for blocks of bytes in one array. Each block is identified by a
+ * <em>slot</em>, a small number that stays the same when the block moves. A block that outgrows its
+ * place moves to the top of the used space, and when the array is full the blocks are compacted. An
+ * arena whose total size stays the same therefore allocates nothing, and gives the garbage
+ * collector nothing to trace.
  */
 final class Arena {
-  /** No slot. Every slot is smaller, and so fits 16 bits. */
+  /** The value that means "no slot". Every slot is smaller, and so fits in 16 bits. */
   static final int NONE = 0xFFFF;
 
-  // A block's header: its size with the header, and its slot, which for a hole is NONE.
+  // A block's header holds its size, including the header, and its slot, which is NONE for a hole.
   private static final int SIZE = 0;
   private static final int SLOT = 4;
   private static final int HEADER_BYTES = 6;
@@ -22,13 +23,18 @@ final class Arena {
   private int top;
   private int liveBytes;
 
-  /** Where each slot's header is. A free slot has the next free one here instead. */
+  /**
+   * The offset of each slot's header. For a free slot, the entry holds the next free slot instead.
+   */
   private int[] offsets = new int[0];
 
   private int slotCount;
   private int firstFree = NONE;
 
-  /** This array, and every offset into it, is good until a block is added, resized or removed. */
+  /**
+   * Returns the backing array. It and all offsets into it are valid until a block is added, resized
+   * or removed.
+   */
   byte[] bytes() {
     return bytes;
   }
@@ -41,7 +47,7 @@ final class Arena {
     return Prefetch.of(offsets, slotCount) + Prefetch.of(bytes, top);
   }
 
-  /** Those in use, as their blocks lie in memory. */
+  /** Returns the slots in use, in memory order. */
   int[] slots() {
     IntStream.Builder inUse = IntStream.builder();
     for (int offset = 0; offset < top; offset += sizeAt(offset)) {
@@ -53,7 +59,7 @@ final class Arena {
     return inUse.build().toArray();
   }
 
-  /** Makes room at once for blocks of this total length, to save growing step by step. */
+  /** Reserves room for blocks of this total length, to avoid growing repeatedly. */
   void reserve(int blocks, int length) {
     makeRoom(blocks * sizeFor(0) + sizeFor(length));
   }
@@ -74,7 +80,7 @@ final class Arena {
     return slot;
   }
 
-  /** The block keeps as much of its contents as fits. */
+  /** Resizes a block, keeping as much of its contents as fits. */
   void resize(int slot, int length) {
     int size = sizeAt(offsets[slot]);
     int wanted = sizeFor(length);
@@ -95,7 +101,7 @@ final class Arena {
     vacate(offset);
   }
 
-  /** With some slack, so that a block that grows little by little seldom moves. */
+  /** Returns a block's size, with some slack so that a block that grows gradually seldom moves. */
   private static int sizeFor(int length) {
     return HEADER_BYTES + length + length / 32 + 4;
   }
@@ -120,7 +126,10 @@ final class Arena {
     }
   }
 
-  /** Leaves at least an eighth to spare, so that a byte added pays for at most eight moved. */
+  /**
+   * Makes room for a block and leaves at least an eighth spare, so that compaction moves at most
+   * eight bytes per byte added.
+   */
   private void makeRoom(int size) {
     if (top + size > bytes.length) {
       int needed = liveBytes + size;

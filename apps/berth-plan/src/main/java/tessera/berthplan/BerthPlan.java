@@ -10,8 +10,8 @@ import tessera.app.State;
 import tessera.app.StateHash;
 
 /**
- * A lawful plan, with its indexes, its hash and its size. A {@link Draft} changes it, or a {@link
- * SingleCallFastPath}.
+ * The state of one berth plan, with its indexes, hash and size. It is always valid, and is changed
+ * only by a {@link Draft} or the {@link SingleCallFastPath}.
  */
 final class BerthPlan implements State {
   private final Calls calls = new Calls();
@@ -22,7 +22,10 @@ final class BerthPlan implements State {
   @SuppressWarnings("UnusedVariable") // See Prefetch.
   private int prefetched;
 
-  /** Null while there are none, so that they die young and cost other edits nothing. */
+  /**
+   * Null while there are no holds, so that their tables are collected young and cost other edits
+   * nothing.
+   */
   private @Nullable Holds holds;
 
   @Override
@@ -32,7 +35,7 @@ final class BerthPlan implements State {
   }
 
   Optional<Rejection> apply(List<Op> ops, long seq) {
-    if (holds == null && takeShortcut(ops, seq)) {
+    if (holds == null && tryFastPath(ops, seq)) {
       return Optional.empty();
     }
     var draft = new Draft(this);
@@ -46,10 +49,10 @@ final class BerthPlan implements State {
   @Override
   public HoldAttempt hold(byte[] opsJson) {
     prefetch();
-    // The operations point into the array, and outlive this call.
+    // The array is copied because the operations point into it and outlive this call.
     List<Op> ops = Parser.ops(opsJson.clone());
     var draft = new Draft(this);
-    // The part's seq is not known yet, so room is held for the longest that a version can be.
+    // The part's seq is not known yet, so reserve room for the longest possible version.
     Optional<Rejection> rejection = judge(ops, Limits.MAX_INTEGER, draft);
     if (rejection.isPresent()) {
       return rejection.get();
@@ -64,14 +67,14 @@ final class BerthPlan implements State {
     prefetched = calls.prefetch() + berths.prefetch() + cranes.prefetch();
   }
 
-  private boolean takeShortcut(List<Op> ops, long seq) {
+  private boolean tryFastPath(List<Op> ops, long seq) {
     return ops.size() == 1
         && ops.get(0) instanceof Op.OnCall op
         && SingleCallFastPath.apply(this, op, seq);
   }
 
   private Optional<Rejection> judge(List<Op> ops, long seq, Draft draft) {
-    Optional<Rejection> own = draft.judge(ops, seq);
+    Optional<Rejection> own = draft.evaluate(ops, seq);
     return holds == null ? own : holds.collision(EditFootprint.of(ops, draft), this).or(() -> own);
   }
 
@@ -97,7 +100,7 @@ final class BerthPlan implements State {
     return cranes;
   }
 
-  /** As {@link PlanJson} counts them. */
+  /** Returns the size of the plan's JSON, as {@link PlanJson} counts it. */
   int jsonBytes() {
     return jsonBytes;
   }
@@ -131,11 +134,11 @@ final class BerthPlan implements State {
     @Override
     public void apply(long seq) {
       release();
-      if (takeShortcut(ops, seq)) {
+      if (tryFastPath(ops, seq)) {
         return;
       }
       var draft = new Draft(BerthPlan.this);
-      Optional<Rejection> rejection = draft.judge(ops, seq);
+      Optional<Rejection> rejection = draft.evaluate(ops, seq);
       if (rejection.isPresent()) {
         throw new IllegalStateException("a held part does not apply: " + rejection.get().message());
       }

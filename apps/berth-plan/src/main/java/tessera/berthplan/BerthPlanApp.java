@@ -38,24 +38,27 @@ public final class BerthPlanApp implements App {
     return true;
   }
 
-  /** Call by call, each by the {@link SingleCallFastPath}. */
+  /** Builds a plan one call at a time, so that each call takes the {@link SingleCallFastPath}. */
   private static State build(Parser.Contents contents) {
     var plan = new BerthPlan();
     plan.calls().reserveFor(contents.calls());
-    boolean isLawful =
+    boolean isValid =
         plan.apply(List.of(contents.equipment()), 0).isEmpty()
             && contents.calls().stream()
                 .allMatch(call -> plan.apply(List.of(new Op.Book(call)), call.version()).isEmpty());
-    if (!isLawful) {
+    if (!isValid) {
       throw explain(contents);
     }
     return plan;
   }
 
-  /** Of several faults, this names the one that an edit with all the contents would be told. */
+  /**
+   * Describes why a plan is invalid. Of several errors, it reports the one that a single edit with
+   * the same contents would get.
+   */
   private static BadInputException explain(Parser.Contents contents) {
     var draft = new Draft(new BerthPlan());
-    Rejection rejection = draft.judge(contents.equipment(), contents.calls()).orElseThrow();
+    Rejection rejection = draft.evaluate(contents.equipment(), contents.calls()).orElseThrow();
     return new BadInputException(
         "not a lawful plan (" + rejection.reason() + "): " + rejection.message());
   }

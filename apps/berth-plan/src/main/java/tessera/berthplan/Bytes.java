@@ -5,7 +5,10 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import java.lang.invoke.VarHandle;
 
-/** Little-endian numbers anywhere in an array of bytes, with no buffer object to fetch first. */
+/**
+ * Reads and writes little-endian numbers at any offset of a byte array, without the indirection of
+ * a buffer object.
+ */
 final class Bytes {
   private static final VarHandle CHAR = byteArrayViewVarHandle(char[].class, LITTLE_ENDIAN);
   private static final VarHandle INT = byteArrayViewVarHandle(int[].class, LITTLE_ENDIAN);
@@ -13,7 +16,7 @@ final class Bytes {
 
   private Bytes() {}
 
-  /** An unsigned number of 16 bits. */
+  /** Reads an unsigned 16-bit number. */
   static int getShort(byte[] bytes, int at) {
     return (char) CHAR.get(bytes, at);
   }
@@ -26,7 +29,7 @@ final class Bytes {
     return (long) LONG.get(bytes, at);
   }
 
-  /** Returns where the number ends, as all that put do. */
+  /** Writes a 16-bit number. Like every put method, it returns the offset after the number. */
   static int putShort(byte[] bytes, int at, int value) {
     CHAR.set(bytes, at, (char) value);
     return at + Short.BYTES;

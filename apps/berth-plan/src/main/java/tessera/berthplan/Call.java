@@ -3,7 +3,8 @@ package tessera.berthplan;
 import java.util.List;
 
 /**
- * A ship's stay, which holds its berth and cranes over {@code [start, end)}, in Unix seconds.
+ * A port call: a ship's stay, which occupies its berth and cranes over {@code [start, end)}, in
+ * Unix seconds.
  *
  * @param version the {@code seq} of the edit that last wrote it
  */
@@ -20,12 +21,12 @@ record Call(
     return new Call(id, vessel, berth, cranes, start, end, note, seq);
   }
 
-  /** Whether their windows overlap. */
-  boolean meets(Call other) {
+  /** Returns whether the two calls' time windows overlap. */
+  boolean overlaps(Call other) {
     return start < other.end && other.start < end;
   }
 
-  /** The length of all its strings. */
+  /** Returns the total length of its strings in bytes. */
   int textBytes() {
     int bytes = id.length() + vessel.length() + berth.length() + note.length();
     for (Utf8Text crane : cranes) {
@@ -34,12 +35,12 @@ record Call(
     return bytes;
   }
 
-  /** How many pieces of one kind it holds. */
+  /** Returns how many pieces of equipment of one kind it occupies. */
   int needs(EquipmentKind kind) {
     return kind == EquipmentKind.BERTH ? 1 : cranes.size();
   }
 
-  /** The name of one of those. */
+  /** Returns the name of its i-th piece of equipment of that kind. */
   Utf8Text piece(EquipmentKind kind, int i) {
     return kind == EquipmentKind.BERTH ? berth : cranes.get(i);
   }

@@ -12,19 +12,26 @@ import tessera.app.StateHash;
  * A plan's calls, packed into a {@link PackedHashTable} by their ids, and the sum of their hashes.
  */
 final class Calls {
-  // A call's value. Its hash is kept, so that replacing it hashes one call and not two.
+  // The layout of a call's value. Its hash is stored, so that replacing a call hashes only the new
+  // one.
   private static final int HASH_HIGH = 0;
   private static final int HASH_LOW = 8;
   private static final int VERSION = 16;
   private static final int VALUE_BYTES = 24;
   private static final int CRANE_COUNT = 28;
 
-  /** The vessel, the berth and each crane, after a byte of length each; and then the note. */
+  /**
+   * The offset of the strings: the vessel, the berth and each crane, each after a length byte, and
+   * then the note.
+   */
   private static final int TEXTS = 30;
 
   private final PackedHashTable table = new PackedHashTable();
 
-  /** Each slot's start and end. A search in a timeline reads only these, so they lie together. */
+  /**
+   * Each slot's start and end time. A timeline search reads only these, so they are stored
+   * contiguously.
+   */
   private long[] windows = new long[0];
 
   private long hashHigh;
@@ -39,7 +46,9 @@ final class Calls {
     return new StateHash(hashHigh, hashLow);
   }
 
-  /** How many calls have been looked at: a measure of work that does not depend on the machine. */
+  /**
+   * Returns how many calls have been examined, which measures work independently of the machine.
+   */
   long visits() {
     return visits;
   }
@@ -48,7 +57,7 @@ final class Calls {
     return table.prefetch() + Prefetch.of(windows, 2 * size());
   }
 
-  /** The call's slot, or {@link Arena#NONE}. */
+  /** Returns the call's slot, or {@link Arena#NONE}. */
   int find(Utf8Text id) {
     return table.find(id);
   }
@@ -62,7 +71,7 @@ final class Calls {
     return windows[2 * slot + 1];
   }
 
-  /** A copy, which stays as it is when the plan changes. */
+  /** Returns a copy of the call, which is unaffected by later changes to the plan. */
   Call get(int slot) {
     Utf8Text stored = table.nameOf(slot);
     int valueBytes = Bytes.getInt(table.bytes(), stored.end() + VALUE_BYTES);
@@ -70,7 +79,7 @@ final class Calls {
     return read(slot, new Utf8Text(copy, 0, stored.length()));
   }
 
-  /** The value follows the id. */
+  /** Decodes a call from the value that follows {@code id} in the same array. */
   private Call read(int slot, Utf8Text id) {
     byte[] bytes = id.bytes();
     int value = id.end();
@@ -89,7 +98,10 @@ final class Calls {
     return new Call(id, vessel, berth, cranes, startOf(slot), endOf(slot), note, version);
   }
 
-  /** Sorted, so that equal plans are written as equal bytes. Good until the plan next changes. */
+  /**
+   * Returns the calls sorted by id, so that equal plans are written as equal bytes. They are valid
+   * until the plan next changes.
+   */
   List<Call> inOrderOfId() {
     var all = new ArrayList<Call>(size());
     for (int slot : table.slots()) {
@@ -107,7 +119,8 @@ final class Calls {
   /**
    * Writes a call, and returns its slot.
    *
-   * @param slot that of the call with its id, or {@link Arena#NONE} if there is none
+   * @param slot the slot of the existing call with the same id, or {@link Arena#NONE} if there is
+   *     none
    */
   int put(int slot, Call call) {
     if (slot == NONE) {

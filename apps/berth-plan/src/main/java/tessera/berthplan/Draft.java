@@ -13,16 +13,20 @@ import org.jspecify.annotations.Nullable;
 import tessera.app.Rejection;
 
 /**
- * What an edit would make of a plan, laid over the plan and leaving it untouched until {@link
- * #commit}. Between operations a draft may be unlawful, as when two ships are half way through
- * swapping berths; the plan and its indexes never are, and a rejection has nothing to undo.
+ * The changes that an edit would make, kept as an overlay that leaves the plan untouched until
+ * {@link #commit}. Between operations a draft may be invalid, as when two ships are half way
+ * through swapping berths. The plan and its indexes are always valid, and a rejection has nothing
+ * to undo.
  *
- * <p>The first operation that fails gives the reason. If none does, the result is checked for
- * {@code bad_window}, then {@code unequipped}, then {@code overlap}: each of these means little
- * where an earlier one holds.
+ * <p>The first operation that fails gives the reason for a rejection. If none fails, the result is
+ * checked for {@code bad_window}, then {@code unequipped}, then {@code overlap}, because each check
+ * means little if an earlier one fails.
  */
 final class Draft {
-  /** One call that the edit names, as the plan has it and as the draft does; null if absent. */
+  /**
+   * One call that the edit names, before and after the edit. Null means that the call does not
+   * exist.
+   */
   private static final class Change {
     int slot;
     final @Nullable Call before;
@@ -54,7 +58,7 @@ final class Draft {
   }
 
   /** Runs the operations, and checks the result. */
-  Optional<Rejection> judge(List<Op> ops, long seq) {
+  Optional<Rejection> evaluate(List<Op> ops, long seq) {
     for (Op op : ops) {
       Optional<Rejection> rejection = run(op, seq).or(this::checkRoom);
       if (rejection.isPresent()) {
@@ -64,8 +68,8 @@ final class Draft {
     return check();
   }
 
-  /** The same for a whole plan's equipment and calls, which keep the versions that they have. */
-  Optional<Rejection> judge(Op.Equip equipment, List<Call> calls) {
+  /** Checks a whole plan's equipment and calls in the same way. The calls keep their versions. */
+  Optional<Rejection> evaluate(Op.Equip equipment, List<Call> calls) {
     Optional<Rejection> rejection = equip(equipment);
     for (Call call : calls) {
       rejection = rejection.or(() -> book(call)).or(this::checkRoom);
@@ -93,7 +97,7 @@ final class Draft {
     return Optional.empty();
   }
 
-  /** Without fields to set, it cancels. */
+  /** Amends a call, or cancels it if {@code set} is null. */
   private Optional<Rejection> rewrite(
       Utf8Text id, OptionalLong ifVersion, Op.@Nullable Fields set, long seq) {
     Change change = changeOf(id);
@@ -176,7 +180,7 @@ final class Draft {
         .or(() -> cranes.checkOverlaps(written, calls, superseded));
   }
 
-  /** Makes the plan what the draft is, in steps that leave every timeline sorted. */
+  /** Applies the draft to the plan, in steps that keep every timeline sorted. */
   void commit() {
     for (Change change : changes.values()) {
       if (change.before != null) {
@@ -205,7 +209,7 @@ final class Draft {
     return peak;
   }
 
-  /** The calls that the edit names, as the plan has them. */
+  /** Returns the calls that the edit names, as they are before it. */
   List<Call> replaced() {
     var calls = new ArrayList<Call>(changes.size());
     for (Change change : changes.values()) {
@@ -216,7 +220,7 @@ final class Draft {
     return calls;
   }
 
-  /** The calls that the edit names, as it leaves them. */
+  /** Returns the calls that the edit names, as they are after it. */
   List<Call> written() {
     var calls = new ArrayList<Call>(changes.size());
     for (Change change : changes.values()) {

@@ -4,12 +4,12 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * All that an edit's outcome depends on.
+ * Everything that an edit's outcome depends on, which is used to detect conflicts with holds.
  *
  * @param ids the calls that its operations name
  * @param equipped the equipment that it adds or removes
- * @param before those calls as the plan has them
- * @param after those calls as the edit leaves them
+ * @param before those calls before the edit
+ * @param after those calls after the edit
  * @param peak the most that the plan has grown after any one operation
  */
 record EditFootprint(
@@ -29,7 +29,10 @@ record EditFootprint(
     }
   }
 
-  /** Names count even in operations that never ran, since "held" outranks what stopped them. */
+  /**
+   * Computes an edit's footprint. It includes names from operations that never ran, since "held"
+   * takes precedence over the failure that stopped them.
+   */
   static EditFootprint of(List<Op> ops, Draft draft) {
     var ids = new ArrayList<Utf8Text>(ops.size());
     var equipped = new ArrayList<Piece>();

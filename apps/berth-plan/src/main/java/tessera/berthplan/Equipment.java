@@ -10,16 +10,17 @@ import org.jspecify.annotations.Nullable;
 import tessera.app.StateHash;
 
 /**
- * A plan's berths, or its cranes, each with its <em>timeline</em>: the slots of the calls that hold
- * it, by time. They never overlap, so sorted by their starts they are sorted by their ends too, and
- * no interval tree is needed. At two bytes a call, a usual timeline shares a cache line with its
- * name, and to make room in the longest is to move 20 kB.
+ * A plan's berths, or its cranes. Each piece of equipment has a <em>timeline</em>: the slots of the
+ * calls that occupy it, sorted by time. These calls never overlap, so sorting them by start also
+ * sorts them by end, and no interval tree is needed. At two bytes per call, a typical timeline
+ * shares a cache line with its name, and an insertion into the longest possible one moves 20 kB.
  *
- * <p>The pieces are linked in the order given. Each is hashed with the name before it: that fixes
- * the order, and yet a removal from the middle changes only two parts of the sum.
+ * <p>The pieces form a linked list in the order given. Each is hashed together with the name before
+ * it. The hash thus covers the order, yet a removal from the middle affects only that piece and the
+ * next.
  */
 final class Equipment {
-  // A piece's value, in numbers of 16 bits.
+  // The layout of a piece's value, which consists of 16-bit numbers.
   private static final int PREVIOUS = 0;
   private static final int NEXT = 2;
   private static final int HOLDER_COUNT = 4;
@@ -59,7 +60,7 @@ final class Equipment {
     return pieces.find(name) != NONE;
   }
 
-  /** Good until the plan next changes. */
+  /** Returns the names in list order. They are valid until the plan next changes. */
   List<Utf8Text> inOrder() {
     var names = new ArrayList<Utf8Text>(size());
     for (int piece = first; piece != NONE; piece = get(piece, NEXT)) {
@@ -68,13 +69,19 @@ final class Equipment {
     return names;
   }
 
-  /** The slot of the earliest call, not among those ignored, that holds it in the window. */
+  /**
+   * Returns the slot of the earliest call that occupies the piece during the window and is not
+   * ignored, or {@link Arena#NONE}.
+   */
   int firstHolder(Utf8Text name, long start, long end, BitSet ignored) {
     int piece = pieces.find(name);
     return piece == NONE ? NONE : firstHolder(piece, start, end, ignored::get);
   }
 
-  /** Whether all that a call needs is here, and is free but for the call in that slot. */
+  /**
+   * Returns whether every piece that a call needs exists and is free, ignoring the call in {@code
+   * slot}.
+   */
   boolean canServe(Call call, int slot) {
     for (int i = 0; i < call.needs(kind); i++) {
       int piece = pieces.find(call.piece(kind, i));
@@ -101,7 +108,7 @@ final class Equipment {
     return NONE;
   }
 
-  /** Takes a call off the timelines where its new self will not have its place. */
+  /** Removes a call from each timeline on which its new version does not keep the same position. */
   void release(int slot, Call before, @Nullable Call after) {
     for (int i = 0; i < before.needs(kind); i++) {
       if (!keepsPlace(before, after, i)) {
@@ -110,7 +117,9 @@ final class Equipment {
     }
   }
 
-  /** Enters a call on the timelines where its old self has not left it a place. */
+  /**
+   * Inserts a call into each timeline on which its old version did not keep the position for it.
+   */
   void hold(int slot, @Nullable Call before, Call after) {
     for (int i = 0; i < after.needs(kind); i++) {
       if (!keepsPlace(before, after, i)) {
@@ -120,13 +129,14 @@ final class Equipment {
   }
 
   /**
-   * Whether a call stays where it is on the timeline of its i-th piece. Calls whose new windows
-   * meet their old ones cannot have passed each other, so most amendments change no timeline.
+   * Returns whether a call keeps its position on the timeline of its i-th piece. Calls whose new
+   * windows overlap their old ones cannot have changed order, so most amendments change no
+   * timeline.
    */
   private boolean keepsPlace(@Nullable Call before, @Nullable Call after, int i) {
     return before != null
         && after != null
-        && before.meets(after)
+        && before.overlaps(after)
         && i < Math.min(before.needs(kind), after.needs(kind))
         && before.piece(kind, i).equals(after.piece(kind, i));
   }
@@ -151,7 +161,7 @@ final class Equipment {
     Bytes.putShort(bytes, value + HOLDER_COUNT, Bytes.getShort(bytes, value + HOLDER_COUNT) - 1);
   }
 
-  /** Puts it last. One that is here already keeps its timeline. */
+  /** Puts a piece at the end of the list. A piece that already exists keeps its timeline. */
   void append(Utf8Text name) {
     int piece = pieces.find(name);
     if (piece == NONE) {
@@ -175,7 +185,10 @@ final class Equipment {
     return value + TIMELINE + Bytes.getShort(pieces.bytes(), value + HOLDER_COUNT) * ENTRY_BYTES;
   }
 
-  /** Where that call's entry is, or else where the timeline ends. */
+  /**
+   * Returns the offset of the entry for the first call that ends after {@code time}, or else the
+   * end of the timeline.
+   */
   private int firstEndingAfter(int value, long time) {
     byte[] bytes = pieces.bytes();
     int low = 0;

@@ -9,14 +9,19 @@ import java.util.Optional;
 import java.util.Set;
 import tessera.app.Rejection;
 
-/** What a {@link Draft} would add to a plan's berths, or to its cranes, and take from them. */
+/** The berths, or the cranes, that a {@link Draft} would add to a plan and remove from it. */
 final class EquipmentDraft {
-  /** Stands for both sets until the first change, as nearly all edits have none. */
+  /**
+   * A placeholder for both sets until the first change, since nearly all edits change no equipment.
+   */
   private static final Set<Utf8Text> UNCHANGED = Set.of();
 
   private final Equipment equipment;
 
-  /** Of the plan's own. One that is also in {@link #added} only moves to the end of the list. */
+  /**
+   * The plan's existing pieces that the edit removes. One that is also in {@link #added} only moves
+   * to the end of the list.
+   */
   private Set<Utf8Text> removed = UNCHANGED;
 
   private Set<Utf8Text> added = UNCHANGED;
@@ -75,7 +80,7 @@ final class EquipmentDraft {
     return Optional.empty();
   }
 
-  /** What is taken away may be held only by calls that the draft replaces or cancels. */
+  /** Checks that removed equipment is occupied only by calls that the draft replaces or cancels. */
   Optional<Rejection> checkRemovals(Calls calls, BitSet superseded) {
     if (isUnchanged()) {
       return Optional.empty();
@@ -92,15 +97,17 @@ final class EquipmentDraft {
     return Optional.empty();
   }
 
-  /** Each call's window must be free on all that it needs, in the draft and in the plan. */
+  /**
+   * Checks that each call's equipment is free during its window, both in the draft and in the plan.
+   */
   Optional<Rejection> checkOverlaps(List<Call> written, Calls calls, BitSet superseded) {
     TimeReservations claims = written.size() > 1 ? new TimeReservations() : null;
     for (Call call : written) {
       for (int i = 0; i < call.needs(equipment.kind()); i++) {
         Utf8Text name = call.piece(equipment.kind(), i);
-        Call rival = claims == null ? null : claims.claim(name, call);
-        if (rival != null) {
-          return Rejections.overlap(call, equipment.kind(), name, rival);
+        Call other = claims == null ? null : claims.claim(name, call);
+        if (other != null) {
+          return Rejections.overlap(call, equipment.kind(), name, other);
         }
         int holder = equipment.firstHolder(name, call.start(), call.end(), superseded);
         if (holder != NONE) {

@@ -13,11 +13,13 @@ import java.util.function.BiConsumer;
 import tessera.app.Rejection;
 
 /**
- * The footprints of the parts that a plan has promised to apply. No other edit or hold may touch
- * one, so each part will meet the very calls and free time that it was checked against.
+ * The footprints of the held parts, which a plan has promised to apply. No other edit or hold may
+ * touch a footprint, so each part finds exactly the calls and free time that it was checked
+ * against.
  *
- * <p>The windows that a part gives up are held too. An edit that wants one is then told "held", and
- * tries again, where "overlap" might name a ship that another board already shows as its own.
+ * <p>The time windows that a part vacates are held too. An edit that wants one is then rejected as
+ * "held" and retries. Rejecting it as "overlap" might name a ship that already appears on another
+ * board.
  */
 final class Holds {
   private final Set<Utf8Text> ids = new HashSet<>();
@@ -82,7 +84,7 @@ final class Holds {
 
   private boolean isTaken(EditFootprint.Piece piece, Call call) {
     for (Call held : windows.getOrDefault(piece, List.of())) {
-      if (held.meets(call)) {
+      if (held.overlaps(call)) {
         return true;
       }
     }

@@ -14,9 +14,13 @@ import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.json.JsonFactory;
 
-/** Reads any JSON, and so has the last word on what is malformed and on what its sender is told. */
+/**
+ * A {@link JsonInput} that uses Jackson and reads any JSON. It makes the final decision on what is
+ * malformed, and produces the error messages that senders see.
+ */
 final class JacksonInput implements JsonInput {
-  // Jackson's table of names is randomly seeded, so its overflow would fail on one replica alone.
+  // Jackson's symbol table is randomly seeded, so an overflow error would occur on only one
+  // replica.
   private static final JsonFactory FACTORY =
       JsonFactory.builder()
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
@@ -72,7 +76,8 @@ final class JacksonInput implements JsonInput {
     if (key == null) {
       return null;
     }
-    // Half a surrogate pair would be encoded as '?', which is an id. No id is empty.
+    // An unpaired surrogate would be encoded as '?', which is a valid id. Return the empty string
+    // instead, which matches no id.
     Utf8Text text = Utf8Text.of(key);
     return text.toString().equals(key) ? text : Utf8Text.EMPTY;
   }
@@ -106,7 +111,7 @@ final class JacksonInput implements JsonInput {
     if (utf8.length > maxBytes) {
       throw error("takes " + utf8.length + " bytes; shorten it to " + maxBytes);
     }
-    // Half a surrogate pair has no UTF-8, so it would not come back from a snapshot.
+    // An unpaired surrogate has no UTF-8 encoding, so it would not survive a snapshot.
     if (!new String(utf8, UTF_8).equals(text)) {
       throw error("holds half of a surrogate pair; send valid Unicode");
     }
@@ -125,13 +130,13 @@ final class JacksonInput implements JsonInput {
   }
 
   @Override
-  public BadInputException error(String complaint) {
-    return bad(root + parser.streamReadContext().pathAsPointer() + " " + complaint);
+  public BadInputException error(String message) {
+    return bad(root + parser.streamReadContext().pathAsPointer() + " " + message);
   }
 
-  private void expect(JsonToken token, String complaint) {
+  private void expect(JsonToken token, String message) {
     if (parser.currentToken() != token) {
-      throw error(complaint);
+      throw error(message);
     }
   }
 

@@ -5,9 +5,12 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tessera.app.BadInputException;
 
-/** A cursor over JSON that takes only what it is asked for. No object may repeat a name. */
+/**
+ * A pull parser for JSON, which accepts only the kind of value that the caller asks for. No object
+ * may repeat a name.
+ */
 sealed interface JsonInput permits PlainInput, JacksonInput {
-  /** Reads one whole document, which messages call {@code root}. */
+  /** Reads one whole document, which error messages call {@code root}. */
   static <T> T read(byte[] json, String root, Function<JsonInput, T> reader) {
     try {
       return PlainInput.read(json, reader);
@@ -21,7 +24,7 @@ sealed interface JsonInput permits PlainInput, JacksonInput {
   /** Moves to the next field's value and returns its name, or null at the end of the object. */
   @Nullable JsonKeyword nextField();
 
-  /** The same, for an object whose names are data. */
+  /** Like {@link #nextField}, but for an object whose names are data rather than keywords. */
   @Nullable Utf8Text nextKey();
 
   <T> List<T> list(Function<JsonInput, T> item);
@@ -38,12 +41,12 @@ sealed interface JsonInput permits PlainInput, JacksonInput {
     return name;
   }
 
-  /** A name that ought to be one of the language's own, such as {@code book}. */
+  /** Reads a string that should be a keyword, such as {@code book}. */
   JsonKeyword word();
 
-  /** How the last {@link #word} was spelt, for a complaint about it. */
+  /** Returns the text of the last {@link #word}, for use in an error message. */
   String spelling();
 
-  /** Blames the value that the cursor is at, or has just passed. */
-  BadInputException error(String complaint);
+  /** Creates an error about the value that the cursor is at or has just passed. */
+  BadInputException error(String message);
 }

@@ -32,7 +32,7 @@ enum JsonKeyword {
 
   private static final int SLOT_BITS = 7;
 
-  // An open hash table, by a word's first eight bytes. Those tell them all apart.
+  // An open-addressing hash table, keyed by a keyword's first eight bytes, which are unique.
   private static final long[] HEADS = new long[1 << SLOT_BITS];
   private static final JsonKeyword[] WORDS = new JsonKeyword[1 << SLOT_BITS];
 
@@ -67,7 +67,7 @@ enum JsonKeyword {
         : OTHER;
   }
 
-  /** A set of words is a number with these bits. */
+  /** Returns this keyword's bit in a bit set of keywords. */
   int bit() {
     return 1 << ordinal();
   }
@@ -83,7 +83,7 @@ enum JsonKeyword {
     return head;
   }
 
-  /** Where that word is, or else a free slot. */
+  /** Returns the slot of the keyword with these first bytes, or else a free slot. */
   private static int slotOf(long head) {
     int slot = (int) ((head * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - SLOT_BITS));
     while (HEADS[slot] != head && HEADS[slot] != 0) {

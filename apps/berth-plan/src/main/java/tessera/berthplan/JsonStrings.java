@@ -3,12 +3,14 @@ package tessera.berthplan;
 import java.util.Arrays;
 import java.util.HexFormat;
 
-/** How a text is spelt in JSON. Most are <em>plain</em>: ASCII that needs no escape. */
+/**
+ * Escapes strings for JSON output. Most strings are <em>plain</em>: ASCII that needs no escapes.
+ */
 final class JsonStrings {
   private static final long ONES = 0x0101010101010101L;
   private static final long HIGH_BITS = ONES << 7;
 
-  /** By ASCII code. */
+  /** The JSON form of each ASCII character, indexed by its code. */
   private static final Utf8Text[] SPELLINGS = new Utf8Text[128];
 
   static {
@@ -17,11 +19,12 @@ final class JsonStrings {
 
   private JsonStrings() {}
 
-  /** Where the first byte that is not plain is, or else {@code to}. */
+  /** Returns the index of the first byte that is not plain, or else {@code to}. */
   static int endOfPlain(byte[] bytes, int from, int to) {
     int at = from;
     for (; at < to && at <= bytes.length - Long.BYTES; at += Long.BYTES) {
-      // Eight at once: a byte's high bit ends up set if it was, or if a subtraction borrows.
+      // Test eight bytes at once. A byte's high bit ends up set if it already was, or if a
+      // subtraction borrows.
       long eight = Bytes.getLong(bytes, at);
       long control = eight - ' ' * ONES;
       long quote = (eight ^ ('"' * ONES)) - ONES;
@@ -37,7 +40,7 @@ final class JsonStrings {
     return Math.min(to, at);
   }
 
-  /** Without its quotes. */
+  /** Returns the escaped length of a string, without its quotes. */
   static int bytesOf(Utf8Text text) {
     byte[] bytes = text.bytes();
     int length = text.length();
@@ -47,7 +50,7 @@ final class JsonStrings {
     return length;
   }
 
-  /** Writes it without its quotes, and returns where it ends. */
+  /** Writes an escaped string without its quotes, and returns the offset after it. */
   static int write(Utf8Text text, byte[] json, int at) {
     byte[] bytes = text.bytes();
     int plainEnd = endOfPlain(bytes, text.from(), text.end());

@@ -6,13 +6,13 @@ final class Limits {
   static final int MAX_NOTE_BYTES = 4_096;
   static final int MAX_CALLS = 10_000;
 
-  /** Of berths, and of cranes. */
+  /** The limit on berths, and separately on cranes. */
   static final int MAX_EQUIPMENT = 1_000;
 
-  /** Of the state's JSON. */
+  /** The limit on the size of the state's JSON. */
   static final int MAX_PLAN_BYTES = 16 << 20;
 
-  /** The largest integer that JavaScript holds exactly, and so can send back or hash. */
+  /** The largest integer that JavaScript represents exactly, and so can send back or hash. */
   static final long MAX_INTEGER = (1L << 53) - 1;
 
   private Limits() {}

@@ -24,7 +24,7 @@ sealed interface Op {
 
   record Cancel(Utf8Text id, OptionalLong ifVersion) implements OnCall {}
 
-  /** Its four lists take effect in this order. */
+  /** Adds and removes equipment. The four lists take effect in this order. */
   record Equip(
       List<Utf8Text> addBerths,
       List<Utf8Text> removeBerths,

@@ -3,8 +3,8 @@ package tessera.berthplan;
 import static tessera.berthplan.Arena.NONE;
 
 /**
- * Values by name, all in one {@link Arena}, and found by linear probing. A block is the name's
- * length, the name, and the value, which its owner reads and writes in place.
+ * A linear-probing hash table that stores its names and values in one {@link Arena}. Each block
+ * holds the name's length, the name and the value, which the caller reads and writes in place.
  */
 final class PackedHashTable {
   private static final int EMPTY = 0;
@@ -12,8 +12,9 @@ final class PackedHashTable {
   private final Arena arena = new Arena();
 
   /**
-   * The high half of a name's hash, and below it the slot plus one. At most three quarters are in
-   * use. Names that were chosen to collide cost a walk along this array, and no more.
+   * Each cell holds the high half of a name's hash, and below it the slot plus one. At most three
+   * quarters of the cells are in use. Names that were chosen to collide cost at worst one scan of
+   * this array.
    */
   private int[] cells = new int[4];
 
@@ -24,7 +25,8 @@ final class PackedHashTable {
   }
 
   /**
-   * This array, and all that points into it, is good until a value is added, resized or removed.
+   * Returns the backing array. It and all offsets into it are valid until a value is added, resized
+   * or removed.
    */
   byte[] bytes() {
     return arena.bytes();
@@ -44,7 +46,7 @@ final class PackedHashTable {
     return Prefetch.of(cells, cells.length) + arena.prefetch();
   }
 
-  /** The name's slot, or {@link Arena#NONE}. */
+  /** Returns the name's slot, or {@link Arena#NONE}. */
   int find(Utf8Text name) {
     int tag = tagOf(name.hashCode());
     for (int i = wrap(tag); cells[i] != EMPTY; i = wrap(i + 1)) {
@@ -63,7 +65,10 @@ final class PackedHashTable {
     arena.reserve(names, names + nameAndValueBytes);
   }
 
-  /** Returns the slot of a name that was not here. Its value is yet to be written. */
+  /**
+   * Adds a name that is not in the table, and returns its slot. The caller must then write the
+   * value.
+   */
   int add(Utf8Text name, int valueBytes) {
     int slot = arena.add(1 + name.length() + valueBytes);
     int at = arena.offsetOf(slot);
@@ -76,12 +81,15 @@ final class PackedHashTable {
     return slot;
   }
 
-  /** The value keeps as much of its contents as fits. */
+  /** Resizes a value, keeping as much of its contents as fits. */
   void resize(int slot, int valueBytes) {
     arena.resize(slot, 1 + nameOf(slot).length() + valueBytes);
   }
 
-  /** Later cells close the gap (Knuth's Algorithm R), so no tombstones pile up. */
+  /**
+   * Removes an entry by shifting later cells back (Knuth's Algorithm R), so there are no
+   * tombstones.
+   */
   void remove(int slot) {
     int cell = cellOf(nameOf(slot), slot);
     int gap = wrap(tagOf(cell));

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * ignored would overwrite another planner's work.
  */
 final class Parser {
-  /** A whole plan, not yet known to be lawful. */
+  /** A parsed plan that has not yet been validated. */
   record Contents(Op.Equip equipment, List<Call> calls) {}
 
   /** The fields that an operation may have. */
@@ -92,7 +92,8 @@ final class Parser {
   }
 
   /**
-   * The field that says which operation it is may come last, so all are read before any is judged.
+   * Reads one operation. The field that names its type may come last, so all fields are read before
+   * their combination is checked.
    */
   private static Op op(JsonInput in) {
     JsonKeyword op = null;
@@ -143,7 +144,7 @@ final class Parser {
     }
   }
 
-  /** It may bring a version, as one that was read from another board does. */
+  /** Reads a call. It may include a version, as a call that was read from another board does. */
   private static Call call(JsonInput in) {
     Op.Fields given = fields(in);
     return new Call(

@@ -8,21 +8,22 @@ import org.jspecify.annotations.Nullable;
 import tessera.app.BadInputException;
 
 /**
- * Reads the JSON that programs write, without copying its strings. It gives up on whatever is wrong
- * or merely odd, such as an escape in a field's name, and {@link JacksonInput} then starts afresh.
- * So it has one duty: what it does accept, Jackson would accept and read alike.
+ * A fast {@link JsonInput} for the JSON that programs usually write, which does not copy strings.
+ * It gives up on anything malformed or merely unusual, such as an escape in a field name, and
+ * {@link JacksonInput} then parses the input from the start. Its only obligation is that Jackson
+ * would accept whatever it accepts, with the same result.
  */
 final class PlainInput implements JsonInput {
-  /** A plan, its calls, and a call. */
+  /** The deepest nesting of objects: a plan, its calls, and a call. */
   private static final int MAX_DEPTH = 3;
 
-  /** Of {@link Limits#MAX_INTEGER}. */
+  /** The number of digits in {@link Limits#MAX_INTEGER}. */
   private static final int MAX_DIGITS = 16;
 
   private final byte[] json;
   private int at;
 
-  /** Whether an object or list has just begun, so that no comma is due. */
+  /** Whether an object or list has just begun, so that no comma is expected. */
   private boolean isAtFirst;
 
   /** For each open object, a bit for each {@link JsonKeyword} that it has had as a field. */
@@ -35,7 +36,10 @@ final class PlainInput implements JsonInput {
     this.json = json;
   }
 
-  /** Throws a {@link BadInputException} if it gives up, though the input may be good. */
+  /**
+   * Reads a document. It throws {@link BadInputException} if it gives up, although the input may be
+   * valid.
+   */
   static <T> T read(byte[] json, Function<JsonInput, T> reader) {
     var in = new PlainInput(json);
     T value = reader.apply(in);
@@ -62,7 +66,10 @@ final class PlainInput implements JsonInput {
     return field;
   }
 
-  /** Keys must ascend, as a snapshot's do. Then none repeats. */
+  /**
+   * Reads the next key. Keys must be in ascending order, as in a snapshot, which rules out
+   * duplicates.
+   */
   @Override
   public @Nullable Utf8Text nextKey() {
     if (!hasMember()) {
@@ -85,7 +92,9 @@ final class PlainInput implements JsonInput {
     return items;
   }
 
-  /** A point or an exponent is left for the next step to stumble on. */
+  /**
+   * Reads an integer. A decimal point or an exponent is left unread, and makes the next read fail.
+   */
   @Override
   public long integer() {
     boolean isNegative = peek() == '-';
@@ -126,21 +135,21 @@ final class PlainInput implements JsonInput {
     return word;
   }
 
-  /** Its complaints are never shown. */
+  /** Returns an empty string, because this parser's error messages are never shown. */
   @Override
   public String spelling() {
     return "";
   }
 
   @Override
-  public BadInputException error(String complaint) {
-    return new BadInputException(complaint);
+  public BadInputException error(String message) {
+    return new BadInputException(message);
   }
 
-  /** Hands Jackson one string that has escapes or is not ASCII. */
+  /** Uses Jackson to decode one string that has escapes or is not ASCII. */
   private Utf8Text decode(int openingQuote, int maxBytes) {
     for (boolean isEscaped = false; ; at++) {
-      // Jackson would take a zero this near the start for a sign of UTF-16.
+      // Jackson would take a zero byte near the start of its input as a sign of UTF-16.
       require(at < json.length && json[at] != 0);
       if (json[at] == '"' && !isEscaped) {
         byte[] string = Arrays.copyOfRange(json, openingQuote, ++at);

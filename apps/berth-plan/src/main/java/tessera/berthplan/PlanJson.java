@@ -69,7 +69,7 @@ final class PlanJson {
 
   private static int bytesOf(long number) {
     long magnitude = Math.abs(number) | 1;
-    // 1233 / 4096 is log 2, so this is the number of digits or one less.
+    // 1233 / 4096 approximates log10(2), so this is the number of digits or one less.
     int digits = (Long.SIZE - Long.numberOfLeadingZeros(magnitude)) * 1233 / 4096;
     return digits + (magnitude < POWERS_OF_TEN[digits] ? 0 : 1) + (number < 0 ? 1 : 0);
   }

@@ -1,15 +1,15 @@
 package tessera.berthplan;
 
 /**
- * Reads one number from each cache line of a short array. An edit follows a chain of lookups, each
- * of which would wait for memory in turn; these reads depend on nothing, so they wait together.
- * Java has no instruction for it, and the caller must keep the sum, or the compiler drops the
- * reads.
+ * Software prefetching, which reads one number from each cache line of a short array. An edit
+ * follows a chain of dependent lookups, whose cache misses would occur one after another. These
+ * reads are independent, so their misses overlap. Java has no prefetch instruction, and the caller
+ * must keep the returned sum or the compiler removes the reads.
  */
 final class Prefetch {
   private static final int LINE_BYTES = 64;
 
-  /** Of a longer array an edit needs too small a share. */
+  /** Longer arrays are not prefetched, because an edit uses too little of them. */
   private static final int MAX_BYTES = 4_096;
 
   private Prefetch() {}

@@ -6,13 +6,14 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies an edit of one call, which nearly every edit is, without the bookkeeping that several
- * need. It never rejects: at any obstacle it changes nothing, and a {@link Draft} finds the reason.
+ * Applies an edit that changes a single call, as nearly every edit does, without the bookkeeping
+ * that several calls need. It never rejects. If any check fails it changes nothing, and a {@link
+ * Draft} finds the reason.
  */
 final class SingleCallFastPath {
   private SingleCallFastPath() {}
 
-  /** Whether it was applied. */
+  /** Returns whether the operation was applied. */
   static boolean apply(BerthPlan plan, Op.OnCall op, long seq) {
     int slot = plan.calls().find(op.id());
     if (op instanceof Op.Book book) {
@@ -36,7 +37,7 @@ final class SingleCallFastPath {
       BerthPlan plan, int slot, @Nullable Call before, @Nullable Call after) {
     int grownBytes = bytesOf(after) - bytesOf(before);
     if (!new SizeDelta(before == null ? 1 : 0, grownBytes, 0, 0).fits(plan)
-        || (after != null && !isLawful(plan, slot, after))) {
+        || (after != null && !isValid(plan, slot, after))) {
       return false;
     }
     if (before != null) {
@@ -51,7 +52,7 @@ final class SingleCallFastPath {
     return true;
   }
 
-  private static boolean isLawful(BerthPlan plan, int slot, Call call) {
+  private static boolean isValid(BerthPlan plan, int slot, Call call) {
     return call.start() < call.end()
         && plan.berths().canServe(call, slot)
         && plan.cranes().canServe(call, slot);

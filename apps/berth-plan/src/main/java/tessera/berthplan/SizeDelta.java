@@ -1,6 +1,6 @@
 package tessera.berthplan;
 
-/** By how much a plan grows in each of the ways that it can be full. */
+/** How much a plan grows in each dimension that has a limit. */
 record SizeDelta(int calls, int bytes, int berths, int cranes) {
   static final SizeDelta NONE = new SizeDelta(0, 0, 0, 0);
 

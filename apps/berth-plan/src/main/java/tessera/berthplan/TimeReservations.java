@@ -5,11 +5,17 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The time that one edit's calls want on the berths, or on the cranes. */
+/**
+ * The time windows that one edit's calls need on the berths, or on the cranes. It detects overlaps
+ * within the edit.
+ */
 final class TimeReservations {
   private final Map<Utf8Text, TreeMap<Long, Call>> byPieceAndStart = new HashMap<>();
 
-  /** Takes the call's window on the piece, or else returns a call that has taken some of it. */
+  /**
+   * Reserves the call's window on the piece and returns null, or else returns a call that already
+   * overlaps it.
+   */
   @Nullable Call claim(Utf8Text piece, Call call) {
     TreeMap<Long, Call> claimed = byPieceAndStart.computeIfAbsent(piece, unused -> new TreeMap<>());
     Map.Entry<Long, Call> before = claimed.lowerEntry(call.end());

@@ -5,8 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Arrays;
 
 /**
- * A string as valid UTF-8, where it lies. Edits, plans and the hash all want UTF-8, so a name or a
- * note is decoded only for a rejection's message. Texts are ordered as their bytes are.
+ * A valid UTF-8 string as a slice of a byte array. Edits, plans and the hash all use UTF-8, so a
+ * name or a note is decoded only for a rejection's message. Instances are ordered by their bytes.
  */
 record Utf8Text(byte[] bytes, int from, int length) implements Comparable<Utf8Text> {
   static final Utf8Text EMPTY = of("");
@@ -20,13 +20,16 @@ record Utf8Text(byte[] bytes, int from, int length) implements Comparable<Utf8Te
     return from + length;
   }
 
-  /** Returns where the copy ends. */
+  /** Copies the bytes, and returns the offset after the copy. */
   int copyTo(byte[] target, int at) {
     System.arraycopy(bytes, from, target, at, length);
     return at + length;
   }
 
-  /** Whether {@code other} has these bytes there. Names are too short to gain from vectors. */
+  /**
+   * Returns whether {@code other} contains these bytes at {@code at}. Names are too short to
+   * benefit from a vectorised comparison.
+   */
   boolean isAt(byte[] other, int at) {
     for (int i = 0; i < length; i++) {
       if (bytes[from + i] != other[at + i]) {
@@ -41,7 +44,7 @@ record Utf8Text(byte[] bytes, int from, int length) implements Comparable<Utf8Te
     return other instanceof Utf8Text text && length == text.length && isAt(text.bytes, text.from);
   }
 
-  /** Its high bits are the well mixed ones. */
+  /** Returns a hash whose high bits are the best mixed. */
   @Override
   public int hashCode() {
     int hash = length;

@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import tessera.app.BadInputException;
 import tessera.app.Rejection;
 
-/** JSON is written here with single quotes. */
+/** Tests the berth plan's rules with examples. JSON is written here with single quotes. */
 class BerthPlanTest {
   private static final String APPLIED = "applied";
 

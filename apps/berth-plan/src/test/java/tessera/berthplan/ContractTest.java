@@ -4,7 +4,7 @@ import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import tessera.kit.AppCheck;
 
-/** The berth plan, under the kit that users' apps are checked with. */
+/** Checks the berth plan with the same test kit that users' apps are checked with. */
 class ContractTest {
   @Test
   void keepsTheContractOfAnApp() {

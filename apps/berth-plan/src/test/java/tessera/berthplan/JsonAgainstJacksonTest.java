@@ -18,7 +18,7 @@ import tessera.app.State;
 import tools.jackson.core.json.JsonWriteFeature;
 import tools.jackson.databind.json.JsonMapper;
 
-/** The hand-written reader and writer, with Jackson as their judge. */
+/** Compares the hand-written JSON reader and writer with Jackson. */
 class JsonAgainstJacksonTest {
   private static final int MUTANTS = Integer.getInteger("mutants", 100_000);
 
@@ -40,8 +40,8 @@ class JsonAgainstJacksonTest {
           "{'berths':['B1'],'cranes':[],'calls':{'c1':%s,'c2':%s}}"
               .formatted(CALL, CALL.replace("c1", "c2")));
 
-  /** One character stands for one byte here. */
-  private static final List<String> SPLINTERS =
+  /** Fragments that mutations insert. Each character stands for one byte. */
+  private static final List<String> FRAGMENTS =
       List.of(
           ("{|}|[|]|,|:|\"|\\|\\\\|\\\"|\\u|\\ud83d|\\udea2|\\u0000| |\n|\f|\0|-|+|0|1|2|9|.|e|E5|"
                   + "null|true|/**/|'|\u007f|\u0080|\u00c0\u00a2|\u00ed\u00a0\u0080|\u00ff|"
@@ -115,10 +115,10 @@ class JsonAgainstJacksonTest {
     do {
       int at = random.nextInt(bytes.length() + 1);
       int from = random.nextInt(bytes.length() + 1);
-      String splinter = SPLINTERS.get(random.nextInt(SPLINTERS.size()));
+      String fragment = FRAGMENTS.get(random.nextInt(FRAGMENTS.size()));
       switch (random.nextInt(6)) {
-        case 0 -> bytes.insert(at, splinter);
-        case 1 -> bytes.replace(at, at + 1, splinter);
+        case 0 -> bytes.insert(at, fragment);
+        case 1 -> bytes.replace(at, at + 1, fragment);
         case 2 -> bytes.replace(at, at + 1, String.valueOf((char) random.nextInt(256)));
         case 3 -> bytes.delete(at, at + 1 + random.nextInt(1 << random.nextInt(9)));
         case 4 -> bytes.insert(at, bytes.substring(Math.min(from, at), at));

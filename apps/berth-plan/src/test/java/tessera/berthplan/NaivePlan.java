@@ -8,7 +8,8 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * The berth plan's rules as plainly as they can be written: copy it all, then compare all pairs.
+ * A reference model of the berth plan's rules, written as simply as possible. It copies the whole
+ * plan and compares all pairs of calls.
  */
 final class NaivePlan {
   private ObjectNode state;
@@ -21,7 +22,7 @@ final class NaivePlan {
     return state;
   }
 
-  /** The reason for rejecting the edit, or nothing if it was applied. */
+  /** Returns the reason for rejecting the edit, or empty if it was applied. */
   Optional<String> apply(JsonNode ops, int seq) {
     ObjectNode next = state.deepCopy();
     for (JsonNode op : ops) {

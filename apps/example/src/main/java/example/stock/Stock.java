@@ -13,7 +13,10 @@ import tessera.app.State;
 import tessera.app.StateHash;
 import tools.jackson.databind.json.JsonMapper;
 
-/** One warehouse. A hold sets aside what it will take, and many can share one item. */
+/**
+ * The state of one warehouse. A hold reserves the quantity that it will take, so several holds can
+ * share one item.
+ */
 final class Stock implements State {
   private static final class Shelf {
     long count;
@@ -78,7 +81,10 @@ final class Stock implements State {
     return JsonMapper.shared().writeValueAsBytes(counts);
   }
 
-  /** Yes if it fits however the holds end, no if it fits in no case, and otherwise "held". */
+  /**
+   * Accepts an edit that fits however the holds end, rejects one that can never fit, and otherwise
+   * returns "held".
+   */
   private Optional<Rejection> judge(SortedMap<String, Long> changes) {
     Rejection lasting = null;
     for (var change : changes.entrySet()) {

@@ -8,7 +8,10 @@ import tessera.app.State;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** A state is {@code {"bolts": 10}}, and an edit is {@code [{"item": "bolts", "add": -3}]}. */
+/**
+ * The stock app. A state looks like {@code {"bolts": 10}}, and an edit like {@code [{"item":
+ * "bolts", "add": -3}]}.
+ */
 public final class StockApp implements App {
   @Override
   public String name() {
@@ -38,7 +41,10 @@ public final class StockApp implements App {
     changesIn(opsJson);
   }
 
-  /** Each item's net change. Sorted, so that every replica finds the same fault first. */
+  /**
+   * Returns each item's net change. The map is sorted, so that every replica reports the same
+   * error.
+   */
   static SortedMap<String, Long> changesIn(byte[] opsJson) {
     var changes = new TreeMap<String, Long>();
     for (JsonNode op : JsonMapper.shared().readTree(opsJson)) {

@@ -5,8 +5,8 @@ import org.jspecify.annotations.Nullable;
 import tessera.app.StateHash;
 
 /**
- * An array, or an object with its members sorted by name. Each change takes one token of a {@link
- * Pointer}, and gives null if that names no place here.
+ * An immutable array, or an object with its members sorted by name. Each update takes one token of
+ * a {@link Pointer} and returns a new container, or null if the token names no valid location.
  */
 record Container(boolean isArray, EntryTree entries, StateHash hash) implements Value {
   private static final int MAX_INDEX_DIGITS = 9;
@@ -75,7 +75,10 @@ record Container(boolean isArray, EntryTree entries, StateHash hash) implements 
     return isArray ? parseIndex(token, entries.count) : entries.search(token);
   }
 
-  /** With no sign and no leading zero an element has one name only, which locks rely on. */
+  /**
+   * Parses an array index, or returns -1. Signs and leading zeros are refused so that each element
+   * has only one name, which locks rely on.
+   */
   private static int parseIndex(String token, int bound) {
     boolean isIndex =
         !token.isEmpty()

@@ -9,12 +9,12 @@ import tessera.app.State;
 import tessera.app.StateHash;
 
 /**
- * A document and its holds. Whether a patch applies depends on the values that it locks and on the
- * room that is left, and on nothing else. So a hold keeps its locks, and the most room that it
- * needs on its way.
+ * The state of one JSON board: a document and its holds. Whether a patch applies depends only on
+ * the values that it locks and on the space that is left. A hold therefore keeps the patch's locks
+ * and reserves its peak growth.
  */
 final class Document implements State {
-  /** In the units of {@link Value#size}. */
+  /** The largest document, in the units of {@link Value#size}. */
   static final int MAX_SIZE = 16 << 20;
 
   static final int MAX_DEPTH = 64;
@@ -71,7 +71,10 @@ final class Document implements State {
     return Optional.of(new Rejection(Rejection.HELD, "an edit of several boards holds " + what));
   }
 
-  /** Keeps no draft, which would keep a whole old version of the document alive. */
+  /**
+   * A held patch. It does not keep its draft, which would retain a whole old version of the
+   * document.
+   */
   private final class HeldPatch implements Hold {
     private final List<Op> ops;
     private final List<Lock> held;

@@ -7,7 +7,10 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tessera.app.Rejection;
 
-/** A patch, tried on a document: what would come of it, and what that depends on. */
+/**
+ * The trial run of a patch on a document: its result, and the locks and space that the result
+ * depends on.
+ */
 final class Draft {
   private final long sizeBefore;
   private final List<Lock> locks = new ArrayList<>();
@@ -19,7 +22,8 @@ final class Draft {
   Draft(Value document, List<Op> ops) {
     sizeBefore = document.size();
     root = document;
-    // Operations after a failure still name their locks, since "held" outranks other reasons.
+    // Operations after a failure still record their locks, since "held" takes precedence over
+    // other reasons.
     for (Op op : ops) {
       run(op);
       index++;
@@ -91,14 +95,20 @@ final class Draft {
     step(path, path.isRoot() ? value : path.edit(root, (in, token) -> in.replace(token, value)));
   }
 
-  /** An element that comes or goes renumbers the others, so it takes the whole array. */
+  /**
+   * Takes a write lock for an insertion or removal. In an array that renumbers the other elements,
+   * so the whole array is locked.
+   */
   private void lockWithSiblings(Pointer path) {
     boolean renumbers =
         !path.isRoot() && path.parent().find(root) instanceof Container parent && parent.isArray();
     locks.add(new Lock(renumbers ? path.parent() : path, true));
   }
 
-  /** Limits hold after every step: sixty copies of a document into itself would overflow a long. */
+  /**
+   * Accepts the result of one operation. Limits are checked after each, because sixty copies of a
+   * document into itself would overflow a long.
+   */
   private void step(Pointer path, @Nullable Value next) {
     if (next == null) {
       rejectAsMissing(path);
@@ -123,7 +133,10 @@ final class Draft {
     }
   }
 
-  /** By text, as a hash can be forged. The sizes come first, so the patch bounds the work. */
+  /**
+   * Compares values by their text, since a hash collision can be forged. Sizes are compared first,
+   * so the size of the patch bounds the work.
+   */
   private static boolean areEqual(Value found, Value expected) {
     return found.size() == expected.size() && Arrays.equals(found.toJson(), expected.toJson());
   }

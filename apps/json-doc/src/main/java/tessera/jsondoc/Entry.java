@@ -4,9 +4,9 @@ import org.jspecify.annotations.Nullable;
 import tessera.app.StateHash;
 
 /**
- * An object's member, or with no name an array's element.
+ * An object's member, or an array's element if it has no name.
  *
- * @param term what it adds to its container's hash
+ * @param term its contribution to its container's hash
  */
 record Entry(@Nullable String name, Value value, long size, StateHash term) {
   static Entry member(String name, Value value) {

@@ -8,8 +8,9 @@ import java.util.function.Consumer;
 import tessera.app.StateHash;
 
 /**
- * An immutable sequence of a container's entries, as a weight-balanced tree. Each node sums up its
- * subtree, and no sum depends on the tree's shape.
+ * An immutable sequence of a container's entries, stored as a weight-balanced tree. Each node
+ * caches the count, size, depth and hash of its subtree, and none of these depends on the tree's
+ * shape.
  */
 final class EntryTree {
   static final EntryTree EMPTY = new EntryTree();
@@ -29,10 +30,13 @@ final class EntryTree {
   final long high;
   final long low;
 
-  /** The base to the power of {@link #count}, which shifts a polynomial past this run. */
+  /**
+   * The hash base to the power of {@link #count}, which shifts a polynomial past this subtree's
+   * entries.
+   */
   private final long power;
 
-  /** The sentinel. Its entry is never looked at. */
+  /** Creates the empty sentinel, whose entry is never used. */
   private EntryTree() {
     left = right = this;
     entry = Entry.element(Scalar.NULL);
@@ -71,7 +75,10 @@ final class EntryTree {
         of(entries.subList(middle + 1, entries.size())));
   }
 
-  /** Among members sorted by name: its index, or the complement of where it would go. */
+  /**
+   * Searches members that are sorted by name. Returns the index, or the bitwise complement of the
+   * insertion point.
+   */
   int search(String name) {
     int before = 0;
     for (EntryTree run = this; run.count > 0; ) {
@@ -127,7 +134,10 @@ final class EntryTree {
     }
   }
 
-  /** The most nodes that any change copies, rotations aside. It walks the whole tree. */
+  /**
+   * Returns the height, which is the most nodes that an update copies apart from rotations. It
+   * walks the whole tree.
+   */
   int height() {
     return count == 0 ? 0 : 1 + Math.max(left.height(), right.height());
   }

@@ -10,9 +10,10 @@ import java.nio.ByteOrder;
 import tessera.app.StateHash;
 
 /**
- * The arithmetic of {@code docs/hashes.md}. An object's members are summed, so their order does not
- * matter. An array's elements are the coefficients of a polynomial, so theirs does, and yet two
- * runs can be joined without looking into either.
+ * The hash arithmetic that {@code docs/hashes.md} defines. The hashes of an object's members are
+ * summed, so their order does not matter. The hashes of an array's elements are the coefficients of
+ * a polynomial, so their order matters, yet the hashes of two subsequences can be combined in
+ * constant time.
  */
 final class Hashes {
   static final long PRIME = (1L << 61) - 1;
@@ -49,7 +50,7 @@ final class Hashes {
     return new StateHash(reduce(element.high()), reduce(element.low()));
   }
 
-  /** {@code a * b + c} modulo the prime, for numbers below it. */
+  /** Returns {@code a * b + c} modulo the prime. All three arguments must be below the prime. */
   static long multiplyAdd(long a, long b, long c) {
     long low = a * b;
     return reduce((Math.multiplyHigh(a, b) << 3 | low >>> 61) + (low & PRIME) + c);

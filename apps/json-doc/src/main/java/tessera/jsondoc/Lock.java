@@ -1,4 +1,4 @@
 package tessera.jsondoc;
 
-/** A value that a patch reads or writes, with all that is inside it. */
+/** A read or write lock on a value in the document, including everything inside it. */
 record Lock(Pointer place, boolean writes) {}

@@ -4,11 +4,14 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
- * The locks of a document's holds. Two locks collide if one writes, and one's place is or contains
- * the other's. Patches whose locks do not collide commute.
+ * The locks of a document's holds. Two locks conflict if at least one is a write lock and one's
+ * path equals or contains the other's. Patches whose locks do not conflict commute.
  */
 final class LockTable {
-  /** How many locks each place has. Sorted, so that the places inside one are adjacent. */
+  /**
+   * The number of locks on each path. The maps are sorted, so that the descendants of a path are
+   * adjacent.
+   */
   private final TreeMap<String, Integer> read = new TreeMap<>();
 
   private final TreeMap<String, Integer> written = new TreeMap<>();

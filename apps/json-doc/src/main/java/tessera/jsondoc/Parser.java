@@ -18,15 +18,16 @@ import tools.jackson.core.TokenStreamFactory;
 import tools.jackson.core.json.JsonFactory;
 
 /**
- * Reads documents and patches. It takes only JSON that means the same to every reader (RFC 7493):
- * no name twice, no half of a surrogate pair, and numbers that are doubles.
+ * Reads documents and patches. It accepts only interoperable JSON (RFC 7493), which has no
+ * duplicate names, no unpaired surrogates, and only numbers that a double can represent.
  */
 final class Parser {
   private static final JsonFactory JSON =
       JsonFactory.builder()
-          // A shared table of names fails on collisions, which would depend on what came before.
+          // A shared symbol table fails on collisions, so the result would depend on earlier
+          // input.
           .disable(TokenStreamFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
-          // A path can make a name of any length, and its snapshot has to be readable.
+          // A path can create a name of any length, and the snapshot must still be readable.
           .streamReadConstraints(
               StreamReadConstraints.builder().maxNameLength(Document.MAX_SIZE).build())
           .build();
@@ -140,7 +141,10 @@ final class Parser {
     return Container.of(true, EntryTree.of(elements));
   }
 
-  /** A fraction may be rounded. A long integer is more likely an id, which rounding would ruin. */
+  /**
+   * Reads a number. A fraction may be rounded, but a large integer is probably an id, so it is
+   * refused if rounding would change it.
+   */
   private Value number() {
     String text = in.getString();
     double number = Double.parseDouble(text);
@@ -172,9 +176,9 @@ final class Parser {
     return field;
   }
 
-  private static void require(boolean holds, String advice) {
+  private static void require(boolean holds, String message) {
     if (!holds) {
-      throw new BadInputException(advice);
+      throw new BadInputException(message);
     }
   }
 }

@@ -7,9 +7,9 @@ import org.jspecify.annotations.Nullable;
 import tessera.app.BadInputException;
 
 /**
- * A place in a document (RFC 6901).
+ * A JSON Pointer (RFC 6901), which names a location in a document.
  *
- * @param text as it was written, which is the only way to write it
+ * @param text the pointer as written; each location has only one spelling
  */
 record Pointer(String text, List<String> tokens) {
   private static final int MAX_QUOTED_CHARS = 200;
@@ -52,7 +52,10 @@ record Pointer(String text, List<String> tokens) {
     return value;
   }
 
-  /** The document with this place's container changed, or null if that cannot be done. */
+  /**
+   * Returns the document with {@code change} applied to this location's container, or null if that
+   * is not possible.
+   */
   @Nullable Value edit(Value root, BiFunction<Container, String, @Nullable Container> change) {
     return edit(root, 0, change);
   }
@@ -84,7 +87,10 @@ record Pointer(String text, List<String> tokens) {
     return token.replace("~1", "/").replace("~0", "~");
   }
 
-  /** A rejection is remembered for minutes, so it does not repeat all of a long path. */
+  /**
+   * Quotes a path for a message. A long one is truncated, because a rejection is remembered for
+   * minutes.
+   */
   private static String quote(String text) {
     return text.codePointCount(0, text.length()) <= MAX_QUOTED_CHARS
         ? '"' + text + '"'

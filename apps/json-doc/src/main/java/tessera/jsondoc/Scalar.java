@@ -7,13 +7,13 @@ import tessera.app.StateHash;
 import tools.jackson.core.io.JsonStringEncoder;
 import tools.jackson.core.io.NumberOutput;
 
-/** A string, a number or a literal, kept as the text that it is always written as. */
+/** A string, a number or a literal, stored as its canonical JSON text. */
 record Scalar(byte[] text, StateHash hash) implements Value {
   static final Scalar NULL = literal("null");
   static final Scalar TRUE = literal("true");
   static final Scalar FALSE = literal("false");
 
-  /** Up to here a double holds every integer. */
+  /** A double represents every integer up to this one exactly. */
   static final double MAX_EXACT_INTEGER = 0x1p53;
 
   static Scalar of(String string) {
@@ -25,7 +25,10 @@ record Scalar(byte[] text, StateHash hash) implements Value {
     return new Scalar(textOf(number).getBytes(UTF_8), Hashes.ofNumber(number + 0.0));
   }
 
-  /** Not {@link Double#toString}: its digits changed in Java 19, and sizes are replicated. */
+  /**
+   * Formats a number. It avoids {@link Double#toString}, whose output changed in Java 19, because
+   * all replicas must compute the same sizes.
+   */
   static String textOf(double number) {
     return number == Math.rint(number) && Math.abs(number) <= MAX_EXACT_INTEGER
         ? Long.toString((long) number)

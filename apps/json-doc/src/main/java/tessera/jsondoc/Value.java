@@ -3,20 +3,26 @@ package tessera.jsondoc;
 import java.io.ByteArrayOutputStream;
 import tessera.app.StateHash;
 
-/** An immutable JSON value. Values that RFC 6902 calls equal have one text and one hash. */
+/**
+ * An immutable JSON value. Values that are equal according to RFC 6902 have the same text and the
+ * same hash.
+ */
 sealed interface Value permits Scalar, Container {
   /**
-   * What each value counts for beside its text, so that one limit bounds memory as well. It also
-   * covers brackets and commas, which makes a member's size independent of its neighbours.
+   * The size charged for each value in addition to its text, so that one limit also bounds memory.
+   * It covers brackets and commas too, which makes a member's size independent of its neighbours.
    */
   int OVERHEAD_BYTES = 64;
 
   StateHash hash();
 
-  /** The bytes of all names and scalars in it, and {@link #OVERHEAD_BYTES} for each value. */
+  /**
+   * Returns the bytes of all names and scalars in this value, plus {@link #OVERHEAD_BYTES} for each
+   * value.
+   */
   long size();
 
-  /** How deep containers nest in it. */
+  /** Returns how deeply containers are nested in this value. */
   int depth();
 
   void writeTo(ByteArrayOutputStream out);

@@ -19,7 +19,10 @@ import tessera.app.Rejection;
 import tessera.app.State;
 import tessera.kit.AppCheck;
 
-/** RFC 6902 itself is tested through a cluster, in the server's {@code JsonPatchSuiteTest}. */
+/**
+ * Tests the JSON app. RFC 6902 itself is tested through a cluster, in the server's {@code
+ * JsonPatchSuiteTest}.
+ */
 class JsonAppTest {
   private final JsonApp app = new JsonApp();
 

@@ -7,7 +7,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Random patches, aimed at places that exist and at places just beside them. */
+/** Generates random patches, for paths that exist and for paths close to them. */
 final class Patches {
   static final String INIT =
       "{\"a\": {\"a\": 1, \"b\": [1, 2]}, \"b\": [{\"a\": 1}, []], \"c\": {}}";

@@ -14,7 +14,10 @@ import tessera.app.App;
  * }</pre>
  */
 public final class AppCheck {
-  /** The first trial is run again this much later, so that even a clock of seconds has moved. */
+  /**
+   * The first trial is repeated this much later, to catch an app that reads a clock with one-second
+   * resolution.
+   */
   private static final Duration REPLAY_AFTER = Duration.ofMillis(1_100);
 
   private final App app;
@@ -34,14 +37,14 @@ public final class AppCheck {
     return new AppCheck(app, initJson, edits);
   }
 
-  /** One trial for each seed; 1 to 100 unless told. */
+  /** Sets the range of seeds, with one trial for each. The default is 1 to 100. */
   public AppCheck seeds(long first, long last) {
     firstSeed = first;
     lastSeed = last;
     return this;
   }
 
-  /** The length of a trial; 100 unless told. */
+  /** Sets the number of steps in a trial. The default is 100. */
   public AppCheck steps(int count) {
     steps = count;
     return this;

@@ -3,9 +3,12 @@ package tessera.kit;
 import java.util.random.RandomGenerator;
 import tools.jackson.databind.JsonNode;
 
-/** Makes up edits. Draw on few names and small numbers, so that they often collide. */
+/** Generates random edits. Use few names and small numbers, so that edits often conflict. */
 @FunctionalInterface
 public interface Edits {
-  /** One edit's operations as JSON, from these arguments alone. A malformed one is skipped. */
+  /**
+   * Returns one edit's operations as JSON, depending only on the arguments. A malformed edit is
+   * skipped.
+   */
   String next(RandomGenerator random, JsonNode state);
 }

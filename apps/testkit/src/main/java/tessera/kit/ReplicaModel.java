@@ -12,7 +12,7 @@ import tessera.app.State;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** A state and its open holds, oldest first: what one replica has. */
+/** A model of one replica: a state and its open holds, oldest first. */
 final class ReplicaModel {
   final State state;
   private final List<Hold> holds = new ArrayList<>();
@@ -44,7 +44,7 @@ final class ReplicaModel {
     return Optional.empty();
   }
 
-  /** As a tree, since the order of an object's members means nothing. */
+  /** Returns the state as a tree, so that comparisons ignore the order of an object's members. */
   JsonNode json() {
     return JsonMapper.shared().readTree(state.toJson());
   }

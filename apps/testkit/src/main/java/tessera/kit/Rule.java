@@ -1,6 +1,6 @@
 package tessera.kit;
 
-/** What an app owes the cluster. */
+/** The rules that every app must follow. */
 public enum Rule {
   NO_THROW("a valid edit is applied or rejected, and nothing throws"),
   DETERMINISM("the same calls have the same results, on any copy and at any time"),

@@ -8,12 +8,15 @@ import java.util.Set;
 import tessera.app.StateHash;
 import tools.jackson.databind.JsonNode;
 
-/** What all the trials of a check have met. Two trials may well reach one state by two ways. */
+/**
+ * The states, hashes and kinds of outcome seen across all trials of a check. Two trials may reach
+ * the same state by different paths, and must then agree on its hash.
+ */
 final class SeenStates {
   /** States beyond this many are compared with the earlier ones, but not kept. */
   private static final int MAX_STATES = 20_000;
 
-  enum Happening {
+  enum Outcome {
     AN_EDIT_APPLIED,
     AN_EDIT_REJECTED,
     A_HOLD_APPLIED,
@@ -22,13 +25,13 @@ final class SeenStates {
 
   private final Map<JsonNode, StateHash> hashes = new HashMap<>();
   private final Map<StateHash, JsonNode> states = new HashMap<>();
-  private final Set<Happening> awaited = EnumSet.allOf(Happening.class);
+  private final Set<Outcome> awaited = EnumSet.allOf(Outcome.class);
 
-  void saw(Happening happening) {
+  void saw(Outcome happening) {
     awaited.remove(happening);
   }
 
-  /** How this state and hash contradict an earlier pair, if they do. */
+  /** Records a state and its hash, and describes any contradiction with an earlier pair. */
   Optional<String> enter(JsonNode state, StateHash hash) {
     StateHash earlierHash = hashes.getOrDefault(state, hash);
     if (!earlierHash.equals(hash)) {

@@ -16,11 +16,12 @@ import tessera.app.Rejection;
 import tools.jackson.databind.JsonNode;
 
 /**
- * One random history of one board, on three copies: the original, a twin that gets the same calls,
- * and one that now and then restarts from a snapshot. The judge of holds is the app itself, on a
- * copy that has none.
+ * One random history of one board, run on three copies: the original, a twin that gets the same
+ * calls, and one that is occasionally restored from a snapshot. The oracle for holds is the app
+ * itself, run on a copy that has no holds.
  */
-@SuppressWarnings("NullAway.Init") // run() makes the copies, where it can report what they throw.
+@SuppressWarnings("NullAway.Init") // run() creates the copies, so that it can report what they
+// throw.
 final class Trial {
   private static final int MAX_OPEN_HOLDS = 4;
   private static final int CALLS_SHOWN = 30;
@@ -45,7 +46,7 @@ final class Trial {
     this.seenStates = seenStates;
   }
 
-  /** Gives each call with its result. */
+  /** Runs the trial, and returns a transcript of each call and its result. */
   List<String> run(String initJson, int steps) {
     try {
       transcript.add("create " + initJson);
@@ -91,10 +92,10 @@ final class Trial {
     Optional<Rejection> rejection = onAll("apply " + ops, copy -> copy.apply(ops, seq + 1));
     if (rejection.isPresent()) {
       requireUnchanged(before);
-      judge(rejection.get(), ops);
+      checkRejection(rejection.get(), ops);
     } else {
       requireAlike(unheld, rejection, unheld.apply(ops, ++seq), Rule.SNAPSHOTS);
-      seenStates.saw(SeenStates.Happening.AN_EDIT_APPLIED);
+      seenStates.saw(SeenStates.Outcome.AN_EDIT_APPLIED);
     }
   }
 
@@ -102,7 +103,7 @@ final class Trial {
     JsonNode before = original.json();
     Optional<Rejection> rejection = onAll("hold " + ops, copy -> copy.hold(ops));
     requireUnchanged(before);
-    rejection.ifPresentOrElse(no -> judge(no, ops), () -> held.add(ops));
+    rejection.ifPresentOrElse(no -> checkRejection(no, ops), () -> held.add(ops));
   }
 
   private void commit() {
@@ -112,7 +113,7 @@ final class Trial {
       ReplicaModel unheld = unheld();
       onAll("apply the held " + ops, copy -> copy.commit(hold, seq + 1));
       requireAlike(unheld, Optional.empty(), unheld.apply(ops, ++seq), Rule.SOUND_HOLDS);
-      seenStates.saw(SeenStates.Happening.A_HOLD_APPLIED);
+      seenStates.saw(SeenStates.Outcome.A_HOLD_APPLIED);
     }
   }
 
@@ -143,14 +144,17 @@ final class Trial {
     return result;
   }
 
-  /** A client gives up on any reason but "held", so no end of the holds may make the edit fit. */
-  private void judge(Rejection rejection, String ops) {
+  /**
+   * Checks a rejection. A client gives up on any reason but "held", so the edit must then fail
+   * however the holds end.
+   */
+  private void checkRejection(Rejection rejection, String ops) {
     if (rejection.reason().equals(Rejection.HELD)) {
       require(!held.isEmpty(), Rule.HELD, () -> "there is no hold");
-      seenStates.saw(SeenStates.Happening.AN_EDIT_MET_A_HOLD);
+      seenStates.saw(SeenStates.Outcome.AN_EDIT_MET_A_HOLD);
       return;
     }
-    seenStates.saw(SeenStates.Happening.AN_EDIT_REJECTED);
+    seenStates.saw(SeenStates.Outcome.AN_EDIT_REJECTED);
     List<String> parts = shuffledHolds().subList(0, random.nextInt(held.size() + 1));
     require(
         afterApplying(parts).apply(ops, seq + parts.size() + 1).isPresent(),

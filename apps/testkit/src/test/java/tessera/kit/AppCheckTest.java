@@ -40,7 +40,10 @@ class AppCheckTest {
     assertThat(violation.rule()).as(violation.getMessage()).isEqualTo(rule);
   }
 
-  /** A tick between two copies' calls may be blamed on the restart of one of them. */
+  /**
+   * If the clock ticks between two copies' calls, the kit may attribute the difference to a
+   * restart.
+   */
   @Test
   void aClockOfSecondsIsCaught() {
     var check = AppCheck.of(BalanceApp.app(Bug.READS_A_CLOCK), "[5]", AMOUNTS).seeds(1, 3);

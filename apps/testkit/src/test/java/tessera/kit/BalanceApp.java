@@ -13,7 +13,10 @@ import tessera.app.Rejection;
 import tessera.app.State;
 import tessera.app.StateHash;
 
-/** A balance that must not fall below zero, with one bug of choice. States and edits are "[n]". */
+/**
+ * A test app with one selectable bug, whose state is a balance that must not fall below zero.
+ * States and edits have the form "[n]".
+ */
 final class BalanceApp implements State {
   enum Bug {
     NONE,

@@ -9,13 +9,13 @@ import tessera.client.Session;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** One board, as the driver that alone edits it knows it. */
+/** The generator's state for one board. Only one driver edits it. */
 final class Board {
   private static final String CALLS = "\"calls\":";
 
   final BoardPlan plan;
-  final BoardModel quay;
-  final OrderChecker ledger;
+  final BoardModel model;
+  final OrderChecker orderChecker;
   final List<Session> crew = new ArrayList<>();
 
   /** Edits that are under way, or whose outcome will never be known. */
@@ -24,10 +24,10 @@ final class Board {
   /** Whether the workload's fault should leave it alone. */
   boolean bystander;
 
-  Board(BoardPlan plan, Operations operations, OrderChecker.Judge judge) {
+  Board(BoardPlan plan, Operations operations, OrderChecker.Listener judge) {
     this.plan = plan;
-    this.quay = new BoardModel(plan.calls(), operations);
-    this.ledger = new OrderChecker(plan.id(), judge);
+    this.model = new BoardModel(plan.calls(), operations);
+    this.orderChecker = new OrderChecker(plan.id(), judge);
   }
 
   String id() {
@@ -36,9 +36,9 @@ final class Board {
 
   /** Checks a default read, made when nothing was {@link #unsettled}. */
   void checkFinal(Event.Snapshot read) {
-    ledger.checkFinal(read.seq(), read.hash());
-    String calls = quay.expected();
-    if (spellsTheSame(read.state(), calls)) {
+    orderChecker.checkFinal(read.seq(), read.hash());
+    String calls = model.expected();
+    if (hasSameText(read.state(), calls)) {
       return;
     }
     JsonNode found = JsonMapper.shared().readTree(read.state()).path("calls");
@@ -48,7 +48,7 @@ final class Board {
         .findFirst()
         .ifPresent(
             call ->
-                ledger.wrong(
+                orderChecker.wrong(
                     "it ends with "
                         + call
                         + " as "
@@ -57,8 +57,8 @@ final class Board {
                         + expected.get(call)));
   }
 
-  /** A short cut: the state ends with the very same text for each call, in whatever order. */
-  private static boolean spellsTheSame(String state, String calls) {
+  /** A fast path that compares each call's text, in any order, without parsing the state. */
+  private static boolean hasSameText(String state, String calls) {
     int at = state.indexOf(CALLS);
     return at >= 0
         && state.endsWith("}}}")

@@ -5,11 +5,12 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * What one board must hold, slot by slot, given the answers so far.
+ * A model of what one board must contain, slot by slot, given the answers so far.
  *
- * <p>Amendments of one call may race, and the highest {@code seq} wins. But a call is cancelled
- * only while nothing else is under way on it, and a slot is booked only once it is known to be
- * free. So every edit must apply in any order, and a rejection is a wrong answer.
+ * <p>Amendments of one call may race, and the highest {@code seq} wins. However, a call is
+ * cancelled only while no other operation on it is in flight, and a slot is booked only once it is
+ * known to be free. Every edit is therefore valid in any order, and a rejection counts as a wrong
+ * answer.
  */
 final class BoardModel {
   static final int NONE = -1;
@@ -57,7 +58,10 @@ final class BoardModel {
     return find(State.FREE, false, random);
   }
 
-  /** Never {@link #NONE}, as half the usual calls are never given up. */
+  /**
+   * Returns a booked slot. It is never {@link #NONE}, because half the usual calls are never
+   * cancelled.
+   */
   int slotToAmend(RandomGenerator random) {
     return find(State.BOOKED, false, random);
   }

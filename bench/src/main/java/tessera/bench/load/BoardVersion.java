@@ -1,8 +1,11 @@
 package tessera.bench.load;
 
-/** Where a board stands. */
+/** A board's {@code seq} and hash. */
 public record BoardVersion(long seq, String hash) {
-  /** Whether a replica may stand at {@code other} if the board has stopped here. It may lag. */
+  /**
+   * Whether a replica may be at {@code other} when this is the board's final version. A replica may
+   * lag.
+   */
   public boolean admits(BoardVersion other) {
     return other.seq < seq || equals(other);
   }

@@ -17,14 +17,15 @@ import tessera.bench.workload.Workload;
 import tessera.client.Session;
 
 /**
- * Gives a driver's boards their planners and watchers.
+ * Assigns simulated users (planners) and watchers to a driver's boards.
  *
- * <p>A planner is one {@link Session} and, until a server fails, one connection: so all of a
- * planner's boards have the same sequencer. Servers get planners in proportion to their edits. A
- * <em>stray</em> stays with one server instead, and edits boards of which that is any member.
+ * <p>A planner is one {@link Session} and, until a server fails, one connection, so all of a
+ * planner's boards have the same sequencer. Servers get planners in proportion to their edit rates.
+ * A <em>stray</em> planner is instead pinned to one server, and edits boards that have any replica
+ * there.
  */
 final class ClientAssignment {
-  /** One connection, a board on which to try it out, and what it watches. */
+  /** One session, a board with which to test its connection, and the boards that it watches. */
   record Planner(Session session, Board home, Set<Board> watched) {}
 
   private final Workload workload;
@@ -36,14 +37,15 @@ final class ClientAssignment {
     this.sessions = sessions;
   }
 
-  /** Rosters have the sequencer first. */
+  /** Creates and assigns the planners. Each roster must list the sequencer first. */
   List<Planner> assign(
       List<Board> boards, int connections, Function<Board, List<String>> rosterOf) {
     double strayShare = workload.number("strayPercent") / 100;
     Map<String, List<Planner>> followers =
-        hire(boards, connections * (1 - strayShare), rosterOf.andThen(all -> all.subList(0, 1)));
+        createPlanners(
+            boards, connections * (1 - strayShare), rosterOf.andThen(all -> all.subList(0, 1)));
     Map<String, List<Planner>> strays =
-        strayShare > 0 ? hire(boards, connections * strayShare, rosterOf) : Map.of();
+        strayShare > 0 ? createPlanners(boards, connections * strayShare, rosterOf) : Map.of();
     strays.forEach((server, pool) -> pool.forEach(stray -> stray.session().stayWith(server)));
     for (Board board : boards) {
       List<String> roster = rosterOf.apply(board);
@@ -52,7 +54,7 @@ final class ClientAssignment {
       for (int i = 0; i < strayCrew; i++) {
         board.crew.add(any(requireNonNull(strays.get(any(roster)))).session());
       }
-      staff(board, crew - (int) strayCrew, requireNonNull(followers.get(roster.get(0))));
+      assignPlanners(board, crew - (int) strayCrew, requireNonNull(followers.get(roster.get(0))));
     }
     return Stream.of(followers, strays)
         .flatMap(pools -> pools.values().stream())
@@ -61,7 +63,7 @@ final class ClientAssignment {
   }
 
   /** Each server's planners, given the servers among which each board's edits are shared. */
-  private Map<String, List<Planner>> hire(
+  private Map<String, List<Planner>> createPlanners(
       List<Board> boards, double connections, Function<Board, List<String>> serversOf) {
     var boardsAt = new HashMap<String, List<Board>>();
     for (Board board : boards) {
@@ -88,7 +90,7 @@ final class ClientAssignment {
     return new Planner(sessions.get(), any(boards), watched);
   }
 
-  private void staff(Board board, int crew, List<Planner> pool) {
+  private void assignPlanners(Board board, int crew, List<Planner> pool) {
     sample(pool, crew).forEach(planner -> board.crew.add(planner.session()));
     if (board.plan.extraWatchers() > 0) {
       List<Planner> others = pool.stream().filter(one -> !one.watched().contains(board)).toList();

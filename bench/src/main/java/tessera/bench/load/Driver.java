@@ -19,20 +19,31 @@ import tessera.client.Edit;
 import tessera.client.Outcome;
 import tessera.client.Session;
 
-/** Offers one share of the load, on one event loop. It never waits for an answer to send more. */
+/**
+ * Generates one share of the load on one event loop. It is open-loop: it never waits for an answer
+ * before sending more.
+ */
 @SuppressWarnings("FutureReturnValueIgnored") // Outcomes come by callback, and timers always fire.
 final class Driver {
-  /** Beyond this many, edits that fall due are not sent, and count as waiting for ever. */
+  /**
+   * Beyond this many edits in flight, new ones are not sent, and count as having infinite latency.
+   */
   private static final int MAX_UNDER_WAY = 100_000;
 
-  /** A driver that has fallen behind still reads its answers, or it would add to their waits. */
+  /**
+   * Limits a batch, so that a driver that has fallen behind still reads answers and does not
+   * inflate their latency.
+   */
   private static final int MAX_EDITS_PER_TURN = 64;
 
-  /** The kernel adds about 50 us. On average a wait gains one whole turn, half at each end. */
+  /**
+   * The batching interval, to which the kernel adds about 50 us. On average it adds one interval to
+   * a measured latency, half at each end.
+   */
   private static final long TURN_NANOS = 250_000;
 
-  /** What a right server may turn a well-formed edit away for. */
-  private static final Set<String> EXCUSES =
+  /** The reasons for which a correct cluster may fail a valid edit. */
+  private static final Set<String> ACCEPTED_FAILURES =
       Set.of(
           "no_majority",
           "overloaded",
@@ -48,7 +59,7 @@ final class Driver {
   final EventLoop loop;
   final List<Board> boards;
   final OperationMix mix;
-  final LatencyRecorder meter;
+  final LatencyRecorder recorder;
 
   private final RandomGenerator random = new SplittableRandom();
   private final RateSchedule pace;
@@ -61,19 +72,24 @@ final class Driver {
   private boolean offering;
 
   Driver(
-      EventLoop loop, Layout share, RateSchedule pace, Workload workload, LatencyRecorder meter) {
+      EventLoop loop,
+      Layout share,
+      RateSchedule pace,
+      Workload workload,
+      LatencyRecorder recorder) {
     var operations = new Operations(workload.count("noteBytes"), random);
     this.pace = pace;
     this.pipelined = workload.count("pipelined") > 0;
     this.loop = loop;
-    this.meter = meter;
-    this.boards = share.boards().stream().map(plan -> new Board(plan, operations, meter)).toList();
+    this.recorder = recorder;
+    this.boards =
+        share.boards().stream().map(plan -> new Board(plan, operations, recorder)).toList();
     this.mix = new OperationMix(boards, workload, random);
   }
 
   void start(long startNanos) {
     this.startNanos = startNanos;
-    endNanos = meter.start(startNanos);
+    endNanos = recorder.start(startNanos);
     dueNanos = startNanos;
     drawNextDue();
     offering = true;
@@ -85,12 +101,13 @@ final class Driver {
     endNanos = nanos;
   }
 
-  /** What fell due, and a late driver never got to, waits for ever like the rest. */
+  /** Stops the load. Edits that were due but never sent count as having infinite latency. */
   void stop() {
     long nowNanos = System.nanoTime();
     while (offering && dueNanos - endNanos < 0 && dueNanos - nowNanos < 0) {
-      meter.onDue(mix.nextBoard().plan.busy() ? Kind.BUSY : Kind.QUIET, false, dueNanos, nowNanos);
-      meter.onGivenUp("late");
+      recorder.onDue(
+          mix.nextBoard().plan.busy() ? Kind.BUSY : Kind.QUIET, false, dueNanos, nowNanos);
+      recorder.onGivenUp("late");
       drawNextDue();
     }
     offering = false;
@@ -100,7 +117,7 @@ final class Driver {
     return !offering
         && underWay == 0
         && boards.stream()
-            .allMatch(board -> board.unsettled > 0 || board.ledger.watchersAreLevel());
+            .allMatch(board -> board.unsettled > 0 || board.orderChecker.watchersAreCaughtUp());
   }
 
   private void offerWhatIsDue() {
@@ -117,17 +134,17 @@ final class Driver {
       }
     }
     if (offering && dueNanos - nowNanos < TURN_NANOS) {
-      loop.execute(this::nap); // Behind the writes of this turn.
+      loop.execute(this::sleepUntilNextTurn); // Run after this turn's writes.
     } else if (offering) {
       loop.schedule(this::offerWhatIsDue, dueNanos - nowNanos, NANOSECONDS);
     }
   }
 
   /**
-   * When edits come thick and fast, being woken for each of them and for each answer costs more
-   * than the work. So the thread sleeps out its turn, and then takes all that has come meanwhile.
+   * Sleeps until the end of the batching interval. At high rates, waking for each edit and each
+   * answer costs more than the work itself, so the thread handles them in batches.
    */
-  private void nap() {
+  private void sleepUntilNextTurn() {
     long leftNanos = turnStartNanos + TURN_NANOS - System.nanoTime();
     if (leftNanos > 0 && dueNanos - turnStartNanos > 0) {
       LockSupport.parkNanos(leftNanos);
@@ -136,7 +153,10 @@ final class Driver {
     loop.schedule(this::offerWhatIsDue, 0, NANOSECONDS);
   }
 
-  /** The ramp thins a Poisson process at the full rate. A second at no rate is stepped over. */
+  /**
+   * Draws the time of the next edit. The ramp-up thins a Poisson process at the full rate, and
+   * seconds with a rate of zero are skipped.
+   */
   private void drawNextDue() {
     long rampNanos = SECONDS.toNanos(pace.rampSeconds());
     do {
@@ -156,12 +176,12 @@ final class Driver {
     Board board = mix.nextBoard();
     List<OperationMix.Part> parts = mix.nextEdit(board);
     Kind kind = parts.size() > 1 ? Kind.MOVES : board.plan.busy() ? Kind.BUSY : Kind.QUIET;
-    meter.onDue(kind, onBystanders(parts), due, nowNanos);
+    recorder.onDue(kind, onBystanders(parts), due, nowNanos);
     if (underWay < MAX_UNDER_WAY) {
-      new Flight(kind, due, parts).send();
+      new InFlightEdit(kind, due, parts).send();
     } else {
       parts.forEach(part -> part.change().onNotApplied().run());
-      meter.onGivenUp("backlog");
+      recorder.onGivenUp("backlog");
     }
   }
 
@@ -169,15 +189,15 @@ final class Driver {
     return parts.get(0).board().bystander && parts.get(parts.size() - 1).board().bystander;
   }
 
-  /** One edit, until its outcome. Its first part is on the board that decides it. */
-  private final class Flight {
+  /** One edit in flight. Its first part is on the board that decides it. */
+  private final class InFlightEdit {
     private final Kind kind;
     private final long due;
     private final List<OperationMix.Part> parts;
     private final long[] afterSeqs;
     private final Session planner;
 
-    Flight(Kind kind, long due, List<OperationMix.Part> parts) {
+    InFlightEdit(Kind kind, long due, List<OperationMix.Part> parts) {
       this.kind = kind;
       this.due = due;
       this.parts = parts;
@@ -192,7 +212,7 @@ final class Driver {
         Board board = parts.get(i).board();
         String ops = '[' + parts.get(i).change().op() + ']';
         edit = edit == null ? Edit.on(board.id(), ops) : edit.and(board.id(), ops);
-        afterSeqs[i] = board.ledger.onSent();
+        afterSeqs[i] = board.orderChecker.onSent();
         board.unsettled++;
       }
       underWay++;
@@ -207,34 +227,35 @@ final class Driver {
       if (outcome instanceof Outcome.Confirmed confirmed) {
         onConfirmed(confirmed);
       } else if (outcome instanceof Outcome.Unknown) {
-        meter.onGivenUp("unknown");
-      } else if (outcome instanceof Outcome.Failed failed && EXCUSES.contains(failed.reason())) {
-        meter.onGivenUp(failed.reason());
+        recorder.onGivenUp("unknown");
+      } else if (outcome instanceof Outcome.Failed failed
+          && ACCEPTED_FAILURES.contains(failed.reason())) {
+        recorder.onGivenUp(failed.reason());
         if (failed.reason().equals("overloaded")) {
-          meter.onOverloaded(due, System.nanoTime());
+          recorder.onOverloaded(due, System.nanoTime());
         }
         for (OperationMix.Part part : parts) {
           part.change().onNotApplied().run();
           part.board().unsettled--;
         }
       } else {
-        parts.get(0).board().ledger.wrong("an edit that must apply was " + outcome);
+        parts.get(0).board().orderChecker.wrong("an edit that must apply was " + outcome);
       }
     }
 
     private void onConfirmed(Outcome.Confirmed confirmed) {
-      meter.onConfirmed(kind, onBystanders(parts), due, System.nanoTime());
+      recorder.onConfirmed(kind, onBystanders(parts), due, System.nanoTime());
       for (int i = 0; i < parts.size(); i++) {
         Board board = parts.get(i).board();
         long seq = confirmed.seq(board.id());
         parts.get(i).change().onApplied().accept(seq);
-        board.ledger.onConfirmed(seq, afterSeqs[i], planner.id(), confirmed.n(), due);
+        board.orderChecker.onConfirmed(seq, afterSeqs[i], planner.id(), confirmed.n(), due);
         board.unsettled--;
       }
     }
 
     private @Nullable Void onBug(Throwable failure) {
-      parts.get(0).board().ledger.wrong("an answer could not be checked: " + failure);
+      parts.get(0).board().orderChecker.wrong("an answer could not be checked: " + failure);
       return null;
     }
   }

@@ -10,8 +10,11 @@ import tessera.bench.report.RunCounts;
 import tessera.bench.report.Second;
 import tessera.bench.workload.Workload;
 
-/** One driver's measurements. Every wait is counted from when its edit was due. */
-final class LatencyRecorder implements OrderChecker.Judge {
+/**
+ * Records one driver's latencies. Each is measured from when the edit was due, which avoids
+ * coordinated omission.
+ */
+final class LatencyRecorder implements OrderChecker.Listener {
   private final RunCounts tally = new RunCounts();
   private final LatencyHistogram[][] countedAndNot = {byKind(tally), byKind(new RunCounts())};
   private final Progress.Source progress;
@@ -23,7 +26,7 @@ final class LatencyRecorder implements OrderChecker.Judge {
     this.progress = progress;
     this.warmupSeconds = workload.count("warmup");
     this.endSecond = warmupSeconds + workload.count("seconds");
-    tally.second(endSecond); // Now, and not under load.
+    tally.second(endSecond); // Allocate before the load starts.
   }
 
   private static LatencyHistogram[] byKind(RunCounts tally) {
@@ -40,7 +43,7 @@ final class LatencyRecorder implements OrderChecker.Judge {
     return nanos + SECONDS.toNanos(endSecond);
   }
 
-  /** An edit counts as waiting for ever until it is confirmed. */
+  /** Records that an edit is due. Its latency counts as infinite until it is confirmed. */
   void onDue(Kind kind, boolean bystander, long dueNanos, long nowNanos) {
     progress.onDue();
     Second second = tally.second(secondOf(dueNanos));
@@ -88,8 +91,8 @@ final class LatencyRecorder implements OrderChecker.Judge {
   }
 
   /**
-   * Without a branch. One that is first taken when the warm-up ends would have the JIT throw away
-   * the generator's hottest code just as the counting starts.
+   * Selects the histogram without a branch. A branch first taken at the end of the warm-up would
+   * make the JIT deoptimise the generator's hottest code just as measurement starts.
    */
   private LatencyHistogram waits(Kind kind, long dueNanos) {
     return countedAndNot[(secondOf(dueNanos) - warmupSeconds) >>> 31][kind.ordinal()];

@@ -43,7 +43,8 @@ import tessera.client.TesseraClient;
 import tessera.client.TesseraException;
 
 /**
- * One machine's load, step by step. Its caller's thread reaches drivers only through their loops.
+ * One machine's load, with a method for each phase of a run. The calling thread accesses drivers
+ * only through their event loops.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class Load implements AutoCloseable {
@@ -53,35 +54,35 @@ public final class Load implements AutoCloseable {
   private static final int FOUNDINGS_AT_ONCE = 512;
   private static final int CONNECTIONS_AT_ONCE = 128;
   private static final int CONNECT_ATTEMPTS = 3;
-  private static final int CLERK_CONNECTIONS = 16;
+  private static final int ADMIN_CONNECTIONS = 16;
 
   /** One, and a spare for when its server fails. */
   private static final int PLANNER_CONNECTIONS = 2;
 
   /** A board, its driver, and a session on that driver's loop for setting up and checking. */
-  private record Site(Board board, Driver driver, Session clerk) {}
+  private record Site(Board board, Driver driver, Session adminSession) {}
 
-  private record Seat(ClientAssignment.Planner planner, Driver driver) {}
+  private record AssignedPlanner(ClientAssignment.Planner planner, Driver driver) {}
 
   private final Workload workload;
   private final EventLoopGroup loops;
   private final List<URI> urls;
   private final TesseraClient client;
-  private final TesseraClient onlooker;
+  private final TesseraClient observer;
 
   /** One client for each subject, and a session that keeps its routes right. */
   private final Map<TesseraClient, Session> surveyors = new LinkedHashMap<>();
 
   private final List<TesseraClient> modest = new ArrayList<>();
 
-  /** The subjects that each driver's planners are dealt out to. */
+  /** The subjects among which each driver's planners are distributed. */
   private final Map<Driver, List<TesseraClient>> subjects = new HashMap<>();
 
   private final Progress progress = new Progress();
   private final Map<Driver, Layout> drivers = new LinkedHashMap<>();
   private final List<Site> sites = new ArrayList<>();
   private final List<String> crowd = new ArrayList<>();
-  private final List<Seat> seats = new ArrayList<>();
+  private final List<AssignedPlanner> planners = new ArrayList<>();
 
   public Load(Workload workload, List<URI> urls, String token, int threads) {
     // Epoll's timers are finer than a millisecond, and NIO's are not.
@@ -94,7 +95,7 @@ public final class Load implements AutoCloseable {
             epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     this.urls = urls;
     this.client = open(TesseraClient.builder(urls, () -> token));
-    this.onlooker = TesseraClient.builder(urls, () -> token).build();
+    this.observer = TesseraClient.builder(urls, () -> token).build();
     modest.add(client);
   }
 
@@ -108,14 +109,14 @@ public final class Load implements AutoCloseable {
     return opened;
   }
 
-  /** Asks afresh, and points every route at its board's likely sequencer. */
+  /** Fetches the placement, and points every route at its board's likely sequencer. */
   public Placement placement() {
     return surveyors.values().stream().map(one -> one.placement().join()).toList().get(0);
   }
 
-  /** Asks afresh, and leaves the planners' routes as they are. */
+  /** Fetches the rosters without changing the planners' routes. */
   public Map<String, List<String>> rosters() {
-    return onlooker.openSession().placement().join().rosters();
+    return observer.openSession().placement().join().rosters();
   }
 
   /** Where the edits of each of the crowd's boards go now. */
@@ -126,10 +127,10 @@ public final class Load implements AutoCloseable {
   public Map<String, Long> confirmedSeqs() {
     return sites.stream()
         .map(Site::board)
-        .collect(Collectors.toMap(Board::id, board -> board.ledger.highestConfirmedSeq()));
+        .collect(Collectors.toMap(Board::id, board -> board.orderChecker.highestConfirmedSeq()));
   }
 
-  /** Before the load starts. */
+  /** Marks the boards that the fault should not affect. Call it before the load starts. */
   public void markBystanders(Predicate<BoardPlan> bystander) {
     sites.forEach(site -> site.board().bystander = bystander.test(site.board().plan));
   }
@@ -151,7 +152,7 @@ public final class Load implements AutoCloseable {
     modest.add(open(TesseraClient.builder(urls, () -> token)));
   }
 
-  /** A subject whose planners wait for no answer before they send more, and resend no refusal. */
+  /** Adds a subject whose planners pipeline their edits and never retry a refusal. */
   public void addGreedy(List<Layout> shares, RateSchedule pace, String token) {
     TesseraClient greedy = open(TesseraClient.builder(urls, () -> token).patience(Duration.ZERO));
     add(shares, pace, List.of(greedy), workload.with("pipelined", "1"));
@@ -172,10 +173,10 @@ public final class Load implements AutoCloseable {
               pace,
               workload,
               new LatencyRecorder(workload, progress.newSource()));
-      Session clerk = client.openSession(driver.loop, CLERK_CONNECTIONS);
+      Session adminSession = client.openSession(driver.loop, ADMIN_CONNECTIONS);
       drivers.put(driver, share);
       subjects.put(driver, whose);
-      driver.boards.forEach(board -> sites.add(new Site(board, driver, clerk)));
+      driver.boards.forEach(board -> sites.add(new Site(board, driver, adminSession)));
       share.boards().stream().filter(Load::isCrowd).map(BoardPlan::id).forEach(crowd::add);
     }
   }
@@ -190,7 +191,7 @@ public final class Load implements AutoCloseable {
         site -> {
           BoardPlan plan = site.board().plan;
           var spec = new BoardSpec("berth-plan", plan.replicas(), plan.port(), plan.roster(), init);
-          return site.clerk().createBoard(plan.id(), spec);
+          return site.adminSession().createBoard(plan.id(), spec);
         });
   }
 
@@ -206,7 +207,7 @@ public final class Load implements AutoCloseable {
   private static CompletableFuture<Void> bookFirstCalls(Site site) {
     String id = site.board().id();
     Change bookings = Change.all(site.driver().mix.firstCalls(site.board()));
-    return site.clerk()
+    return site.adminSession()
         .edit(Edit.on(id, '[' + bookings.op() + ']'))
         .thenAccept(
             outcome -> {
@@ -224,23 +225,26 @@ public final class Load implements AutoCloseable {
     Function<Board, List<String>> rosterOf = board -> rosters.getOrDefault(board.id(), List.of(""));
     drivers.forEach(
         (driver, share) -> {
-          // A crowd's tokens are meant to move, and its planners must be able to follow.
-          int most = isCrowd(share.boards().get(0)) ? CLERK_CONNECTIONS : PLANNER_CONNECTIONS;
+          // The crowd's ordering tokens are expected to move, and its planners need connections to
+          // follow them.
+          int most = isCrowd(share.boards().get(0)) ? ADMIN_CONNECTIONS : PLANNER_CONNECTIONS;
           Iterator<TesseraClient> inTurn =
               Stream.generate(() -> subjects.get(driver)).flatMap(List::stream).iterator();
-          var crews =
+          var assignment =
               new ClientAssignment(workload, () -> inTurn.next().openSession(driver.loop, most));
-          on(driver, () -> crews.assign(driver.boards, share.connections(), rosterOf))
+          on(driver, () -> assignment.assign(driver.boards, share.connections(), rosterOf))
               .join()
-              .forEach(planner -> seats.add(new Seat(planner, driver)));
+              .forEach(planner -> planners.add(new AssignedPlanner(planner, driver)));
         });
-    Collections.shuffle(seats);
+    Collections.shuffle(planners);
     Batch.run(
         "Connecting planners",
-        seats,
+        planners,
         CONNECTIONS_AT_ONCE,
-        seat -> on(seat.driver(), () -> connect(seat.planner())).thenCompose(read -> read));
-    // A server that was slow just now may have lost its place in some routes.
+        assigned ->
+            on(assigned.driver(), () -> connect(assigned.planner())).thenCompose(read -> read));
+    // Refresh the routes, since a server that was slow during set-up may have been dropped from
+    // some.
     placement();
   }
 
@@ -248,19 +252,23 @@ public final class Load implements AutoCloseable {
     for (Board board : planner.watched()) {
       planner
           .session()
-          .watch(board.id(), OrderChecker.FIRST_SEQ, board.ledger.newWatcher(System::nanoTime));
+          .watch(
+              board.id(), OrderChecker.FIRST_SEQ, board.orderChecker.newWatcher(System::nanoTime));
     }
-    return tryOut(planner, CONNECT_ATTEMPTS);
+    return testConnection(planner, CONNECT_ATTEMPTS);
   }
 
-  /** A greedy planner's client does not try again by itself. */
-  private static CompletableFuture<Event.Snapshot> tryOut(
+  /**
+   * Tests a planner's connection with a read. It retries here because a greedy planner's client
+   * does not.
+   */
+  private static CompletableFuture<Event.Snapshot> testConnection(
       ClientAssignment.Planner planner, int attempts) {
     var read = planner.session().readAtLeast(planner.home().id(), OrderChecker.FIRST_SEQ);
     return attempts == 1
         ? read
         : read.exceptionallyComposeAsync(
-            failure -> tryOut(planner, attempts - 1),
+            failure -> testConnection(planner, attempts - 1),
             CompletableFuture.delayedExecutor(1, SECONDS));
   }
 
@@ -269,11 +277,11 @@ public final class Load implements AutoCloseable {
   }
 
   public int connections() {
-    return seats.size();
+    return planners.size();
   }
 
   public int watches() {
-    return seats.stream().mapToInt(seat -> seat.planner().watched().size()).sum();
+    return planners.stream().mapToInt(assigned -> assigned.planner().watched().size()).sum();
   }
 
   public void start(long startNanos) {
@@ -291,8 +299,8 @@ public final class Load implements AutoCloseable {
   /** Gives up on whatever is still unanswered. */
   public void stop() {
     drivers.keySet().forEach(driver -> driver.loop.execute(driver::stop));
-    seats.forEach(seat -> seat.planner().session().close());
-    sites.forEach(site -> site.driver().loop.execute(site.board().ledger::close));
+    planners.forEach(assigned -> assigned.planner().session().close());
+    sites.forEach(site -> site.driver().loop.execute(site.board().orderChecker::close));
   }
 
   /**
@@ -320,7 +328,7 @@ public final class Load implements AutoCloseable {
     if (board.unsettled > 0) {
       return CompletableFuture.completedFuture(board);
     }
-    return site.clerk()
+    return site.adminSession()
         .read(board.id())
         .whenComplete(
             (read, failure) -> {
@@ -329,22 +337,22 @@ public final class Load implements AutoCloseable {
                 heads.put(board.id(), new BoardVersion(read.seq(), read.hash()));
               } else if (failure.getCause() instanceof TesseraException answer
                   && answer.reason().equals("no_such_board")) {
-                board.ledger.wrong("it has vanished");
+                board.orderChecker.wrong("it has vanished");
               }
             });
   }
 
-  /** Only after {@link #stop}. */
+  /** Returns the combined counts. Call it only after {@link #stop}. */
   public RunCounts tally() {
     var total = new RunCounts();
-    drivers.keySet().forEach(driver -> on(driver, () -> total.add(driver.meter.tally())).join());
+    drivers.keySet().forEach(driver -> on(driver, () -> total.add(driver.recorder.tally())).join());
     return total;
   }
 
   @Override
   public void close() {
     surveyors.keySet().forEach(TesseraClient::close);
-    onlooker.close();
+    observer.close();
     loops.shutdownGracefully(0, 1, SECONDS);
   }
 

@@ -53,14 +53,17 @@ final class OperationMix {
     return boards.get(found >= 0 ? found : -found - 1);
   }
 
-  /** An amendment stands in for what the board has no room for, which only a backlog causes. */
+  /**
+   * Draws an edit. If the board has no suitable slot, which happens only with a backlog, it
+   * substitutes an amendment.
+   */
   List<Part> nextEdit(Board board) {
     double kind = random.nextDouble(100);
     List<Part> parts = List.of();
     if (kind < movesPercent) {
       parts = move(board, partnerOf(board));
     } else if (kind < movesPercent + bookingsPercent) {
-      parts = board.quay.surplus() > 0 ? cancellation(board) : booking(board);
+      parts = board.model.surplus() > 0 ? cancellation(board) : booking(board);
     } else if (kind < movesPercent + bookingsPercent + replansPercent) {
       parts = replan(board);
     }
@@ -70,18 +73,18 @@ final class OperationMix {
   /** The bookings that a new board starts with. */
   List<Change> firstCalls(Board board) {
     return IntStream.range(0, board.plan.calls())
-        .mapToObj(i -> board.quay.book(board.quay.freeSlot(random), ++lastCall, draw()))
+        .mapToObj(i -> board.model.book(board.model.freeSlot(random), ++lastCall, draw()))
         .toList();
   }
 
   private List<Part> amendment(Board board) {
-    return List.of(new Part(board, board.quay.amend(board.quay.slotToAmend(random), draw())));
+    return List.of(new Part(board, board.model.amend(board.model.slotToAmend(random), draw())));
   }
 
   private List<Part> replan(Board board) {
     var changes = new ArrayList<Change>();
     for (int bytes = 0; bytes < replanBytes; ) {
-      Change change = board.quay.amend(board.quay.slotToAmend(random), draw());
+      Change change = board.model.amend(board.model.slotToAmend(random), draw());
       changes.add(change);
       bytes += change.op().length() + 1;
     }
@@ -89,28 +92,31 @@ final class OperationMix {
   }
 
   private List<Part> booking(Board board) {
-    int slot = board.quay.freeSlot(random);
+    int slot = board.model.freeSlot(random);
     return slot == BoardModel.NONE
         ? List.of()
-        : List.of(new Part(board, board.quay.book(slot, ++lastCall, draw())));
+        : List.of(new Part(board, board.model.book(slot, ++lastCall, draw())));
   }
 
   private List<Part> cancellation(Board board) {
-    int slot = board.quay.slotToCancel(random);
-    return slot == BoardModel.NONE ? List.of() : List.of(new Part(board, board.quay.cancel(slot)));
+    int slot = board.model.slotToCancel(random);
+    return slot == BoardModel.NONE ? List.of() : List.of(new Part(board, board.model.cancel(slot)));
   }
 
-  /** From the fuller board to the emptier, or busy boards would soon have no calls left. */
+  /**
+   * Moves a call from the fuller board to the emptier one. Otherwise busy boards would soon have no
+   * calls left.
+   */
   private List<Part> move(Board one, Board other) {
-    Board from = one.quay.surplus() >= other.quay.surplus() ? one : other;
+    Board from = one.model.surplus() >= other.model.surplus() ? one : other;
     Board to = from.equals(one) ? other : one;
-    int leaving = from.quay.slotToCancel(random);
-    int arriving = to.quay.freeSlot(random);
+    int leaving = from.model.slotToCancel(random);
+    int arriving = to.model.freeSlot(random);
     if (one.equals(other) || leaving == BoardModel.NONE || arriving == BoardModel.NONE) {
       return List.of();
     }
-    var out = new Part(from, from.quay.cancel(leaving));
-    var in = new Part(to, to.quay.book(arriving, from.quay.callIn(leaving), draw()));
+    var out = new Part(from, from.model.cancel(leaving));
+    var in = new Part(to, to.model.book(arriving, from.model.callIn(leaving), draw()));
     return from.id().compareTo(to.id()) < 0 ? List.of(out, in) : List.of(in, out);
   }
 
@@ -120,7 +126,7 @@ final class OperationMix {
     return another(requireNonNull(byPort.get(port)), board);
   }
 
-  /** Any but {@code own}, if there is one. */
+  /** Returns a random choice other than {@code own}, if there is one. */
   private <T> T another(List<T> choices, T own) {
     int last = choices.size() - 1;
     T choice = choices.get(random.nextInt(choices.size()));

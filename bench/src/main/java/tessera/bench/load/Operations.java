@@ -6,9 +6,10 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Writes berth-plan operations. A board is a grid of <em>slots</em>, each a berth with its two
- * cranes for two days, and a call stays within its slot: so no two calls can overlap. All that an
- * edit writes follows from one random number, its <em>draw</em>, which is all that need be kept.
+ * Generates berth-plan operations. A board is a grid of <em>slots</em>, each a berth with its two
+ * cranes for two days. A call stays within its slot, so no two calls can overlap. Everything that
+ * an edit writes is derived from one random number, its <em>draw</em>, so only that number needs to
+ * be stored.
  */
 final class Operations {
   private static final int BERTHS = 10;
@@ -21,7 +22,7 @@ final class Operations {
 
   private final int noteChars;
 
-  /** Notes are cut from this. It is random, so that nothing gains by compressing them. */
+  /** The text from which notes are taken. It is random, so that compression gives no advantage. */
   private final String text;
 
   Operations(int noteChars, RandomGenerator random) {

@@ -8,18 +8,20 @@ import org.jspecify.annotations.Nullable;
 import tessera.client.Event;
 
 /**
- * One board's order, as answers and watchers tell of it. They must all tell the same: one edit at
- * each {@code seq}, with one hash, and with no gap or repeat for any watcher.
+ * Checks that answers and watchers agree on one board's order. Each {@code seq} must have one edit
+ * and one hash, and no watcher may see a gap or a duplicate.
  */
 final class OrderChecker {
   /** The edit that gives a board its first calls. Watchers start after it. */
   static final long FIRST_SEQ = 1;
 
-  /** Edits that somebody has yet to see. Beyond this many, the oldest is taken as never seen. */
+  /**
+   * Limits the edits that some watcher has yet to see. Beyond it, the oldest counts as never seen.
+   */
   private static final int MAX_OPEN = 1 << 18;
 
-  /** Is told when a watcher saw an edit, and of whatever is wrong. */
-  interface Judge {
+  /** Is notified of when watchers see edits, and of violations. */
+  interface Listener {
     void onSeen(long dueNanos, long seenNanos);
 
     void onNeverSeen(long dueNanos, int watchers);
@@ -39,7 +41,7 @@ final class OrderChecker {
   }
 
   private final String board;
-  private final Judge judge;
+  private final Listener judge;
   private final BitSet confirmedSeqs = new BitSet(0);
   private final LongObjectHashMap<Entry> open = new LongObjectHashMap<>(2);
   private long oldestOpenSeq = FIRST_SEQ + 1;
@@ -50,7 +52,7 @@ final class OrderChecker {
   private long watchedSeq;
   private String watchedHash = "";
 
-  OrderChecker(String board, Judge judge) {
+  OrderChecker(String board, Listener judge) {
     this.board = board;
     this.judge = judge;
   }
@@ -90,7 +92,9 @@ final class OrderChecker {
     retire();
   }
 
-  /** One more watcher, who has the board at {@link #FIRST_SEQ}. Only before the load starts. */
+  /**
+   * Adds a watcher that has the board at {@link #FIRST_SEQ}. Call it only before the load starts.
+   */
   Consumer<Event> newWatcher(LongSupplier nanos) {
     watchers++;
     return new Consumer<>() {
@@ -156,12 +160,12 @@ final class OrderChecker {
     entry.sightings++;
   }
 
-  /** For any thread. */
+  /** May be called from any thread. */
   long highestConfirmedSeq() {
     return highestConfirmedSeq;
   }
 
-  boolean watchersAreLevel() {
+  boolean watchersAreCaughtUp() {
     return watchers == 0 || oldestOpenSeq > highestConfirmedSeq;
   }
 

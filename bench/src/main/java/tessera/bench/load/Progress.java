@@ -9,14 +9,14 @@ import java.util.concurrent.atomic.LongAdder;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.SingleWriterRecorder;
 
-/** How a run is going, for a thread other than the drivers' to print. */
+/** Live statistics of a run, which the drivers write and another thread prints. */
 public final class Progress {
   private final List<Source> sources = new ArrayList<>();
   private final LongAdder unconfirmed = new LongAdder();
   private volatile boolean wrong;
   private long applied;
 
-  /** One driver's end of it. */
+  /** The handle through which one driver reports. */
   final class Source {
     private final SingleWriterRecorder waitsMicros = new SingleWriterRecorder(2);
 
@@ -52,7 +52,7 @@ public final class Progress {
     return unconfirmed.sum();
   }
 
-  /** As in the latest {@link #line}. */
+  /** Returns the number of edits applied in the interval of the latest {@link #line}. */
   public long applied() {
     return applied;
   }

@@ -1,9 +1,9 @@
 /**
- * Offers edits when they are due, times them, and checks every answer.
+ * Sends edits on schedule, measures their latency, and checks every answer.
  *
- * <p>Boards are shared out by port among {@code Driver}s. A driver, with its boards, planners and
- * watchers, belongs to one event loop and shares nothing. It alone edits its boards, so it knows
- * what each answer and each final state must be.
+ * <p>Boards are divided among {@code Driver}s by port. A driver, with its boards, planners and
+ * watchers, runs on one event loop and shares nothing. It is the only writer of its boards, so it
+ * knows what each answer and each final state must be.
  */
 @NullMarked
 package tessera.bench.load;

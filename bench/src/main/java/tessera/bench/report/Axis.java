@@ -3,9 +3,9 @@ package tessera.bench.report;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** A range of values, plain or logarithmic, and the labels along it. */
+/** A chart axis: a linear or logarithmic range, and its labels. */
 record Axis(double low, double high, boolean logarithmic, Map<Double, String> ticks) {
-  /** Whole decades around the values. */
+  /** Returns a logarithmic axis of whole decades that covers the values. */
   static Axis decades(double least, double most, String unit) {
     int first = (int) Math.floor(Math.log10(least));
     int last = Math.max(first + 1, (int) Math.ceil(Math.log10(most)));
@@ -17,7 +17,7 @@ record Axis(double low, double high, boolean logarithmic, Map<Double, String> ti
     return new Axis(Math.pow(10, first), Math.pow(10, last), true, ticks);
   }
 
-  /** With labels at round numbers. */
+  /** Returns a linear axis with labels at round numbers. */
   static Axis plain(double low, double high, String unit) {
     double rough = Math.max(1, (high - low) / 8);
     double decade = Math.pow(10, Math.floor(Math.log10(rough)));
@@ -30,7 +30,10 @@ record Axis(double low, double high, boolean logarithmic, Map<Double, String> ti
     return new Axis(low, high, false, ticks);
   }
 
-  /** From 0 to 1. What is off the scale, such as a wait for ever, is drawn at its edge. */
+  /**
+   * Maps a value to the range 0 to 1. A value off the scale, such as an infinite latency, is drawn
+   * at the edge.
+   */
   double place(double value) {
     double share =
         logarithmic ? Math.log(value / low) / Math.log(high / low) : (value - low) / (high - low);

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 
-/** What the measured seconds cost the servers and the generator, in words. */
+/** Describes the resources that the servers and the generator used during the measured period. */
 final class Costs {
   private static final int MAX_THREAD_KINDS = 6;
 

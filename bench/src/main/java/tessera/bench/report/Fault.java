@@ -2,7 +2,7 @@ package tessera.bench.report;
 
 import tessera.bench.workload.FaultKind;
 
-/** What was done to a server, in seconds from the end of the warm-up. */
+/** A fault injected into a server. Times are in seconds from the end of the warm-up. */
 public record Fault(String server, FaultKind harm, int atSecond, int forSeconds) {
   public int endSecond() {
     return atSecond + forSeconds;

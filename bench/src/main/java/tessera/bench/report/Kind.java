@@ -1,6 +1,6 @@
 package tessera.bench.report;
 
-/** The waits that are reported apart. */
+/** The categories of latency that are reported separately. */
 public enum Kind {
   QUIET("quiet boards"),
   BUSY("busy boards"),

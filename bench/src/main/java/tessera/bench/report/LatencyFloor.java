@@ -1,5 +1,8 @@
 package tessera.bench.report;
 
-/** What the machine allows: a sync, a round trip, and an edit's two round trips and one sync. */
+/**
+ * The machine's baseline latencies: a sync, a round trip, and the two round trips and one sync that
+ * an edit needs.
+ */
 public record LatencyFloor(
     LatencyHistogram sync, LatencyHistogram roundTrip, LatencyHistogram edit) {}

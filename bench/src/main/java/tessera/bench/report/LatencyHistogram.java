@@ -11,11 +11,12 @@ import java.util.zip.DataFormatException;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A histogram of waits, in which one that has begun and not ended is longer than all the others.
- */
+/** A latency histogram in which an unanswered request counts as slower than all the others. */
 public final class LatencyHistogram {
-  /** As JSON. The milliseconds are for people, and null if infinite; merging reads the rest. */
+  /**
+   * The JSON form. The millisecond values are for readers, and are null if infinite. Merging uses
+   * the other fields.
+   */
   record Stored(
       long count,
       long unanswered,
@@ -38,7 +39,7 @@ public final class LatencyHistogram {
     micros.setAutoResize(true);
   }
 
-  /** Good to 1%, and small enough to keep one for each second. */
+  /** Returns a histogram that is accurate to 1%, and small enough to keep one for each second. */
   static LatencyHistogram coarse() {
     return new LatencyHistogram(new Histogram(2), 0);
   }
@@ -69,7 +70,10 @@ public final class LatencyHistogram {
     return begun - micros.getTotalCount();
   }
 
-  /** Infinite if that rank is among the unanswered, and not a number if there is no wait at all. */
+  /**
+   * Returns a percentile. It is infinite if that rank is among the unanswered, and NaN if the
+   * histogram is empty.
+   */
   public double millisAt(double percentile) {
     double rank = Math.ceil(percentile / 100 * begun - 1e-6);
     if (begun == 0) {

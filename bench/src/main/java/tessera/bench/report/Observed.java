@@ -4,11 +4,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What was seen of the servers, and done to them, while the measured seconds lasted.
+ * The observations of the servers, and the faults injected, during the measured period.
  *
- * @param usage of several load machines only the first measures it
- * @param processes if the servers are local
- * @param aftermath if a workload's fault had one victim
+ * @param usage measured only by the first of several load machines
+ * @param processes present if the servers are local
+ * @param aftermath present if the workload's fault targeted one server
  */
 public record Observed(
     @Nullable Usage usage,
@@ -17,13 +17,13 @@ public record Observed(
     List<Fault> faults,
     @Nullable Aftermath aftermath) {
   /**
-   * What became of the victim's boards.
+   * The effect of a fault on the targeted server's boards.
    *
-   * @param sequencedBoards how many it had the token of, just before the first fault
-   * @param sequencedReplicas the members of their views
-   * @param followedBoardsInNewViews how many of its other boards ended in another view
-   * @param wholeAgainSeconds from the last fault's end until it was a member of all its boards, and
-   *     under a second behind on each; infinite if that was not seen
+   * @param sequencedBoards how many boards it sequenced just before the first fault
+   * @param sequencedReplicas the total number of members in those boards' views
+   * @param followedBoardsInNewViews how many of its other boards ended in a different view
+   * @param wholeAgainSeconds the time from the end of the last fault until it was a member of all
+   *     its boards and less than a second behind on each; infinite if that was not observed
    */
   public record Aftermath(
       int sequencedBoards,

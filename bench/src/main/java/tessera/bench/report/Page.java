@@ -18,7 +18,7 @@ import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** A report as one HTML file that stands alone. */
+/** Renders a report as a self-contained HTML file. */
 final class Page {
   private static final double LEAST_MILLIS = 0.01;
 
@@ -77,7 +77,7 @@ final class Page {
                 .collect(Collectors.joining()));
   }
 
-  /** Against 1 / (1 - p), so that each further nine gets the same room. */
+  /** Plots latency against 1 / (1 - p), so that each additional nine gets the same width. */
   private static String percentiles(Report report) {
     double[] xs =
         IntStream.rangeClosed(6, 20 * NINES).mapToDouble(i -> Math.pow(10, i / 20.0)).toArray();
@@ -138,7 +138,7 @@ final class Page {
     return report.tally().timeline().stream().limit(seconds).toList();
   }
 
-  /** Only the first is named, since the names of many would run into each other. */
+  /** Returns a band for each fault. Only the first is labelled, since many labels would overlap. */
   static List<Plot.Band> bands(Report report) {
     var bands = new ArrayList<Plot.Band>();
     for (Fault fault : report.faults()) {

@@ -13,7 +13,7 @@ final class Plot {
   private static final int TOP = 34;
   private static final int BOTTOM = HEIGHT - 26;
 
-  /** Okabe and Ito's, which the colour-blind can tell apart. */
+  /** The Okabe-Ito palette, which colour-blind readers can distinguish. */
   private static final List<String> COLOURS =
       List.of(
           "#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#7f8892", "#56b4e9", "#000000",
@@ -46,7 +46,7 @@ final class Plot {
     return "<svg role='img' viewBox='0 0 " + WIDTH + " " + HEIGHT + "'>\n" + plot.svg + "</svg>\n";
   }
 
-  /** A file that stands alone, of plots one above the other under their titles. */
+  /** Returns a self-contained SVG file with the plots stacked vertically under their titles. */
   static String stack(Map<String, String> plots) {
     var body = new StringBuilder();
     int top = 0;

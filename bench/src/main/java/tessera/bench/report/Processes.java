@@ -3,12 +3,12 @@ package tessera.bench.report;
 import java.util.Map;
 
 /**
- * Local servers over a stretch of time, as the kernel and their JVMs saw them.
+ * Measurements of local server processes over an interval, from the kernel and their JVMs.
  *
- * @param residentBytes the most that any one has had resident so far
- * @param threads their CPU together, by kind of thread
- * @param pauses each time that a JVM stopped all its threads, to collect or for any other reason
- * @param busyCores the whole machine's, whoever used them
+ * @param residentBytes the highest resident size of any one process so far
+ * @param threads their total CPU use, by kind of thread
+ * @param pauses all stop-the-world pauses, for garbage collection or any other reason
+ * @param busyCores the CPU use of the whole machine, including other processes
  */
 public record Processes(
     long residentBytes, Map<String, Cores> threads, LatencyHistogram pauses, double busyCores) {

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
-/** A run whose rate rises in steps, step by step. */
+/** Reports on each step of a run whose rate rises in steps (a workload's {@code ladder}). */
 public final class RateSteps {
   record Rung(double offered, double p50, double p99, double latenessP99, double cpuMicros) {
     String line() {
@@ -39,7 +39,9 @@ public final class RateSteps {
         .toList();
   }
 
-  /** Of the highest rung that kept to the limit, even if a lower one did not. */
+  /**
+   * Returns the rate of the highest step that met the latency limit, even if a lower step did not.
+   */
   static double highestRate(Report report) {
     return rungs(report).stream()
         .filter(rung -> rung.p99 < report.setup().number("limitMillis"))

@@ -14,9 +14,9 @@ import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * A run's figures.
+ * The results of a run.
  *
- * @param idle the servers with their boards made, before any planner connects
+ * @param idle the servers' usage after the boards were created and before any planner connected
  */
 public record Report(
     Setup setup,
@@ -33,7 +33,10 @@ public record Report(
     return JSON.readValue(Files.readString(file), Report.class);
   }
 
-  /** The parts of one run, from several load machines. The floor is the first part's. */
+  /**
+   * Merges the parts of one run from several load machines. The latency floor is taken from the
+   * first part.
+   */
   public static Report merge(List<Report> parts) {
     Report first = Collections.min(parts, Comparator.comparing(part -> part.setup.parts().get(0)));
     Setup one = first.setup;
@@ -101,14 +104,18 @@ public record Report(
   }
 
   /**
-   * Only what was confirmed while the load lasted: a backlog that drains afterwards is not speed.
+   * Returns the throughput while the load lasted. Edits from a backlog that drains afterwards do
+   * not count.
    */
   @JsonProperty(access = JsonProperty.Access.READ_ONLY)
   public double appliedPerSecond() {
     return measured().mapToLong(Second::applied).sum() / (double) setup.seconds("seconds");
   }
 
-  /** Unknown while some load machine's edits are missing from the count. */
+  /**
+   * Returns the servers' CPU time per edit, or null while some load machine's edits are missing
+   * from the count.
+   */
   @JsonProperty(access = JsonProperty.Access.READ_ONLY)
   public @Nullable Double serverCpuMicrosPerEdit() {
     Usage loaded = observed.usage();
@@ -117,19 +124,22 @@ public record Report(
         : loaded.cores() * 1e6 / appliedPerSecond();
   }
 
-  /** These seconds after the warm-up, as one. */
+  /** Merges a range of seconds, counted from the end of the warm-up. */
   Second between(int fromSecond, int toSecond) {
     var all = new Second();
     measured().skip(fromSecond).limit(Math.max(0, toSecond - fromSecond)).forEach(all::add);
     return all;
   }
 
-  /** From the second before, since edits that were under way are hit too. */
+  /**
+   * Returns the longest latency during a fault. It includes the second before, since edits in
+   * flight are affected too.
+   */
   double longestDuring(Fault fault) {
     return between(Math.max(0, fault.atSecond() - 1), fault.endSecond()).waits().millisAt(100);
   }
 
-  /** Until the next fault. */
+  /** Returns the longest latency between the end of this fault and the next. */
   double longestAfter(Fault fault) {
     int next =
         faults().stream()

@@ -11,14 +11,23 @@ import tessera.bench.workload.FaultKind;
 import tessera.bench.workload.Requirement;
 import tessera.bench.workload.Surge;
 
-/** Measures what a workload says must hold. A figure that could not be measured is a miss. */
+/**
+ * Checks a run against its workload's requirements. A value that could not be measured counts as a
+ * failure.
+ */
 public final class RequirementChecks {
-  /** After a fault, p99 is back once it is within so many times its calm value, for so long. */
+  /**
+   * After a fault, p99 has recovered once it stays within this multiple of its baseline for {@code
+   * BACK_SECONDS}.
+   */
   private static final int BACK_TIMES = 2;
 
   private static final int BACK_SECONDS = 3;
 
-  /** A server takes over a second to tell overload from a burst, as it should. */
+  /**
+   * The start of a surge is excluded, because a server deliberately takes over a second to
+   * distinguish overload from a burst.
+   */
   private static final int ONSET_SECONDS = 2;
 
   private static final String VIEWS = "views_installed_total";
@@ -64,7 +73,7 @@ public final class RequirementChecks {
         .toList();
   }
 
-  /** What the ratios are taken against. */
+  /** Describes the baseline against which the ratios are computed. */
   static Optional<String> calmLine(Report report) {
     return Optional.of(new RequirementChecks(report))
         .filter(musts -> musts.first.atSecond() > 1)
@@ -84,7 +93,10 @@ public final class RequirementChecks {
                     musts.perSecond(second -> second.refusals().count())));
   }
 
-  /** Not after the surge, when a backlog may drain with nothing else to do. */
+  /**
+   * Returns the best rate up to the end of the surge. Later seconds are excluded, since a backlog
+   * may then drain with no competing work.
+   */
   private double bestRate() {
     return Surge.bestRate(
         report.tally().timeline().stream()
@@ -93,7 +105,7 @@ public final class RequirementChecks {
             .toArray());
   }
 
-  /** While the first fault lasted. */
+  /** Returns the rate of a count during the first fault. */
   private double perSecond(ToLongFunction<Second> count) {
     return count.applyAsLong(report.between(first.atSecond(), first.endSecond()))
         / (double) first.forSeconds();
@@ -138,18 +150,27 @@ public final class RequirementChecks {
     };
   }
 
-  /** Not the very last second before the fault, whose edits may be hit on their way. */
+  /**
+   * Returns the baseline period. It excludes the last second before the fault, whose edits may
+   * still be in flight when it starts.
+   */
   private Second calm() {
     return report.between(0, first.atSecond() - 1);
   }
 
-  /** Not a number if the cluster was struggling already: any fault would look harmless then. */
+  /**
+   * Returns the baseline p99, or NaN if the cluster was already struggling, because any fault would
+   * then look harmless.
+   */
   private double calmP99(Function<Second, LatencyHistogram> whose) {
     double p99 = whose.apply(calm()).millisAt(99);
     return p99 < report.setup().number("limitMillis") ? p99 : Double.NaN;
   }
 
-  /** A wiped server is a burden only once it is back, and until it is whole. */
+  /**
+   * Returns p99 as a multiple of its baseline. For a wiped server it measures from the restart
+   * until it has caught up, which is when it adds load.
+   */
   private double timesCalm(Function<Second, LatencyHistogram> whose) {
     int from = first.atSecond();
     int to = last.endSecond();
@@ -165,7 +186,7 @@ public final class RequirementChecks {
         <= BACK_TIMES * calmP99(Second::waits);
   }
 
-  /** No server has more than twice its share, in whole tokens. */
+  /** Whether no server has more than twice its share of the ordering tokens, in whole tokens. */
   private boolean isSpread(int second) {
     double tokens = series.sum(Series.CROWD_TOKENS, second, second + 1);
     return series.max(Series.CROWD_TOKENS, second, second + 1)
@@ -186,7 +207,8 @@ public final class RequirementChecks {
   }
 
   /**
-   * Beyond the calm rate. Under load, that rate's own noise is far more than one for each board.
+   * Returns a metric's growth above its baseline rate, per board. Under load, the noise in that
+   * rate is far more than one per board.
    */
   private double extraPerBoard(String metric) {
     int at = first.atSecond();

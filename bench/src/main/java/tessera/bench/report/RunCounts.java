@@ -7,7 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** All that one thread, one machine or a whole run has counted. Tallies add up exactly. */
+/**
+ * The counts and histograms of one thread, one machine or a whole run. They can be merged without
+ * loss.
+ */
 public final class RunCounts {
   private static final int MAX_EXAMPLES = 20;
 
@@ -17,10 +20,10 @@ public final class RunCounts {
   @JsonProperty private Map<String, Long> givenUp = new TreeMap<>();
   @JsonProperty private Map<String, Long> counts = new TreeMap<>();
 
-  /** From the start of the warm-up. */
+  /** One entry for each second, from the start of the warm-up. */
   @JsonProperty private List<Second> timeline = new ArrayList<>();
 
-  /** Whatever else adds up over machines. */
+  /** Further counts that are summed over machines. */
   public enum Count {
     BOARDS,
     CONNECTIONS,

@@ -2,7 +2,10 @@ package tessera.bench.report;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 
-/** One second of a run: the waits of the edits that were due in it, and how many were applied. */
+/**
+ * One second of a run: the latencies of the edits that were due in it, and how many edits were
+ * applied.
+ */
 public final class Second {
   @JsonProperty private LatencyHistogram waits = LatencyHistogram.coarse();
   @JsonProperty private LatencyHistogram bystanders = LatencyHistogram.coarse();
@@ -14,7 +17,7 @@ public final class Second {
     return waits;
   }
 
-  /** Those of the waits that were on boards which the workload's fault should not touch. */
+  /** The latencies on boards that the workload's fault should not affect. */
   public LatencyHistogram bystanders() {
     return bystanders;
   }
@@ -23,7 +26,7 @@ public final class Second {
     return lateness;
   }
 
-  /** Until the answer, for those edits that were given up as {@code overloaded}. */
+  /** The time until the answer, for edits that failed as {@code overloaded}. */
   public LatencyHistogram refusals() {
     return refusals;
   }

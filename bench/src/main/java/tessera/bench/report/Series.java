@@ -8,11 +8,11 @@ import java.util.TreeMap;
 import java.util.stream.DoubleStream;
 
 /**
- * Each server's metrics in each measured second: a gauge's value, or a counter's growth. Seconds in
- * which a server said nothing are not numbers.
+ * Time series of each server's metrics, with a gauge's value or a counter's increase for each
+ * measured second. A second in which a server did not answer is NaN.
  */
 public final class Series {
-  /** The tokens of the crowd's boards that a server holds, as the answers tell. */
+  /** How many of the crowd boards' ordering tokens a server holds, as inferred from answers. */
   public static final String CROWD_TOKENS = "crowd_tokens";
 
   @JsonProperty private Map<String, Map<String, double[]>> metrics = new TreeMap<>();
@@ -29,7 +29,7 @@ public final class Series {
     values[second] = value;
   }
 
-  /** Of all the seconds so far. */
+  /** Returns the mean over all seconds so far. */
   public synchronized OptionalDouble mean(String metric, String server) {
     return between(of(metric).getOrDefault(server, new double[0]), 0, Integer.MAX_VALUE).average();
   }
@@ -38,7 +38,10 @@ public final class Series {
     return new TreeMap<>(metrics.getOrDefault(metric, Map.of()));
   }
 
-  /** Over all servers. Not a number if nothing is known: an absent metric must not pass for 0. */
+  /**
+   * Sums over all servers. Returns NaN if there is no data, so that a missing metric is not
+   * mistaken for 0.
+   */
   double sum(String metric, int from, int to) {
     return all(metric, from, to).reduce(Double::sum).orElse(Double.NaN);
   }

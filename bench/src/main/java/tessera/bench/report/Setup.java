@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /**
- * What a run was, and where.
+ * The configuration and environment of a run.
  *
  * @param parts which of the run's load machines this covers, counted from 1
  */

@@ -7,7 +7,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** A report in words. The page shows the same words, around its plots. */
+/** Renders a report as text. The HTML page shows the same text around its plots. */
 final class Text {
   static final List<String> COLUMNS =
       List.of("wait, ms", "p50", "p99", "p99.9", "longest", "count", "unanswered");
@@ -119,7 +119,7 @@ final class Text {
         tally.count(RunCounts.Count.REPLICAS_CHECKED));
   }
 
-  /** The rungs of a ladder, and what must hold. */
+  /** Returns a line for each rate step and each requirement. */
   static List<String> findings(Report report) {
     return Stream.of(
             RateSteps.rungs(report).stream().map(RateSteps.Rung::line),

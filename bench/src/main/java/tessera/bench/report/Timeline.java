@@ -9,7 +9,10 @@ import java.util.StringJoiner;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 
-/** The measured seconds one by one: the waits, and the metrics that the workload asks to plot. */
+/**
+ * Presents the measured period second by second: the latencies, and the metrics that the workload
+ * asks to plot.
+ */
 final class Timeline {
   /** A larger fleet is drawn as its highest and its mean. */
   private static final int MAX_SERVER_LINES = 9;

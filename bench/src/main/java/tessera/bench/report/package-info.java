@@ -1,4 +1,7 @@
-/** A run's figures, which merge across threads and machines, as JSON, as text and as a page. */
+/**
+ * The results of a run. They can be merged across threads and machines, and written as JSON, text
+ * or HTML.
+ */
 @NullMarked
 package tessera.bench.report;
 

@@ -8,7 +8,10 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** The routes for looking inside one particular server, which the client library has no use for. */
+/**
+ * An HTTP client for the endpoints that inspect one particular server, which the client library
+ * does not use.
+ */
 public final class Admin {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
@@ -20,7 +23,7 @@ public final class Admin {
     this.token = token;
   }
 
-  /** The body of a success, or nothing: a server may be down on purpose. */
+  /** Returns the body of a successful response, or empty, since a server may be down on purpose. */
   public CompletableFuture<Optional<String>> get(URI server, String path) {
     HttpRequest request =
         HttpRequest.newBuilder(server.resolve(path))

@@ -7,11 +7,14 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
 
-/** The ways to harm a local server from outside. It is the kernel that does each. */
+/** Injects faults into a local server from outside its process, using kernel facilities. */
 public final class FaultInjector {
   private static final String OWN_NAME = "tessera_bench_" + ProcessHandle.current().pid();
 
-  /** The kernel's least quota. With a short period the process is slow, rather than paused. */
+  /**
+   * The kernel's minimum CPU quota. With a short period, the process runs slowly instead of
+   * pausing.
+   */
   private static final long QUOTA_MICROS = 1_000;
 
   private static final long MAX_PERIOD_MICROS = 1_000_000;
@@ -19,25 +22,27 @@ public final class FaultInjector {
   private FaultInjector() {}
 
   public static InjectedFault pause(long pid) throws IOException {
-    return InjectedFault.cast("kill -STOP $1", "kill -CONT $1", Long.toString(pid));
+    return InjectedFault.inject("kill -STOP $1", "kill -CONT $1", Long.toString(pid));
   }
 
-  /** A file system of its own at {@code dir}, which can be frozen without freezing the machine. */
+  /**
+   * Mounts a separate file system at {@code dir}, which can be frozen without freezing the machine.
+   */
   static InjectedFault mount(Path dir) throws IOException {
-    return InjectedFault.cast(
+    return InjectedFault.inject(
         "mkdir -p \"$1\" && truncate -s 64G \"$1.img\" && mkfs.ext4 -q \"$1.img\""
             + " && mount -o loop \"$1.img\" \"$1\"",
         "umount -l \"$1\"; rm -f \"$1.img\"",
         dir.toString());
   }
 
-  /** Every write there blocks. Only ever for what {@link #mount} made. */
+  /** Blocks every write to the file system. Use it only on one that {@link #mount} created. */
   static InjectedFault freeze(Path dir) throws IOException {
-    return InjectedFault.cast(
+    return InjectedFault.inject(
         "mountpoint -q \"$1\" && fsfreeze -f \"$1\"", "fsfreeze -u \"$1\"", dir.toString());
   }
 
-  /** Holds a process to so many cores, in a control group of either version. */
+  /** Limits a process to this many cores, using cgroup v1 or v2. */
   public static InjectedFault limitCpu(long pid, double cores) throws IOException {
     long periodMicros = Math.round(QUOTA_MICROS / Math.min(1, cores));
     boolean old = Files.exists(Path.of("/sys/fs/cgroup/cpu/cpu.cfs_quota_us"));
@@ -46,7 +51,7 @@ public final class FaultInjector {
             ? "echo $4 >$1/$2/cpu.cfs_period_us && echo $5 >$1/$2/cpu.cfs_quota_us"
             : "echo $5 $4 >$1/$2/cpu.max";
     String home = old ? "s/^[0-9]*:cpu\\(,[a-z]*\\)*://p" : "s/^0:://p";
-    return InjectedFault.cast(
+    return InjectedFault.inject(
         ("home=$1$(sed -n '" + home + "' /proc/$3/cgroup) && mkdir $1/$2 && ")
             + (limit + " && echo $3 >$1/$2/cgroup.procs"),
         "echo $3 >$home/cgroup.procs; rmdir $1/$2",
@@ -69,7 +74,7 @@ public final class FaultInjector {
     return drop(to(receivers) + " numgen random mod 10000 < " + Math.round(100 * percent));
   }
 
-  /** Whatever reaches it beyond this rate is lost, as at a switch with a slow port. */
+  /** Drops the server's incoming datagrams beyond this rate, like a switch with a slow port. */
   public static InjectedFault narrow(URI server, long bytesPerSecond) throws IOException {
     return drop(to(List.of(server)) + " limit rate over " + bytesPerSecond + " bytes/second");
   }
@@ -80,11 +85,14 @@ public final class FaultInjector {
         .collect(Collectors.joining(", ", "ip daddr . udp dport { ", " }"));
   }
 
-  /** On input, so that the sender sees no error. Clients use TCP, and are not touched. */
+  /**
+   * Drops datagrams on input, so that the sender sees no error. Clients use TCP, and are
+   * unaffected.
+   */
   private static InjectedFault drop(String datagrams) throws IOException {
     String table =
         "table inet %s {\n chain faults {\n type filter hook input priority 0;\n %s drop\n }\n}"
             .formatted(OWN_NAME, datagrams);
-    return InjectedFault.cast("nft -f - <<<\"$2\"", "nft delete table inet $1", OWN_NAME, table);
+    return InjectedFault.inject("nft -f - <<<\"$2\"", "nft delete table inet $1", OWN_NAME, table);
   }
 }

@@ -33,7 +33,7 @@ public final class FloorProbe {
 
   private FloorProbe() {}
 
-  /** With a datagram's round trip over loopback. */
+  /** Measures the floor, using a datagram over loopback for the round trip. */
   public static LatencyFloor local(Path dir) throws IOException {
     var loopback = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     try (var near = new DatagramSocket(loopback);
@@ -51,7 +51,10 @@ public final class FloorProbe {
     }
   }
 
-  /** With a TCP handshake for the round trip to a server. The sync is still this machine's. */
+  /**
+   * Measures the floor, using a TCP handshake with a server for the round trip. The sync is still
+   * measured on this machine.
+   */
   public static LatencyFloor remote(Path dir, URI server) throws IOException {
     var address = new InetSocketAddress(server.getHost(), server.getPort());
     return measure(
@@ -69,7 +72,7 @@ public final class FloorProbe {
     Path path = Files.createTempFile(Files.createDirectories(dir), "floor", null);
     try (var file =
         FileChannel.open(path, StandardOpenOption.WRITE, StandardOpenOption.DELETE_ON_CLOSE)) {
-      // Filled first, as the log is, so that a sync has no metadata to write.
+      // Preallocate the file, as the log does, so that a sync has no metadata to write.
       file.write(ByteBuffer.allocate(MAX_SAMPLES * BLOCK_BYTES));
       file.force(true);
       file.position(0);

@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import tessera.bench.report.Series;
 import tessera.bench.report.Usage;
 
-/** What the servers use over a stretch of time, by their {@code /metrics}. */
+/** Measures the servers' resource use over an interval by scraping their {@code /metrics}. */
 public final class Gauges {
   private static final String CPU = "process_cpu_seconds_total";
   private static final String STARTED = "process_start_time_seconds";
@@ -24,7 +24,7 @@ public final class Gauges {
   private final long startNanos = System.nanoTime();
   private long liveBytes;
 
-  /** One server, and the last that it said. */
+  /** One server, and its latest sample. */
   private static final class Source {
     final String name;
     final URI url;
@@ -46,7 +46,10 @@ public final class Gauges {
     sample();
   }
 
-  /** Does not wait. A killed server's use since its last sample is lost, so call it often. */
+  /**
+   * Starts a scrape without waiting. Call it often, because a killed server's use since its last
+   * sample is lost.
+   */
   public void sample() {
     for (Source source : sources) {
       if (source.asking.isDone()) {
@@ -78,7 +81,10 @@ public final class Gauges {
         .thenAccept(text -> text.ifPresent(page -> onSample(source, parse(page))));
   }
 
-  /** A late answer's growth is shared out over the seconds that it covers. */
+  /**
+   * Records a sample. If it is late, each counter's increase is spread over the seconds that it
+   * covers.
+   */
   private synchronized void onSample(Source source, Map<String, Double> now) {
     double nowSeconds = elapsedSeconds();
     int from = (int) Math.round(source.atSeconds);

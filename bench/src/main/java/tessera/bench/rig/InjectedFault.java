@@ -6,8 +6,8 @@ import java.util.List;
 /**
  * A change to the machine that lasts until it is closed, or until this process ends in any way.
  *
- * <p>A shell makes the change, waits for the end of its input, and undoes it. A frozen file system
- * or a firewall's rule would otherwise outlive a run that was killed.
+ * <p>A child shell makes the change, waits for the end of its input, and then reverts it. Otherwise
+ * a frozen file system or a firewall rule would outlive a run that was killed.
  */
 public final class InjectedFault implements AutoCloseable {
   private final Process shell;
@@ -17,7 +17,7 @@ public final class InjectedFault implements AutoCloseable {
   }
 
   /** Both commands see {@code arguments} as $1, $2 and so on. */
-  static InjectedFault cast(String change, String undo, String... arguments) throws IOException {
+  static InjectedFault inject(String change, String undo, String... arguments) throws IOException {
     String script =
         "trap '' INT TERM HUP PIPE; { %s; } >&2 && echo && read; { %s; } >&2"
             .formatted(change, undo);

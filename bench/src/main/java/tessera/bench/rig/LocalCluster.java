@@ -25,7 +25,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Server processes on this machine, in a fresh folder. They end with this process, however it ends.
+ * Runs server processes on this machine, in a new folder. They stop when this process ends, however
+ * it ends.
  */
 public final class LocalCluster implements AutoCloseable {
   public static final int CORES = Runtime.getRuntime().availableProcessors();
@@ -34,11 +35,11 @@ public final class LocalCluster implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofMinutes(3);
 
   /**
-   * How to run them.
+   * The cluster's settings.
    *
-   * @param data under which they keep theirs until the end
-   * @param logs where theirs stay
-   * @param coresEach how many cores each is pinned to, or 0 to let them share all
+   * @param data the folder that holds the servers' data until the end of the run
+   * @param logs the folder for their logs, which are kept
+   * @param coresEach how many cores each server is pinned to, or 0 to let them share all
    */
   public record Settings(
       int size,
@@ -55,7 +56,10 @@ public final class LocalCluster implements AutoCloseable {
   private final Path secretFile;
   private final List<String> ownCores;
 
-  /** By number, which is the order in which they were first started. */
+  /**
+   * The servers' addresses, sorted by server number, which is the order in which they were first
+   * started.
+   */
   private final Map<String, String> addresses =
       new ConcurrentSkipListMap<>(
           Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()));
@@ -65,7 +69,10 @@ public final class LocalCluster implements AutoCloseable {
   private final List<InjectedFault> stalls = new CopyOnWriteArrayList<>();
   private String token = "";
 
-  /** Below those that the kernel hands out, so that a killed server's is free when it returns. */
+  /**
+   * Ports are below the kernel's ephemeral range, so that a killed server's port is still free when
+   * it restarts.
+   */
   private int nextPort = ThreadLocalRandom.current().nextInt(10_000, 25_000);
 
   public LocalCluster(Settings settings) throws IOException {
@@ -114,7 +121,7 @@ public final class LocalCluster implements AutoCloseable {
     return String.join(",", ownCores.subList(from, to));
   }
 
-  /** Those that this process was given, which need not begin with the machine's first. */
+  /** Returns the cores that this process may use, which need not start at the machine's first. */
   private static List<String> allowedCores() throws IOException {
     String status = Files.readString(Path.of("/proc/self/status"));
     String ranges = status.replaceAll("(?s).*Cpus_allowed_list:\\s*(\\S+).*", "$1");
@@ -164,7 +171,7 @@ public final class LocalCluster implements AutoCloseable {
     awaitReady();
   }
 
-  /** As an operator would: SIGTERM, start, and wait for /readyz. */
+  /** Restarts a server as an operator would: it sends SIGTERM, starts it, and waits for /readyz. */
   public void restartInOrder(String name) throws IOException, InterruptedException {
     Process process = requireNonNull(processes.get(name));
     process.destroy();
@@ -237,7 +244,7 @@ public final class LocalCluster implements AutoCloseable {
       String cores = cores(first, first + settings.coresEach);
       command.command().addAll(0, List.of("taskset", "-c", cores));
     }
-    // Written by a thread of its own, or a slow disk would lengthen the pauses that it records.
+    // Log asynchronously, or a slow disk would lengthen the pauses being recorded.
     String pauses =
         "-Xlog:async -Xlog:safepoint:file=%s-%%p%s:timemillis:filecount=0 "
             .formatted(logs().resolve(name), ProcessMeter.PAUSES_SUFFIX);
@@ -250,12 +257,15 @@ public final class LocalCluster implements AutoCloseable {
     requireNonNull(processes.remove(name)).destroyForcibly().onExit().join();
   }
 
-  /** Only while it is down. */
+  /** Deletes a server's data. The server must be down. */
   public void wipe(String name) throws IOException {
     delete(home.resolve(name));
   }
 
-  /** Before it is first started, if its disk is to be stalled. */
+  /**
+   * Gives a server its own file system, so that its disk can be stalled. Call it before the server
+   * first starts.
+   */
   public void giveOwnDisk(String name) throws IOException {
     disks.put(name, FaultInjector.mount(diskOf(name)));
   }

@@ -29,10 +29,10 @@ import java.util.StringJoiner;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * A stand-in for a cluster, against which the generator's own cost and lateness are measured. It
- * numbers each board's edits, confirms them at once and tells the watchers. It keeps no state, so
- * if it stalls for long enough that clients fail over, their checks find it wrong. It understands
- * requests only as the Java client spells them.
+ * A fake cluster, against which the generator's own cost and lateness are measured. It numbers each
+ * board's edits, confirms them at once and notifies the watchers. It stores no board state, so if
+ * it stalls for long enough that clients fail over, their checks will fail. It parses requests only
+ * in the exact form that the Java client sends.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A connection that fails is the client's to notice.
 public final class NullServer {
@@ -48,7 +48,7 @@ public final class NullServer {
 
   /** Never returns. */
   public static void serve(URI url, int threads) throws InterruptedException {
-    var sink = new NullServer(url);
+    var nullServer = new NullServer(url);
     new ServerBootstrap()
         .group(new MultiThreadIoEventLoopGroup(threads, EpollIoHandler.newFactory()))
         .channel(EpollServerSocketChannel.class)
@@ -63,7 +63,7 @@ public final class NullServer {
                         new HttpServerCodec(),
                         new HttpObjectAggregator(MAX_MESSAGE_BYTES),
                         new WebSocketServerProtocolHandler("/v1/ws", null, true, MAX_MESSAGE_BYTES),
-                        sink.new Connection());
+                        nullServer.new Connection());
               }
             })
         .bind(url.getHost(), url.getPort())

@@ -15,7 +15,10 @@ import tessera.bench.report.LatencyHistogram;
 import tessera.bench.report.Processes;
 import tessera.bench.report.Processes.Cores;
 
-/** Local servers from outside, by {@code /proc} and their JVMs' logs. Without those it sees 0. */
+/**
+ * Measures local server processes through {@code /proc} and their JVMs' logs. If those are missing,
+ * it reports 0.
+ */
 public final class ProcessMeter {
   static final String PAUSES_SUFFIX = ".pauses";
 
@@ -36,7 +39,7 @@ public final class ProcessMeter {
     byKind.clear();
   }
 
-  /** What a thread has used since the last sample is lost if it ends. */
+  /** Takes a sample. If a thread ends, its use since the last sample is lost. */
   public void sample() {
     for (long pid : cluster.pids()) {
       for (Path thread : list(Path.of("/proc/" + pid + "/task"))) {
@@ -100,7 +103,7 @@ public final class ProcessMeter {
     return pauses;
   }
 
-  /** All but idle time and waiting for disks. What a hypervisor stole counts as busy. */
+  /** Returns all CPU time except idle and I/O wait. Time stolen by a hypervisor counts as busy. */
   private static double busySeconds() {
     return lines(Path.of("/proc/stat")).stream()
         .limit(1)

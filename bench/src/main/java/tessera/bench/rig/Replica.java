@@ -9,7 +9,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** One replica, as its own server describes it. */
 public record Replica(
     long view, int members, String sequencer, long seq, String hash, boolean member) {
-  /** By board. Empty if the server does not answer. */
+  /** Returns a server's replicas by board, or an empty map if it does not answer. */
   public static Map<String, Replica> allOn(Admin admin, URI server) {
     String listing = admin.get(server, "/v1/replicas").join().orElse("{}");
     var replicas = new HashMap<String, Replica>();

@@ -1,4 +1,7 @@
-/** The servers and the machine, from outside: starting them, failing them, and measuring them. */
+/**
+ * The test rig, which starts servers, injects faults, and measures the servers and the machine from
+ * outside.
+ */
 @NullMarked
 package tessera.bench.rig;
 

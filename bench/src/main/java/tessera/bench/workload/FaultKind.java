@@ -26,7 +26,7 @@ public enum FaultKind {
     this.description = description;
   }
 
-  /** Whether one server falls behind, and has to recover. */
+  /** Whether the fault makes one server fall behind, so that it has to recover. */
   public boolean hasVictim() {
     return this != NONE
         && this != LOSE

@@ -11,15 +11,18 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Boards, and the connections that edit them: all of a run's, or one machine's or thread's share.
+ * A set of boards and the number of connections that edit them, for a whole run or for one machine
+ * or thread.
  */
 public record Layout(List<BoardPlan> boards, int connections) {
   /**
-   * Draws a run's boards. Every load machine that is given the same arguments draws the same.
+   * Generates a run's boards. Every load machine that is given the same arguments generates the
+   * same ones.
    *
-   * <p>Which boards are busy, and the cap on the busiest, are judged at the rate that this many
-   * boards would have in the workload. So changing {@code scale} alone keeps the load's shape, and
-   * changing both alike keeps a board's load, as when a smaller fleet stands in for a larger.
+   * <p>Which boards count as busy, and the cap on the busiest, are decided at the rate that this
+   * many boards would have in the workload. Changing {@code scale} alone therefore keeps the shape
+   * of the load. Changing both by the same factor keeps each board's load, as when a smaller fleet
+   * stands in for a larger one.
    *
    * @param size multiplies the boards, ports and connections
    * @param scale multiplies the total rate
@@ -44,7 +47,8 @@ public record Layout(List<BoardPlan> boards, int connections) {
       }
       boards.add(
           new BoardPlan(
-              // Not by rank: the first name decides a move, and would always be the busier board.
+              // Names are random, because the first name decides a move and would otherwise always
+              // be the busier board.
               port + '-' + random.nextInt(100, 1_000) + '.' + (rank / ports),
               port,
               Math.min(servers, replicas),
@@ -58,8 +62,8 @@ public record Layout(List<BoardPlan> boards, int connections) {
   }
 
   /**
-   * Very busy boards whose tokens all start at {@code home}. Each is a port of its own, and has its
-   * other replicas on the next few of {@code others}.
+   * Generates very busy boards whose ordering tokens all start at {@code home}. Each board is its
+   * own port, and has its other replicas on the next few of {@code others}.
    */
   public static Layout crowd(
       Workload workload, String run, double scale, String home, List<String> others) {
@@ -87,7 +91,10 @@ public record Layout(List<BoardPlan> boards, int connections) {
     return (int) boards.stream().map(BoardPlan::port).distinct().count();
   }
 
-  /** Whole ports, the busiest first, each to the share that has least. */
+  /**
+   * Splits the boards into shares. It assigns whole ports, busiest first, each to the least loaded
+   * share.
+   */
   public List<Layout> split(int shares) {
     if (shares > ports()) {
       throw new IllegalArgumentException(ports() + " ports can't be split " + shares + " ways");
@@ -116,7 +123,10 @@ public record Layout(List<BoardPlan> boards, int connections) {
         .toList();
   }
 
-  /** Rates by rank that add up to {@code total}: what the cap takes off goes to the others. */
+  /**
+   * Returns Zipf-distributed rates that add up to {@code total}. Any excess over the cap is
+   * redistributed to the other ranks.
+   */
   static double[] cappedZipf(int count, double exponent, double total, double cap) {
     if (cap * count < total) {
       throw new IllegalArgumentException("the boards can't take that rate; raise busiestRate");

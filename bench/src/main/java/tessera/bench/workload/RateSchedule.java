@@ -3,9 +3,15 @@ package tessera.bench.workload;
 import java.util.List;
 import java.util.function.IntToDoubleFunction;
 
-/** How much of their rates some boards are offered, second by second from the warm-up's start. */
+/**
+ * The factor by which some boards' rates are multiplied in each second, counted from the start of
+ * the warm-up.
+ */
 public record RateSchedule(IntToDoubleFunction factorAt, double highestFactor, int rampSeconds) {
-  /** Steady or up a ladder. Rises at first, or cold code would build a backlog that outlasts it. */
+  /**
+   * Returns a steady or stepped schedule. It begins with a ramp, because otherwise uncompiled code
+   * would build a backlog that outlasts the warm-up.
+   */
   public static RateSchedule of(Workload workload) {
     int warmup = workload.count("warmup");
     int restFrom = warmup - workload.count("rest");
@@ -23,7 +29,7 @@ public record RateSchedule(IntToDoubleFunction factorAt, double highestFactor, i
         restFrom / 2);
   }
 
-  /** Nothing, and then everything at once. */
+  /** Returns a schedule with no load until the fault, and the full load from then on. */
   public static RateSchedule ofCrowd(Workload workload) {
     int from = workload.count("warmup") + workload.count("faultAt");
     return new RateSchedule(second -> second < from ? 0 : 1, 1, 0);

@@ -4,19 +4,25 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /**
- * The pace of a greedy subject, which comes on top of the usual load. What is too much depends on
- * the machine, so it finds out in the warm-up, by offering a little more each second than was
- * confirmed in the one before. It is then silent until the fault, when it brings the whole load to
- * a multiple of the best rate that it has seen.
+ * The rate schedule of a greedy subject, whose load is added to the usual load. The cluster's
+ * capacity depends on the machine, so it is measured in the warm-up, by offering a little more each
+ * second than was confirmed in the previous one. The subject is then silent until the fault, when
+ * it raises the total load to a multiple of the best rate measured.
  */
 public final class Surge {
   private static final double CLIMB_TIMES = 1.2;
   private static final double LEAST_FACTOR = 0.1;
 
-  /** Long enough that a backlog's draining does not pass for a rate. */
+  /**
+   * The averaging window, which is long enough that a draining backlog is not mistaken for
+   * sustained throughput.
+   */
   private static final int BEST_SECONDS = 5;
 
-  /** The last of the warm-up, so that the calm begins with no backlog. */
+  /**
+   * The subject is silent for the last seconds of the warm-up, so that the baseline period starts
+   * with no backlog.
+   */
   private static final int SETTLING_SECONDS = 5;
 
   private final double usualRate;
@@ -29,7 +35,10 @@ public final class Surge {
   private final int endSecond;
   private int seconds;
 
-  /** Of the usual rate, which is also that of the greedy subject's boards. */
+  /**
+   * The current rate as a multiple of the usual rate, which is also the base rate of the greedy
+   * subject's boards.
+   */
   private volatile double factor = LEAST_FACTOR;
 
   public Surge(Workload workload, double usualRate) {
@@ -44,7 +53,7 @@ public final class Surge {
     this.applied = new long[endSecond];
   }
 
-  /** The highest mean of a few seconds on end. */
+  /** Returns the highest mean over a few consecutive seconds. */
   public static double bestRate(long[] appliedBySecond) {
     return IntStream.rangeClosed(0, appliedBySecond.length - BEST_SECONDS)
             .mapToDouble(from -> Arrays.stream(appliedBySecond, from, from + BEST_SECONDS).sum())
@@ -57,14 +66,20 @@ public final class Surge {
     return new RateSchedule(second -> isSilent(second) ? 0 : factor, 1, 0);
   }
 
-  /** A driver steps over silence until it ends, so it ends with the run. */
+  /**
+   * Whether the subject is silent. Silence must end with the run, because a driver skips ahead
+   * until it ends.
+   */
   private boolean isSilent(int second) {
     return second < fromSecond
         ? second >= settlingSecond
         : second >= toSecond && second < endSecond;
   }
 
-  /** Told after each second how many edits were confirmed in it. The best rate may yet rise. */
+  /**
+   * Is called after each second with the number of edits confirmed in it. The best rate may still
+   * rise.
+   */
   public void onSecond(long confirmed) {
     applied[seconds++] = confirmed;
     double total = seconds < settlingSecond ? CLIMB_TIMES * confirmed : times * bestRate(applied);

@@ -73,7 +73,7 @@ public final class Workload {
     return (int) number(key);
   }
 
-  public FaultKind harm() {
+  public FaultKind faultKind() {
     return FaultKind.valueOf(requireNonNull(settings.get("fault")).toUpperCase(Locale.ROOT));
   }
 
@@ -137,7 +137,7 @@ public final class Workload {
     require(count("rest") <= count("warmup"), "the rest is part of the warm-up");
     int lastFault = count("faultAt") + (count("faultTimes") - 1) * count("faultEvery");
     require(
-        harm() == FaultKind.NONE || lastFault + count("faultFor") <= count("seconds"),
+        faultKind() == FaultKind.NONE || lastFault + count("faultFor") <= count("seconds"),
         "the faults must end within the run's seconds");
     require(number("strayPercent") <= 100, "strayPercent is up to 100");
     require(count("noteBytes") <= 4_096, "a note takes up to 4,096 bytes");

@@ -1,4 +1,4 @@
-/** What a run offers: a workload's settings, and the boards that are drawn from them. Immutable. */
+/** The definition of a run's load: a workload's settings, and the boards generated from them. */
 @NullMarked
 package tessera.bench.workload;
 

@@ -86,7 +86,9 @@ public class BerthPlanBenchmark {
       allocatedBefore = allocated();
     }
 
-    /** What outlives a young collection is what makes the next ones slow. */
+    /**
+     * Reports memory use. Objects that survive a young collection are what slow down later ones.
+     */
     @TearDown(Level.Iteration)
     public void report(Blackhole sink) {
       long allocated = allocated() - allocatedBefore;

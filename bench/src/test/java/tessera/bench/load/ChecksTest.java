@@ -12,14 +12,14 @@ import org.junit.jupiter.api.Test;
 import tessera.bench.workload.BoardPlan;
 import tessera.client.Event;
 
-/** Each check is shown to pass an honest story, and to catch a doctored one. */
-final class ChecksTest implements OrderChecker.Judge {
+/** Shows that each check accepts a correct history and catches a corrupted one. */
+final class ChecksTest implements OrderChecker.Listener {
   private final List<String> wrong = new ArrayList<>();
   private final List<Long> watcherWaits = new ArrayList<>();
   private final Operations operations = new Operations(8, new SplittableRandom(1));
   private final Board board =
       new Board(new BoardPlan("b", "p", 3, 2, 1, false, 0, List.of()), operations, this);
-  private final OrderChecker ledger = board.ledger;
+  private final OrderChecker ledger = board.orderChecker;
   private long nowNanos;
   private final Consumer<Event> ana = ledger.newWatcher(() -> nowNanos);
   private final Consumer<Event> ben = ledger.newWatcher(() -> nowNanos);
@@ -38,7 +38,7 @@ final class ChecksTest implements OrderChecker.Judge {
     ledger.onConfirmed(2, 1, "me", 1, 10);
     nowNanos = 100;
     ben.accept(new Event.Snapshot("b", 3, "h3", 1, "{}", "[]"));
-    assertThat(ledger.watchersAreLevel()).isFalse();
+    assertThat(ledger.watchersAreCaughtUp()).isFalse();
 
     ledger.close();
     ledger.checkFinal(3, "h3");
@@ -111,9 +111,9 @@ final class ChecksTest implements OrderChecker.Judge {
 
   @Test
   void aFinalStateInWhichTheEarlierOfTwoAmendmentsWon() {
-    board.quay.book(0, 17, 100).onApplied().accept(1);
-    Change earlier = board.quay.amend(0, 200);
-    board.quay.amend(0, 300).onApplied().accept(3);
+    board.model.book(0, 17, 100).onApplied().accept(1);
+    Change earlier = board.model.amend(0, 200);
+    board.model.amend(0, 300).onApplied().accept(3);
     earlier.onApplied().accept(2);
     ledger.onConfirmed(3, 1, "me", 2, 0);
     ledger.onConfirmed(2, 1, "me", 1, 0);

@@ -51,7 +51,7 @@ final class OperationMixTest {
             edits.stream().flatMap(List::stream).mapToInt(part -> part.change().op().length()).sum()
                 / EDITS)
         .isBetween(180, 220);
-    assertThat(boards).allMatch(board -> Math.abs(board.quay.surplus()) < 10);
+    assertThat(boards).allMatch(board -> Math.abs(board.model.surplus()) < 10);
   }
 
   private static double percent(

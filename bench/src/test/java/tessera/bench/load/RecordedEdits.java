@@ -8,8 +8,8 @@ import java.util.Arrays;
 import java.util.SplittableRandom;
 
 /**
- * Edits of the peak's shapes and shares, recorded ahead and outside the heap, so that a benchmark
- * of an app measures neither their making nor their collection.
+ * Edits with the peak workload's mix, generated in advance and stored off the heap, so that a
+ * benchmark of an app measures neither their generation nor their garbage collection.
  */
 final class RecordedEdits {
   private static final int MAX_BYTES = 128 << 20;

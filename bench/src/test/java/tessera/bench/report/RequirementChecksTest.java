@@ -122,7 +122,7 @@ final class RequirementChecksTest {
       second.waits().add(MILLISECONDS.toNanos(waitMillis.applyAsInt(i)));
       second.bystanders().add(MILLISECONDS.toNanos(waitMillis.applyAsInt(i)));
     }
-    var fault = new Fault("s9", workload.harm(), 20, workload.count("faultFor"));
+    var fault = new Fault("s9", workload.faultKind(), 20, workload.count("faultFor"));
     return new Report(
         new Setup("run", List.of(1), 1, "", "", 9, 1, 1, workload.settings()),
         0,

@@ -3,7 +3,7 @@ package tessera.board.history;
 import tessera.base.Counter;
 import tessera.base.Metrics;
 
-/** What all of a server's boards count together. */
+/** The metrics that all of a server's boards share. */
 public record BoardCounters(
     Counter applied,
     Counter rejected,

@@ -11,24 +11,24 @@ import tessera.board.machine.BoardRefusals;
 import tessera.group.api.Group;
 
 /**
- * One stream of a board's events, in which {@code seq} has no gap or repeat between snapshots and
- * never goes back.
+ * One stream of a board's events. Between snapshots {@code seq} has no gaps or repeats, and it
+ * never decreases.
  *
- * <p>A busy board moves on during every read of its history, so a watcher that read until it was
- * level would never be. It reads only up to where the board stood when it began, and keeps what is
- * delivered meanwhile in a backlog.
+ * <p>A busy board advances during every read of its history, so a watcher that read until it had
+ * caught up would never finish. Instead it reads only up to the {@code seq} at which it began, and
+ * buffers later deliveries in a backlog.
  */
 public final class BoardWatcher {
   /** A watcher whose backlog outgrows this is given a snapshot instead. */
   public static final int MAX_BACKLOG_BYTES = 8 << 20;
 
-  /** What an event is taken to weigh, apart from its operations. */
+  /** The estimated size of an event, excluding its operations. */
   private static final int EVENT_BYTES = 256;
 
   private sealed interface Phase {}
 
   private enum Simple implements Phase {
-    /** The call that made it has yet to return. */
+    /** The call that created the watcher has not yet returned. */
     NEW,
     /** The replica may not answer, or is behind the watcher. */
     WAITING,
@@ -94,7 +94,7 @@ public final class BoardWatcher {
     phase = Simple.ENDED;
   }
 
-  /** The replica is gone. */
+  /** Ends the stream, because the replica is gone. */
   void close() {
     if (phase != Simple.ENDED) {
       end();
@@ -131,7 +131,10 @@ public final class BoardWatcher {
     sendStatus(board.group());
   }
 
-  /** Holds come and go within milliseconds, so only those that linger are news, and their end. */
+  /**
+   * Reports holds that linger, and their end. Most holds last only milliseconds, and are not
+   * reported.
+   */
   void onHoldsChecked(boolean isLingering, List<Event.Held> pending) {
     if (phase == Simple.LIVE && board.canAnswer() && (isLingering || !toldPending.isEmpty())) {
       List<Event.Held> shown = isLingering ? pending : List.of();
@@ -142,7 +145,7 @@ public final class BoardWatcher {
     }
   }
 
-  /** An edit or a view, which the board already reflects. */
+  /** Handles an edit or a view that the board has already applied. */
   void onDelivered(Event event) {
     if (phase == Simple.WAITING || !board.canAnswer()) {
       reconsider();
@@ -166,8 +169,8 @@ public final class BoardWatcher {
       phase = Simple.LIVE;
       catchUp.views.forEach(this::send);
       catchUp.backlog.forEach(this::send);
-      // The vigil ends with the last hold, which may have gone while this watcher could not be
-      // told.
+      // The periodic check of holds stops with the last hold, which may have ended while this
+      // watcher was catching up.
       if (board.pending().isEmpty()) {
         onHoldsChecked(false, List.of());
       }
@@ -209,7 +212,7 @@ public final class BoardWatcher {
     send(snapshot);
   }
 
-  /** Each later edit may mend the state, and is a reason to try again. */
+  /** Reports a stall, and retries after each later edit, since any of them may repair the state. */
   private void onAppFailed() {
     phase = Simple.WAITING;
     needsSnapshot = true;
@@ -221,8 +224,8 @@ public final class BoardWatcher {
   }
 
   /**
-   * A view change in passing is no news either way, so that a watcher does not see the board
-   * flicker.
+   * Reports a stall or its end. A view change in progress counts as neither, so that the status
+   * does not flap.
    */
   private void sendStatus(Group group) {
     if (!toldStalled && group.status() == Group.Status.STALLED) {
@@ -237,7 +240,7 @@ public final class BoardWatcher {
   private void send(Event event) {
     if (event instanceof Event.Edit edit) {
       if (edit.seq() <= seq) {
-        return; // Its news was put off, and a snapshot has overtaken it.
+        return; // It was deferred, and a later snapshot already includes it.
       }
       seq = edit.seq();
     } else if (event instanceof Event.View installed) {

@@ -9,7 +9,7 @@ import tessera.api.Event;
 import tessera.api.Service;
 import tessera.runtime.Clock;
 
-/** Those who watch one replica. The layers above bound their number, by connection and by peer. */
+/** The watchers of one replica. The layers above bound their number per connection and per peer. */
 public final class BoardWatchers {
   /** The history holds no views, so this many are kept for watchers that catch up across them. */
   static final int MAX_RECENT_VIEWS = 4;
@@ -20,7 +20,10 @@ public final class BoardWatchers {
   private final BoardCounters counters;
   private final List<Event.View> recentViews = new ArrayList<>(0);
 
-  /** Replaced, never changed: a watcher may come or go while an event is being handed round. */
+  /**
+   * The list is copy-on-write, because a watcher may be added or removed while an event is being
+   * dispatched.
+   */
   private List<BoardWatcher> all = List.of();
 
   public BoardWatchers(

@@ -12,81 +12,87 @@ import tessera.log.Ledger;
 import tessera.log.Log;
 
 /**
- * The applied edits of one replica, for as long as its disk has room. The group has logged each
- * edit already, so the history adds only a {@link HistoryRecord}. Either may be gone, and then so
- * is the edit.
+ * The history of one replica's applied edits, kept for as long as its disk has room. The group has
+ * already logged each edit, so the history adds only a {@link HistoryRecord}. If either has been
+ * discarded, the edit is no longer available.
  *
- * <p>Notes go to the log a <em>sheet</em> at a time. The open sheet is the same on every replica,
- * and is part of the board's snapshot, so a restart loses none of it.
+ * <p>Records are written to the log in batches. The open batch is the same on every replica and is
+ * part of the board's snapshot, so a restart loses none of it.
  */
 public final class EditHistory {
-  /** The record at index 1 holds the notes of edits 1 to 16, and so on. */
-  public static final int NOTES_PER_SHEET = 16;
+  /** The ledger entry at index 1 holds the records of edits 1 to 16, and so on. */
+  public static final int RECORDS_PER_BATCH = 16;
 
   private final Group group;
   private final Log log;
   private final BoardCounters counters;
-  private final Consumer<Runnable> home;
-  private Ledger sheets;
+  private final Consumer<Runnable> protocolThread;
+  private Ledger batches;
 
-  // Replicated.
-  private final Encoder openSheet = new Encoder(0);
-  private long fullSheets;
-  private long lastSheetChecksum;
+  // This is replicated state.
+  private final Encoder openBatch = new Encoder(0);
+  private long fullBatches;
+  private long lastBatchChecksum;
 
   /** Counts erasures, so that a read that straddles one can be discarded. */
   private int generation;
 
-  /** {@code home} runs what must be done on the server's own thread. */
-  public EditHistory(Group group, Log log, BoardCounters counters, Consumer<Runnable> home) {
-    this.home = home;
+  /** {@code protocolThread} runs the work that must be done on the protocol thread. */
+  public EditHistory(
+      Group group, Log log, BoardCounters counters, Consumer<Runnable> protocolThread) {
+    this.protocolThread = protocolThread;
     this.group = group;
     this.log = log;
     this.counters = counters;
-    this.sheets = log.ledger(Log.Namespace.HISTORY, group.id().number());
+    this.batches = log.ledger(Log.Namespace.HISTORY, group.id().number());
   }
 
-  public void onApplied(long seq, HistoryRecord note) {
-    note.write(openSheet);
-    if (seq % NOTES_PER_SHEET == 0) {
-      long index = seq / NOTES_PER_SHEET;
-      byte[] sheet = openSheet.toBytes();
-      long checksum = checksumOf(sheet);
-      fullSheets = index;
-      lastSheetChecksum = checksum;
-      home.accept(() -> shelve(index, sheet, checksum));
-      openSheet.clear();
+  public void onApplied(long seq, HistoryRecord record) {
+    record.write(openBatch);
+    if (seq % RECORDS_PER_BATCH == 0) {
+      long index = seq / RECORDS_PER_BATCH;
+      byte[] batch = openBatch.toBytes();
+      long checksum = checksumOf(batch);
+      fullBatches = index;
+      lastBatchChecksum = checksum;
+      protocolThread.accept(() -> writeBatch(index, batch, checksum));
+      openBatch.clear();
     }
   }
 
-  /** Recovery delivers edits again, whose sheets are mostly there. */
-  private void shelve(long index, byte[] sheet, long checksum) {
-    long last = sheets.lastIndex();
+  /**
+   * Writes a full batch. Recovery redelivers edits, and most of their batches are already on disk.
+   */
+  private void writeBatch(long index, byte[] batch, long checksum) {
+    long last = batches.lastIndex();
     if (index > last) {
-      sheets.append(index, sheet);
+      batches.append(index, batch);
     } else if (index == last) {
       verifyLast(checksum);
     }
   }
 
-  /** The board was restored at this {@code seq}, or leapt to it. No message has position 0. */
+  /**
+   * Restarts the history at the {@code seq} to which the board was restored or jumped. The filler
+   * records use position 0, which no message has.
+   */
   public void startAt(long seq) {
-    openSheet.clear();
-    fullSheets = seq / NOTES_PER_SHEET;
-    for (long lost = seq % NOTES_PER_SHEET; lost > 0; lost--) {
-      new HistoryRecord(0, 0, 0, StateHash.ZERO).write(openSheet);
+    openBatch.clear();
+    fullBatches = seq / RECORDS_PER_BATCH;
+    for (long lost = seq % RECORDS_PER_BATCH; lost > 0; lost--) {
+      new HistoryRecord(0, 0, 0, StateHash.ZERO).write(openBatch);
     }
   }
 
   public void write(Encoder out) {
-    out.number(fullSheets).number(lastSheetChecksum).bytes(openSheet.toBytes());
+    out.number(fullBatches).number(lastBatchChecksum).bytes(openBatch.toBytes());
   }
 
   public void restore(Decoder in) {
-    fullSheets = in.number();
-    lastSheetChecksum = in.number();
-    openSheet.clear();
-    HistoryRecord.readAll(in.bytes()).forEach(note -> note.write(openSheet));
+    fullBatches = in.number();
+    lastBatchChecksum = in.number();
+    openBatch.clear();
+    HistoryRecord.readAll(in.bytes()).forEach(record -> record.write(openBatch));
   }
 
   /** Passes over what {@link #write} wrote. */
@@ -96,18 +102,21 @@ public final class EditHistory {
     in.bytes();
   }
 
-  /** The replica starts from a snapshot, which sheets from before the restart may lead up to. */
+  /**
+   * Is called when the replica starts from a snapshot. Batches from before the restart are kept if
+   * they lead up to it.
+   */
   public void onStarted() {
-    if (sheets.lastIndex() < fullSheets) {
+    if (batches.lastIndex() < fullBatches) {
       erase();
-    } else if (sheets.lastIndex() == fullSheets) {
-      verifyLast(lastSheetChecksum);
+    } else if (batches.lastIndex() == fullBatches) {
+      verifyLast(lastBatchChecksum);
     }
   }
 
   /**
-   * The life that wrote the sheets may have diverged, and ended before it could erase them. Its
-   * last sheet then differs from this life's.
+   * Erases the history if its last batch has the wrong checksum. The incarnation that wrote the
+   * batches may have diverged, and crashed before it could erase them.
    */
   private void verifyLast(long expected) {
     if (isEmpty()) {
@@ -115,8 +124,8 @@ public final class EditHistory {
     }
     int asked = generation;
 
-    sheets.read(
-        sheets.lastIndex(),
+    batches.read(
+        batches.lastIndex(),
         1,
         records -> {
           boolean agrees = !records.isEmpty() && checksumOf(records.get(0)) == expected;
@@ -129,15 +138,15 @@ public final class EditHistory {
   /** Erases what is on the disk. */
   public void erase() {
     generation++;
-    if (sheets.lastIndex() > 0) {
-      sheets.erase();
-      sheets = log.ledger(Log.Namespace.HISTORY, group.id().number());
+    if (batches.lastIndex() > 0) {
+      batches.erase();
+      batches = log.ledger(Log.Namespace.HISTORY, group.id().number());
     }
   }
 
   /**
-   * Reads a page of up to {@code count} edits from {@code after + 1} on, all of them applied. The
-   * callback comes later, with none if the first is not kept.
+   * Reads a page of up to {@code count} edits from {@code after + 1} on, all of which must have
+   * been applied. The callback runs later, with an empty list if the first edit is no longer kept.
    */
   public void read(String board, long after, long count, Consumer<List<Event.Edit>> done) {
     int asked = generation;
@@ -150,17 +159,17 @@ public final class EditHistory {
             done.accept(List.of());
           }
         };
-    var open = new HistoryPageReader.Batch(fullSheets + 1, openSheet.toBytes());
-    new HistoryPageReader(group, sheets, open, board, after, count, checked).read();
+    var open = new HistoryPageReader.Batch(fullBatches + 1, openBatch.toBytes());
+    new HistoryPageReader(group, batches, open, board, after, count, checked).read();
   }
 
   private boolean isEmpty() {
-    return sheets.firstIndex() > sheets.lastIndex();
+    return batches.firstIndex() > batches.lastIndex();
   }
 
-  private static long checksumOf(byte[] sheet) {
+  private static long checksumOf(byte[] batch) {
     var crc = new CRC32C();
-    crc.update(sheet);
+    crc.update(batch);
     return crc.getValue();
   }
 }

@@ -1,6 +1,6 @@
 package tessera.board.history;
 
-import static tessera.board.history.EditHistory.NOTES_PER_SHEET;
+import static tessera.board.history.EditHistory.RECORDS_PER_BATCH;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -12,7 +12,10 @@ import tessera.board.machine.EditPart;
 import tessera.group.api.Group;
 import tessera.log.Ledger;
 
-/** One read of the history: first the notes in a batch, then their messages, many at a time. */
+/**
+ * Reads one page of the history: first the records, batch by batch, and then their messages, many
+ * at a time.
+ */
 public final class HistoryPageReader {
   public static final int MAX_EDITS = 4_096;
 
@@ -21,8 +24,8 @@ public final class HistoryPageReader {
 
   public static final int MAX_READS_IN_FLIGHT = 64;
 
-  /** The sheet that was open when the read began. */
-  record Batch(long index, byte[] notes) {}
+  /** The batch that was open when the read began. */
+  record Batch(long index, byte[] records) {}
 
   private final Group group;
   private final Ledger ledger;
@@ -32,7 +35,7 @@ public final class HistoryPageReader {
   private final int wanted;
   private final Consumer<List<Event.Edit>> done;
 
-  private final List<HistoryRecord> notes = new ArrayList<>();
+  private final List<HistoryRecord> records = new ArrayList<>();
   private final List<Event.@Nullable Edit> events = new ArrayList<>();
   private long bytes;
   private int inFlight;
@@ -56,28 +59,28 @@ public final class HistoryPageReader {
   }
 
   void read() {
-    long index = (after + notes.size()) / NOTES_PER_SHEET + 1;
+    long index = (after + records.size()) / RECORDS_PER_BATCH + 1;
     if (index == open.index()) {
-      take(open.notes());
+      take(open.records());
       readMessages();
     } else {
-      ledger.read(index, (wanted - notes.size()) * HistoryRecord.MAX_BYTES, this::onSheets);
+      ledger.read(index, (wanted - records.size()) * HistoryRecord.MAX_BYTES, this::onBatches);
     }
   }
 
-  private void take(byte[] sheet) {
-    List<HistoryRecord> all = HistoryRecord.readAll(sheet);
-    for (int i = (int) ((after + notes.size()) % NOTES_PER_SHEET);
+  private void take(byte[] batch) {
+    List<HistoryRecord> all = HistoryRecord.readAll(batch);
+    for (int i = (int) ((after + records.size()) % RECORDS_PER_BATCH);
         i < all.size() && !isFull();
         i++) {
-      notes.add(all.get(i));
+      records.add(all.get(i));
       bytes += all.get(i).messageBytes();
     }
   }
 
-  private void onSheets(List<byte[]> sheets) {
-    sheets.forEach(this::take);
-    if (sheets.isEmpty() || isFull()) {
+  private void onBatches(List<byte[]> batches) {
+    batches.forEach(this::take);
+    if (batches.isEmpty() || isFull()) {
       readMessages();
     } else {
       read();
@@ -85,15 +88,15 @@ public final class HistoryPageReader {
   }
 
   private boolean isFull() {
-    return notes.size() == wanted || bytes >= MAX_BYTES;
+    return records.size() == wanted || bytes >= MAX_BYTES;
   }
 
   private void readMessages() {
-    while (!hasHole && events.size() < notes.size() && inFlight < MAX_READS_IN_FLIGHT) {
+    while (!hasHole && events.size() < records.size() && inFlight < MAX_READS_IN_FLIGHT) {
       int index = events.size();
       events.add(null);
       inFlight++;
-      group.readMessage(notes.get(index).position(), message -> onMessage(index, message));
+      group.readMessage(records.get(index).position(), message -> onMessage(index, message));
     }
     if (inFlight == 0) {
       done.accept(eventsBeforeAnyHole());
@@ -102,11 +105,11 @@ public final class HistoryPageReader {
 
   private void onMessage(int index, byte @Nullable [] message) {
     inFlight--;
-    HistoryRecord note = notes.get(index);
+    HistoryRecord record = records.get(index);
     EditPart part =
-        message == null ? null : EditPart.in(BoardMessage.read(message), note.position());
+        message == null ? null : EditPart.in(BoardMessage.read(message), record.position());
     if (part != null) {
-      events.set(index, note.toEvent(board, after + 1 + index, part));
+      events.set(index, record.toEvent(board, after + 1 + index, part));
     } else {
       hasHole = true;
     }

@@ -10,25 +10,26 @@ import tessera.base.Encoder;
 import tessera.board.machine.EditPart;
 
 /**
- * What the history must know of an applied edit, beyond the message that the group has logged.
+ * What the history stores about an applied edit, in addition to the message that the group has
+ * logged.
  *
- * @param position where the group keeps that message
- * @param messageBytes about its size, so that a page can be bounded before it is read
- * @param hash of the state after the edit
+ * @param position that message's position in the group's log
+ * @param messageBytes its approximate size, so that a page can be bounded before it is read
+ * @param hash the hash of the state after the edit
  */
 public record HistoryRecord(long position, int messageBytes, long view, StateHash hash) {
-  /** No encoded note is longer. */
+  /** The maximum size of an encoded record. */
   static final int MAX_BYTES = 41;
 
-  /** Reads a run of notes. */
-  static List<HistoryRecord> readAll(byte[] sheet) {
-    var notes = new ArrayList<HistoryRecord>();
-    for (var in = new Decoder(sheet); in.remaining() > 0; ) {
-      notes.add(
+  /** Decodes a batch of records. */
+  static List<HistoryRecord> readAll(byte[] batch) {
+    var records = new ArrayList<HistoryRecord>();
+    for (var in = new Decoder(batch); in.remaining() > 0; ) {
+      records.add(
           new HistoryRecord(
               in.number(), in.int31(), in.number(), new StateHash(in.fixed64(), in.fixed64())));
     }
-    return notes;
+    return records;
   }
 
   void write(Encoder out) {

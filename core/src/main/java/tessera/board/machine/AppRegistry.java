@@ -8,7 +8,7 @@ import tessera.api.Answer;
 import tessera.app.App;
 import tessera.app.BadInputException;
 
-/** The kinds of board that this server can hold. */
+/** The apps that this server has loaded, by name. */
 public final class AppRegistry {
   private final Map<String, App> byName = new HashMap<>();
 
@@ -16,7 +16,10 @@ public final class AppRegistry {
     apps.forEach(app -> byName.put(app.name(), app));
   }
 
-  /** A replica that went on without its app would checkpoint an empty board over a real one. */
+  /**
+   * Returns the app, or throws if it is missing. A replica that continued without its app would
+   * checkpoint an empty board over a real one.
+   */
   public App named(String name) {
     App app = byName.get(name);
     if (app == null) {
@@ -25,7 +28,7 @@ public final class AppRegistry {
     return app;
   }
 
-  /** Why no board of this kind could make sense of the operations, or null if one could. */
+  /** Returns an error if the operations are malformed for this app, and otherwise null. */
   public @Nullable Answer validate(String app, byte[] opsJson) {
     App named = named(app);
     try {

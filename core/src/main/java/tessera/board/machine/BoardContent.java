@@ -21,10 +21,11 @@ import tessera.group.api.Roster;
 import tessera.guard.GuardedState;
 
 /**
- * A board's state and its {@code seq}, and the only place where the application is run.
+ * A board's state and its {@code seq}. This is the only class that runs the application.
  *
- * <p>An edit is in every replica's log. If an exception of the application's escaped, it would stop
- * them all, with all their other boards, and again at each restart.
+ * <p>It catches the application's exceptions. An edit is in every replica's log, so an exception
+ * that escaped would crash all those servers, with all their other boards, and again at each
+ * restart.
  */
 public final class BoardContent {
   /** The reason given for an edit on which the application threw. */
@@ -35,17 +36,21 @@ public final class BoardContent {
 
   private static final Logger LOG = LoggerFactory.getLogger(BoardContent.class);
 
-  /** Hears of each change as it is made. */
+  /** Is notified of each change as it is made. */
   public interface Observer {
     void onApplied(BoardContent content, EditPart part);
 
-    /** The application threw, and may have left a mark that no edit describes. */
+    /** The application threw, and may have changed the state in a way that no edit describes. */
     void onAppFailed(boolean stateChanged);
 
-    /** The edit that was just told of took its {@code seq}, but did not do what it says. */
+    /**
+     * The edit that was just reported consumed a {@code seq}, but its operations were not applied.
+     */
     void onPartLost();
 
-    /** A committed part could not be applied. Told once, however often that is tried. */
+    /**
+     * A committed part could not be applied. This is reported once, however often it is retried.
+     */
     void onPartStuck();
   }
 
@@ -100,8 +105,8 @@ public final class BoardContent {
   }
 
   /**
-   * Tells an {@link EraAware} state of a view. With a new era, {@code seq} leaps past any that a
-   * lost edit had, so whoever saw those edits is behind and takes a snapshot.
+   * Tells an {@link EraAware} state about a view. In a new era, {@code seq} jumps past that of any
+   * lost edit, so a reader that saw those edits is behind and fetches a snapshot.
    */
   public boolean enterEraOf(Roster installed) {
     boolean isNew = state instanceof EraAware aware && aware.enterEraOf(installed, seq);
@@ -116,8 +121,9 @@ public final class BoardContent {
   }
 
   /**
-   * Holds what was held when the snapshot was taken. If the application has broken that promise,
-   * the part takes its chance when its turn comes: stopping here would stop every restart as well.
+   * Re-acquires a hold that existed when the snapshot was taken. If the application breaks its
+   * contract and refuses, the part is attempted without a hold when it is due. Crashing here would
+   * make every restart crash too.
    */
   Hold holdAgain(EditPart part) {
     if (hold(part) instanceof Hold hold) {
@@ -138,7 +144,9 @@ public final class BoardContent {
     };
   }
 
-  /** False if the application threw. The part has then taken no {@code seq}, and is still held. */
+  /**
+   * Returns false if the application threw. The part then has no {@code seq}, and is still held.
+   */
   boolean apply(EditPart part, Hold hold) {
     StateHash before = state.hash();
     try {
@@ -162,7 +170,7 @@ public final class BoardContent {
     return true;
   }
 
-  /** Passes over a part that cannot be applied, on a board that nobody will read again. */
+  /** Skips a part that cannot be applied, on a board that will never be read again. */
   void skip(EditPart part, Hold hold) {
     release(hold);
     advance(part);

@@ -48,7 +48,7 @@ public sealed interface BoardMessage {
     };
   }
 
-  /** Makes the board. Only the first to be delivered counts. */
+  /** Creates the board. Only the first such message to be delivered has any effect. */
   record Create(String name, String app, byte[] initJson) implements BoardMessage {
     @Override
     public byte[] toBytes() {
@@ -58,7 +58,10 @@ public sealed interface BoardMessage {
     }
   }
 
-  /** Begins the board's deletion. It takes nothing new after this, and finishes what it has. */
+  /**
+   * Begins the board's deletion. After this the board accepts no new work, and finishes what is in
+   * progress.
+   */
   record Seal() implements BoardMessage {
     @Override
     public byte[] toBytes() {
@@ -87,10 +90,11 @@ public sealed interface BoardMessage {
   }
 
   /**
-   * One attempt at a multi-board edit that this board decides, once the others have been asked.
+   * One attempt at a multi-board edit that this board decides, sent once the other boards have been
+   * asked to vote.
    *
    * @param own the edit, with this board's part
-   * @param objection the weightiest "no", or null if every other board voted yes
+   * @param objection the no vote with the highest priority, or null if every other board voted yes
    */
   record Decide(Edit own, List<Vote> votes, Answer.@Nullable Rejected objection)
       implements BoardMessage {

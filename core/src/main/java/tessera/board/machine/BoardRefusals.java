@@ -6,14 +6,14 @@ import tessera.api.Answer.Refused;
 import tessera.app.Rejection;
 import tessera.group.api.Group;
 
-/** The ways in which a replica says "not here, not now". */
+/** Builds the answers with which a replica refuses a request or aborts an edit. */
 public final class BoardRefusals {
   private static final int SOON_MILLIS = 20;
   private static final int LATER_MILLIS = 100;
 
   private BoardRefusals() {}
 
-  /** For a replica that is stalled, or else lacks what was asked for. */
+  /** Returns the refusal for a replica that is stalled, or that lacks the requested data. */
   public static Answer unfit(Group group) {
     return switch (group.status()) {
       case STALLED -> noMajority(group);
@@ -50,8 +50,12 @@ public final class BoardRefusals {
     return new Answer.Rejected(board, 0, Answer.Rejected.ABORTED, why);
   }
 
-  /** Of two boards' objections, "held" outranks a lasting reason, and that outranks "aborted". */
-  public static Answer.Rejected weightier(Answer.Rejected one, Answer.@Nullable Rejected other) {
+  /**
+   * Returns the objection with the higher priority: "held" comes first, then any permanent reason,
+   * then "aborted".
+   */
+  public static Answer.Rejected higherPriority(
+      Answer.Rejected one, Answer.@Nullable Rejected other) {
     return other == null || weight(one) >= weight(other) ? one : other;
   }
 

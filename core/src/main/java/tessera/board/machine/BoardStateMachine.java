@@ -9,7 +9,10 @@ import tessera.api.MultiBoardStep;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 
-/** A created board as a state machine: a function of the messages delivered, and nothing else. */
+/**
+ * The deterministic state machine of a created board. Its state depends only on the messages
+ * delivered.
+ */
 public final class BoardStateMachine {
   private final BoardContent content;
   private final DedupTable dedupTable;
@@ -17,7 +20,7 @@ public final class BoardStateMachine {
   private final DecisionTable decisions;
   private final Consumer<PreparedEdit> onTurn;
 
-  /** The listener is told of each claim whose turn came, while the state is as that left it. */
+  /** The listener is called as each prepared edit is applied, before the state changes again. */
   public BoardStateMachine(
       BoardContent content, DedupTable dedupTable, Consumer<PreparedEdit> onTurn) {
     this.content = content;
@@ -43,13 +46,13 @@ public final class BoardStateMachine {
     return decisions;
   }
 
-  /** The edit's final answer, if this replica has come to it. */
+  /** Returns the edit's final answer, or null if this replica has none. */
   public @Nullable Answer outcomeOf(EditId id) {
     EditOutcome outcome = dedupTable.find(id);
     return outcome == null ? null : outcome.toAnswer(content.name());
   }
 
-  /** Acts on any message but the board's first, and gives what its sender is to be told. */
+  /** Applies any message except the board's first, and returns the answer for its sender. */
   public Answer deliver(BoardMessage message, long position) {
     if (message instanceof BoardMessage.Edit edit) {
       Answer earlier = judgedBefore(edit);

@@ -9,20 +9,21 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.EditId;
 
 /**
- * The clients that a board remembers, by name and by the tick of their latest outcome.
+ * Indexes the clients that a board remembers, by name and by the tick of their latest outcome.
  *
- * <p>Nearly every edit changes that tick, and the queue is not told. A client stays filed under the
- * old one until that comes up, about ten minutes on, and is filed again then.
+ * <p>Nearly every edit changes that tick, so the priority queue is updated lazily. A client stays
+ * queued under its old tick until that reaches the head, about ten minutes later, and is then
+ * requeued.
  */
 final class ClientIndex {
-  private record Filed(long tick, ClientOutcomes client) {}
+  private record Queued(long tick, ClientOutcomes client) {}
 
   /** The name breaks ties, since a queue that was built from a snapshot has another layout. */
-  private static final Comparator<Filed> OLDEST_FIRST =
-      Comparator.comparingLong(Filed::tick).thenComparing(filed -> filed.client().name());
+  private static final Comparator<Queued> OLDEST_FIRST =
+      Comparator.comparingLong(Queued::tick).thenComparing(queued -> queued.client().name());
 
   private final Map<String, ClientOutcomes> byName = new LinkedHashMap<>();
-  private final PriorityQueue<Filed> byAge = new PriorityQueue<>(1, OLDEST_FIRST);
+  private final PriorityQueue<Queued> byAge = new PriorityQueue<>(1, OLDEST_FIRST);
 
   /** No client's latest outcome is older than this. */
   private long oldestTick = Long.MAX_VALUE;
@@ -33,11 +34,11 @@ final class ClientIndex {
 
   void add(ClientOutcomes client) {
     byName.put(client.name(), client);
-    byAge.add(new Filed(client.lastTick(), client));
+    byAge.add(new Queued(client.lastTick(), client));
     oldestTick = Math.min(oldestTick, client.lastTick());
   }
 
-  /** In the order of their coming, which is the same on every replica. */
+  /** Returns the clients in insertion order, which is the same on every replica. */
   Collection<ClientOutcomes> all() {
     return byName.values();
   }
@@ -49,7 +50,7 @@ final class ClientIndex {
   long oldestTick() {
     while (!byAge.isEmpty() && byAge.element().tick() < byAge.element().client().lastTick()) {
       ClientOutcomes client = byAge.remove().client();
-      byAge.add(new Filed(client.lastTick(), client));
+      byAge.add(new Queued(client.lastTick(), client));
     }
     oldestTick = byAge.isEmpty() ? Long.MAX_VALUE : byAge.element().tick();
     return oldestTick;

@@ -13,10 +13,10 @@ import tessera.base.Encoder;
 import tessera.base.MalformedException;
 
 /**
- * What one board remembers of one client: how far it has settled, and the outcomes of its later
- * edits. They are the rows of one array, sorted by {@code n}. A client counts upwards, so they come
- * at or near the end and go from the front; one that settles as it goes reuses two rows for ever,
- * and leaves the collector nothing to do.
+ * One client's entry in a board's deduplication table: its settled mark, and the outcomes of its
+ * later edits. The outcomes are the rows of one array, sorted by {@code n}. A client counts
+ * upwards, so rows are added at or near the end and removed from the front. A client that settles
+ * as it goes reuses two rows indefinitely, and creates no garbage.
  */
 final class ClientOutcomes {
   private static final int MIN_ROWS = 2;
@@ -31,7 +31,10 @@ final class ClientOutcomes {
   /** Each {@code at} is rounded outwards to this, so that a snapshot finds most of them equal. */
   private static final long STEP_MILLIS = 10_000;
 
-  /** In disk format 6 an outcome's expiry lay over this much above the floor of its time. */
+  /**
+   * In disk format 6, an outcome's expiry was more than this much above the floor at the time when
+   * it was recorded.
+   */
   private static final long FORMAT6_LIFETIME_MILLIS = 2 * DedupTable.RESEND_WINDOW_MILLIS;
 
   private final String name;
@@ -57,7 +60,10 @@ final class ClientOutcomes {
     this.name = name;
   }
 
-  /** A client's name is private to its subject, so nobody can settle another's edits. */
+  /**
+   * Returns the key of the edit's client. It includes the subject, so that one subject cannot
+   * settle another's edits.
+   */
   static String nameIn(EditId edit) {
     return edit.subject().length() + ":" + edit.subject() + edit.client();
   }
@@ -71,8 +77,8 @@ final class ClientOutcomes {
   }
 
   /**
-   * When its latest outcome was added. The settled mark stands in for the outcomes that it removed,
-   * so it must last as long as they would have.
+   * Returns the tick at which the latest outcome was added. The settled mark replaces the outcomes
+   * that it removed, so it must last as long as they would have.
    */
   long lastTick() {
     return lastTick;
@@ -82,7 +88,7 @@ final class ClientOutcomes {
     return attempts.size() == 0 ? 0 : attempts.to(attempts.size() - 1);
   }
 
-  /** What must stay behind when this client is dropped. */
+  /** Returns the tombstones that must remain when this client is dropped. */
   List<Tombstone> tombstones() {
     var all = new ArrayList<Tombstone>(attempts.size());
     for (int i = 0; i < attempts.size(); i++) {
@@ -122,7 +128,10 @@ final class ClientOutcomes {
     lastTick = Math.max(lastTick, tick);
   }
 
-  /** Makes whatever will be left of this edit stop a copy with this {@code at} too. */
+  /**
+   * Records another attempt, so that the edit's eventual tombstone also blocks a copy with this
+   * {@code at}.
+   */
   void noteAttempt(long n, long atMillis) {
     long roundedMillis = addAttempt(atMillis);
     int row = firstRowFrom(n);
@@ -132,10 +141,11 @@ final class ClientOutcomes {
   }
 
   /**
-   * For a client from a backup or from disk format 6, of which only an upper bound on {@code at} is
-   * known. Its last edit lies within a lifetime of that, and the floor covers what is below it.
+   * Initialises a client from a backup or from disk format 6, where only an upper bound on {@code
+   * at} is known. Its last edit lies within one outcome lifetime of that bound, and the floor
+   * covers anything earlier.
    *
-   * @param floorMillis that of format 6, or 0
+   * @param floorMillis the floor of format 6, or 0
    */
   void assumeAttemptsUpTo(long latestMillis, long floorMillis) {
     long lastEditMillis = latestMillis - FORMAT6_LIFETIME_MILLIS - STEP_MILLIS;
@@ -310,7 +320,10 @@ final class ClientOutcomes {
     return client;
   }
 
-  /** That format has no ticks, and in the place of each {@code at} a later time, its expiry. */
+  /**
+   * Reads disk format 6, which has no ticks, and stores a later time, the expiry, in place of each
+   * {@code at}.
+   */
   static ClientOutcomes readFormat6(Decoder in, long floorMillis) {
     var client = new ClientOutcomes(in.string());
     client.settled = in.number();

@@ -7,11 +7,12 @@ import tessera.base.Decoder;
 import tessera.base.Encoder;
 
 /**
- * A decider's record of an edit that it has committed, kept until every board's {@code seq} is in.
+ * A decider's record of an edit that it has committed. It is kept until every board has reported
+ * its {@code seq}.
  *
- * @param atMillis the latest that any attempt at it has borne
- * @param votes every board's, the decider's own first
- * @param seqs those that are in so far
+ * @param atMillis the latest {@code at} of any attempt at the edit
+ * @param votes every board's vote, the decider's own first
+ * @param seqs the sequence numbers reported so far
  */
 public record CommitRecord(
     EditId id, long atMillis, long settled, List<Vote> votes, TreeMap<String, Long> seqs) {

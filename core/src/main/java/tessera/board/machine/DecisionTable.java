@@ -13,8 +13,9 @@ import tessera.base.Decoder;
 import tessera.base.Encoder;
 
 /**
- * A board's part as the decider of multi-board edits. An outcome is an entry in this board's order
- * before anyone hears it, and the first for an edit is final: so all of its boards hear the same.
+ * A board's state as the decider of multi-board edits. An outcome is an entry in this board's order
+ * before it is announced, and the first outcome for an edit is final. All of the edit's boards
+ * therefore learn the same outcome.
  *
  * <p>This is replicated state: it changes only in the group's order.
  */
@@ -36,7 +37,7 @@ public final class DecisionTable {
   }
 
   /**
-   * As {@link #find}, for an attempt whose votes are released on the strength of the answer. Like
+   * Like {@link #find}, for an attempt whose votes will be released because of the answer. Like
    * {@link DedupTable#recall}, it makes the outcome outlast every copy with this {@code at}.
    */
   @Nullable CommitRecord recall(EditId id, long atMillis) {
@@ -59,7 +60,7 @@ public final class DecisionTable {
 
     Answer own =
         open.size() < TimestampQueue.MAX_OPEN
-            ? timestampQueue.claim(EditPart.of(decide, position), null)
+            ? timestampQueue.prepare(EditPart.of(decide, position), null)
             : BoardRefusals.aborted(content.name(), "too many multi-board edits are under way");
     Answer.Rejected objection = decide.objection();
     if (own instanceof Answer.Voted voted) {
@@ -68,7 +69,7 @@ public final class DecisionTable {
       }
       timestampQueue.release(voted.timestamp());
     } else {
-      objection = BoardRefusals.weightier((Answer.Rejected) own, objection);
+      objection = BoardRefusals.higherPriority((Answer.Rejected) own, objection);
     }
     dedupTable.remember(edit.id(), edit.atMillis(), edit.settled(), EditOutcome.of(objection));
     return objection;
@@ -116,8 +117,8 @@ public final class DecisionTable {
   }
 
   /**
-   * The voter is about to let go, so no attempt that carries its vote may ever commit. On a sealed
-   * board none can.
+   * Records an abort unless the edit has an outcome. The voter is about to release its hold, so no
+   * attempt that carries its vote may ever commit. On a sealed board no attempt can commit anyway.
    */
   private void abortUnlessDecided(MultiBoardStep.Remind remind) {
     if (remind.seq() == 0

@@ -5,10 +5,10 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 
 /**
- * What finally became of an edit. Nearly all are confirmed on this board alone, and take only a
- * number to remember.
+ * The final outcome of an edit. Nearly all edits are confirmed on this board alone, and need only
+ * their {@code seq}.
  *
- * @param other the answer, if it is anything but that
+ * @param other the answer in any other case
  */
 record EditOutcome(long seq, @Nullable Answer other) {
   static EditOutcome appliedAt(long seq) {

@@ -9,10 +9,10 @@ import tessera.base.Decoder;
 import tessera.base.Encoder;
 
 /**
- * What an edit does to one board.
+ * The part of an edit that applies to one board.
  *
  * @param with the edit's other boards
- * @param position where the group keeps the message that brought it
+ * @param position the position in the group's log of the message that carried it
  */
 public record EditPart(EditId id, byte[] opsJson, List<String> with, long position) {
   /** The part that a message carries, if it carries one. */

@@ -1,6 +1,6 @@
 package tessera.board.machine;
 
-/** This server has met a board whose app it lacks, and has to stop. */
+/** Thrown when a board needs an app that this server has not loaded. The server has to stop. */
 public final class MissingAppException extends IllegalStateException {
   MissingAppException(String app) {
     super(advice(app));

@@ -11,16 +11,22 @@ import tessera.app.Hold;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 
-/** One multi-board edit or read on one board, from the board's vote until it may be forgotten. */
+/**
+ * A multi-board edit or read as prepared on one board, from the board's vote until it may be
+ * forgotten.
+ */
 public final class PreparedEdit {
   /**
-   * Whom to remind of a claim. Neither a fence nor the decider's own claim has anyone.
+   * The decider to which reminders go. A fence has none, nor has the decider's own part.
    *
    * @param view the decider's view when it asked
    */
   public record Decider(String board, long view, long atMillis) {}
 
-  /** Skeen's order. An undecided claim stands at its vote, the earliest that it can end up. */
+  /**
+   * Skeen's order. An undecided edit is sorted by its vote, which is the lowest timestamp that it
+   * can get.
+   */
   static final Comparator<PreparedEdit> IN_TURN =
       Comparator.<PreparedEdit>comparingLong(
               prepared -> Math.max(prepared.vote, prepared.timestamp))
@@ -34,7 +40,7 @@ public final class PreparedEdit {
   private long timestamp;
   private long seq;
 
-  /** A claim without a hold is a read's fence. */
+  /** An entry without a hold is the fence of a read. */
   PreparedEdit(long vote, EditPart part, @Nullable Decider decider, @Nullable Hold hold) {
     this.vote = vote;
     this.part = part;
@@ -81,7 +87,8 @@ public final class PreparedEdit {
   }
 
   /**
-   * False if the application fails to. A sealed board goes on regardless, or it would never end.
+   * Returns false if the application fails to apply the part. A sealed board skips the part
+   * instead, or its deletion would never finish.
    */
   boolean applyTo(BoardContent content, boolean isSealed) {
     if (hold == null) {
@@ -115,7 +122,10 @@ public final class PreparedEdit {
     out.number(timestamp).number(seq);
   }
 
-  /** Holds are not in the application's snapshot: what was held can always be held again. */
+  /**
+   * Reads an entry and re-acquires its hold. Holds are not in the application's snapshot, since an
+   * app must grant the same holds again.
+   */
   static PreparedEdit read(Decoder in, BoardContent content) {
     var prepared =
         new PreparedEdit(

@@ -19,17 +19,23 @@ import tessera.base.Decoder;
 import tessera.base.Encoder;
 
 /**
- * A board's part in Skeen's algorithm (promise 4). It votes with the next timestamp of its logical
- * clock, an edit's final timestamp is the highest of its votes, and every board applies edits in
- * the order of those. One order over all boards has no cycle.
+ * One board's queue in Skeen's algorithm (promise 4). The board votes with the next timestamp of
+ * its logical clock, an edit's final timestamp is the highest of its votes, and every board applies
+ * edits in timestamp order. This is a single order over all boards, so it has no cycle.
  *
  * <p>This is replicated state: it changes only in the group's order.
  */
 public final class TimestampQueue {
-  /** Beyond this many, the board votes no. Only a long doubt gets near it. */
+  /**
+   * With this many open entries, the board votes no. Only a board that is in doubt for a long time
+   * gets near it.
+   */
   static final int MAX_OPEN = 8_192;
 
-  /** The same for their operations, which every snapshot and every read's answer must carry. */
+  /**
+   * The limit on the size of their operations, which every snapshot and every read's answer must
+   * carry.
+   */
   static final int MAX_OPEN_BYTES = 16 << 20;
 
   private final BoardContent content;
@@ -41,13 +47,15 @@ public final class TimestampQueue {
   private int openBytes;
   private boolean isSealed;
 
-  /** The listener is told of each claim whose turn came, before the next is applied. */
+  /** The listener is called as each entry is applied, before the next one is. */
   TimestampQueue(BoardContent content, Consumer<PreparedEdit> onTurn) {
     this.content = content;
     this.onTurn = onTurn;
   }
 
-  /** Every claim made so far has a vote up to this, and every later one above it. */
+  /**
+   * Returns the logical clock. Every vote so far is at most this, and every later vote is above it.
+   */
   public long clock() {
     return clock;
   }
@@ -90,11 +98,14 @@ public final class TimestampQueue {
     if (earlier != null && isSameAsk(earlier, part, ask)) {
       return new Answer.Voted(earlier.vote());
     }
-    return claim(
+    return prepare(
         part, new PreparedEdit.Decider(ask.boards().get(0), ask.deciderView(), ask.atMillis()));
   }
 
-  /** An attempt with another {@code at} may outlive the outcome that releases this hold. */
+  /**
+   * Compares {@code at} too, because an attempt with a different one may outlive the outcome that
+   * releases this hold.
+   */
   private static boolean isSameAsk(PreparedEdit prepared, EditPart part, MultiBoardStep.Ask ask) {
     PreparedEdit.Decider decider = prepared.decider();
     return decider != null
@@ -103,8 +114,8 @@ public final class TimestampQueue {
         && Arrays.equals(prepared.part().opsJson(), part.opsJson());
   }
 
-  /** Holds a part and votes yes, or says why not. */
-  Answer claim(EditPart part, PreparedEdit.@Nullable Decider decider) {
+  /** Holds a part and votes yes, or returns a rejection. */
+  Answer prepare(EditPart part, PreparedEdit.@Nullable Decider decider) {
     if (byId.containsKey(part.id())) {
       return content.toAnswer(
           new Rejection(Rejection.HELD, "another attempt at this edit is under way"));
@@ -134,7 +145,10 @@ public final class TimestampQueue {
         : vote(new PreparedEdit(++clock, PreparedEdit.fencePart(id), null, null));
   }
 
-  /** Moving the clock puts every later vote, and so every later edit, behind this one. */
+  /**
+   * Sets an entry's final timestamp. Advancing the clock orders every later vote, and so every
+   * later edit, after this one.
+   */
   void commit(long vote, long timestamp) {
     PreparedEdit prepared = byVote.get(vote);
     if (prepared != null && !prepared.isCommitted()) {
@@ -146,7 +160,10 @@ public final class TimestampQueue {
     }
   }
 
-  /** Drops a claim that is undecided or done. One that awaits its turn is past recall. */
+  /**
+   * Drops an entry that is undecided or already applied. One that is committed but not yet applied
+   * cannot be dropped.
+   */
   void release(long vote) {
     PreparedEdit prepared = byVote.get(vote);
     if (prepared != null && (!prepared.isCommitted() || prepared.seq() != 0)) {
@@ -182,9 +199,9 @@ public final class TimestampQueue {
   }
 
   /**
-   * Between messages, whether a part has had its turn, and the application has failed to apply it.
-   * It keeps its place, so the edit is not confirmed, and no default read shows this board without
-   * it.
+   * Returns whether the application has failed to apply a part that is due. This is valid only
+   * between messages. The part keeps its place in the queue, so the edit is not confirmed, and no
+   * default read shows this board without it.
    */
   public boolean isStuck() {
     return isDue();
@@ -194,7 +211,10 @@ public final class TimestampQueue {
     return !waiting.isEmpty() && waiting.first().isCommitted();
   }
 
-  /** Applies what is due. If the board is stuck, any change of its state is worth another try. */
+  /**
+   * Applies the entries that are due. If the board is stuck, this is retried after any change of
+   * its state.
+   */
   void applyInTurn() {
     while (isDue()) {
       PreparedEdit prepared = waiting.first();
@@ -202,7 +222,7 @@ public final class TimestampQueue {
         return;
       }
       waiting.remove(prepared);
-      // Any other claim stays, to repeat its seq until its decider has that.
+      // Any other entry stays, to resend its seq until the decider has recorded it.
       if (prepared.decider() == null) {
         forget(prepared);
       }

@@ -4,9 +4,9 @@ import tessera.base.Decoder;
 import tessera.base.Encoder;
 
 /**
- * What the clocks of an edit's sender showed. They travel with the edit, so that every replica
- * judges it by the same readings. A <em>tick</em> is a value of the logical clock in {@link
- * DedupTable}.
+ * The clock readings of the replica that multicast an edit. They travel with the edit, so that
+ * every replica decides it by the same readings. A <em>tick</em> is a value of the logical clock in
+ * {@link DedupTable}.
  *
  * @param floorMillis the oldest {@code at} that the wall clocks allow now, or 0 if they are unknown
  * @param seenTick the board's tick when the sender looked for the edit's outcome and found none

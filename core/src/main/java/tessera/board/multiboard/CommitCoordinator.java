@@ -20,14 +20,18 @@ import tessera.board.machine.CommitRecord;
 import tessera.board.machine.Vote;
 
 /**
- * One attempt at a multi-board edit, seen through by the replica of the decider that was given it:
- * ask the other boards, have the decider's group decide, and tell them.
+ * Coordinates one attempt at a multi-board edit, on the replica of the decider that received it. It
+ * collects the other boards' votes, has the decider's group decide, and announces the decision.
  *
- * <p>Nothing here needs to survive. If this replica dies at any point, the boards that voted remind
- * the decider's group, which aborts the edit or tells them the rest.
+ * <p>None of its state needs to be durable. If this replica crashes at any point, the boards that
+ * voted send reminders to the decider's group, which either aborts the edit or tells them that it
+ * committed.
  */
 public final class CommitCoordinator {
-  /** Longer than a voter's failover, and shorter than the voters' own patience. */
+  /**
+   * This is longer than a voter's failover, and shorter than the time after which voters ask for an
+   * abort.
+   */
   private static final long VOTE_NANOS = MILLISECONDS.toNanos(1_000);
 
   private static final long TELL_NANOS = SECONDS.toNanos(5);
@@ -66,7 +70,8 @@ public final class CommitCoordinator {
       counters.commitsResumed().increment();
       tell(earlier);
     } else if (board.machine().dedupTable().willHaveExpired(edit)) {
-      // Nothing is held for it. The group is still asked, as it may know an outcome that we do not.
+      // No hold is made for it. The group is still asked, as it may know an outcome that this
+      // replica does not.
       participant.multicast(
           new BoardMessage.Decide(
               edit, votes, BoardRefusals.aborted(board.name(), "it came too late")),
@@ -105,7 +110,7 @@ public final class CommitCoordinator {
               ? rejected
               : BoardRefusals.aborted(
                   voter, "board " + voter + " did not vote in time, or is in doubt");
-      objection = BoardRefusals.weightier(no, objection);
+      objection = BoardRefusals.higherPriority(no, objection);
     }
     if (--unanswered == 0) {
       votes.sort(Comparator.comparing(Vote::board));
@@ -129,14 +134,17 @@ public final class CommitCoordinator {
       tell(commitRecord);
     } else if ((decision instanceof Answer.Invalid || decision instanceof Answer.Refused)
         && hasAsked) {
-      // Those promise no effect, but even a board whose vote never came may hold its part.
+      // Those answers promise no effect, but even a board whose vote never arrived may hold its
+      // part.
       finish(new Answer.Unknown("it expired, was settled or lost its board while under way"));
     } else {
       finish(decision);
     }
   }
 
-  /** The commit may be an earlier attempt's, which some boards have applied already. */
+  /**
+   * Announces the commit. It may be an earlier attempt's, which some boards have already applied.
+   */
   private void tell(CommitRecord commitRecord) {
     seqs.putAll(commitRecord.seqs());
     List<Vote> untold =
@@ -159,7 +167,10 @@ public final class CommitCoordinator {
     }
   }
 
-  /** The client need not wait for this: the voter keeps its seq until it is recorded here. */
+  /**
+   * Records a voter's {@code seq}. The client need not wait for this, since the voter keeps the
+   * {@code seq} until it is recorded here.
+   */
   private void record(Vote vote, long seq) {
     var receipt =
         new MultiBoardStep.Remind(

@@ -14,12 +14,15 @@ import tessera.board.machine.BoardStateMachine;
 import tessera.board.machine.PreparedEdit;
 
 /**
- * Takes other boards' {@link MultiBoardStep}s into this board's order, and answers them when it
- * can.
+ * The participant's side of the commit protocol. It multicasts other boards' {@link
+ * MultiBoardStep}s to this board's group, and answers each when its result is known.
  */
 public final class CommitParticipant {
-  /** Resends of one edit that may wait for its turn here. Any more push out the oldest. */
-  private static final int MAX_WAITERS_PER_CLAIM = 8;
+  /**
+   * This many resends of one edit may wait for it to be applied. A further one displaces the
+   * oldest.
+   */
+  private static final int MAX_WAITERS_PER_EDIT = 8;
 
   private final ParticipatingBoard board;
   private final PendingRequests pendingRequests;
@@ -49,7 +52,7 @@ public final class CommitParticipant {
     }
   }
 
-  /** Multicasts a message, unless the replica can no longer see it through. */
+  /** Multicasts a message, or answers "unknown" if the replica can no longer accept edits. */
   public void multicast(BoardMessage message, Consumer<Answer> answer) {
     if (board.canTakeEdits()) {
       pendingRequests.multicast(message, answer);
@@ -59,12 +62,13 @@ public final class CommitParticipant {
   }
 
   /**
-   * Answers with the claim's {@code seq} once it is applied, or with the board as a fence sees it.
+   * Answers with the prepared edit's {@code seq} once it is applied, or for a fence with the
+   * board's state at that point.
    */
   void awaitTurn(long vote, Consumer<Answer> answer) {
     var waiters = awaitingTurn.computeIfAbsent(vote, unused -> new ArrayDeque<>(1));
     waiters.add(answer);
-    if (waiters.size() > MAX_WAITERS_PER_CLAIM) {
+    if (waiters.size() > MAX_WAITERS_PER_EDIT) {
       waiters.remove().accept(new Answer.Unknown("a later attempt waits in this one's place"));
     }
   }
@@ -80,12 +84,18 @@ public final class CommitParticipant {
     }
   }
 
-  /** For when the replica stalls, or jumps to a snapshot and so may have missed a turn. */
+  /**
+   * Answers all waiters with "unknown". The replica has stalled, or has installed a snapshot and so
+   * may have skipped their edits.
+   */
   public void abandon(String why) {
     List.copyOf(awaitingTurn.keySet()).forEach(vote -> answer(vote, new Answer.Unknown(why)));
   }
 
-  /** Steps that end a claim are taken even without room, since they are what makes room. */
+  /**
+   * Steps that end a prepared edit are accepted even under backpressure, since they are what frees
+   * capacity.
+   */
   private @Nullable Answer answerWithoutGroup(MultiBoardStep step) {
     if (board.isStalled()) {
       return BoardRefusals.noMajority(board.group());
@@ -111,8 +121,9 @@ public final class CommitParticipant {
   }
 
   /**
-   * While the view stands, whoever asked for the vote is probably just waiting for the others. Not
-   * so if its client has settled the edit: that ask was a late copy, from a server that slept.
+   * Returns whether the voter should keep waiting. While the view is unchanged, the coordinator is
+   * probably just waiting for other votes. That is not so if the client has settled the edit: the
+   * request was then a late copy from a server that had been paused.
    */
   private boolean isBeingDecided(MultiBoardStep.Remind remind) {
     BoardStateMachine machine = board.machine();
@@ -123,7 +134,7 @@ public final class CommitParticipant {
         && !machine.dedupTable().isSettled(remind.id());
   }
 
-  /** Waits first, since the turn may come in the very delivery of the commit. */
+  /** Registers the waiter first, since delivering the commit may apply the edit at once. */
   private void onCommit(MultiBoardStep.Commit commit, Consumer<Answer> answer) {
     awaitTurn(commit.vote(), answer);
     multicast(

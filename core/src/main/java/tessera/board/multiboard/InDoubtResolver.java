@@ -16,15 +16,15 @@ import tessera.board.machine.TimestampQueue;
 import tessera.runtime.Clock;
 
 /**
- * Watches over claims that stay open, which they do only when something has failed. It ticks only
- * while there are any, and acts by their age:
+ * Resolves prepared edits that stay open, which happens only after a failure. Its timer runs only
+ * while there are any, and it escalates with their age:
  *
  * <ul>
- *   <li>watchers are shown them, and the sequencer reminds their deciders;
- *   <li>the reminders ask for an abort, and a fence whose reader has vanished is released;
- *   <li>every member reminds, and the board is <em>in doubt</em>. It may never abort by itself, as
- *       the decider may have committed, so it turns away whatever would only queue up behind the
- *       claim.
+ *   <li>First, they are shown to watchers, and the sequencer sends reminders to their deciders.
+ *   <li>Next, the reminders ask for an abort, and a fence whose reader has vanished is released.
+ *   <li>Finally, every member sends reminders, and the board is <em>in doubt</em>. It may never
+ *       abort unilaterally, as the decider may have committed, so it refuses requests that would
+ *       only queue behind the prepared edit.
  * </ul>
  *
  * <p>A board that is {@linkplain TimestampQueue#isStuck stuck} is in doubt as well.
@@ -42,7 +42,10 @@ public final class InDoubtResolver {
   private final BoardCounters counters;
   private final Clock.Timer timer;
 
-  /** The logical clock as of so many ticks ago. Votes only grow, so this dates every claim. */
+  /**
+   * The logical clock at each recent tick. Votes only increase, so this gives the age of every
+   * prepared edit.
+   */
   private final long[] clockTicksAgo = new long[DOUBT_TICKS + 1];
 
   private final Set<Long> underWay = new TreeSet<>();
@@ -79,9 +82,9 @@ public final class InDoubtResolver {
             .toList();
   }
 
-  /** A claim may have come or gone. */
-  public void onClaimsChanged() {
-    setInDoubt(isInDoubt && hasDoubtfulClaim());
+  /** Is called when a prepared edit may have been added or removed. */
+  public void onPreparedEditsChanged() {
+    setInDoubt(isInDoubt && hasEditInDoubt());
     if (!board.machine().timestampQueue().isEmpty()) {
       timer.setWithin(TICK_NANOS);
     } else if (timer.isSet()) {
@@ -106,24 +109,25 @@ public final class InDoubtResolver {
     TimestampQueue timestampQueue = board.machine().timestampQueue();
     System.arraycopy(clockTicksAgo, 0, clockTicksAgo, 1, DOUBT_TICKS);
     clockTicksAgo[0] = timestampQueue.clock();
-    if (!isInDoubt && hasDoubtfulClaim()) {
+    if (!isInDoubt && hasEditInDoubt()) {
       setInDoubt(true);
       counters.doubts().increment();
     }
     if (board.canTakeEdits()) {
-      // In the end every member reminds: the sequencer may be the one that cannot reach a decider.
+      // Eventually every member sends reminders, because the sequencer may be the one that cannot
+      // reach a decider.
       int ticks = board.group().isSequencer() ? NOTICED_TICKS : DOUBT_TICKS;
       timestampQueue.all().stream()
           .takeWhile(prepared -> isOlder(prepared, ticks))
           .toList()
-          .forEach(this::attend);
+          .forEach(this::resolve);
     }
     board.onHoldsChecked(
         timestampQueue.pending().limit(1).anyMatch(prepared -> isOlder(prepared, NOTICED_TICKS)));
-    onClaimsChanged();
+    onPreparedEditsChanged();
   }
 
-  private boolean hasDoubtfulClaim() {
+  private boolean hasEditInDoubt() {
     TimestampQueue timestampQueue = board.machine().timestampQueue();
     return timestampQueue.isStuck()
         || timestampQueue
@@ -136,7 +140,7 @@ public final class InDoubtResolver {
     return prepared.vote() <= clockTicksAgo[ticks];
   }
 
-  private void attend(PreparedEdit prepared) {
+  private void resolve(PreparedEdit prepared) {
     PreparedEdit.Decider decider = prepared.decider();
     boolean isOverdue = isOlder(prepared, OVERDUE_TICKS);
     boolean awaitsTurn = prepared.isCommitted() && prepared.seq() == 0;
@@ -161,7 +165,10 @@ public final class InDoubtResolver {
     stepSender.send(remind, REMINDER_NANOS, given -> follow(prepared, asVerdict(given)));
   }
 
-  /** A decider is deleted only once all that it committed has been applied everywhere. */
+  /**
+   * Treats a deleted decider as a release. A decider is deleted only once all that it committed has
+   * been applied everywhere.
+   */
   private static Answer asVerdict(Answer given) {
     return given instanceof Answer.Invalid invalid
             && invalid.reason() == Answer.Invalid.Reason.NO_SUCH_BOARD

@@ -11,8 +11,9 @@ import tessera.board.machine.BoardStateMachine;
 import tessera.group.api.Group;
 
 /**
- * The messages that this replica has multicast for somebody, from then until their answer. Such an
- * answer is "refused" only if the board's order says so, as that promises that it has no effect.
+ * Tracks the messages that this replica has multicast on behalf of a request, until each is
+ * answered. The answer is "refused" only if the delivery itself says so, because a refusal promises
+ * that the request has no effect.
  */
 public final class PendingRequests {
   /** Beyond this many in flight on one board, new work is refused. */
@@ -21,14 +22,14 @@ public final class PendingRequests {
   /**
    * A message that awaits its delivery.
    *
-   * @param again whether it was multicast before, under a ticket that is void
+   * @param again whether it was multicast before, under a ticket that is no longer valid
    */
   private record InFlight(
       long ticket, BoardMessage message, Consumer<Answer> answer, boolean again) {}
 
   private final Group group;
 
-  /** In the order of their tickets, which is that of their delivery. */
+  /** The queue is in ticket order, which is also the order of delivery. */
   private final ArrayDeque<InFlight> inFlight = new ArrayDeque<>(1);
 
   public PendingRequests(Group group) {
@@ -63,7 +64,8 @@ public final class PendingRequests {
   }
 
   /**
-   * Every ticket is void. The machine knows which edits are done, and takes a copy in its stride.
+   * Answers or resends every message after a snapshot is installed, which invalidates all tickets.
+   * The state machine knows which edits are done, and ignores duplicates.
    */
   public void onRestored(BoardStateMachine machine) {
     for (InFlight waiting : takeAll()) {
@@ -77,7 +79,10 @@ public final class PendingRequests {
     }
   }
 
-  /** Lets the askers try elsewhere. The group may still deliver what it was given. */
+  /**
+   * Answers "unknown", so that the callers can retry elsewhere. The group may still deliver the
+   * messages.
+   */
   public void abandon(String why) {
     takeAll().forEach(waiting -> waiting.answer().accept(new Answer.Unknown(why)));
   }

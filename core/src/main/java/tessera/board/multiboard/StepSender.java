@@ -4,8 +4,8 @@ import java.util.function.Consumer;
 import tessera.api.Answer;
 import tessera.api.MultiBoardStep;
 
-/** Takes a step of a multi-board edit to the board that it names, wherever that is. */
+/** Sends a step of a multi-board edit to the board that it names, on whichever server that is. */
 public interface StepSender {
-  /** Answers exactly once, within the timeout, and perhaps within this call. */
+  /** Answers exactly once, within the timeout, and possibly before this call returns. */
   void send(MultiBoardStep step, long timeoutNanos, Consumer<Answer> answer);
 }

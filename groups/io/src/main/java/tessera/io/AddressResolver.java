@@ -16,8 +16,8 @@ import org.slf4j.LoggerFactory;
 import tessera.base.Address;
 
 /**
- * Translates between the core's addresses and the socket's, without ever waiting for DNS: a lookup
- * that blocked the protocol's thread would look, to every peer, like this server's death.
+ * Translates between the protocol's addresses and socket addresses without ever waiting for DNS. A
+ * lookup that blocked the event loop would make every peer suspect that this server had crashed.
  */
 final class AddressResolver {
   private static final Logger LOG = LoggerFactory.getLogger(AddressResolver.class);
@@ -41,7 +41,10 @@ final class AddressResolver {
     this.owner = owner;
   }
 
-  /** Null while a name is unresolved; the datagram is then lost, as any may be. */
+  /**
+   * Returns the socket address, or null while the name is unresolved. The datagram is then dropped,
+   * which the protocol tolerates.
+   */
   @Nullable InetSocketAddress socketOf(Address address) {
     Entry entry = entries.get(address);
     if (entry == null) {
@@ -57,7 +60,7 @@ final class AddressResolver {
     return new Address(NetUtil.toAddressString(sender.getAddress()), sender.getPort());
   }
 
-  /** Null if the host is a name. */
+  /** Returns the socket address of an IP literal, or null if the host is a name. */
   static @Nullable InetSocketAddress literalOf(Address address) {
     InetAddress literal = NetUtil.createInetAddressFromIpAddressString(address.host());
     return literal == null ? null : new InetSocketAddress(literal, address.port());

@@ -16,15 +16,16 @@ import org.jspecify.annotations.Nullable;
 import tessera.runtime.Network;
 
 /**
- * Sends a turn's datagrams, in order. The protocol's thread sends a few itself, which is quickest.
- * Many, or any that the kernel has no room for, are left to a thread of their own.
+ * Sends the datagrams of each turn, in order. The event loop sends a few datagrams itself, which
+ * has the lowest latency. A separate thread sends them if there are many, or if the kernel's buffer
+ * is full.
  */
 final class DatagramSender {
-  /** Beyond this, datagrams are dropped and counted. */
+  /** When this many datagrams are queued, further ones are dropped and counted. */
   private static final int MAX_WAITING = 8192;
 
-  /** Waking a thread costs about as much as sending this many. */
-  private static final int WORTH_A_WAKE = 3;
+  /** Waking a thread costs about as much as sending this many datagrams. */
+  private static final int HAND_OFF_THRESHOLD = 3;
 
   private static final long RETRY_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
 
@@ -37,7 +38,7 @@ final class DatagramSender {
   private final boolean hasSpareCore = Runtime.getRuntime().availableProcessors() > 2;
   private final Thread helper = new Thread(this::help, "udp-sender");
 
-  /** Held by whichever thread is sending. The protocol's never waits for it. */
+  /** The thread that is sending holds this lock. The event loop never waits for it. */
   private final Lock sending = new ReentrantLock();
 
   private volatile boolean closed;
@@ -60,7 +61,7 @@ final class DatagramSender {
 
   void flush() {
     int count = waiting.size();
-    if (count > 0 && ((hasSpareCore && count >= WORTH_A_WAKE) || !trySendAll())) {
+    if (count > 0 && ((hasSpareCore && count >= HAND_OFF_THRESHOLD) || !trySendAll())) {
       LockSupport.unpark(helper);
     }
   }
@@ -79,7 +80,7 @@ final class DatagramSender {
     }
   }
 
-  /** False if the other thread is at it, or the kernel's buffer is full. */
+  /** Returns false if the other thread is sending, or if the kernel's buffer is full. */
   private boolean trySendAll() {
     if (!sending.tryLock()) {
       return false;

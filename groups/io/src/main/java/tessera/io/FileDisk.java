@@ -18,15 +18,16 @@ import org.slf4j.LoggerFactory;
 import tessera.runtime.Disk;
 
 /**
- * The real {@link Disk}. Writes, reads, and the making and removing of segments each have a thread,
- * so a sync never waits for the others. The log bounds their queues: it has one write and one
- * creation under way at a time, and the reads that its owners are waiting for.
+ * The implementation of {@link Disk} on real files. Writes, reads, and the creation and deletion of
+ * segments each have a thread, so a sync never waits for the others. The log bounds their queues:
+ * it has at most one write and one creation in flight, plus the reads that its owners are waiting
+ * for.
  */
 public final class FileDisk implements Disk, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(FileDisk.class);
   private static final long CLOSE_TIMEOUT_SECONDS = 5;
 
-  /** Blocking work that returns what the server's thread is to do about it. */
+  /** Blocking work that returns the callback to run on the server's thread. */
   private interface Work {
     Runnable perform() throws IOException;
   }
@@ -49,11 +50,11 @@ public final class FileDisk implements Disk, AutoCloseable {
   }
 
   /**
-   * Opens a directory of segments, making it if need be.
+   * Opens a directory of segments, creating it if necessary.
    *
    * @param serverThread runs the callbacks
-   * @param fatal told once, on any thread, if the disk fails; nothing is done after that
-   * @throws IOException also if another server has the directory
+   * @param fatal is called once, on any thread, if the disk fails; no operation runs after that
+   * @throws IOException if the directory cannot be opened, or another server has locked it
    */
   public static FileDisk open(Path directory, Executor serverThread, Consumer<String> fatal)
       throws IOException {
@@ -129,7 +130,10 @@ public final class FileDisk implements Disk, AutoCloseable {
         });
   }
 
-  /** The log finds that zeros fail their checksum, and reports it; a peer has another copy. */
+  /**
+   * Returns zeros if the read fails. The log then reports a checksum failure, and a peer has
+   * another copy.
+   */
   private byte[] readOrZeros(long segment, int offset, int length) {
     try {
       return files.read(segment, offset, length);
@@ -175,7 +179,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
   }
 
-  /** Drops the work that has not begun, as a crash would, and lets go of the directory. */
+  /** Drops the work that has not begun, as a crash would, and unlocks the directory. */
   @Override
   public void close() {
     stopped.set(true);

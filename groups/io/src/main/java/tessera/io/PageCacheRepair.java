@@ -12,27 +12,33 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes the device hold what the page cache shows of a file. If the last server stopped on a failed
- * sync, the cache may show its last write as clean although the device never got it. Only writing
- * those pages again makes a sync mean anything.
+ * Makes the content of a file on the device match the page cache. If the previous process stopped
+ * after a failed sync, the cache may mark its last write as clean although the device never
+ * received it. A sync has no effect on those pages until they are written again.
  *
- * <p>Sectors that the device holds already are left alone, because a power loss while they were
- * being written again could destroy confirmed edits. A read that bypasses the cache finds them.
+ * <p>Sectors that the device already has are not rewritten, because a power loss during that write
+ * could destroy confirmed edits. A direct read, which bypasses the cache, identifies them.
  */
 final class PageCacheRepair {
   private static final Logger LOG = LoggerFactory.getLogger(PageCacheRepair.class);
 
-  /** A direct read must be aligned to the file system's block, and this is a multiple of any. */
+  /**
+   * A direct read must be aligned to the file system's block size, and this is a multiple of any.
+   */
   private static final int CHUNK_BYTES = 1 << 20;
 
   private PageCacheRepair() {}
 
-  /** Repairs the file at this path, of which {@code cached} is the contents as an ordinary read. */
+  /**
+   * Repairs the file at this path. {@code cached} is its content as an ordinary read returned it.
+   */
   static void repair(Path path, byte[] cached, FileChannel file) throws IOException {
     writeDifferences(cached, readFromDevice(path, cached.length), file);
   }
 
-  /** Writes and syncs the sectors of {@code cached} that {@code stored} lacks or has otherwise. */
+  /**
+   * Writes and syncs the sectors of {@code cached} that are missing or different in {@code stored}.
+   */
   static void writeDifferences(byte[] cached, ByteBuffer stored, FileChannel file)
       throws IOException {
     for (int offset = 0; offset < cached.length; offset += SECTOR_BYTES) {
@@ -47,7 +53,7 @@ final class PageCacheRepair {
     file.force(false);
   }
 
-  /** Returns as much of the file as the device gives. The rest is then written again. */
+  /** Returns as much of the file as can be read from the device. The rest is then written again. */
   private static ByteBuffer readFromDevice(Path path, int size) {
     var stored = ByteBuffer.allocate(size);
     var chunk = ByteBuffer.allocateDirect(2 * CHUNK_BYTES).alignedSlice(CHUNK_BYTES);

@@ -15,8 +15,8 @@ import java.util.function.Consumer;
 import tessera.runtime.Disk;
 
 /**
- * A stopped server's segments, to be recovered from and left as they are. What recovery would mend
- * is never carried out, as on a disk that has stalled.
+ * A {@link Disk} for reading a stopped server's segments without changing them. The repairs that
+ * recovery starts never complete, as on a stalled disk.
  */
 public final class ReadOnlyDisk implements Disk {
   private final TreeMap<Long, Path> files = new TreeMap<>();

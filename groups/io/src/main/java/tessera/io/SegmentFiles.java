@@ -19,12 +19,18 @@ import java.util.Locale;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.regex.Pattern;
 
-/** A directory of segment files. Each call blocks until it is durable; any thread may call. */
+/**
+ * A directory of segment files. Each call blocks until its effect is durable, and any thread may
+ * call.
+ */
 final class SegmentFiles implements Closeable {
   static final Pattern SEGMENT = Pattern.compile("(\\d{12})\\.log");
   private static final String UNFINISHED = "next.tmp";
 
-  /** Zeros are synced a little at a time, so that the log's own syncs never queue behind many. */
+  /**
+   * Zeros are synced in chunks of this size, so that the log's own syncs never queue behind a large
+   * write.
+   */
   private static final int CHUNK_BYTES = 256 << 10;
 
   private final Path directory;
@@ -37,7 +43,7 @@ final class SegmentFiles implements Closeable {
     this.lock = FileChannel.open(directory.resolve("log.lock"), CREATE, WRITE);
   }
 
-  /** Takes the directory for this process, and makes durable all that can be read there. */
+  /** Locks the directory for this process, and makes everything that can be read there durable. */
   static SegmentFiles open(Path directory) throws IOException {
     createDurably(directory.toAbsolutePath());
     var files = new SegmentFiles(directory);
@@ -86,7 +92,10 @@ final class SegmentFiles implements Closeable {
     sync(directory);
   }
 
-  /** Only the last write can have failed, and it is in the newest segment that holds anything. */
+  /**
+   * Repairs the newest non-empty segment. Only the last write can have failed, and it is in that
+   * segment.
+   */
   private void repairNewest() throws IOException {
     for (long segment : channels.descendingKeySet()) {
       byte[] cached = read(segment, 0, sizeOf(segment));
@@ -115,12 +124,12 @@ final class SegmentFiles implements Closeable {
     return Math.toIntExact(channel(segment).size());
   }
 
-  /** What lies beyond the file's end is given as zeros. */
+  /** Reads from a segment. Bytes beyond the end of the file are returned as zeros. */
   byte[] read(long segment, int offset, int length) throws IOException {
     FileChannel channel = channel(segment);
     byte[] bytes = new byte[length];
     for (int done = 0; done < length; ) {
-      // In chunks, since the JDK keeps a native buffer as large as a thread's largest read.
+      // Read in chunks, because the JDK keeps a native buffer as large as a thread's largest read.
       var chunk = ByteBuffer.wrap(bytes, done, Math.min(CHUNK_BYTES, length - done));
       int read = channel.read(chunk, (long) offset + done);
       if (read < 0) {
@@ -138,8 +147,9 @@ final class SegmentFiles implements Closeable {
   }
 
   /**
-   * Makes a segment, or returns false if there is no room. It is filled with real zeros: writing to
-   * a sparse or merely reserved file changes metadata, and each sync would wait for the journal.
+   * Creates a segment, or returns false if there is no room. The file is filled with zeros, because
+   * writing to a sparse or merely reserved file changes metadata, and each sync would then wait for
+   * the file system's journal.
    */
   boolean create(long segment, int bytes) throws IOException {
     Path unfinished = directory.resolve(UNFINISHED);
@@ -164,7 +174,10 @@ final class SegmentFiles implements Closeable {
     return true;
   }
 
-  /** Java gives no error number, only the text of ENOSPC or EDQUOT. */
+  /**
+   * Checks the message, because Java exposes only the text of ENOSPC or EDQUOT and not the error
+   * number.
+   */
   private static boolean isOutOfRoom(IOException e) {
     String message = String.valueOf(e.getMessage());
     return message.contains("No space left") || message.contains("quota exceeded");

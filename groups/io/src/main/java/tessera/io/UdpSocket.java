@@ -15,12 +15,15 @@ import tessera.base.Address;
 import tessera.base.Metrics;
 import tessera.runtime.Network;
 
-/** The socket to all peers, as the protocol's thread uses it. It sends once a turn. */
+/**
+ * The UDP socket through which the event loop reaches all peers. Outgoing datagrams are queued, and
+ * sent once per turn.
+ */
 final class UdpSocket implements Network, Closeable {
   /** Enough for a burst from every neighbour. Linux grants at most {@code net.core.rmem_max}. */
   private static final int SOCKET_BUFFER_BYTES = 8 << 20;
 
-  /** Longer than any lawful datagram, so that one that was cut short can't pass for whole. */
+  /** This is longer than any valid datagram, so that a truncated one cannot look complete. */
   private final ByteBuffer arriving = ByteBuffer.allocateDirect(2048);
 
   private final AddressResolver addresses;
@@ -56,17 +59,20 @@ final class UdpSocket implements Network, Closeable {
     sender.add(addresses.socketOf(to), datagram);
   }
 
-  /** Past the address book: forged senders would fill it, and push the peers' addresses out. */
+  /**
+   * Bypasses the address cache, because forged sender addresses would fill it and evict those of
+   * the peers.
+   */
   @Override
-  public void reply(Address stranger, byte[] datagram) {
-    sender.add(AddressResolver.literalOf(stranger), datagram);
+  public void reply(Address unauthenticatedSender, byte[] datagram) {
+    sender.add(AddressResolver.literalOf(unauthenticatedSender), datagram);
   }
 
   void flush() {
     sender.flush();
   }
 
-  /** Passes on up to {@code max} datagrams that have arrived, and says how many. */
+  /** Passes up to {@code max} received datagrams to the receiver, and returns their number. */
   int receive(int max, BiConsumer<Address, byte[]> receiver) {
     try {
       int count = 0;
@@ -83,7 +89,8 @@ final class UdpSocket implements Network, Closeable {
   }
 
   /**
-   * Sleeps until a datagram arrives or {@link #wake} is called, or to the next millisecond after.
+   * Sleeps until a datagram arrives, {@link #wake} is called, or the timeout passes. The timeout is
+   * rounded up to a millisecond.
    */
   void await(long nanos) {
     try {
@@ -93,7 +100,7 @@ final class UdpSocket implements Network, Closeable {
     }
   }
 
-  /** From any thread. */
+  /** Ends {@link #await}. Any thread may call this. */
   void wake() {
     selector.wakeup();
   }

@@ -26,7 +26,7 @@ import tessera.runtime.Clock;
 
 @Timeout(120)
 final class FileDiskTest {
-  /** Every write to it fails as on a full disk. */
+  /** Every write to this device fails as it would on a full disk. */
   private static final Path FULL_DEVICE = Path.of("/dev/full");
 
   private static final int SEGMENT_BYTES = 300_000;

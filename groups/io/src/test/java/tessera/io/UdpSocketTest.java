@@ -22,7 +22,7 @@ class UdpSocketTest {
 
   UdpSocketTest() throws IOException {}
 
-  /** Links take a datagram that was overtaken for lost. */
+  /** Order matters because links treat a datagram that was overtaken as lost. */
   @Test
   void smallAndLargeTurnsLeaveInOrderWhicheverThreadSendsThem() {
     for (int round = 0; round < 200; round++) {

@@ -1,6 +1,9 @@
 package tessera.base;
 
-/** A count or a level that the server's own thread changes and its metrics report. */
+/**
+ * A counter or gauge value. Only the server's event loop changes it, and {@link Metrics} reports
+ * it.
+ */
 public final class Counter {
   private long value;
 

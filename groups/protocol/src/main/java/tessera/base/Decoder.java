@@ -39,7 +39,7 @@ public final class Decoder {
     throw new MalformedException("a number is longer than 64 bits");
   }
 
-  /** A number that is a non-negative {@code int}. */
+  /** Reads a number that must fit a non-negative {@code int}. */
   public int int31() {
     long value = number();
     if (value < 0 || value > Integer.MAX_VALUE) {
@@ -72,7 +72,8 @@ public final class Decoder {
   }
 
   /**
-   * Steps over what {@link #bytes} would copy, and gives its length. It ends at {@link #offset}.
+   * Skips the field that {@link #bytes} would copy and returns its length. The field ends at {@link
+   * #offset}.
    */
   public int skipBytes() {
     int length = int31();
@@ -100,7 +101,7 @@ public final class Decoder {
     return items;
   }
 
-  /** A copy of all that is unread. */
+  /** Returns a copy of all unread bytes. */
   public byte[] rest() {
     int from = offset;
     offset = end;

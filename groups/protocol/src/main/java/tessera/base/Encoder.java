@@ -29,7 +29,7 @@ public final class Encoder {
     buffer = new byte[expectedBytes];
   }
 
-  /** Seven bits to a byte, so small numbers are short. A negative one takes ten bytes. */
+  /** Writes a varint, with seven bits per byte. A negative number takes ten bytes. */
   public Encoder number(long value) {
     reserve(10);
     byte[] bytes = buffer;
@@ -43,7 +43,7 @@ public final class Encoder {
     return this;
   }
 
-  /** For values that are never small, such as hashes. */
+  /** Writes eight bytes. Use it for values that are never small, such as hashes. */
   public Encoder fixed64(long value) {
     reserve(Long.BYTES);
     FIXED64.set(buffer, size, value);
@@ -84,7 +84,7 @@ public final class Encoder {
     return size;
   }
 
-  /** Starts again, in the same buffer. */
+  /** Discards what was written and reuses the buffer. */
   public Encoder clear() {
     size = 0;
     return this;
@@ -96,12 +96,16 @@ public final class Encoder {
 
   private void reserve(int bytes) {
     if (buffer.length - size < bytes) {
-      // The slack spares a large field, such as a board's state, a second copy for what follows.
+      // The extra room avoids copying a large field, such as a board's state, a second time when
+      // more fields follow it.
       buffer = Arrays.copyOf(buffer, Math.max(2 * buffer.length, size + bytes + bytes / 8 + 16));
     }
   }
 
-  /** The first {@link #size} bytes are what was written. They are lent until the next write. */
+  /**
+   * Returns the internal buffer, which is valid until the next write. Its first {@link #size} bytes
+   * are the output.
+   */
   public byte[] buffer() {
     return buffer;
   }

@@ -3,8 +3,8 @@ package tessera.base;
 import java.util.OptionalInt;
 
 /**
- * The versions of all that a server sends to its peers or keeps on disk. {@code docs/formats.md}
- * says how a format may change, and {@code GoldenBytesTest} notices one that has.
+ * The versions of the wire and disk formats. {@code docs/formats.md} says how a format may change,
+ * and {@code GoldenBytesTest} detects a change.
  */
 public final class Formats {
   /** What this build can speak. Two servers speak the newest that both can. */
@@ -17,12 +17,12 @@ public final class Formats {
   public static final int DISK_WRITTEN = 7;
 
   /**
-   * The first byte of each datagram. It stands for the hello's layout and signature, by which
-   * versions are agreed, and so must never change.
+   * The first byte of each datagram. It identifies the layout and signature of the hello message.
+   * Servers negotiate all other versions with that message, so this value must never change.
    */
   public static final byte ENVELOPE = 2;
 
-  /** Consecutive versions. */
+  /** An inclusive range of versions. */
   public record Range(int oldest, int newest) {
     public static Range read(Decoder in) {
       return new Range(in.int31(), in.int31());
@@ -51,7 +51,10 @@ public final class Formats {
 
   private Formats() {}
 
-  /** Stops a server that meets data which it would misread. Such data is not damage. */
+  /**
+   * Stops a server that finds data in a version that it would misread. Such data is not treated as
+   * corrupt.
+   */
   public static void requireReadable(String what, long version) {
     if (!DISK.contains(version)) {
       throw new UnknownFormatException(

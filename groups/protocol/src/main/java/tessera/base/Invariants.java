@@ -1,6 +1,9 @@
 package tessera.base;
 
-/** Checks that stay on in production: a server that has broken a rule must not go on answering. */
+/**
+ * Assertions that stay enabled in production, because a server that has violated an invariant must
+ * stop answering.
+ */
 public final class Invariants {
   private Invariants() {}
 

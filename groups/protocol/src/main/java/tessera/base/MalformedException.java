@@ -1,6 +1,6 @@
 package tessera.base;
 
-/** Bytes that do not decode. Whoever received them counts and drops them. */
+/** Thrown for bytes that cannot be decoded. The receiver counts them and drops them. */
 public final class MalformedException extends RuntimeException {
   public MalformedException(String message) {
     super(message);

@@ -1,7 +1,7 @@
 package tessera.base;
 
 /**
- * One life of a server, from a start to the next crash.
+ * One incarnation of a server: a single process, from its start until it stops or crashes.
  *
  * @param incarnation random and never zero; a counter would repeat after the disk was wiped
  */

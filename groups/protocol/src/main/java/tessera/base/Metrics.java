@@ -10,17 +10,17 @@ import java.util.TreeMap;
 import java.util.function.LongSupplier;
 
 /**
- * The catalogue of one server's figures. Names are Prometheus's without the {@code tessera_}
- * prefix; one that ends in {@code _total} only grows.
+ * The registry of one server's metrics. Names follow the Prometheus conventions, without the {@code
+ * tessera_} prefix. A metric whose name ends in {@code _total} only increases.
  */
 public final class Metrics {
-  /** One figure, and how to read it. */
+  /** A metric and the function that reads its value. */
   public record Metric(String name, String help, LongSupplier value) {}
 
   private final Map<String, Metric> byName = new TreeMap<>();
   private final Map<String, Counter> counters = new HashMap<>();
 
-  /** The counter of this name, made at its first mention. */
+  /** Returns the counter with this name, creating it on first use. */
   public Counter counter(String name, String help) {
     return counters.computeIfAbsent(
         name,

@@ -1,8 +1,11 @@
 package tessera.base;
 
-/** A server's name, which outlasts its restarts and its disk. */
+/** A server's name, which stays the same across restarts and the loss of its disk. */
 public record ServerId(String name) implements Comparable<ServerId> {
-  /** A server holds the same few names some hundred thousand times, and compares them all day. */
+  /**
+   * Interns the name, because a server holds some hundred thousand references to the same few names
+   * and compares them constantly.
+   */
   public ServerId {
     name = name.intern();
   }

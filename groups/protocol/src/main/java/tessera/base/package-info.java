@@ -1,4 +1,7 @@
-/** The vocabulary that every layer shares: names, encodings, counters and invariants. */
+/**
+ * Basic types that every layer uses: server identities, the binary encoding, metrics and
+ * assertions.
+ */
 @NullMarked
 package tessera.base;
 

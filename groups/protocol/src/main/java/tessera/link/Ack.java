@@ -1,13 +1,14 @@
 package tessera.link;
 
 /**
- * What has arrived. Every datagram of a session carries one.
+ * An acknowledgement of received datagrams. Every datagram of a session carries one.
  *
- * @param ranges of datagram numbers, as inclusive pairs (high, low), highest first
- * @param timed the highest datagram that called for an ack, to measure the round trip by
+ * @param ranges the received datagram numbers, as inclusive pairs (high, low), highest first
+ * @param timed the highest datagram that required an ack, which is used to measure the round-trip
+ *     time
  * @param heldMicros how long ago {@code timed} arrived
- * @param framesBelow every lower frame has been delivered. Thanks to this, a datagram that arrives
- *     after its sender gave it up for lost still counts.
+ * @param framesBelow every lower frame has been delivered. This acknowledges the frames of a
+ *     datagram that arrived after its sender declared it lost.
  */
 record Ack(long[] ranges, long timed, long heldMicros, long framesBelow) {
   static final int MAX_RANGES = 32;

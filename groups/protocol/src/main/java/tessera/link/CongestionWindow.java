@@ -6,15 +6,15 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import tessera.runtime.Network;
 
 /**
- * How many bytes may be in flight, new and repaired together.
+ * Limits the bytes in flight on a link, counting both new data and retransmissions.
  *
- * <p>This is NewReno (RFC 9002, section 7) with a floor. NewReno takes every loss for congestion,
- * and at a steady 5% would keep under ten datagrams in flight. Here light loss can't push the
- * window below {@link #LIGHT_LOSS_FLOOR_BYTES}; heavy loss can.
+ * <p>This is NewReno (RFC 9002, section 7) with a floor. NewReno treats every loss as congestion,
+ * and at a steady 5% loss it would keep fewer than ten datagrams in flight. Here only heavy loss
+ * can push the window below {@link #LIGHT_LOSS_FLOOR_BYTES}.
  *
- * <p>On a short path even the least window is tens of megabytes a second. A narrower path then
- * drops nearly every full datagram, and carries nothing but probes. So where most is lost,
- * datagrams are also spaced out in time.
+ * <p>On a path with a short round trip, even the minimum window allows tens of megabytes a second.
+ * A path with less bandwidth would drop nearly every full datagram and carry only probes. Datagrams
+ * are therefore also paced when most of them are lost.
  */
 final class CongestionWindow {
   private static final int MIN_BYTES = 8 * Network.MAX_DATAGRAM_BYTES;
@@ -24,8 +24,11 @@ final class CongestionWindow {
   private static final double DECREASE = 0.7;
   private static final double HEAVY_LOSS_RATE = 0.15;
 
-  /** Well above any random loss that is worth fighting through. */
-  private static final double HOPELESS_LOSS_RATE = 0.5;
+  /**
+   * The loss rate at which pacing starts. It is well above any random loss that retransmission
+   * alone should overcome.
+   */
+  private static final double PACING_LOSS_RATE = 0.5;
 
   private static final long MIN_GAP_NANOS = MICROSECONDS.toNanos(100);
   private static final long MAX_GAP_NANOS = MILLISECONDS.toNanos(100);
@@ -91,14 +94,16 @@ final class CongestionWindow {
   void onLost(long number, int bytes) {
     inFlightBytes -= bytes;
     lossRate += (1 - lossRate) / LOSS_RATE_DATAGRAMS;
-    // Once a round trip: what was sent before the last decrease could not have heeded it.
+    // Decrease at most once per round trip, because datagrams sent before the last decrease do not
+    // reflect it.
     if (number > newestAtDecrease) {
       newestAtDecrease = newestSent;
       limitBytes = Math.max((long) (limitBytes * DECREASE), Math.min(limitBytes, floorBytes()));
       slowStartEndBytes = limitBytes;
-      if (gapNanos > 0 || lossRate >= HOPELESS_LOSS_RATE) {
-        // Boldly while it is far too short, and then gently, or it would never come to rest.
-        long growth = lossRate < HOPELESS_LOSS_RATE ? gapNanos / 4 : gapNanos;
+      if (gapNanos > 0 || lossRate >= PACING_LOSS_RATE) {
+        // Double the interval while it is far too short, and then grow it slowly so that it
+        // converges.
+        long growth = lossRate < PACING_LOSS_RATE ? gapNanos / 4 : gapNanos;
         gapNanos = Math.max(MIN_GAP_NANOS, Math.min(gapNanos + growth, MAX_GAP_NANOS));
       }
     }

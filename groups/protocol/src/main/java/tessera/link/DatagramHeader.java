@@ -4,7 +4,8 @@ import java.nio.ByteBuffer;
 import tessera.base.Formats;
 
 /**
- * What anyone can read of a datagram. Each begins with the envelope's version and its kind.
+ * The unencrypted header of a datagram. Every datagram begins with the envelope version and its
+ * kind.
  *
  * <pre>
  * HELLO   version kind  fields, padded to one size   HMAC
@@ -15,25 +16,31 @@ import tessera.base.Formats;
 final class DatagramHeader {
   static final byte VERSION = Formats.ENVELOPE;
 
-  /** A step of the handshake. */
+  /** A handshake message. */
   static final byte HELLO = 1;
 
-  /** A {@link DatagramPayload} within a session. */
+  /** An encrypted {@link DatagramPayload} within a session. */
   static final byte SEALED = 2;
 
-  /** "I don't know the session of that datagram": the first word of a restarted server. */
+  /**
+   * The reply to a datagram of an unknown session, typically from a restarted server. See {@link
+   * StatelessReset}.
+   */
   static final byte PROMPT = 3;
 
   static final int PREFIX_BYTES = 2;
   static final int HEADER_BYTES = PREFIX_BYTES + 2 * Long.BYTES;
   static final int TAG_BYTES = 16;
 
-  /** The size of a prompt. No datagram is smaller, so a prompt amplifies nothing. */
+  /**
+   * The size of a prompt. No datagram is smaller, so prompts cannot be used for an amplification
+   * attack.
+   */
   static final int MIN_DATAGRAM_BYTES = HEADER_BYTES + TAG_BYTES;
 
   private DatagramHeader() {}
 
-  /** A datagram with its header filled in. */
+  /** Allocates a datagram and fills in its header. */
   static byte[] allocate(byte kind, long session, long number, int bodyBytes) {
     return ByteBuffer.allocate(MIN_DATAGRAM_BYTES + bodyBytes)
         .put(VERSION)

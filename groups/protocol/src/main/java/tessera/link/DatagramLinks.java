@@ -12,7 +12,10 @@ import tessera.base.ServerId;
 import tessera.runtime.Clock;
 import tessera.runtime.Network;
 
-/** A server's links over datagrams. It sorts what arrives, and is flushed at the end of a turn. */
+/**
+ * Implements {@link Links} over datagrams. The event loop passes it each incoming datagram to
+ * dispatch, and calls {@link #flush} at the end of each turn.
+ */
 public final class DatagramLinks implements Links {
   private final Clock clock;
   private final Keyring keys;
@@ -72,23 +75,23 @@ public final class DatagramLinks implements Links {
     return linkTable.incarnationOf(peer);
   }
 
-  /** Has a signal sent in this turn. Without a session, one attempt is made to open it instead. */
+  /** Sends a signal in this turn. If there is no session, makes one attempt to open one instead. */
   public void sendSignal(ServerId peer) {
     linkTable.linkTo(peer).sendSignal();
   }
 
-  /** Has a signal ride on the next datagram that goes to {@code peer} for some other reason. */
+  /** Piggybacks a signal on the next datagram that goes to {@code peer} for another reason. */
   public void offerSignal(ServerId peer) {
     linkTable.linkTo(peer).offerSignal();
   }
 
-  /** Whether what is meant for {@code peer} is waiting on it, just now. */
+  /** Returns whether data for {@code peer} is currently delayed by late acks or by congestion. */
   public boolean isBehind(ServerId peer) {
     LinkSession session = linkTable.sessionWith(peer);
     return session != null && session.isBehind(clock.nanos());
   }
 
-  /** Takes anything that arrived. {@code from} is never taken to tell who sent it. */
+  /** Handles an untrusted incoming datagram. {@code from} is never used to identify the sender. */
   public void onDatagram(Address from, byte[] datagram) {
     endpoint.pacer.onReceived(clock.nanos());
     if (datagram.length < DatagramHeader.MIN_DATAGRAM_BYTES
@@ -107,13 +110,14 @@ public final class DatagramLinks implements Links {
   }
 
   /**
-   * Has busy links send fewer and fuller datagrams, while more than so many a second go or come.
+   * Sets the datagram rate, sent or received, above which busy links send fewer and fuller
+   * datagrams.
    */
   public void setBudget(int datagramsPerSecond) {
     endpoint.pacer.setBudget(datagramsPerSecond);
   }
 
-  /** Polls sources and sends, on just the links where something has happened. */
+  /** Polls the sources and sends datagrams, only on the links that have pending work. */
   public void flush() {
     linkTable.flush();
   }
@@ -122,41 +126,49 @@ public final class DatagramLinks implements Links {
     return linkTable.wantsFlush();
   }
 
-  /** Says where to look for a peer when it has no session, or does not answer in the one it has. */
+  /** Sets the address to try when a peer has no session, or does not answer in its current one. */
   public void learn(ServerId peer, Address address) {
     if (!peer.equals(endpoint.self.server())) {
       linkTable.linkTo(peer).learn(address);
     }
   }
 
-  /** As {@link #learn}, but on demand: a server has no link to most of a large fleet. */
+  /**
+   * Like {@link #learn}, but looks addresses up on demand, because a server has no link to most of
+   * a large fleet.
+   */
   public void useAddressBook(Function<ServerId, @Nullable Address> book) {
     linkTable.useAddressBook(book);
   }
 
-  /** The address book's entry for a peer may have changed. */
+  /** Looks up a peer's address again, because its entry in the address book may have changed. */
   public void lookUpAgain(ServerId peer) {
     linkTable.lookUp(peer);
   }
 
-  /** Whether the server that answered at a greeted address belonged to any cluster. */
+  /** Returns whether the server that answered at a seed address belonged to any cluster. */
   public boolean isFounded(Address address) {
     SeedProber.Occupant occupant = seeds.occupantOf(address);
     return occupant != null && occupant.cluster() != 0;
   }
 
-  /** Keeps trying to open a session with whoever is there. */
+  /** Keeps trying to open a session with whichever server is at a seed address. */
   public void greet(Address seed) {
     seeds.add(seed);
   }
 
-  /** Who answered at a greeted address: this server itself, if the address is its own. */
+  /**
+   * Returns the server that answered at a seed address, which is this server if the address is its
+   * own.
+   */
   public @Nullable ServerId serverAt(Address address) {
     SeedProber.Occupant occupant = seeds.occupantOf(address);
     return occupant == null ? null : occupant.server();
   }
 
-  /** The address that a peer advertised in its handshake, or else the one that was learned. */
+  /**
+   * Returns the address that a peer advertised in its handshake, or else the one that was learned.
+   */
   public @Nullable Address addressOf(ServerId peer) {
     if (peer.equals(endpoint.self.server())) {
       return endpoint.advertised;
@@ -165,13 +177,19 @@ public final class DatagramLinks implements Links {
     return link == null ? null : link.address();
   }
 
-  /** From now on speaks under the first, and listens under all. Sessions go on. */
+  /**
+   * Replaces the secrets. The server sends with the first and accepts all of them. Existing
+   * sessions continue.
+   */
   public void useSecrets(List<byte[]> secrets) {
     keys.hold(secrets);
     linkTable.rekey(peer -> keys.ciphers(endpoint.self, peer));
   }
 
-  /** Zero until known. Servers with different non-zero ids have no session. */
+  /**
+   * Sets the cluster id, which is zero until known. Servers with different non-zero ids have no
+   * session.
+   */
   public void setCluster(long clusterId) {
     if (clusterId != endpoint.cluster()) {
       endpoint.setCluster(clusterId);
@@ -180,13 +198,19 @@ public final class DatagramLinks implements Links {
     }
   }
 
-  /** Whether the server that answered there holds our secret but belongs to another cluster. */
+  /**
+   * Returns whether the server that answered at an address has our secret but belongs to another
+   * cluster.
+   */
   public boolean isForeign(Address address) {
     SeedProber.Occupant occupant = seeds.occupantOf(address);
     return occupant != null && endpoint.isForeign(occupant.cluster());
   }
 
-  /** Whether a peer has turned this server away, because another of its name runs elsewhere. */
+  /**
+   * Returns whether a peer has rejected this server because another with the same name is running
+   * elsewhere.
+   */
   public boolean isNameTaken() {
     return handshakes.isNameTaken();
   }

@@ -5,15 +5,16 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
- * Keeps a small machine within a budget of datagrams a second, each way. Over it, the server and
- * its peers leave a <em>gap</em> between the datagrams of each link, so that fewer and fuller ones
- * go. Only a link that is busier than the gap notices.
+ * Keeps a small machine within a budget of datagrams per second in each direction. Above the
+ * budget, the server and its peers leave a minimum interval, the <em>gap</em>, between the
+ * datagrams of each link, so that they send fewer and fuller ones. Only links that would send more
+ * often than the gap allows are affected.
  *
- * <p>Batches do grow by themselves once a core is saturated. But by then clients, heartbeats and
- * the log all wait for that core, and the socket drops what comes.
+ * <p>Batches also grow without pacing once a core is saturated. But by then clients, heartbeats and
+ * the log are all waiting for that core, and the socket is dropping incoming datagrams.
  */
 final class DatagramPacer {
-  /** An edit crosses about three links, so this adds 9 ms to its wait at the worst. */
+  /** An edit crosses about three links, so this adds at most 9 ms to its latency. */
   static final long MAX_GAP_NANOS = MILLISECONDS.toNanos(3);
 
   private static final long STEP_NANOS = MICROSECONDS.toNanos(100);
@@ -37,11 +38,14 @@ final class DatagramPacer {
     sent++;
   }
 
-  /** Every server that sends much also receives, so the window is ended here. */
+  /**
+   * Counts a received datagram. The measurement window also ends here, because every server that
+   * sends a lot also receives.
+   */
   void onReceived(long nowNanos) {
     if (nowNanos >= windowEndNanos) {
       boolean isOver = Math.max(sent, received) > perWindow;
-      // Quickly up and slowly down, so that it settles just under the budget.
+      // The gap grows quickly and shrinks slowly, so the rate settles just under the budget.
       gapNanos =
           isOver
               ? Math.min(MAX_GAP_NANOS, gapNanos + gapNanos / 4 + STEP_NANOS)

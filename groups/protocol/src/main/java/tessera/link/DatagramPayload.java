@@ -7,11 +7,13 @@ import tessera.base.Decoder;
 import tessera.base.MalformedException;
 
 /**
- * The content of a sealed datagram: the sender's cluster, an ack, and then any number of items.
+ * The plaintext of a sealed datagram: the sender's cluster id, an ack, and then any number of
+ * items.
  *
  * @param cluster repeated here because a session can begin before either end knows its cluster
  * @param ackNow whether the sender is waiting for the ack, so that it should not be delayed
- * @param gapMicros how far apart the sender wants datagrams to come, by its {@link DatagramPacer}
+ * @param gapMicros the minimum interval between datagrams that the sender's {@link DatagramPacer}
+ *     requests
  */
 record DatagramPayload(
     long cluster,

@@ -9,17 +9,18 @@ import tessera.link.Links.Source;
 import tessera.runtime.Network;
 
 /**
- * Shares one link among its woken channels by deficit round robin (Shreedhar and Varghese, 1995).
- * An urgent wake buys one quantum ahead of the round, so urgency can't be used to take the link.
+ * Shares one link among its active channels by deficit round robin (Shreedhar and Varghese, 1995).
+ * An urgent wake gives a channel only one quantum ahead of the round, so it cannot monopolise the
+ * link.
  */
 final class DeficitRoundRobin {
   private static final int QUANTUM_BYTES = Network.MAX_DATAGRAM_BYTES;
 
   private final Runnable onWake;
 
-  // A lane is in each at most once. One that has gone to rest is skipped when its turn comes.
-  private final ArrayDeque<Lane> urgent = new ArrayDeque<>();
-  private final ArrayDeque<Lane> round = new ArrayDeque<>();
+  // A channel is in each queue at most once. An idle one is dropped when it reaches the head.
+  private final ArrayDeque<ScheduledChannel> urgent = new ArrayDeque<>();
+  private final ArrayDeque<ScheduledChannel> round = new ArrayDeque<>();
 
   private @Nullable Supplier<DeficitRoundRobin> successor;
 
@@ -28,85 +29,89 @@ final class DeficitRoundRobin {
   }
 
   Channel channel(long stream, Source source) {
-    return new Lane(this, stream, true, source);
+    return new ScheduledChannel(this, stream, true, source);
   }
 
   Channel unorderedChannel(long firstStream, Source source) {
-    return new Lane(this, firstStream, false, source);
+    return new ScheduledChannel(this, firstStream, false, source);
   }
 
   boolean isIdle() {
     return urgent.isEmpty() && round.isEmpty();
   }
 
-  /** The link is being put away. A channel that is woken later moves to the one that it becomes. */
+  /**
+   * Called when the link becomes dormant. A channel that is woken later moves to the scheduler that
+   * {@code next} supplies.
+   */
   void retire(Supplier<DeficitRoundRobin> next) {
     successor = next;
   }
 
-  /** The lane whose turn it is. That stays so until it rests or has spent its quantum. */
-  @Nullable Lane next() {
+  /** Returns the channel to serve. It stays the same until it is idle or has used its quantum. */
+  @Nullable ScheduledChannel next() {
     while (!urgent.isEmpty()) {
-      Lane lane = urgent.getFirst();
-      if (lane.awake && lane.deficitBytes > 0) {
-        return lane;
+      ScheduledChannel channel = urgent.getFirst();
+      if (channel.awake && channel.deficitBytes > 0) {
+        return channel;
       }
       urgent.removeFirst().inUrgent = false;
-      if (lane.awake) {
-        lane.joinRound();
+      if (channel.awake) {
+        channel.joinRound();
       }
     }
     while (!round.isEmpty()) {
-      Lane lane = round.getFirst();
-      if (lane.awake && lane.deficitBytes > 0) {
-        return lane;
+      ScheduledChannel channel = round.getFirst();
+      if (channel.awake && channel.deficitBytes > 0) {
+        return channel;
       }
       round.removeFirst().inRound = false;
-      if (lane.awake) {
-        lane.joinRound();
+      if (channel.awake) {
+        channel.joinRound();
       }
     }
     return null;
   }
 
-  /** A channel, as the link sees it. It outlasts sessions, and their dormancy. */
-  static final class Lane implements Channel {
+  /** The scheduler's state for one channel. It survives new sessions and dormant periods. */
+  static final class ScheduledChannel implements Channel {
     private final boolean isOrdered;
     private final Source source;
     private long stream;
-    private DeficitRoundRobin home;
+    private DeficitRoundRobin scheduler;
     private int deficitBytes;
     private boolean awake;
     private boolean inUrgent;
     private boolean inRound;
 
-    private Lane(DeficitRoundRobin home, long stream, boolean isOrdered, Source source) {
+    private ScheduledChannel(
+        DeficitRoundRobin scheduler, long stream, boolean isOrdered, Source source) {
       this.isOrdered = isOrdered;
-      this.home = home;
+      this.scheduler = scheduler;
       this.stream = stream;
       this.source = source;
     }
 
     @Override
     public void wake() {
-      findHome();
+      followSuccessor();
       awake = true;
       if (!inUrgent && !inRound) {
         joinRound();
       }
-      home.onWake.run();
+      scheduler.onWake.run();
     }
 
     @Override
     public void wakeUrgently() {
-      findHome();
+      followSuccessor();
       awake = true;
       if (!inUrgent) {
         inUrgent = true;
         deficitBytes = QUANTUM_BYTES;
-        home.urgent.addLast(this);
+        scheduler.urgent.addLast(this);
       }
-      home.onWake.run();
+      scheduler.onWake.run();
     }
 
     long stream() {
@@ -114,7 +119,7 @@ final class DeficitRoundRobin {
     }
 
     byte @Nullable [] poll(Member peer) {
-      // Cleared first, so that a wake from within the poll is not lost.
+      // The flag is cleared first, so that a wake from within the poll is not lost.
       awake = false;
       byte[] message = source.poll(peer);
       awake |= message != null;
@@ -128,18 +133,18 @@ final class DeficitRoundRobin {
       deficitBytes -= bytes;
     }
 
-    private void findHome() {
-      if (home.successor != null) {
-        home = home.successor.get();
+    private void followSuccessor() {
+      if (scheduler.successor != null) {
+        scheduler = scheduler.successor.get();
       }
     }
 
     private void joinRound() {
-      // A debt is carried over, but credit is not saved up.
+      // An overdraft carries over to the next round, but unused credit does not.
       deficitBytes = Math.min(deficitBytes, 0) + QUANTUM_BYTES;
       if (!inRound) {
         inRound = true;
-        home.round.addLast(this);
+        scheduler.round.addLast(this);
       }
     }
   }

@@ -8,12 +8,14 @@ import tessera.base.Member;
 import tessera.base.ServerId;
 
 /**
- * Tells a server that has moved from a second server that was given its name by mistake.
+ * Distinguishes a server that has moved from a second server that was given the same name by
+ * mistake.
  *
- * <p>Either greets us as a new incarnation at another address. A session with it would retire the
- * incumbent for good, so the incumbent is first asked whether it still runs. A restart at the same
- * address needs no such care, since two processes cannot listen there, and nor does one at the
- * address that the address book gives.
+ * <p>Both appear as a new incarnation at another address (the <em>rival</em>). A session with the
+ * rival would permanently retire the incarnation that is in session (the <em>incumbent</em>), so
+ * the incumbent is first asked whether it is still running. The check is skipped for a restart at
+ * the same address, where two processes cannot both listen, and for one at the address that the
+ * address book gives.
  */
 final class DuplicateNameDetector {
   private static final long GRACE_NANOS = SECONDS.toNanos(1);
@@ -46,7 +48,7 @@ final class DuplicateNameDetector {
       claims.put(rival.server(), claim);
     }
     if (claim.contested) {
-      // Judged afresh if it asks again: the incumbent may have died since.
+      // If the rival asks again, it is checked again, since the incumbent may have died by then.
       claims.remove(rival.server());
       return Decision.NAME_TAKEN;
     }
@@ -54,8 +56,9 @@ final class DuplicateNameDetector {
   }
 
   /**
-   * What the incumbent must echo to show that it ran after the rival started. Were any hello of its
-   * enough, a delayed or replayed one would turn away a server that had really moved.
+   * Returns the value that the incumbent must echo to prove that it was running after the rival
+   * started. If any hello from it were enough, a delayed or replayed one would cause a server that
+   * had really moved to be rejected.
    */
   static long challengeAbout(Member rival) {
     return rival.incarnation();

@@ -2,14 +2,14 @@ package tessera.link;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-/** Spaces the hellos to one destination: closely at first, and never very far apart. */
+/** Capped exponential backoff for the hellos sent to one destination. */
 final class HandshakeBackoff {
   private static final long FIRST_NANOS = MILLISECONDS.toNanos(10);
 
   private long intervalNanos = FIRST_NANOS;
   private long dueNanos;
 
-  /** Whether an attempt may be made now, in which case it is counted. */
+  /** Returns whether an attempt may be made now, and if so records it. */
   boolean tryNow(long nowNanos) {
     if (nowNanos < dueNanos) {
       return false;
@@ -23,7 +23,7 @@ final class HandshakeBackoff {
     return dueNanos;
   }
 
-  /** There is news of the destination, so the next attempt need hardly wait. */
+  /** Resets the backoff, because there is new information about the destination. */
   void reset(long nowNanos) {
     intervalNanos = FIRST_NANOS;
     dueNanos = Math.min(dueNanos, nowNanos + FIRST_NANOS);

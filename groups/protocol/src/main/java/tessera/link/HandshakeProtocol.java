@@ -15,19 +15,20 @@ import tessera.link.Hello.Echo;
 import tessera.runtime.Clock;
 
 /**
- * Decides when sessions begin and end. Both ends follow one rule, so it does not matter who spoke
- * first: <em>answer each hello, echoing its challenge, until both ends are in session.</em>
+ * Decides when sessions begin and end. Both ends follow the same rule, so it does not matter which
+ * one starts: <em>answer each hello, echoing its challenge, until both ends are in session.</em>
  *
- * <p>Incarnations are random, so nothing in a hello tells which of two is the later. Time does. A
- * session begins only on a hello that echoes the present challenge for that peer, and beginning it
- * draws a new challenge. An earlier incarnation was dead by then and never saw the new one, so none
- * of its datagrams, however delayed or replayed, can bring it back.
+ * <p>Incarnation numbers are random, so a hello does not show which of two incarnations is the
+ * later. Challenges establish that instead. A session begins only on a hello that echoes the
+ * current challenge for that peer, and beginning it generates a new challenge. An earlier
+ * incarnation was dead by then and never saw the new challenge, so none of its delayed or replayed
+ * datagrams can start a session.
  *
- * <p>Nothing is stored for a peer before it has met a challenge.
+ * <p>No link is created for an incoming peer until it has echoed a challenge.
  */
 final class HandshakeProtocol {
   private static final Logger LOG = LoggerFactory.getLogger(HandshakeProtocol.class);
-  private static final long COMPLAIN_EVERY_NANOS = MINUTES.toNanos(1);
+  private static final long ERROR_LOG_INTERVAL_NANOS = MINUTES.toNanos(1);
 
   private final LocalEndpoint endpoint;
   private final Keyring keys;
@@ -38,7 +39,7 @@ final class HandshakeProtocol {
   private final Clock clock;
   private final DuplicateNameDetector duplicateNames = new DuplicateNameDetector();
   private boolean nameTaken;
-  private long nextComplaintNanos;
+  private long nextErrorLogNanos;
 
   HandshakeProtocol(
       LocalEndpoint endpoint,
@@ -86,7 +87,7 @@ final class HandshakeProtocol {
     }
   }
 
-  /** Ends a session whose ends have since learned that they are of different clusters. */
+  /** Ends a session whose two ends have since learned that they belong to different clusters. */
   void endIfForeign(Link link) {
     LinkSession session = link.session();
     if (session != null && session.isForeign()) {
@@ -109,23 +110,28 @@ final class HandshakeProtocol {
       endpoint.metrics.count(DropReason.TOO_MANY_PEERS);
     } else if (hello.nameTaken()) {
       nameTaken |= answersUs(hello);
-    } else if (isVouchedFor(hello) && (link == null || mayHaveName(hello, link))) {
+    } else if (isClusterAcceptable(hello) && (link == null || mayHaveName(hello, link))) {
       onPeersHello(hello, link);
     }
   }
 
-  /** A server that has yet to learn its cluster meets only those whom its seeds would meet. */
-  private boolean isVouchedFor(Hello hello) {
+  /**
+   * Checks the sender's cluster. A server that does not yet know its own cluster accepts only the
+   * one that its seeds report.
+   */
+  private boolean isClusterAcceptable(Hello hello) {
     if (endpoint.cluster() != 0 || hello.cluster() == 0) {
       return true;
     }
     if (answersUs(hello)) {
       seeds.onAnswer(hello, hello.echo().greeting());
     }
-    return seeds.vouchFor(hello.cluster());
+    return seeds.acceptsCluster(hello.cluster());
   }
 
-  /** False for a sender whose name is, or may be, that of a server running elsewhere. */
+  /**
+   * Returns false if the sender's name is, or may be, in use by a server that is running elsewhere.
+   */
   private boolean mayHaveName(Hello hello, Link link) {
     LinkSession session = link.session();
     if (link.isInSessionWith(hello.sender())) {
@@ -173,16 +179,19 @@ final class HandshakeProtocol {
     if (answersUs(hello)) {
       seeds.onAnswer(hello, hello.echo().greeting());
     } else {
-      // Answered once, so that it can tell its operator what is wrong.
+      // Answer once, so that the sender can tell its operator what is wrong.
       send(hello.advertised(), 0, 0, hello.toEcho(), false);
     }
   }
 
-  /** Neither end stops, as either may be the one that belongs. Both say what is wrong. */
+  /**
+   * Logs a version mismatch, as the other end will too. Neither server stops, because either may be
+   * the one with the right version.
+   */
   private void onIncompatibleHello(Hello hello) {
     endpoint.metrics.count(DropReason.INCOMPATIBLE);
-    if (clock.nanos() >= nextComplaintNanos) {
-      nextComplaintNanos = clock.nanos() + COMPLAIN_EVERY_NANOS;
+    if (clock.nanos() >= nextErrorLogNanos) {
+      nextErrorLogNanos = clock.nanos() + ERROR_LOG_INTERVAL_NANOS;
       LOG.error(
           "{} speaks wire version {} and this server {}, so they cannot talk; upgrade one release at a time",
           hello.sender().server(),
@@ -202,7 +211,7 @@ final class HandshakeProtocol {
             hello.advertised(),
             hello.sharedVersion().orElseThrow(),
             hello.cluster(),
-            IdleSession.Marks.START,
+            IdleSession.SequenceNumbers.START,
             link.scheduler());
     linkTable.begin(link, session, random.nextLong());
     endpoint.metrics.sessions.increment();
@@ -214,7 +223,7 @@ final class HandshakeProtocol {
       Address address,
       int version,
       long cluster,
-      IdleSession.Marks from,
+      IdleSession.SequenceNumbers from,
       DeficitRoundRobin scheduler) {
     List<SessionCipher> ciphers = keys.ciphers(endpoint.self, peer);
     return new LinkSession(

@@ -11,15 +11,17 @@ import tessera.base.Formats;
 import tessera.base.Member;
 
 /**
- * The handshake's one message. A later version may only add fields, in the padding.
+ * The only message of the handshake. A later version may only add fields, in the padding.
  *
- * @param versions of the wire, that the sender can speak
+ * @param versions the wire versions that the sender supports
  * @param cluster zero if the sender does not know its cluster yet
  * @param challenge what the recipient must echo to begin a session with the sender
- * @param greeting which of the sender's seeds this went to, counted from 1, or zero
- * @param echo of the hello that this one answers
+ * @param greeting the position, from 1, of the recipient's address among the sender's seeds, or
+ *     zero
+ * @param echo fields repeated from the hello that this one answers
  * @param inSession whether the sender has a session with the incarnation that it echoes
- * @param nameTaken whether the sender turns that incarnation away, as another of its name runs
+ * @param nameTaken whether the sender rejects that incarnation because another with the same name
+ *     is running
  */
 record Hello(
     Formats.Range versions,
@@ -32,7 +34,10 @@ record Hello(
     boolean inSession,
     boolean nameTaken) {
 
-  /** Every hello is padded to this size, so the answer to a replayed one amplifies nothing. */
+  /**
+   * Every hello is padded to this size, so a replayed hello cannot be used for an amplification
+   * attack.
+   */
   static final int DATAGRAM_BYTES = 448;
 
   /** The parts of a hello that its answer repeats. */
@@ -55,7 +60,7 @@ record Hello(
         in.flag());
   }
 
-  /** The newest that both the sender and this server speak. */
+  /** Returns the newest wire version that both the sender and this server support. */
   OptionalInt sharedVersion() {
     return Formats.WIRE.newestSharedWith(versions);
   }
@@ -64,7 +69,7 @@ record Hello(
     return new Echo(sender.incarnation(), challenge, greeting);
   }
 
-  /** The datagram, still to be signed. */
+  /** Encodes this hello as a datagram, which the caller must still sign. */
   byte[] toDatagram() {
     var out =
         new Encoder(DATAGRAM_BYTES).number(DatagramHeader.VERSION).number(DatagramHeader.HELLO);

@@ -6,11 +6,11 @@ import tessera.base.Address;
 import tessera.base.Member;
 
 /**
- * All that is kept of a link whose session has been idle: a few hundred bytes. The peer is not
- * told, and either end takes the session up again by sending in it.
+ * The few hundred bytes that are kept of a link whose session has been idle. Such a link is called
+ * <em>dormant</em>. The peer is not told, and either end resumes the session by sending in it.
  *
- * <p>Closing the session would leave nothing. But its successor would need other keys, the streams
- * would start afresh, and each move to another port would wait for a handshake.
+ * <p>Closing the session would free this memory too. But the next session would need new keys, the
+ * streams would restart, and each move to another port would wait for a handshake.
  */
 record IdleSession(
     Member peer,
@@ -18,18 +18,20 @@ record IdleSession(
     int version,
     long[] sessionIds,
     long peerCluster,
-    Marks marks,
+    SequenceNumbers marks,
     long challenge,
     @Nullable Address learned,
     List<Member> retired) {
 
-  /** How far the session had come. No number may be sent, or accepted, a second time. */
-  record Marks(
+  /**
+   * The session's sequence numbers. They are kept because no number may be sent or accepted twice.
+   */
+  record SequenceNumbers(
       long nextNumber,
       long highestArrived,
       long highestPrompted,
       long nextFrame,
       long deliveredBelow) {
-    static final Marks START = new Marks(1, 0, 0, 1, 1);
+    static final SequenceNumbers START = new SequenceNumbers(1, 0, 0, 1, 1);
   }
 }

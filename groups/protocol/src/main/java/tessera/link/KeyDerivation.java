@@ -11,7 +11,7 @@ import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.base.Member;
 
-/** What the links derive from the cluster's secret, by HKDF-SHA256 (RFC 5869). */
+/** Derives the links' keys from one cluster secret with HKDF-SHA256 (RFC 5869). */
 final class KeyDerivation {
   private static final String HMAC = "HmacSHA256";
 
@@ -19,12 +19,12 @@ final class KeyDerivation {
   private final Mac signer;
 
   KeyDerivation(byte[] secret) {
-    // The salt keeps these keys apart from the secret's other use, signing tokens.
+    // The salt separates these keys from the secret's other use, which is signing tokens.
     expander = hmac(hmac("tessera link".getBytes(UTF_8)).doFinal(secret));
     signer = hmac(expand(new Encoder().string("handshake")));
   }
 
-  /** Fills in the last bytes of a datagram that belongs to no session. */
+  /** Writes the HMAC into the last bytes of a datagram that belongs to no session. */
   byte[] sign(byte[] datagram) {
     System.arraycopy(tagOf(datagram), 0, datagram, signedBytes(datagram), DatagramHeader.TAG_BYTES);
     return datagram;
@@ -36,8 +36,8 @@ final class KeyDerivation {
   }
 
   /**
-   * The cipher between two incarnations. It depends on nothing else, so handshakes that cross or
-   * repeat all arrive at the same one.
+   * Returns the cipher for two incarnations. It depends only on them and the secret, so concurrent
+   * or repeated handshakes all produce the same one.
    */
   SessionCipher cipher(Member self, Member peer) {
     long id = sessionHalf(self, peer) ^ sessionHalf(peer, self);

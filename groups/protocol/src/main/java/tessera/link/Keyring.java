@@ -6,9 +6,9 @@ import java.util.List;
 import tessera.base.Member;
 
 /**
- * The keys of every secret that a server holds: one, or a few while the secret is rotated. It
- * speaks under the first and listens under all, so two servers agree on nothing. Each need only
- * hold the secret that the other speaks under.
+ * The keys for each secret that a server holds. There is one secret, or a few during a rotation.
+ * The server sends with the first and accepts all of them, so two servers need not negotiate. Each
+ * only has to hold the secret that the other sends with.
  */
 final class Keyring {
   private List<KeyDerivation> held;
@@ -30,7 +30,9 @@ final class Keyring {
     return held.stream().anyMatch(keys -> keys.isSigned(datagram));
   }
 
-  /** A cipher for each secret, each with its own session id. The first is the one to seal with. */
+  /**
+   * Returns a cipher for each secret, each with its own session id. The first is used for sending.
+   */
   List<SessionCipher> ciphers(Member self, Member peer) {
     return held.stream().map(keys -> keys.cipher(self, peer)).toList();
   }

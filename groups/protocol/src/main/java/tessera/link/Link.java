@@ -12,13 +12,16 @@ import tessera.base.Member;
 import tessera.link.LinkSession.Signal;
 import tessera.runtime.Clock;
 
-/** All that concerns one peer across its incarnations: its channels, address and sessions. */
+/**
+ * The state for one peer across all its incarnations: its channels, its address and the current
+ * session.
+ */
 final class Link {
   /**
-   * After this long without an answer, hellos go along with whatever is sent. The peer may have
+   * After this long without an answer, hellos are sent along with other traffic. The peer may have
    * restarted at another address, or behind a proxy that does not pass its prompts back.
    */
-  private static final long DOUBT_NANOS = MILLISECONDS.toNanos(150);
+  private static final long UNANSWERED_TIMEOUT_NANOS = MILLISECONDS.toNanos(150);
 
   private static final int MAX_RETIRED = 64;
 
@@ -30,8 +33,9 @@ final class Link {
   private final Clock.Timer timer;
 
   /**
-   * Challenges keep dead incarnations out. This list keeps out one that still runs, as when two
-   * servers were given one name: its session must not begin a second time under the same keys.
+   * Incarnations whose sessions have ended. Challenges keep dead incarnations out, but this list
+   * also keeps out one that is still running, as when two servers were given the same name. Its
+   * session must not begin a second time with the same keys.
    */
   private final ArrayDeque<Member> retired = new ArrayDeque<>();
 
@@ -42,7 +46,7 @@ final class Link {
   private boolean wantsHello;
   private boolean wasUsed = true;
 
-  /** A link puts itself in {@code ready} whenever it should be flushed. */
+  /** Creates a link that adds itself to {@code ready} whenever it needs to be flushed. */
   Link(long challenge, Clock clock, Queue<Link> ready, BiConsumer<Link, Address> sayHello) {
     this.challenge = challenge;
     this.clock = clock;
@@ -63,12 +67,12 @@ final class Link {
     return session != null ? session.address() : learned;
   }
 
-  /** What a new incarnation of the peer must echo. */
+  /** Returns the value that a new incarnation of the peer must echo. */
   long challenge() {
     return challenge;
   }
 
-  /** Whether that is where the peer's session, or the address book, puts it. */
+  /** Returns whether this is the peer's address according to its session or the address book. */
   boolean isExpectedAt(Address address) {
     return address.equals(address()) || address.equals(learned);
   }
@@ -107,16 +111,17 @@ final class Link {
     markReady();
   }
 
-  /** Whether it was flushed since the last call of {@link #putAwayIfIdle}. */
+  /** Whether it was flushed since the last call of {@link #suspendIfIdle}. */
   boolean wasUsed() {
     return wasUsed;
   }
 
   /** Gives up the link, if nothing has happened on it since the last call. */
-  @Nullable IdleSession putAwayIfIdle() {
+  @Nullable IdleSession suspendIfIdle() {
     boolean isIdle = !wasUsed && !isReady && !wantsHello && scheduler.isIdle();
     wasUsed = false;
-    IdleSession.Marks marks = isIdle && session != null ? session.marksAtRest() : null;
+    IdleSession.SequenceNumbers marks =
+        isIdle && session != null ? session.sequenceNumbersIfIdle() : null;
     if (session == null || marks == null) {
       return null;
     }
@@ -162,12 +167,12 @@ final class Link {
     }
   }
 
-  /** False if the prompt is stale. */
+  /** Handles a stateless reset from the peer. Returns false if it is stale. */
   boolean onPrompt(long number) {
     if (session == null || !session.acceptPrompt(number)) {
       return false;
     }
-    // Somebody with the secret listens there, so the hellos' long back-off no longer fits.
+    // A server that has the secret is listening there, so a long backoff is no longer needed.
     hellos.reset(clock.nanos());
     wantsHello = true;
     markReady();
@@ -181,10 +186,10 @@ final class Link {
     LinkSession current = session;
     boolean seeking = wantsHello;
     if (current != null) {
-      // Wakes from within the sources' polls are served by this same call.
+      // This call also serves any channel that a source wakes while it is polled.
       current.flush(nowNanos);
       dueNanos = current.dueNanos();
-      seeking |= current.unansweredSinceNanos() <= nowNanos - DOUBT_NANOS;
+      seeking |= current.unansweredSinceNanos() <= nowNanos - UNANSWERED_TIMEOUT_NANOS;
     } else {
       seeking |= !scheduler.isIdle();
     }

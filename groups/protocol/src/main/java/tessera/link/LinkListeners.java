@@ -12,7 +12,7 @@ import tessera.base.ServerId;
 import tessera.link.Links.Protocol;
 import tessera.link.Links.Receiver;
 
-/** The layers above the links, and the way up to them. */
+/** Dispatches messages, signals and session events to the layers above the links. */
 final class LinkListeners {
   private final @Nullable Receiver[] receivers = new Receiver[StreamKey.PROTOCOLS];
   private final Counter malformed;

@@ -6,7 +6,7 @@ import java.util.Locale;
 import tessera.base.Counter;
 import tessera.base.Metrics;
 
-/** The counters that all of a server's links add to. */
+/** The counters that all of a server's links share. */
 final class LinkMetrics {
   final Counter datagramsSent;
   final Counter acksSent;

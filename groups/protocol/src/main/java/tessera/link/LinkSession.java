@@ -12,21 +12,27 @@ import tessera.base.Member;
 import tessera.link.SendBuffer.Sent;
 import tessera.runtime.Clock;
 
-/** Fills and empties the datagrams between two incarnations. It is never reset. */
+/**
+ * A session between two incarnations, which builds outgoing datagrams and processes incoming ones.
+ * A session is never reset.
+ */
 final class LinkSession {
   /** Whether the next datagram is to carry a signal. */
   enum Signal {
     NONE,
-    /** If one leaves anyway. */
+    /** The signal is sent only if a datagram is sent for another reason. */
     OFFERED,
-    /** Alone, if need be. */
+    /** The signal is sent now, in a datagram of its own if necessary. */
     DUE
   }
 
   /** With less room than this, a datagram counts as full. */
   private static final int MIN_PIECE_BYTES = 32;
 
-  /** Longer than a round trip between regions, or the turn of a server that is merely busy. */
+  /**
+   * An ack is late after this long, which exceeds a round trip between regions and a turn of a
+   * server that is merely busy.
+   */
   private static final long BEHIND_NANOS = MILLISECONDS.toNanos(150);
 
   private final Member peer;
@@ -56,7 +62,7 @@ final class LinkSession {
       Address address,
       int version,
       long peerCluster,
-      IdleSession.Marks from,
+      IdleSession.SequenceNumbers from,
       List<SessionCipher> ciphers,
       DeficitRoundRobin scheduler,
       LocalEndpoint endpoint,
@@ -79,25 +85,34 @@ final class LinkSession {
             endpoint.metrics.malformedMessages);
   }
 
-  /** One for each secret, each with an id of its own. The first seals. */
+  /**
+   * Returns one cipher for each secret, each with its own session id. The first is used for
+   * sending.
+   */
   List<SessionCipher> ciphers() {
     return ciphers;
   }
 
-  /** Datagrams go on being numbered as they were, so no key meets a nonce twice if it returns. */
+  /**
+   * Replaces the ciphers. Datagram numbering continues, so a nonce is never reused even if an old
+   * key returns.
+   */
   void rekey(List<SessionCipher> next) {
     ciphers = next;
   }
 
-  /** The wire version that both ends chose, each from the other's hello. */
+  /** Returns the wire version that the handshake negotiated. */
   int version() {
     return version;
   }
 
-  /** Null while anything is under way. Otherwise these are all that it takes to go on. */
-  IdleSession.@Nullable Marks marksAtRest() {
+  /**
+   * Returns the sequence numbers needed to resume the session, or null while anything is in
+   * progress.
+   */
+  IdleSession.@Nullable SequenceNumbers sequenceNumbersIfIdle() {
     return sendBuffer.isEmpty() && receiveBuffer.isEmpty() && dueNanos() == Clock.NEVER
-        ? new IdleSession.Marks(
+        ? new IdleSession.SequenceNumbers(
             nextNumber,
             replayWindow.highest(),
             Math.max(highestPrompted, lossDetector.highestAcked()),
@@ -122,24 +137,27 @@ final class LinkSession {
     return endpoint.isForeign(peerCluster);
   }
 
-  /** The session is over, and all that it held is let go. */
+  /** Ends the session and removes its buffered bytes from the server's total. */
   void end() {
     endpoint.metrics.heldBytes.add(-sendBuffer.heldBytes());
   }
 
-  /** When the first frame or signal left after the peer was last heard, if any has. */
+  /**
+   * Returns when the first frame or signal was sent since the peer was last heard, or {@link
+   * Clock#NEVER}.
+   */
   long unansweredSinceNanos() {
     return unansweredSinceNanos;
   }
 
-  /** Whether the peer is late in acknowledging, or its path takes less than there is to send. */
+  /** Returns whether the peer's acks are late, or there is more to send than the path can carry. */
   boolean isBehind(long nowNanos) {
     return lossDetector.oldestSentNanos() <= nowNanos - BEHIND_NANOS
         || window.isCongested()
         || heldUntilNanos != Clock.NEVER;
   }
 
-  /** When {@link #flush} will have something to do by the mere passing of time. */
+  /** Returns when the next timeout expires and {@link #flush} must be called. */
   long dueNanos() {
     return Math.min(
         Math.min(replayWindow.ackDueNanos(), lossDetector.dueNanos()),
@@ -152,7 +170,10 @@ final class LinkSession {
     }
   }
 
-  /** Whether a prompt is about a datagram that may really have gone unread, and is no replay. */
+  /**
+   * Accepts a prompt only if it is not a replay and names a datagram that was sent and may not have
+   * been read.
+   */
   boolean acceptPrompt(long number) {
     if (number <= Math.max(highestPrompted, lossDetector.highestAcked()) || number >= nextNumber) {
       return false;
@@ -161,7 +182,7 @@ final class LinkSession {
     return true;
   }
 
-  /** False if the datagram was dropped. */
+  /** Processes an incoming datagram. Returns false if it was dropped. */
   boolean onDatagram(byte[] datagram, long nowNanos) {
     long number = DatagramHeader.number(datagram);
     if (!replayWindow.isNew(number)) {
@@ -196,7 +217,7 @@ final class LinkSession {
   void flush(long nowNanos) {
     gapEndNanos = sentNanos + Math.max(endpoint.pacer.gapNanos(), peersGapNanos);
     if (signal != Signal.DUE && dueNanos() > nowNanos) {
-      return; // Nothing is overdue, and what there is can wait for company.
+      return; // Nothing is overdue, so pending data waits for a fuller batch.
     }
     gapEndNanos = Clock.NEVER;
     lossDetector.detectLosses(nowNanos);
@@ -210,7 +231,7 @@ final class LinkSession {
       if (frames.isEmpty()) {
         break;
       }
-      // A sender that must now wait for the ack does not want it delayed.
+      // If this datagram fills the window, ask for an immediate ack.
       send(
           frames,
           window.wouldFill(endpoint.writer.size() + DatagramHeader.MIN_DATAGRAM_BYTES),
@@ -261,18 +282,20 @@ final class LinkSession {
     }
   }
 
-  /** Writes repairs, and then new frames, for as long as there are any and they fit. */
+  /** Fills a datagram with retransmissions first and then new frames, as far as they fit. */
   private List<Sent> fill(long nowNanos) {
     PayloadWriter writer = begin(nowNanos);
     var frames = new ArrayList<Sent>();
     while (writer.room() >= MIN_PIECE_BYTES) {
-      boolean repairing = lossDetector.hasRepairs();
+      boolean retransmitting = lossDetector.hasRetransmissions();
       Sent sent =
-          repairing ? lossDetector.nextRepair(writer.room()) : sendBuffer.next(writer.room());
+          retransmitting
+              ? lossDetector.nextRetransmission(writer.room())
+              : sendBuffer.next(writer.room());
       if (sent == null) {
         break;
       }
-      if (repairing) {
+      if (retransmitting) {
         endpoint.metrics.resentBytes.add(sent.frame.length());
       }
       writer.frame(sent.frame);

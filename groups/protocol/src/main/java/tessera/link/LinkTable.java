@@ -17,22 +17,28 @@ import tessera.base.Member;
 import tessera.base.ServerId;
 import tessera.runtime.Clock;
 
-/** The table of links, by name and by session, and the queue of those that have work. */
+/**
+ * The table of links, indexed by server name and by session id, and the queue of links that need a
+ * flush.
+ */
 final class LinkTable {
-  /** A peer is never quite forgotten, since it has a challenge. Handshakes add none beyond this. */
+  /**
+   * Handshakes add no peers beyond this limit. A peer is never removed entirely, because its
+   * challenge must be kept.
+   */
   static final int MAX_PEERS = 1 << 14;
 
-  /** A link is put away after between one and two of these without a datagram. */
+  /** A link becomes dormant after one to two of these intervals without a datagram. */
   private static final long SWEEP_NANOS = MILLISECONDS.toNanos(400);
 
-  /** Makes a session, or the same one again. */
+  /** Creates a new session or resumes a dormant one. */
   interface Opener {
     LinkSession open(
         Member peer,
         Address address,
         int version,
         long cluster,
-        IdleSession.Marks from,
+        IdleSession.SequenceNumbers from,
         DeficitRoundRobin scheduler);
   }
 
@@ -64,7 +70,10 @@ final class LinkTable {
     this.sayHello = sayHello;
   }
 
-  /** The challenge for every peer that has had no session, so strangers need no entry. */
+  /**
+   * Returns the challenge shared by all peers that have had no session, so that unauthenticated
+   * senders need no table entry.
+   */
   long firstChallenge() {
     return firstChallenge;
   }
@@ -83,7 +92,7 @@ final class LinkTable {
     return link;
   }
 
-  /** Has the link to a peer, if there is one, learn what the address book says. */
+  /** Updates the link to a peer, if there is one, from the address book. */
   void lookUp(ServerId peer) {
     Link link = byName.get(peer);
     Address address = link == null ? null : addressBook.apply(peer);
@@ -92,7 +101,10 @@ final class LinkTable {
     }
   }
 
-  /** Wakes a dormant link, as do all the ways of getting one. */
+  /**
+   * Returns the link to a peer, if any. Like every method that returns a link, it resumes a dormant
+   * one.
+   */
   @Nullable Link find(ServerId peer) {
     Link link = byName.get(peer);
     return link != null ? link : wake(dormantByName.get(peer));
@@ -107,7 +119,9 @@ final class LinkTable {
     List.copyOf(dormantByName.values()).forEach(this::wake);
   }
 
-  /** Whom the session is with, dormant or not. */
+  /**
+   * Returns the incarnation at the other end of the session, whether or not the session is dormant.
+   */
   @Nullable Member incarnationOf(ServerId peer) {
     LinkSession session = sessionWith(peer);
     if (session != null) {
@@ -117,7 +131,7 @@ final class LinkTable {
     return dormant == null ? null : dormant.peer();
   }
 
-  /** Null for a dormant one too. */
+  /** Returns the active session, or null if there is none or it is dormant. */
   @Nullable LinkSession sessionWith(ServerId peer) {
     Link link = byName.get(peer);
     return link == null ? null : link.session();
@@ -152,7 +166,10 @@ final class LinkTable {
     sweeper.setWithin(SWEEP_NANOS);
   }
 
-  /** Gives every session new ciphers. Nothing that is sealed under another is heard again. */
+  /**
+   * Gives every session new ciphers. Datagrams that are sealed with any other cipher are no longer
+   * accepted.
+   */
   void rekey(Function<Member, List<SessionCipher>> ciphersWith) {
     wakeAll();
     bySession.clear();
@@ -195,7 +212,7 @@ final class LinkTable {
     boolean wasAnyUsed = false;
     for (Link link : List.copyOf(byName.values())) {
       wasAnyUsed |= link.wasUsed();
-      IdleSession dormant = link.putAwayIfIdle();
+      IdleSession dormant = link.suspendIfIdle();
       if (dormant != null) {
         ServerId peer = dormant.peer().server();
         link.scheduler().retire(() -> linkTo(peer).scheduler());

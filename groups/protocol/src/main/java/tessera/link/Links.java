@@ -5,50 +5,59 @@ import tessera.base.Decoder;
 import tessera.base.Member;
 import tessera.base.ServerId;
 
-/** A server's links, as the layers above use them. */
+/** Reliable, encrypted message streams to other servers, as the layers above use them. */
 public interface Links {
-  /** Who shares the links. Each numbers its own streams. */
+  /** The protocols that share the links. Each numbers its own streams. */
   enum Protocol {
     GROUP,
     ROUTING,
     PRESENCE,
     PROGRESS,
-    BULLETIN
+    MEMBERSHIP_BATCH
   }
 
-  /** Holds what is to be sent on one stream, and gives it up only when the link has room. */
+  /**
+   * Supplies the messages for one stream. The link polls it only when it has room, which provides
+   * backpressure.
+   */
   interface Source {
     /**
-     * The next message for {@code peer}, of any size up to {@link #MAX_MESSAGE_BYTES}, or null to
-     * rest until the next {@link Channel#wake}. Never called from within a call to the links. The
-     * array is not copied, so it must not change afterwards.
+     * Returns the next message for {@code peer}, of at most {@link #MAX_MESSAGE_BYTES}, or null to
+     * stop being polled until the next {@link Channel#wake}. It is never called from within a call
+     * to the links. The array is not copied, so it must not change afterwards.
      */
     byte @Nullable [] poll(Member peer);
   }
 
   /** The sending end of one stream to one peer. An idle one costs only its own few fields. */
   interface Channel {
-    /** Has the source polled once there is a session and room. Cheap to repeat. */
+    /**
+     * Asks the link to poll the source once there is a session and room. Repeated calls are cheap.
+     */
     void wake();
 
-    /** As {@link #wake}, but ahead of the channels that were woken plainly. */
+    /** Like {@link #wake}, but this channel is served before those woken with normal priority. */
     void wakeUrgently();
   }
 
-  /** Takes one protocol's messages. */
+  /** Receives one protocol's messages. */
   interface Receiver {
     /**
-     * A session with {@code peer} has begun, before any of its messages. Whatever was under way to
-     * or from an earlier incarnation of that server is gone, and none will be heard from again.
+     * Called when a session with {@code peer} begins, before any of its messages. Messages in
+     * transit to or from an earlier incarnation of that server are discarded, and no earlier
+     * incarnation is heard from again.
      */
     void onSession(Member peer);
 
-    /** The session has been idle, so what is kept for the peer may go. Channels stay good. */
+    /**
+     * Called when the session has been idle, so that state for the peer can be freed. Channels
+     * remain valid.
+     */
     default void onDormant(ServerId peer) {}
 
     /**
-     * The message is lent for the length of the call. A {@link MalformedException} from here is
-     * counted, and the message dropped.
+     * Handles a message, whose bytes are valid only during the call. If this throws {@link
+     * MalformedException}, the message is counted and dropped.
      */
     void onMessage(Member from, int stream, Decoder message);
   }
@@ -57,12 +66,20 @@ public interface Links {
 
   void register(Protocol protocol, Receiver receiver);
 
-  /** The peer's address need not be known yet. The link opens when the channel is first woken. */
+  /**
+   * Creates an ordered channel. The peer's address need not be known yet, since the link opens when
+   * the channel is first woken.
+   */
   Channel channel(ServerId peer, Protocol protocol, int stream, Source source);
 
-  /** A channel that gives each message a stream of its own, so that none waits for a lost one. */
+  /**
+   * Creates a channel that sends each message on its own stream, which avoids head-of-line blocking
+   * after a loss.
+   */
   Channel unorderedChannel(ServerId peer, Protocol protocol, Source source);
 
-  /** The incarnation of {@code peer} that the present session is with, if there is one. */
+  /**
+   * Returns the incarnation of {@code peer} in the current session, or null if there is no session.
+   */
   @Nullable Member sessionWith(ServerId peer);
 }

@@ -4,14 +4,14 @@ import tessera.base.Address;
 import tessera.base.Member;
 import tessera.runtime.Network;
 
-/** This server's end of every link: who it is, and its way out to the network. */
+/** The local end that all links share: this server's identity and its access to the network. */
 final class LocalEndpoint {
   final Member self;
   final Address advertised;
   final LinkMetrics metrics;
   final DatagramPacer pacer = new DatagramPacer();
 
-  // Scratch space: one datagram is written, and one read, at a time.
+  // These buffers are shared, because only one datagram is written and one read at a time.
   final PayloadWriter writer = new PayloadWriter();
   final byte[] plaintext = new byte[Network.MAX_DATAGRAM_BYTES];
 
@@ -25,7 +25,7 @@ final class LocalEndpoint {
     this.metrics = metrics;
   }
 
-  /** Zero until known. */
+  /** Returns the cluster id, or zero while it is unknown. */
   long cluster() {
     return cluster;
   }
@@ -43,9 +43,9 @@ final class LocalEndpoint {
     network.send(to, datagram);
   }
 
-  void reply(Address stranger, byte[] datagram) {
+  void reply(Address source, byte[] datagram) {
     count(datagram);
-    network.reply(stranger, datagram);
+    network.reply(source, datagram);
   }
 
   private void count(byte[] datagram) {

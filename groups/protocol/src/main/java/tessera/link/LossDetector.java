@@ -9,23 +9,26 @@ import tessera.link.SendBuffer.Sent;
 import tessera.runtime.Clock;
 
 /**
- * Finds out which datagrams were lost, and queues their frames for repair (RFC 9002, section 6).
+ * Detects lost datagrams and queues their frames for retransmission (RFC 9002, section 6).
  *
- * <p>Only an ack of a later datagram shows a loss. Silence brings probes but never repairs, so a
- * peer that is paused or dead is not flooded. There is no limit on retries.
+ * <p>A datagram is declared lost only when a later one is acknowledged. Silence causes only probes,
+ * so a paused or dead peer is not flooded with retransmissions. There is no limit on retries.
  */
 final class LossDetector {
-  /** A datagram is lost once one this much later is acknowledged. */
+  /** A datagram is lost once a datagram numbered at least this much higher is acknowledged. */
   private static final int REORDERING_THRESHOLD = 3;
 
-  /** The first probes carry frames, which saves a round trip. Later ones are empty, and cheap. */
-  private static final int LOADED_PROBES = 2;
+  /**
+   * This many initial probes carry frames, which saves a round trip. Later ones are empty and
+   * cheap.
+   */
+  private static final int PROBES_WITH_FRAMES = 2;
 
   /**
-   * This many probes go without backing off. At 30% loss every other exchange fails, and a timeout
-   * that doubled each time would have no finite mean short of its cap.
+   * This many probes are sent without backing off. At 30% loss every other exchange fails, so the
+   * mean of a timeout that doubled each time would be bounded only by its cap.
    */
-  private static final int STEADY_PROBES = 4;
+  private static final int PROBES_BEFORE_BACKOFF = 4;
 
   /** Enough doublings to take any timeout to its cap. */
   private static final int MAX_DOUBLINGS = 9;
@@ -33,13 +36,16 @@ final class LossDetector {
   private record SentDatagram(long number, long sentNanos, int bytes, List<Sent> frames) {}
 
   private final CongestionWindow window;
-  private final RttEstimator roundTrip = new RttEstimator();
+  private final RttEstimator rtt = new RttEstimator();
 
-  /** Oldest first, and bounded by the congestion window. */
-  private final ArrayDeque<SentDatagram> flights = new ArrayDeque<>();
+  /** The datagrams in flight, oldest first. The congestion window bounds their number. */
+  private final ArrayDeque<SentDatagram> inFlight = new ArrayDeque<>();
 
-  /** Holds a frame at most once, so it is bounded by the outbox's window. */
-  private final ArrayDeque<Sent> repairs = new ArrayDeque<>();
+  /**
+   * The frames to retransmit. Each appears at most once, so the window of the {@link SendBuffer}
+   * bounds the queue.
+   */
+  private final ArrayDeque<Sent> retransmissions = new ArrayDeque<>();
 
   private long highestAcked;
   private long lastSentNanos;
@@ -51,9 +57,11 @@ final class LossDetector {
     this.window = window;
   }
 
-  /** Of the datagrams in flight, or {@link Clock#NEVER}. */
+  /**
+   * Returns when the oldest datagram in flight was sent, or {@link Clock#NEVER} if there is none.
+   */
   long oldestSentNanos() {
-    return flights.isEmpty() ? Clock.NEVER : flights.getFirst().sentNanos();
+    return inFlight.isEmpty() ? Clock.NEVER : inFlight.getFirst().sentNanos();
   }
 
   long highestAcked() {
@@ -61,7 +69,7 @@ final class LossDetector {
   }
 
   void onSent(long number, int bytes, List<Sent> frames, boolean ackNow, long nowNanos) {
-    flights.addLast(new SentDatagram(number, nowNanos, bytes, frames));
+    inFlight.addLast(new SentDatagram(number, nowNanos, bytes, frames));
     window.onSent(number, bytes);
     ackDelayNanos = ackNow ? 0 : ReplayWindow.MAX_ACK_DELAY_NANOS;
     lastSentNanos = nowNanos;
@@ -70,14 +78,14 @@ final class LossDetector {
 
   void onAck(Ack ack, long nowNanos) {
     highestAcked = Math.max(highestAcked, ack.highest());
-    for (var each = flights.iterator(); each.hasNext(); ) {
-      SentDatagram flight = each.next();
-      if (flight.number() > ack.highest()) {
+    for (var each = inFlight.iterator(); each.hasNext(); ) {
+      SentDatagram datagram = each.next();
+      if (datagram.number() > ack.highest()) {
         break;
       }
-      if (ack.covers(flight.number())) {
+      if (ack.covers(datagram.number())) {
         each.remove();
-        onAcked(flight, ack, nowNanos);
+        onAcked(datagram, ack, nowNanos);
       }
     }
     detectLosses(nowNanos);
@@ -85,35 +93,37 @@ final class LossDetector {
 
   void detectLosses(long nowNanos) {
     while (lossDueNanos() <= nowNanos) {
-      SentDatagram lost = flights.removeFirst();
+      SentDatagram lost = inFlight.removeFirst();
       window.onLost(lost.number(), lost.bytes());
       for (Sent sent : lost.frames()) {
-        if (!sent.acked && !sent.awaitsRepair) {
-          sent.awaitsRepair = true;
-          repairs.addLast(sent);
+        if (!sent.acked && !sent.awaitsRetransmission) {
+          sent.awaitsRetransmission = true;
+          retransmissions.addLast(sent);
         }
       }
     }
   }
 
-  /** The next frame to send again, if there is one and it has at most {@code room} bytes. */
-  @Nullable Sent nextRepair(int room) {
-    if (!hasRepairs() || repairs.getFirst().frame.length() > room) {
+  /**
+   * Returns the next frame to retransmit, if there is one and it has at most {@code room} bytes.
+   */
+  @Nullable Sent nextRetransmission(int room) {
+    if (!hasRetransmissions() || retransmissions.getFirst().frame.length() > room) {
       return null;
     }
-    Sent sent = repairs.removeFirst();
-    sent.awaitsRepair = false;
+    Sent sent = retransmissions.removeFirst();
+    sent.awaitsRetransmission = false;
     return sent;
   }
 
-  boolean hasRepairs() {
-    while (!repairs.isEmpty() && repairs.getFirst().acked) {
-      repairs.removeFirst();
+  boolean hasRetransmissions() {
+    while (!retransmissions.isEmpty() && retransmissions.getFirst().acked) {
+      retransmissions.removeFirst();
     }
-    return !repairs.isEmpty();
+    return !retransmissions.isEmpty();
   }
 
-  /** When the next datagram with frames may leave. */
+  /** Returns the earliest time at which the next datagram with frames may be sent. */
   long pacedUntilNanos() {
     return lastSentNanos + window.gapNanosAfter(lastSentBytes);
   }
@@ -122,11 +132,13 @@ final class LossDetector {
     return probeDueNanos() <= nowNanos;
   }
 
-  /** Counts a probe as sent, and gives the frames that it should repeat. */
+  /** Records that a probe is being sent, and returns the frames that it should repeat. */
   List<Sent> probe(long nowNanos) {
     List<Sent> frames =
-        probes < LOADED_PROBES && window.gapNanos() == 0 ? flights.getFirst().frames() : List.of();
-    probes = Math.min(probes + 1, STEADY_PROBES + MAX_DOUBLINGS);
+        probes < PROBES_WITH_FRAMES && window.gapNanos() == 0
+            ? inFlight.getFirst().frames()
+            : List.of();
+    probes = Math.min(probes + 1, PROBES_BEFORE_BACKOFF + MAX_DOUBLINGS);
     lastSentNanos = nowNanos;
     return frames;
   }
@@ -135,31 +147,30 @@ final class LossDetector {
     return Math.min(lossDueNanos(), probeDueNanos());
   }
 
-  private void onAcked(SentDatagram flight, Ack ack, long nowNanos) {
-    if (flight.number() == ack.timed()) {
-      roundTrip.onSample(nowNanos - flight.sentNanos() - MICROSECONDS.toNanos(ack.heldMicros()));
+  private void onAcked(SentDatagram datagram, Ack ack, long nowNanos) {
+    if (datagram.number() == ack.timed()) {
+      rtt.onSample(nowNanos - datagram.sentNanos() - MICROSECONDS.toNanos(ack.heldMicros()));
     }
-    window.onAcked(flight.number(), flight.bytes());
-    for (Sent sent : flight.frames()) {
+    window.onAcked(datagram.number(), datagram.bytes());
+    for (Sent sent : datagram.frames()) {
       sent.acked = true;
     }
     probes = 0;
   }
 
   private long lossDueNanos() {
-    SentDatagram oldest = flights.peekFirst();
+    SentDatagram oldest = inFlight.peekFirst();
     if (oldest == null || oldest.number() > highestAcked) {
       return Clock.NEVER;
     }
     boolean farBehind = highestAcked - oldest.number() >= REORDERING_THRESHOLD;
-    return oldest.sentNanos() + (farBehind ? 0 : roundTrip.lossDelayNanos());
+    return oldest.sentNanos() + (farBehind ? 0 : rtt.lossDelayNanos());
   }
 
   private long probeDueNanos() {
-    int doublings = Math.max(0, probes - STEADY_PROBES);
-    return flights.isEmpty()
+    int doublings = Math.max(0, probes - PROBES_BEFORE_BACKOFF);
+    return inFlight.isEmpty()
         ? Clock.NEVER
-        : lastSentNanos
-            + roundTrip.probeTimeoutNanos(ackDelayNanos + 2 * window.gapNanos(), doublings);
+        : lastSentNanos + rtt.probeTimeoutNanos(ackDelayNanos + 2 * window.gapNanos(), doublings);
   }
 }

@@ -6,19 +6,22 @@ import tessera.link.DatagramPayload.Item;
 import tessera.runtime.Network;
 
 /**
- * Writes one {@link DatagramPayload} after another into the same buffer, in the encoding of
- * Decoder.
+ * Encodes one {@link DatagramPayload} at a time into a reused buffer, in the format that {@code
+ * Decoder} reads.
  */
 final class PayloadWriter {
   private static final int MAX_BYTES =
       Network.MAX_DATAGRAM_BYTES - DatagramHeader.MIN_DATAGRAM_BYTES;
 
   /**
-   * Kept back from frames for the items that follow them: a signal, a request for an ack, a gap.
+   * Space reserved for the items that follow the frames: a signal, an ack request and a pacing gap.
    */
   private static final int TRAILER_BYTES = SignalHandler.MAX_SIGNAL_BYTES + 6;
 
-  /** Kept back from the largest frame, so that it fits beside the ack of any later datagram. */
+  /**
+   * Space reserved for the largest ack, so that any frame still fits when it is retransmitted in a
+   * later datagram.
+   */
   private static final int LEADER_BYTES = 44 + 8 * Ack.MAX_RANGES;
 
   static final int MAX_FRAME_CONTENT_BYTES =
@@ -42,7 +45,10 @@ final class PayloadWriter {
     number(ack.framesBelow());
   }
 
-  /** How much content one more frame may have. Negative if not even an empty one fits. */
+  /**
+   * Returns how many bytes of content one more frame may have. The result is negative if even an
+   * empty frame does not fit.
+   */
   int room() {
     int free = MAX_BYTES - size - TRAILER_BYTES - StreamFrame.MAX_OVERHEAD_BYTES;
     return Math.min(free, MAX_FRAME_CONTENT_BYTES);

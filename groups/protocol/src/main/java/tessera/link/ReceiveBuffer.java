@@ -6,23 +6,27 @@ import org.agrona.collections.LongHashSet;
 import tessera.base.Counter;
 
 /**
- * Turns a session's frames, which come in any order and any number of times, back into each
- * stream's messages. It remembers nothing of a stream that has no frame outstanding.
+ * Reassembles each stream's messages from a session's frames, which may arrive out of order or
+ * duplicated. It keeps no state for a stream that has no frame outstanding.
  */
 final class ReceiveBuffer {
-  /** Takes each message once, whole, and in its stream's order. Its bytes are only lent. */
+  /**
+   * Receives each complete message once, in stream order. The bytes are valid only during the call.
+   */
   interface Delivery {
     void deliver(StreamFrame message);
   }
 
-  /** What the pieces of unfinished messages can add up to, from a sender that keeps its limits. */
+  /**
+   * The most bytes of incomplete messages that a sender within its flow-control limits can cause.
+   */
   private static final int MAX_PIECES_BYTES =
       SendBuffer.MAX_SPLIT_BYTES + SendBuffer.WINDOW_BYTES + 2 * Links.MAX_MESSAGE_BYTES;
 
   private final Delivery delivery;
   private final Counter malformed;
 
-  // Both hold fewer than Frame.WINDOW entries, and are empty unless a frame is missing.
+  // Both hold fewer than StreamFrame.WINDOW entries, and are empty unless a frame is missing.
   private final LongHashSet deliveredEarly = new LongHashSet();
   private final Long2ObjectHashMap<StreamFrame> waitingByPrevious = new Long2ObjectHashMap<>();
 
@@ -37,7 +41,7 @@ final class ReceiveBuffer {
     this.malformed = malformed;
   }
 
-  /** Every lower frame has been delivered. */
+  /** Returns the number below which every frame has been delivered. */
   long deliveredBelow() {
     return deliveredBelow;
   }
@@ -46,7 +50,7 @@ final class ReceiveBuffer {
     return deliveredEarly.isEmpty() && waitingByPrevious.isEmpty() && piecesByStream.isEmpty();
   }
 
-  /** Whether the sender has kept to the limits that bound this inbox's memory. */
+  /** Returns whether the sender has kept to the limits that bound this buffer's memory. */
   boolean hasRoomFor(StreamFrame frame) {
     return frame.number() - deliveredBelow < StreamFrame.WINDOW && piecesBytes <= MAX_PIECES_BYTES;
   }

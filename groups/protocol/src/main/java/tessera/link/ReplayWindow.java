@@ -8,15 +8,21 @@ import java.util.Arrays;
 import java.util.List;
 import tessera.runtime.Clock;
 
-/** The datagram numbers that have arrived: both the replay window and the source of acks. */
+/** Records which datagram numbers have arrived, in order to reject replays and to build acks. */
 final class ReplayWindow {
-  /** How long an ack waits for a datagram to ride on. A lost tail is noticed this much later. */
+  /**
+   * How long an ack may wait to be piggybacked on another datagram. Tail loss is detected this much
+   * later.
+   */
   static final long MAX_ACK_DELAY_NANOS = MILLISECONDS.toNanos(4);
 
-  /** A sender of bulk data hears back after this many datagrams, to keep its window moving. */
+  /** An ack is sent after at most this many datagrams, to keep a bulk sender's window moving. */
   private static final int MAX_UNACKED_DATAGRAMS = 16;
 
-  /** Beyond this the oldest gap is given up, and what was missing there counts as a replay. */
+  /**
+   * Beyond this many ranges the oldest is dropped, and missing datagrams below it are treated as
+   * replays.
+   */
   private static final int MAX_RANGES = 256;
 
   /** How many acks report each arrival, in case some are lost. */
@@ -34,11 +40,11 @@ final class ReplayWindow {
     }
   }
 
-  /** Ascending, with a gap between each two. */
+  /** The received ranges in ascending order. No two are adjacent. */
   private final List<Range> ranges = new ArrayList<>();
 
-  /** The lowest arrival that was news in each recent ack, and in the next. */
-  private final long[] lowestNews = new long[REPORTS];
+  /** The lowest newly received number for each recent ack, and for the next ack. */
+  private final long[] lowestNewByAck = new long[REPORTS];
 
   private int nextReport;
   private long forgottenThrough;
@@ -47,9 +53,12 @@ final class ReplayWindow {
   private int unacked;
   private long ackDueNanos = Clock.NEVER;
 
-  /** Whatever has not arrived below {@code highest} counts as a replay, and is sent again. */
+  /**
+   * Creates a window that treats every number up to {@code highest} as a replay. The peer
+   * retransmits any frames that this rejects.
+   */
   ReplayWindow(long highest) {
-    Arrays.fill(lowestNews, NONE);
+    Arrays.fill(lowestNewByAck, NONE);
     if (highest > 0) {
       ranges.add(new Range(highest));
       forgottenThrough = highest;
@@ -69,7 +78,7 @@ final class ReplayWindow {
   void add(long number, boolean callsForAck, boolean ackNow, long nowNanos) {
     boolean inOrder = number == highest() + 1;
     insert(number);
-    lowestNews[nextReport] = Math.min(lowestNews[nextReport], number);
+    lowestNewByAck[nextReport] = Math.min(lowestNewByAck[nextReport], number);
     if (!callsForAck) {
       return;
     }
@@ -78,25 +87,25 @@ final class ReplayWindow {
       timedNanos = nowNanos;
     }
     unacked++;
-    // A gap is reported at once, and so only once unless more goes missing.
+    // An out-of-order arrival is acknowledged at once, so each new gap causes one prompt ack.
     boolean urgent = ackNow || !inOrder || unacked >= MAX_UNACKED_DATAGRAMS;
     ackDueNanos = Math.min(ackDueNanos, urgent ? nowNanos : nowNanos + MAX_ACK_DELAY_NANOS);
   }
 
-  /** When an ack must leave, even alone. */
+  /** Returns when an ack must be sent, even in a datagram of its own. */
   long ackDueNanos() {
     return ackDueNanos;
   }
 
   Ack ack(long framesBelow, long nowNanos) {
-    long oldestNews = NONE;
-    for (long news : lowestNews) {
-      oldestNews = Math.min(oldestNews, news);
+    long lowestNew = NONE;
+    for (long lowest : lowestNewByAck) {
+      lowestNew = Math.min(lowestNew, lowest);
     }
     int top = ranges.size() - 1;
     int count = Math.min(1, ranges.size());
     while (count < Math.min(ranges.size(), Ack.MAX_RANGES)
-        && ranges.get(top - count).high >= oldestNews) {
+        && ranges.get(top - count).high >= lowestNew) {
       count++;
     }
     long[] bounds = new long[2 * count];
@@ -110,7 +119,7 @@ final class ReplayWindow {
 
   void onAckSent() {
     nextReport = (nextReport + 1) % REPORTS;
-    lowestNews[nextReport] = NONE;
+    lowestNewByAck[nextReport] = NONE;
     unacked = 0;
     ackDueNanos = Clock.NEVER;
   }

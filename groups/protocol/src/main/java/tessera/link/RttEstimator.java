@@ -3,9 +3,9 @@ package tessera.link;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-/** A link's round-trip time and the timeouts that follow from it (RFC 9002, sections 5 and 6). */
+/** Estimates a link's round-trip time and derives timeouts from it (RFC 9002, sections 5 and 6). */
 final class RttEstimator {
-  /** Probes never back off beyond this, so a link that heals is soon in use again. */
+  /** Probes never back off beyond this, so a link is used again soon after a partition heals. */
   static final long MAX_TIMEOUT_NANOS = MILLISECONDS.toNanos(200);
 
   private static final long INITIAL_NANOS = MILLISECONDS.toNanos(3);
@@ -17,7 +17,8 @@ final class RttEstimator {
   private boolean sampled;
 
   void onSample(long nanos) {
-    // A peer that was paused for seconds says nothing about the path.
+    // The sample is capped, because a peer that was paused for seconds says nothing about the
+    // path.
     latestNanos = Math.max(0, Math.min(nanos, MAX_TIMEOUT_NANOS));
     if (sampled) {
       variationNanos += (Math.abs(smoothedNanos - latestNanos) - variationNanos) / 4;
@@ -29,12 +30,15 @@ final class RttEstimator {
     }
   }
 
-  /** The age at which a datagram that a later one has overtaken counts as lost. */
+  /** Returns the age at which a datagram counts as lost if a later one has been acknowledged. */
   long lossDelayNanos() {
     return Math.max(Math.max(smoothedNanos, latestNanos) * 9 / 8, GRANULARITY_NANOS);
   }
 
-  /** How long to wait before probing for an ack that the peer may delay so long. */
+  /**
+   * Returns how long to wait before probing, given that the peer may delay its ack by {@code
+   * ackDelayNanos}.
+   */
   long probeTimeoutNanos(long ackDelayNanos, int doublings) {
     long slack = Math.max(4 * variationNanos, GRANULARITY_NANOS) + ackDelayNanos;
     return Math.min((smoothedNanos + slack) << doublings, MAX_TIMEOUT_NANOS);

@@ -13,20 +13,28 @@ import tessera.base.Address;
 import tessera.base.ServerId;
 import tessera.runtime.Clock;
 
-/** Greets addresses whose servers are not known by name, and remembers who answered where. */
+/**
+ * Sends hellos to seed addresses, whose servers are not yet known by name, and records which server
+ * answered at each.
+ */
 final class SeedProber {
-  /** Who answered at an address. */
+  /** The server that answered at an address. */
   record Occupant(ServerId server, long cluster) {}
 
   private record Seed(Address address, HandshakeBackoff hellos) {}
 
-  /** How long after its start a server holds out for the word of a majority of its seeds. */
+  /**
+   * How long after it starts a server insists that a majority of its seeds agree on the cluster id.
+   */
   private static final long GRACE_NANOS = SECONDS.toNanos(1);
 
   private final List<Seed> seeds = new ArrayList<>();
   private final Map<Address, Occupant> occupants = new HashMap<>();
 
-  /** What each server said last, for one that has learned its cluster since it was greeted. */
+  /**
+   * The cluster id that each server last reported, since a server may learn its cluster after it
+   * was first contacted.
+   */
   private final Map<ServerId, Long> clusters = new HashMap<>();
 
   private final Clock clock;
@@ -34,7 +42,10 @@ final class SeedProber {
   private final Predicate<Occupant> isMet;
   private final ObjIntConsumer<Address> sayHello;
 
-  /** A seed is greeted, under its number, until its occupant {@code isMet}. */
+  /**
+   * Creates a prober that sends hellos, tagged with the seed's number, to each seed until its
+   * occupant satisfies {@code isMet}.
+   */
   SeedProber(Clock clock, Predicate<Occupant> isMet, ObjIntConsumer<Address> sayHello) {
     this.clock = clock;
     this.isMet = isMet;
@@ -49,7 +60,7 @@ final class SeedProber {
     }
   }
 
-  /** To be called when an occupant may no longer be met. */
+  /** Checks the seeds again. Call this when the session with a seed's server may have ended. */
   void review() {
     timer.setWithin(0);
   }
@@ -58,7 +69,10 @@ final class SeedProber {
     return occupants.get(address);
   }
 
-  /** Records the sender of a hello that was caused by our greeting of that number, if not zero. */
+  /**
+   * Records the sender of an answer. {@code greeting} is the number of the seed that it answers
+   * for, or zero.
+   */
   void onAnswer(Hello hello, int greeting) {
     var occupant = new Occupant(hello.sender().server(), hello.cluster());
     if (occupants.size() < LinkTable.MAX_PEERS || occupants.containsKey(hello.advertised())) {
@@ -71,11 +85,12 @@ final class SeedProber {
   }
 
   /**
-   * Whether a server that does not know its cluster may take it to be this one. Every cluster
-   * numbers its groups alike, so a stray folder of another would fill an empty disk with wrong
-   * replicas. A majority of the seeds settles it; failing that, the most of those that answer.
+   * Returns whether a server that does not know its cluster may join this one. Every cluster
+   * numbers its groups in the same way, so a stray data folder from another cluster would fill an
+   * empty disk with the wrong replicas. A majority of the seeds decides. After the grace period, a
+   * plurality of those that answered is enough.
    */
-  boolean vouchFor(long cluster) {
+  boolean acceptsCluster(long cluster) {
     var votes = new HashMap<Long, Integer>();
     for (Seed seed : seeds) {
       Occupant occupant = occupants.get(seed.address());

@@ -11,18 +11,24 @@ import tessera.base.Counter;
 import tessera.base.Member;
 
 /**
- * Cuts a session's messages into frames, and keeps each until it is acknowledged. Its limits are
- * the flow control: the peer's {@link ReceiveBuffer} never holds more than they allow.
+ * Splits a session's messages into frames and keeps each until it is acknowledged. Its limits
+ * provide flow control: the peer's {@link ReceiveBuffer} never holds more than they allow.
  */
 final class SendBuffer {
-  /** The most content between the oldest unacknowledged frame and the newest. */
+  /** The most bytes of content between the oldest unacknowledged frame and the newest. */
   static final int WINDOW_BYTES = 2 << 20;
 
-  /** While this much is half sent, messages are finished, oldest first, instead of begun. */
+  /**
+   * While partly sent messages total this much, they are finished, oldest first, and no new one is
+   * started.
+   */
   static final int MAX_SPLIT_BYTES = 8 << 20;
 
-  /** While all outboxes together hold this much, each begins a message only within its share. */
-  static final int EASY_BYTES = 4 << 20;
+  /**
+   * While all send buffers together hold this much, each starts a message only if it holds less
+   * than {@link #SHARE_BYTES}.
+   */
+  static final int TOTAL_SOFT_LIMIT_BYTES = 4 << 20;
 
   static final int SHARE_BYTES = 32 << 10;
 
@@ -30,7 +36,7 @@ final class SendBuffer {
   static final class Sent {
     final StreamFrame frame;
     boolean acked;
-    boolean awaitsRepair;
+    boolean awaitsRetransmission;
 
     Sent(StreamFrame frame) {
       this.frame = frame;
@@ -54,10 +60,13 @@ final class SendBuffer {
   private final Counter allHeldBytes;
   private final ArrayDeque<Sent> window = new ArrayDeque<>();
 
-  /** For the streams that have a frame in the window; any other gives zero. */
+  /** The newest frame of each stream that has one in the window. Any other stream maps to zero. */
   private final Long2LongHashMap newestFrameByStream = new Long2LongHashMap(0);
 
-  /** By stream and not by channel, so that two channels on one stream can't mix their pieces. */
+  /**
+   * Partly sent messages. They are keyed by stream, so that two channels on one stream cannot
+   * interleave their fragments.
+   */
   private final Map<Long, Cursor> splitByStream = new LinkedHashMap<>();
 
   private long nextFrame;
@@ -72,34 +81,42 @@ final class SendBuffer {
     this.scheduler = scheduler;
   }
 
-  /** A new frame with at most {@code room} bytes, if flow control allows and a source has one. */
+  /**
+   * Returns a new frame of at most {@code room} bytes, if flow control allows it and a source has
+   * data.
+   */
   @Nullable Sent next(int room) {
     if (window.size() >= StreamFrame.WINDOW || windowBytes >= WINDOW_BYTES) {
       return null;
     }
     if (!mayBegin()) {
-      return splitByStream.isEmpty() ? null : cut(splitByStream.values().iterator().next(), room);
+      return splitByStream.isEmpty()
+          ? null
+          : nextFragment(splitByStream.values().iterator().next(), room);
     }
-    for (var lane = scheduler.next(); lane != null; lane = scheduler.next()) {
-      Cursor cursor = splitByStream.isEmpty() ? null : splitByStream.get(lane.stream());
+    for (var channel = scheduler.next(); channel != null; channel = scheduler.next()) {
+      Cursor cursor = splitByStream.isEmpty() ? null : splitByStream.get(channel.stream());
       if (cursor == null) {
-        byte[] message = lane.poll(peer);
+        byte[] message = channel.poll(peer);
         if (message == null) {
           continue;
         }
         invariant(message.length <= Links.MAX_MESSAGE_BYTES, "a message keeps to the size limit");
-        cursor = new Cursor(lane.stream(), message);
+        cursor = new Cursor(channel.stream(), message);
         unframedBytes += message.length;
         allHeldBytes.add(message.length);
       }
-      Sent sent = cut(cursor, room);
-      lane.charge(sent.frame.length() + StreamFrame.MAX_OVERHEAD_BYTES);
+      Sent sent = nextFragment(cursor, room);
+      channel.charge(sent.frame.length() + StreamFrame.MAX_OVERHEAD_BYTES);
       return sent;
     }
     return null;
   }
 
-  /** Lets go of the oldest frames, as far as they were acknowledged singly or by {@code below}. */
+  /**
+   * Releases the oldest frames, as far as they were acknowledged individually or cumulatively by
+   * {@code below}.
+   */
   void release(long below) {
     while (!window.isEmpty()
         && (window.getFirst().acked || window.getFirst().frame.number() < below)) {
@@ -107,7 +124,8 @@ final class SendBuffer {
       sent.acked = true;
       windowBytes -= sent.frame.length();
       allHeldBytes.add(-sent.frame.length());
-      // Not when it is acknowledged: until all before it have arrived, it may still be waiting.
+      // The entry cannot be removed as soon as the frame is acknowledged, because the receiver may
+      // still be holding the frame until all earlier ones arrive.
       if (newestFrameByStream.get(sent.frame.stream()) == sent.frame.number()) {
         newestFrameByStream.remove(sent.frame.stream());
       }
@@ -132,10 +150,10 @@ final class SendBuffer {
 
   private boolean mayBegin() {
     return splitBytes < MAX_SPLIT_BYTES
-        && (allHeldBytes.value() < EASY_BYTES || heldBytes() < SHARE_BYTES);
+        && (allHeldBytes.value() < TOTAL_SOFT_LIMIT_BYTES || heldBytes() < SHARE_BYTES);
   }
 
-  private Sent cut(Cursor cursor, int room) {
+  private Sent nextFragment(Cursor cursor, int room) {
     int offset = cursor.offset;
     int length = Math.min(room, cursor.message.length - offset);
     boolean last = offset + length == cursor.message.length;

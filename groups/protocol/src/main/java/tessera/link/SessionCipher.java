@@ -18,7 +18,7 @@ final class SessionCipher {
   private final SecretKeySpec openingKey;
   private final ByteBuffer nonce = ByteBuffer.allocate(NONCE_BYTES);
 
-  // One for each key, since a cipher keeps the schedule of the last key that it was given.
+  // Each key has its own Cipher, because a Cipher caches only the last key's schedule.
   private final Cipher sealer = newCipher();
   private final Cipher opener = newCipher();
 
@@ -28,7 +28,10 @@ final class SessionCipher {
     this.openingKey = new SecretKeySpec(openingKey, 0, KEY_BYTES, "AES");
   }
 
-  /** Names the session in its datagrams, whose source address may be a proxy's. */
+  /**
+   * Returns the id that identifies the session in its datagrams. The source address cannot, since
+   * it may be a proxy's.
+   */
   long id() {
     return id;
   }
@@ -45,7 +48,9 @@ final class SessionCipher {
     }
   }
 
-  /** The length of what was put in {@code plaintext}, or -1 if the datagram is not authentic. */
+  /**
+   * Decrypts into {@code plaintext} and returns the length, or -1 if the datagram is not authentic.
+   */
   int open(byte[] datagram, byte[] plaintext) {
     try {
       opener.init(Cipher.DECRYPT_MODE, openingKey, parameters(DatagramHeader.number(datagram)));

@@ -4,19 +4,19 @@ import tessera.base.Member;
 import tessera.base.ServerId;
 
 /**
- * The user of signals: small, unreliable notes such as heartbeats. A signal is never repaired, and
- * waits neither for other traffic nor for the congestion window.
+ * Produces and consumes signals, which are small, unreliable messages such as heartbeats. A signal
+ * is never retransmitted, and waits neither for other traffic nor for the congestion window.
  */
 public interface SignalHandler {
   int MAX_SIGNAL_BYTES = 48;
 
-  /** A session with {@code peer} has begun, before any of its signals. */
+  /** Called when a session with {@code peer} begins, before any of its signals. */
   void onSession(Member peer);
 
-  /** The session has been idle, so what is kept for the peer may go. */
+  /** Called when the session has been idle, so that state for the peer can be freed. */
   default void onDormant(ServerId peer) {}
 
-  /** The signal that was asked for, composed at the moment that its datagram leaves. */
+  /** Builds a requested signal. It is called at the moment that the signal's datagram is sent. */
   byte[] compose(Member peer);
 
   /** Signals arrive at most once, in any order. */

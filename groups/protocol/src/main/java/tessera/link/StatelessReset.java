@@ -6,9 +6,10 @@ import tessera.base.Address;
 import tessera.runtime.Clock;
 
 /**
- * Lets a restarted server be found within a round trip. It can't read what is sent to its earlier
- * incarnation, nor tell who sent it, so it returns the header to where the datagram came from, and
- * the sender starts a handshake. A prompt is only a hint: it ends no session.
+ * Lets peers discover a restarted server within one round trip, much like QUIC's stateless reset.
+ * The server can neither decrypt a datagram sent to its earlier incarnation nor identify the
+ * sender. It therefore returns the header to the source address as a <em>prompt</em>, and the
+ * sender starts a handshake. A prompt is only a hint and never ends a session.
  */
 final class StatelessReset {
   private static final long PERIOD_NANOS = MILLISECONDS.toNanos(10);

@@ -3,12 +3,12 @@ package tessera.link;
 import java.util.Arrays;
 
 /**
- * A message, or a piece of one. Frames are numbered from 1 across all of a session's streams, and
- * keep their number when they are sent again.
+ * A message or a fragment of one. Frames are numbered from 1 across all of a session's streams, and
+ * keep their number when they are retransmitted.
  *
- * @param previous the frame to be delivered before this one, or zero if the sender knows that its
- *     stream has none outstanding. This is what orders a stream without a table of streams.
- * @param last whether this piece ends its message
+ * @param previous the frame to deliver before this one, or zero if the sender knows that the stream
+ *     has none outstanding. This orders each stream without a table of streams.
+ * @param last whether this fragment ends its message
  */
 record StreamFrame(
     long number, long previous, long stream, boolean last, byte[] bytes, int offset, int length) {
@@ -19,12 +19,12 @@ record StreamFrame(
   /** How far past its oldest unacknowledged frame a sender may go. */
   static final int WINDOW = 8192;
 
-  /** The same frame with other content, which is all of the array. */
+  /** Returns this frame with the whole of the given array as its content. */
   StreamFrame with(byte[] content) {
     return new StreamFrame(number, previous, stream, last, content, 0, content.length);
   }
 
-  /** One that outlasts the datagram that it came in. */
+  /** Returns a copy that stays valid after the datagram's buffer is reused. */
   StreamFrame copy() {
     return with(Arrays.copyOfRange(bytes, offset, offset + length));
   }

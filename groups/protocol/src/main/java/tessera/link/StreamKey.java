@@ -23,7 +23,10 @@ final class StreamKey {
     return (int) (key >>> PROTOCOL_BITS);
   }
 
-  /** The protocol's next stream. They come round again only beyond the reach of a window. */
+  /**
+   * Returns the protocol's next stream. Stream numbers wrap around only after a full window of
+   * frames.
+   */
   static long next(long key) {
     return (key + PROTOCOLS) % (PROTOCOLS * StreamFrame.WINDOW);
   }

@@ -1,17 +1,18 @@
 /**
- * One encrypted link to each peer, shared by all of a server's groups.
+ * Reliable, encrypted transport over datagrams, with one link to each peer that all of a server's
+ * groups share.
  *
- * <p>A <em>session</em> joins two incarnations and lasts as long as both do. Within it each stream
- * is reliable and in order, and streams do not wait for each other. An idle one lies {@code
- * IdleSession}, as a few numbers.
+ * <p>A <em>session</em> connects two incarnations and lasts as long as both do. Within it each
+ * stream is reliable and ordered, and streams do not block each other. An idle session is reduced
+ * to a few numbers in an {@code IdleSession}.
  *
- * <p>{@code HandshakeProtocol} begins sessions. On the way out, {@code DeficitRoundRobin} picks a
- * channel, {@code Outbox} cuts its message into frames, and {@code LinkSession} seals them into a
- * datagram while the {@code CongestionWindow} has room; {@code Recovery} finds the lost ones. On
- * the way in, {@code ReplayWindow} refuses replays and makes the acks, and {@code ReceiveBuffer}
+ * <p>{@code HandshakeProtocol} begins sessions. To send, {@code DeficitRoundRobin} picks a channel,
+ * {@code SendBuffer} splits its message into frames, and {@code LinkSession} encrypts them into a
+ * datagram while the {@code CongestionWindow} has room. {@code LossDetector} finds the lost ones.
+ * On receipt, {@code ReplayWindow} rejects replays and builds the acks, and {@code ReceiveBuffer}
  * puts each stream in order.
  *
- * <p>The server's one thread owns everything here.
+ * <p>Everything here runs on the server's event loop.
  */
 @NullMarked
 package tessera.link;

@@ -24,23 +24,28 @@ import tessera.link.SignalHandler;
 import tessera.runtime.Clock;
 
 /**
- * Judges a server's neighbours by heartbeats, and the server itself by its disk, on one timer.
+ * Monitors a server's neighbours by heartbeats, and the server itself by its disk, using a single
+ * timer.
  *
- * <p>Good news takes effect when it arrives. A verdict gets worse only on a tick, and only if the
- * ticks have been on time: after a pause of its own, a server would otherwise blame everyone else.
+ * <p>A verdict improves as soon as the evidence arrives. It gets worse only on a tick, and only if
+ * recent ticks have been on time. Otherwise a server that had itself been paused would suspect all
+ * the others.
  */
 public final class FailureDetector implements Liveness {
   private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
 
-  private static final long TICK_NANOS = HeartbeatMonitor.BEAT_NANOS / 2;
+  private static final long TICK_NANOS = HeartbeatMonitor.INTERVAL_NANOS / 2;
 
-  /** While a beat is overdue. Some nine probes must then fail in a row to raise a suspicion. */
+  /**
+   * The tick interval while a heartbeat is overdue. About nine probes in a row must then fail to
+   * cause a suspicion.
+   */
   private static final long PROBING_TICK_NANOS = TICK_NANOS / 2;
 
   /** A tick this late shows that this server was paused. */
   private static final long PAUSE_NANOS = MILLISECONDS.toNanos(100);
 
-  /** How long it then listens before it judges again. */
+  /** How long after its own pause this server waits for heartbeats before it suspects anyone. */
   private static final long LISTEN_NANOS = MILLISECONDS.toNanos(250);
 
   private static final long DISK_STALL_NANOS = SECONDS.toNanos(1);
@@ -56,7 +61,7 @@ public final class FailureDetector implements Liveness {
   private final SlownessDetector slowness = new SlownessDetector();
   private final List<Consumer<ServerId>> listeners = new ArrayList<>();
 
-  /** One for each link at most. */
+  /** The state of each known neighbour. There is at most one entry for each link. */
   private final Map<ServerId, HeartbeatMonitor> known = new HashMap<>();
 
   private final Map<ServerId, HeartbeatMonitor> monitored = new LinkedHashMap<>();
@@ -86,11 +91,11 @@ public final class FailureDetector implements Liveness {
         "slow", "1 while this server keeps work away from itself.", () -> isSlow(self) ? 1 : 0);
     links.register(new Heartbeats());
     own.onAlive(clock.nanos());
-    // Servers that start together should not beat together.
+    // The random offset keeps servers that start together from sending heartbeats together.
     tickAfter(random.nextLong(TICK_NANOS));
   }
 
-  /** From the next tick on this server is slow, for the rest of its life. */
+  /** Marks this server as slow from the next tick until the process ends. */
   public void leave() {
     slowness.onLeaving();
   }
@@ -134,7 +139,9 @@ public final class FailureDetector implements Liveness {
     return neighbour != null ? neighbour.isSlow() : server.equals(self) && slowness.isSlow();
   }
 
-  /** Whether a neighbour is falling behind what this server sends it, and may soon be slow. */
+  /**
+   * Returns whether a neighbour is falling behind what this server sends it, and may soon be slow.
+   */
   public boolean isOutrunningANeighbour() {
     return slowness.isOutrunning();
   }
@@ -208,14 +215,14 @@ public final class FailureDetector implements Liveness {
     }
     var changed = new LinkedHashSet<>(restarted);
     restarted.clear();
-    boolean ownNews = false;
+    boolean selfChanged = false;
     if (nowNanos - tickDueNanos >= HeartbeatMonitor.SUSPECT_AFTER_NANOS) {
-      // The others hold such a pause against this server, so it should not put itself forward.
-      ownNews = own.flap(nowNanos);
+      // The others count such a pause as a flap, so this server should not volunteer for work.
+      selfChanged = own.flap(nowNanos);
       slowness.onWoken(nowNanos);
     }
-    ownNews |= judgeSelf();
-    if (ownNews) {
+    selfChanged |= judgeSelf();
+    if (selfChanged) {
       changed.add(self);
     }
     boolean probing = false;
@@ -223,7 +230,7 @@ public final class FailureDetector implements Liveness {
       if (judge(neighbour)) {
         changed.add(neighbour.server());
       }
-      if (neighbour.onTick(nowNanos, PROBING_TICK_NANOS / 2) || ownNews) {
+      if (neighbour.onTick(nowNanos, PROBING_TICK_NANOS / 2) || selfChanged) {
         links.sendSignal(neighbour.server());
       } else {
         links.offerSignal(neighbour.server());
@@ -231,7 +238,8 @@ public final class FailureDetector implements Liveness {
       probing |= neighbour.isInQuestion(nowNanos);
     }
     tickAfter(probing ? PROBING_TICK_NANOS : TICK_NANOS);
-    // Last, so that listeners see all of this tick's verdicts, and may monitor and release.
+    // Listeners run last, so that they see all of this tick's verdicts and may safely call monitor
+    // and release.
     changed.forEach(this::announce);
   }
 
@@ -241,7 +249,7 @@ public final class FailureDetector implements Liveness {
     boolean paceChanged = slowness.judge(monitored.values(), clock.nanos());
 
     boolean stalled = disk.pendingForNanos() >= DISK_STALL_NANOS;
-    boolean judged = stalled ? miss(self, own) : credit(self, own);
+    boolean judged = stalled ? markMissed(self, own) : markAlive(self, own);
     return judged || roomChanged || paceChanged;
   }
 
@@ -252,23 +260,23 @@ public final class FailureDetector implements Liveness {
         .lag()
         .observe(
             flapDamper.verdict() == Verdict.ALIVE && links.isBehind(neighbour.server()), tickNanos);
-    boolean stumbled =
+    boolean becameUnsteady =
         nowNanos >= listeningUntilNanos && flapDamper.setLate(neighbour.isLate(nowNanos), nowNanos);
     boolean judged =
         neighbour.isMissed(nowNanos)
-            ? miss(neighbour.server(), flapDamper)
-            : neighbour.isAlive(nowNanos) && credit(neighbour.server(), flapDamper);
-    return stumbled || judged;
+            ? markMissed(neighbour.server(), flapDamper)
+            : neighbour.isAlive(nowNanos) && markAlive(neighbour.server(), flapDamper);
+    return becameUnsteady || judged;
   }
 
-  private boolean credit(ServerId server, FlapDamper flapDamper) {
+  private boolean markAlive(ServerId server, FlapDamper flapDamper) {
     if (flapDamper.verdict() == Verdict.SUSPECTED || flapDamper.verdict() == Verdict.GONE) {
       LOG.info("{} finds {} alive", self, server);
     }
     return flapDamper.onAlive(clock.nanos());
   }
 
-  private boolean miss(ServerId server, FlapDamper flapDamper) {
+  private boolean markMissed(ServerId server, FlapDamper flapDamper) {
     if (clock.nanos() < listeningUntilNanos || !flapDamper.onMissed(clock.nanos())) {
       return false;
     }
@@ -295,12 +303,13 @@ public final class FailureDetector implements Liveness {
     }
   }
 
-  /** The detector's side of the links' signals. */
+  /** Sends and receives heartbeats as link signals. */
   private final class Heartbeats implements SignalHandler {
     @Override
     public void onSession(Member peer) {
       HeartbeatMonitor neighbour = neighbour(peer.server());
-      // Told on the next tick, not now: the other layers have yet to hear of this session.
+      // Listeners are told on the next tick, because the other layers have yet to learn of this
+      // session.
       if (neighbour.onSession(clock.nanos())) {
         restarted.add(peer.server());
       }
@@ -335,7 +344,7 @@ public final class FailureDetector implements Liveness {
       boolean improved =
           neighbour.isMonitored()
               && neighbour.isAlive(clock.nanos())
-              && credit(from.server(), neighbour.flapDamper());
+              && markAlive(from.server(), neighbour.flapDamper());
       if (improved || neighbourHadRoom != neighbour.hasRoom() || wasSlow != neighbour.isSlow()) {
         announce(from.server());
       }

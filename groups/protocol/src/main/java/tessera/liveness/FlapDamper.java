@@ -5,7 +5,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import tessera.liveness.Liveness.Verdict;
 
-/** The verdict on one server, and the damping of its flaps. It is told the facts by others. */
+/**
+ * Holds the verdict on one server and damps flapping: the more often the server has failed
+ * recently, the longer it must stay alive to count as <em>steady</em>. The caller supplies the
+ * observations.
+ */
 final class FlapDamper {
   static final long GONE_AFTER_NANOS = SECONDS.toNanos(15);
 
@@ -13,21 +17,24 @@ final class FlapDamper {
   static final long STEADY_AFTER_NANOS = SECONDS.toNanos(1);
 
   /**
-   * And one with a single flap. A server that pauses every few seconds must not get there in
-   * between.
+   * How long a server with one recent flap must be alive to be steady. A server that pauses every
+   * few seconds must not become steady between its pauses.
    */
   static final long STEADY_AFTER_FLAP_NANOS = SECONDS.toNanos(10);
 
-  /** That time doubles with each flap, up to 80 s. */
+  /** The time to become steady doubles with each flap, up to 80 s. */
   private static final int MAX_FLAPS = 4;
 
-  /** Each stretch of unbroken life this long makes up for one flap. */
-  private static final long FORGIVE_NANOS = SECONDS.toNanos(60);
+  /** Each period of this length without a failure cancels one flap. */
+  private static final long FLAP_DECAY_NANOS = SECONDS.toNanos(60);
 
-  /** A server that is back this soon after it was suspected had only been slow. */
+  /** If a server answers this soon after it was suspected, the suspicion was a mistake. */
   private static final long MISTAKE_NANOS = MILLISECONDS.toNanos(1_500);
 
-  /** Caps the patience at 1.5 s, within which a minority must still find out that it is one. */
+  /**
+   * Caps the suspicion timeout at 1.5 s, since a server in a minority partition must still find
+   * that out in time.
+   */
   private static final int MAX_MISTAKES = 4;
 
   private static final long FORGET_MISTAKE_NANOS = SECONDS.toNanos(10);
@@ -38,7 +45,7 @@ final class FlapDamper {
   private long sinceNanos;
   private int flaps;
   private boolean steady;
-  private boolean isVindicated;
+  private boolean wasSuspicionCorrect;
   private boolean isLate;
 
   Verdict verdict() {
@@ -50,22 +57,25 @@ final class FlapDamper {
   }
 
   /**
-   * How many times the usual silence it takes to suspect this server. On a machine that is short of
-   * processors each false suspicion starts view changes, whose work causes the next. So patience
-   * grows with each mistake after the first, as in Chandra and Toueg's detector, and wears off.
+   * Returns the multiplier for this server's suspicion timeout. On a machine that is short of CPU,
+   * each false suspicion starts view changes, whose work causes the next one. The timeout therefore
+   * grows with each mistake after the first, as in Chandra and Toueg's detector, and decays over
+   * time.
    */
-  int patience(long nowNanos) {
+  int timeoutMultiplier(long nowNanos) {
     return Math.max(1, recentMistakes(nowNanos));
   }
 
-  /** A restart shows that a suspicion was right, however soon it comes. */
+  /** Records a restart, which shows that a suspicion was right however soon the server returns. */
   void onRestarted() {
-    isVindicated = true;
+    wasSuspicionCorrect = true;
   }
 
-  /** True if the verdict or the steadiness changed. */
+  /** Records that the server is alive. Returns true if the verdict or the steadiness changed. */
   boolean onAlive(long nowNanos) {
-    if (verdict == Verdict.SUSPECTED && !isVindicated && nowNanos - sinceNanos < MISTAKE_NANOS) {
+    if (verdict == Verdict.SUSPECTED
+        && !wasSuspicionCorrect
+        && nowNanos - sinceNanos < MISTAKE_NANOS) {
       mistakes = Math.min(recentMistakes(nowNanos) + 1, MAX_MISTAKES);
       mistakenNanos = nowNanos;
     }
@@ -82,8 +92,9 @@ final class FlapDamper {
   }
 
   /**
-   * Says whether it is silent for the usual timeout. That is a flap even if patience spares it the
-   * suspicion, so that tokens keep away from it. True if its steadiness changed.
+   * Records whether the server has been silent for the base timeout. That counts as a flap even if
+   * an extended timeout avoids a suspicion, so that ordering tokens are not moved to the server.
+   * Returns true if its steadiness changed.
    */
   boolean setLate(boolean late, long nowNanos) {
     boolean changed = late && !isLate && flap(nowNanos);
@@ -94,7 +105,7 @@ final class FlapDamper {
     return changed;
   }
 
-  /** True if the verdict changed. */
+  /** Records that the server failed a check. Returns true if the verdict changed. */
   boolean onMissed(long nowNanos) {
     if (verdict == Verdict.ALIVE || verdict == Verdict.UNKNOWN) {
       if (!isLate) {
@@ -110,12 +121,15 @@ final class FlapDamper {
     return false;
   }
 
-  /** Ends a stretch of life, as does a restart too quick to be missed. True if it was steady. */
+  /**
+   * Records a flap, such as a restart too quick to cause a suspicion. Returns true if the server
+   * was steady.
+   */
   boolean flap(long nowNanos) {
     boolean wasSteady = steady;
     if (verdict == Verdict.ALIVE) {
-      long unforgiven = Math.max(0, flaps - (nowNanos - sinceNanos) / FORGIVE_NANOS);
-      flaps = (int) Math.min(unforgiven + 1, MAX_FLAPS);
+      long recentFlaps = Math.max(0, flaps - (nowNanos - sinceNanos) / FLAP_DECAY_NANOS);
+      flaps = (int) Math.min(recentFlaps + 1, MAX_FLAPS);
       become(Verdict.ALIVE, nowNanos);
     }
     return wasSteady;
@@ -131,7 +145,7 @@ final class FlapDamper {
   }
 
   private void become(Verdict next, long nowNanos) {
-    isVindicated = false;
+    wasSuspicionCorrect = false;
     verdict = next;
     sinceNanos = nowNanos;
     steady = false;

@@ -6,10 +6,11 @@ import tessera.base.Encoder;
 /**
  * The signal that neighbours exchange.
  *
- * @param stampNanos the sender's clock, which means nothing to anyone else
+ * @param stampNanos the sender's monotonic clock, which only the sender can interpret
  * @param echoNanos the recipient's latest stamp that the sender has seen, or {@link #NO_STAMP}
- * @param heldNanos how long ago the sender saw it
- * @param complains the recipient has long been behind with what the sender has for it
+ * @param heldNanos how long ago the sender saw that stamp
+ * @param complains whether the recipient has long been behind with the data that the sender has for
+ *     it
  */
 record Heartbeat(
     Kind kind,
@@ -27,11 +28,11 @@ record Heartbeat(
 
   /** What a heartbeat asks of its recipient. */
   enum Kind {
-    /** Nothing: the sender does not monitor the recipient. */
+    /** Needs no answer, because the sender does not monitor the recipient. */
     ANSWER,
-    /** To be answered only by a recipient that has no beats of its own going the other way. */
+    /** Needs an answer only if the recipient is not sending regular heartbeats of its own. */
     BEAT,
-    /** To be answered at once. */
+    /** Needs an immediate answer. */
     PROBE
   }
 

@@ -11,23 +11,25 @@ import tessera.liveness.Heartbeat.Kind;
 import tessera.liveness.Liveness.Verdict;
 
 /**
- * The exchange of heartbeats with one server, and the evidence that it gives.
+ * Exchanges heartbeats with one server and tracks the evidence that it is alive.
  *
- * <p>The only evidence is the echo of one of our own stamps. It shows that the path works both
- * ways, and it is dated by our own clock, so a heartbeat that sat in a queue can't pass for news.
+ * <p>The only accepted evidence is an echo of one of our own timestamps. An echo shows that the
+ * path works in both directions. It is also dated by our own clock, so a heartbeat that was delayed
+ * in a queue cannot be mistaken for a recent one.
  */
 final class HeartbeatMonitor {
-  static final long BEAT_NANOS = MILLISECONDS.toNanos(100);
+  static final long INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
-  /** A beat has gone missing, so it is time to probe. */
+  /** After this long a heartbeat is missing, and probing starts. */
   static final long OVERDUE_NANOS = MILLISECONDS.toNanos(130);
 
   static final long SUSPECT_AFTER_NANOS = MILLISECONDS.toNanos(375);
 
   /**
-   * Beats that ride on data come twice as often. A neighbour whose last few all came that soon is
-   * <em>punctual</em>: it is busy, so that clients wait for it, and neither it nor the path has
-   * been stumbling. Its silence says more, and sooner.
+   * Heartbeats that are piggybacked on data come twice as often. A neighbour whose last few all
+   * came within this gap is <em>punctual</em>: it is busy, so clients depend on it, and neither it
+   * nor the path has had recent delays. Its silence is stronger evidence of failure, so it has a
+   * shorter timeout.
    */
   private static final long PUNCTUAL_GAP_NANOS = MILLISECONDS.toNanos(80);
 
@@ -40,7 +42,7 @@ final class HeartbeatMonitor {
   private final LagDetector lag = new LagDetector();
   private int monitors;
 
-  /** When it was last known to be in touch, or else when monitoring began. */
+  /** When two-way contact was last proven, or else when monitoring began. */
   private long inTouchNanos;
 
   private boolean hasEvidence;
@@ -71,7 +73,7 @@ final class HeartbeatMonitor {
     return monitors > 0;
   }
 
-  /** True for the first monitor. */
+  /** Increments the monitor count. Returns true if monitoring has just started. */
   boolean monitor(long nowNanos) {
     if (monitors++ > 0) {
       return false;
@@ -83,7 +85,7 @@ final class HeartbeatMonitor {
     return true;
   }
 
-  /** True for the last monitor. */
+  /** Decrements the monitor count. Returns true if monitoring has just stopped. */
   boolean release(long nowNanos) {
     invariant(monitors > 0, "each release undoes one call to monitor");
     if (--monitors > 0) {
@@ -97,7 +99,10 @@ final class HeartbeatMonitor {
     return latest != null && latest.isSlow();
   }
 
-  /** The last word of one that has since fallen silent does not count. */
+  /**
+   * Returns whether the neighbour reports that this server lags. The report is ignored unless the
+   * neighbour is still alive.
+   */
   boolean complains() {
     return latest != null && latest.complains() && flapDamper.verdict() == Verdict.ALIVE;
   }
@@ -110,7 +115,7 @@ final class HeartbeatMonitor {
     return latest == null || latest.hasRoom();
   }
 
-  /** Its wall clock, if the present incarnation has been heard. */
+  /** Estimates the neighbour's wall clock, if its current incarnation has been heard. */
   OptionalLong wallMillis(long nowNanos) {
     return latest == null
         ? OptionalLong.empty()
@@ -121,7 +126,10 @@ final class HeartbeatMonitor {
     return latest == null ? 0 : latest.stampNanos();
   }
 
-  /** True if that changed its steadiness, slowness or room. */
+  /**
+   * Records a new session. Returns true if that changed the neighbour's steadiness, slowness or
+   * disk space status.
+   */
   boolean onSession(long nowNanos) {
     boolean changed = !hasRoom() || isSlow();
     changed |= hadSession && flapDamper.flap(nowNanos);
@@ -134,43 +142,49 @@ final class HeartbeatMonitor {
     return changed;
   }
 
-  /** True if the heartbeat should be answered at once. */
-  boolean onHeartbeat(Heartbeat beat, long nowNanos) {
-    if (latest != null && beat.stampNanos() < latest.stampNanos()) {
+  /** Records a heartbeat. Returns true if it should be answered at once. */
+  boolean onHeartbeat(Heartbeat heartbeat, long nowNanos) {
+    if (latest != null && heartbeat.stampNanos() < latest.stampNanos()) {
       return false;
     }
     boolean endsSilence = isOverdue(nowNanos);
-    if (latest == null || beat.kind() != Kind.BEAT || nowNanos - heardNanos > PUNCTUAL_GAP_NANOS) {
+    if (latest == null
+        || heartbeat.kind() != Kind.BEAT
+        || nowNanos - heardNanos > PUNCTUAL_GAP_NANOS) {
       punctualSinceNanos = nowNanos;
     }
-    latest = beat;
+    latest = heartbeat;
     heardNanos = nowNanos;
-    if (beat.echoNanos() != Heartbeat.NO_STAMP) {
-      // The wait for its next regular beat is not held against it. A longer wait means that it has
-      // stopped hearing us.
-      long provenNanos = beat.echoNanos() + Math.min(beat.heldNanos(), BEAT_NANOS);
+    if (heartbeat.echoNanos() != Heartbeat.NO_STAMP) {
+      // Allow for the neighbour holding our stamp until its next regular heartbeat. A longer delay
+      // means that it has stopped hearing us.
+      long provenNanos = heartbeat.echoNanos() + Math.min(heartbeat.heldNanos(), INTERVAL_NANOS);
       inTouchNanos = Math.max(inTouchNanos, Math.min(provenNanos, nowNanos));
-      hasEvidence |= nowNanos - provenNanos < patienceNanos(nowNanos);
+      hasEvidence |= nowNanos - provenNanos < suspicionTimeoutNanos(nowNanos);
     }
     if (!isMonitored()) {
-      return beat.kind() != Kind.ANSWER;
+      return heartbeat.kind() != Kind.ANSWER;
     }
-    // Only after silence, or two servers with a very slow path would probe each other without end.
+    // Probe back only after a silence. Otherwise two servers on a very slow path would probe each
+    // other forever.
     boolean probeBack = endsSilence && lacksEvidence(nowNanos);
     probing |= probeBack;
-    return probeBack || beat.kind() == Kind.PROBE;
+    return probeBack || heartbeat.kind() == Kind.PROBE;
   }
 
-  /** Whether a verdict is about to turn on the next few heartbeats. */
+  /** Returns whether the next few heartbeats will decide the verdict. */
   boolean isInQuestion(long nowNanos) {
     Verdict verdict = flapDamper.verdict();
     return (verdict == Verdict.ALIVE || verdict == Verdict.UNKNOWN) && lacksEvidence(nowNanos);
   }
 
-  /** True if a heartbeat must leave now, allowing for ticks that are {@code slackNanos} off. */
+  /**
+   * Returns true if a heartbeat must be sent now, allowing for ticks that are off by {@code
+   * slackNanos}.
+   */
   boolean onTick(long nowNanos, long slackNanos) {
     probing = lacksEvidence(nowNanos);
-    return isInQuestion(nowNanos) || nowNanos - sentNanos >= BEAT_NANOS - slackNanos;
+    return isInQuestion(nowNanos) || nowNanos - sentNanos >= INTERVAL_NANOS - slackNanos;
   }
 
   boolean isAlive(long nowNanos) {
@@ -186,9 +200,10 @@ final class HeartbeatMonitor {
   }
 
   boolean isMissed(long nowNanos) {
-    return nowNanos - inTouchNanos >= patienceNanos(nowNanos)
+    return nowNanos - inTouchNanos >= suspicionTimeoutNanos(nowNanos)
         || (isPunctual()
-            && nowNanos - heardNanos >= PUNCTUAL_SILENCE_NANOS * flapDamper.patience(nowNanos))
+            && nowNanos - heardNanos
+                >= PUNCTUAL_SILENCE_NANOS * flapDamper.timeoutMultiplier(nowNanos))
         || (latest != null && latest.diskStalled());
   }
 
@@ -203,7 +218,7 @@ final class HeartbeatMonitor {
     probing = false;
     sentNanos = nowNanos;
     long echoNanos = latest == null ? Heartbeat.NO_STAMP : latest.stampNanos();
-    long heldNanos = Math.min(nowNanos - heardNanos, BEAT_NANOS);
+    long heldNanos = Math.min(nowNanos - heardNanos, INTERVAL_NANOS);
     return new Heartbeat(
         kind,
         nowNanos,
@@ -217,8 +232,8 @@ final class HeartbeatMonitor {
         own.mayComplain() && lag.isChronic());
   }
 
-  private long patienceNanos(long nowNanos) {
-    return SUSPECT_AFTER_NANOS * flapDamper.patience(nowNanos);
+  private long suspicionTimeoutNanos(long nowNanos) {
+    return SUSPECT_AFTER_NANOS * flapDamper.timeoutMultiplier(nowNanos);
   }
 
   private boolean lacksEvidence(long nowNanos) {

@@ -3,12 +3,13 @@ package tessera.liveness;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
- * Whether a neighbour keeps up with what it is sent. Heartbeats can't tell, as they pass every
- * queue. This is a leaky bucket over looks at the link, which fills if it is behind for more than a
- * third of the time: a server that is short of CPU does empty its socket now and then.
+ * Detects whether a neighbour keeps up with the data that it is sent. Heartbeats cannot show this,
+ * because they bypass every queue. This is a leaky bucket over samples of the link, which fills if
+ * the link is behind for more than a third of the time. The lag need not be continuous, since a
+ * server that is short of CPU still empties its socket now and then.
  */
 final class LagDetector {
-  /** Far more than a burst lasts, or a silence before it is a suspicion. */
+  /** The bucket's capacity. It is far longer than a burst or the suspicion timeout. */
   private static final long FULL_NANOS = SECONDS.toNanos(1);
 
   private long levelNanos;
@@ -20,7 +21,7 @@ final class LagDetector {
     isChronic = levelNanos == FULL_NANOS || (isChronic && levelNanos > FULL_NANOS / 2);
   }
 
-  /** Whether the link has been behind lately, though perhaps not for long. */
+  /** Returns whether the link has been behind recently, though perhaps not for long. */
   boolean isBuilding() {
     return levelNanos > FULL_NANOS / 4;
   }

@@ -6,30 +6,40 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.Collection;
 
 /**
- * Decides whether this server is <em>slow</em>: alive, but in no state to have others wait for it.
- * Only its senders can see that, so they complain to it, and it tells everyone what it makes of
- * that. All of a group's members thus act on one opinion, and one bad link makes nobody slow.
+ * Decides whether this server is <em>slow</em>: alive, but too far behind for others to wait for
+ * it. Only the servers that send to it can observe that, so they report it in their heartbeats (a
+ * <em>complaint</em>), and this server announces its conclusion to all. All of a group's members
+ * thus act on the same opinion, and one bad link does not make a server slow.
  */
 final class SlownessDetector {
-  /** Relief ends the complaints, so this is what keeps the work from coming straight back. */
+  /**
+   * How long the server stays slow after the last complaint. Complaints stop once work has moved
+   * away, so without this delay the work would come straight back.
+   */
   private static final long AFTER_COMPLAINTS_NANOS = SECONDS.toNanos(10);
 
-  /** That time doubles each time that it proves too short, up to 80 s. */
+  /** The delay doubles each time that it proves too short, up to 80 s. */
   private static final int MAX_RELAPSES = 3;
 
-  private static final long FORGIVE_NANOS = SECONDS.toNanos(60);
+  private static final long RELAPSE_WINDOW_NANOS = SECONDS.toNanos(60);
 
-  /** It has all its boards to catch up on, and may not know yet which it was dropped from. */
+  /**
+   * How long the server is slow after a pause. It must catch up on all its boards, and may not yet
+   * know which groups have removed it.
+   */
   private static final long AFTER_PAUSE_NANOS = SECONDS.toNanos(3);
 
-  /** Short, since the complaints themselves outlast the backlog by about a second. */
-  private static final long SWAMPED_NANOS = MILLISECONDS.toNanos(500);
+  /**
+   * How long the server counts as overloaded after a complaint. This is short, because complaints
+   * already outlast the backlog by about a second.
+   */
+  private static final long OVERLOADED_NANOS = MILLISECONDS.toNanos(500);
 
   private static final int MIN_COMPLAINTS = 2;
 
   private long awakeNanos;
-  private long swampedUntilNanos;
-  private long relievedNanos = -FORGIVE_NANOS;
+  private long overloadedUntilNanos;
+  private long sheddingUntilNanos = -RELAPSE_WINDOW_NANOS;
   private int relapses;
   private boolean isReturning;
   private boolean isSlow;
@@ -42,23 +52,26 @@ final class SlownessDetector {
   }
 
   /**
-   * Clients are turned away for this, so unlike being slow it ends soon after the complaints do.
+   * Returns whether the server is overloaded. Clients are refused in this state, so unlike slowness
+   * it ends soon after the complaints do.
    */
   boolean isSwamped(long nowNanos) {
-    return nowNanos < swampedUntilNanos;
+    return nowNanos < overloadedUntilNanos;
   }
 
-  private boolean isUnderRelief(long nowNanos) {
-    return nowNanos < relievedNanos;
+  private boolean isSheddingWork(long nowNanos) {
+    return nowNanos < sheddingUntilNanos;
   }
 
-  /** False if most neighbours lag, since the fault is then this server's own or the network's. */
+  /**
+   * Returns false if most neighbours lag, since the fault is then in this server or in the network.
+   */
   boolean mayComplain() {
     return mayComplain;
   }
 
   /**
-   * Whether a few neighbours are falling behind, and have not yet given up and called that slow.
+   * Returns whether a few neighbours are falling behind but have not yet declared themselves slow.
    */
   boolean isOutrunning() {
     return isOutrunning;
@@ -68,7 +81,10 @@ final class SlownessDetector {
     awakeNanos = nowNanos + AFTER_PAUSE_NANOS;
   }
 
-  /** A server that is about to stop wants just what a slow one does, and for good. */
+  /**
+   * Makes the server permanently slow, because a server that is about to stop also needs its work
+   * moved away.
+   */
   void onLeaving() {
     isLeaving = true;
   }
@@ -77,34 +93,36 @@ final class SlownessDetector {
     this.isReturning = isReturning;
   }
 
-  /** True if the opinion changed. */
+  /** Re-evaluates whether this server is slow. Returns true if that changed. */
   boolean judge(Collection<HeartbeatMonitor> neighbours, long nowNanos) {
     int lagging = 0;
     int complaints = 0;
-    boolean anyStraggles = false;
+    boolean anyFallsBehind = false;
     for (HeartbeatMonitor neighbour : neighbours) {
       lagging += neighbour.lag().isBuilding() ? 1 : 0;
-      anyStraggles |=
+      anyFallsBehind |=
           neighbour.lag().isBuilding() && neighbour.isAlive(nowNanos) && !neighbour.isSlow();
       complaints += neighbour.complains() ? 1 : 0;
     }
     mayComplain = lagging <= neighbours.size() / 2;
-    isOutrunning = anyStraggles && mayComplain;
-    // Once its work has gone elsewhere, few may have enough for it to notice.
-    int enough = isUnderRelief(nowNanos) ? 1 : Math.max(MIN_COMPLAINTS, neighbours.size() / 4);
+    isOutrunning = anyFallsBehind && mayComplain;
+    // Once its work has moved away, few neighbours may send it enough to notice a lag.
+    int enough = isSheddingWork(nowNanos) ? 1 : Math.max(MIN_COMPLAINTS, neighbours.size() / 4);
     if (complaints >= enough) {
-      swampedUntilNanos = nowNanos + SWAMPED_NANOS;
-      if (!isUnderRelief(nowNanos)) {
+      overloadedUntilNanos = nowNanos + OVERLOADED_NANOS;
+      if (!isSheddingWork(nowNanos)) {
         relapses =
-            nowNanos - relievedNanos < FORGIVE_NANOS ? Math.min(relapses + 1, MAX_RELAPSES) : 0;
+            nowNanos - sheddingUntilNanos < RELAPSE_WINDOW_NANOS
+                ? Math.min(relapses + 1, MAX_RELAPSES)
+                : 0;
       }
-      relievedNanos = nowNanos + (AFTER_COMPLAINTS_NANOS << relapses);
+      sheddingUntilNanos = nowNanos + (AFTER_COMPLAINTS_NANOS << relapses);
     }
     if (isReturning) {
       onWoken(nowNanos);
     }
     boolean wasSlow = isSlow;
-    isSlow = isLeaving || nowNanos < Math.max(awakeNanos, relievedNanos);
+    isSlow = isLeaving || nowNanos < Math.max(awakeNanos, sheddingUntilNanos);
     return isSlow != wasSlow;
   }
 }

@@ -1,8 +1,9 @@
 /**
- * One failure detector for all of a server's groups: it judges each neighbour once, however many
- * boards they share. Its verdicts decide how soon a group recovers, and never what it answers.
+ * One failure detector for all of a server's groups. It monitors each neighbour once, however many
+ * groups they share. Its verdicts affect how soon a group recovers, but never the correctness of an
+ * answer.
  *
- * <p>The server's one thread owns everything here.
+ * <p>Everything here runs on the server's event loop.
  */
 @NullMarked
 package tessera.liveness;

@@ -6,11 +6,12 @@ import java.util.function.LongSupplier;
 import tessera.log.LedgerOperation.Kind;
 
 /**
- * Lays changes out as frames, in batches, in segments. A frame gets its final position at once,
- * even if its segment has yet to be created, so nothing is patched when the batch is written.
+ * Serialises changes into frames, frames into batches, and batches into segments. A frame gets its
+ * final position at once, even if its segment has yet to be created, so nothing is patched when the
+ * batch is written.
  *
- * <p>Each batch begins in a sector of its own. A power loss may destroy every sector that is being
- * written, and would otherwise take with it the end of the batch before, which was acknowledged.
+ * <p>Each batch starts in a new sector. A power loss may destroy every sector that is being
+ * written, and could otherwise destroy the end of the previous batch, which was acknowledged.
  */
 final class BatchBuilder {
   /** The bytes of one write. */
@@ -59,7 +60,7 @@ final class BatchBuilder {
   }
 
   /**
-   * Adds a part, and returns its places.
+   * Adds one operation, and returns the locations of its frames.
    *
    * @param bounds whether it {@link LogFrame#OPENS} its change, {@link LogFrame#CLOSES} it, or both
    */
@@ -123,12 +124,14 @@ final class BatchBuilder {
     limit = Math.min(prefix + maxFramesBytes, segmentBytes - LogOffset.offset(position));
   }
 
-  /** Hands over the open batch, or one without frames if none is open. */
+  /**
+   * Closes the open batch and passes it to the writer. If none is open, it passes an empty batch.
+   */
   void close() {
     if (size == 0) {
       startBatch();
     }
-    // A base pins its segment only when it is complete, and its start must live until then.
+    // A base pins its segment only once it is complete, so its start must be kept until then.
     long floor =
         Math.min(oldestPinned.getAsLong(), LogOffset.segment(inChange ? changeStart : position));
     var header =
@@ -153,7 +156,10 @@ final class BatchBuilder {
     onClosed.accept(batch);
   }
 
-  /** The padding is never written, and recovery skips whatever it finds between two batches. */
+  /**
+   * Rounds up to a sector boundary. The padding is never written, and recovery skips whatever lies
+   * between two batches.
+   */
   private long nextSector(long end) {
     int padding = Math.floorMod(-LogOffset.offset(end), sectorBytes);
     return end + Math.min(padding, segmentBytes - LogOffset.offset(end));
@@ -165,7 +171,7 @@ final class BatchBuilder {
     }
   }
 
-  /** The serial of the open batch, or of the next. */
+  /** Returns the serial number of the open batch, or of the next batch if none is open. */
   long serial() {
     return serial;
   }

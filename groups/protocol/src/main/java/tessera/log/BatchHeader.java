@@ -5,16 +5,17 @@ import org.jspecify.annotations.Nullable;
 import tessera.base.Formats;
 
 /**
- * The start of a batch, which is one write: this header, the {@link BatchManifest} of the batch
- * before, and {@link LogFrame}s. Every version of the format keeps the size of the header and its
- * first four fields: magic, checksum, version and salt.
+ * The header of a batch. A batch is one disk write, and consists of this header, the {@link
+ * BatchManifest} of the previous batch, and {@link LogFrame}s. Every version of the format keeps
+ * the size of the header and its first four fields: magic, checksum, version and salt.
  *
  * @param salt the log's secret random number. A client may put anything in a payload, but cannot
- *     imitate a header without it
- * @param serial one more than that of the batch before
- * @param syncedThrough the end of the batch before, which was synced before this one was written
+ *     forge a header without the salt
+ * @param serial the serial number of the previous batch plus one
+ * @param syncedThrough the end of the previous batch, which was synced before this one was written
  * @param floor the oldest segment that is needed once this batch is synced
- * @param framesDigest of the frames' checksums, so that two torn writes can't make up a whole one
+ * @param framesDigest a digest of the frames' checksums, so that the pieces of two torn writes
+ *     cannot pass as one complete batch
  */
 record BatchHeader(
     long salt,
@@ -55,7 +56,9 @@ record BatchHeader(
         .putInt(CHECKSUM, new Checksum(salt).of(position, batch, CHECKED, BYTES - CHECKED));
   }
 
-  /** The salt of the header that some log wrote at this position, or null if there is none. */
+  /**
+   * Returns the salt of the header that any log wrote at this position, or null if there is none.
+   */
   static @Nullable Long saltAt(byte[] bytes, int offset, long position) {
     if (bytes.length - offset < BYTES || bytes[offset] != (byte) (MAGIC >>> 24)) {
       return null;

@@ -7,11 +7,12 @@ import tessera.base.Encoder;
 import tessera.base.MalformedException;
 
 /**
- * The owner and length of each frame of a batch. It is stored in the <em>next</em> batch, since a
- * damaged frame cannot be trusted to say whose it is, or where its neighbour starts.
+ * Lists the ledger and length of each frame in a batch. It is stored in the <em>next</em> batch,
+ * because a damaged frame cannot reliably say which ledger it belongs to or where the next frame
+ * starts.
  */
 final class BatchManifest {
-  /** Stands for the manifest of a batch that recovery could not make out. */
+  /** The placeholder for the manifest of a batch that recovery could not read. */
   static final byte[] UNKNOWN = {};
 
   record Line(long key, int length) {}

@@ -3,8 +3,8 @@ package tessera.log;
 import java.util.zip.CRC32C;
 
 /**
- * CRC32C, tied to one log and to one position in it, so that a misdirected write or a copy of good
- * bytes does not pass.
+ * A CRC32C checksum that also depends on the log's salt and on the position in the log, so that a
+ * misdirected write or a copy of valid bytes fails the check.
  */
 final class Checksum {
   private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;

@@ -1,8 +1,9 @@
 package tessera.log;
 
 /**
- * Where a frame is and how long, in the eight bytes that the index spends on a record. Only the low
- * bits of the segment's number fit; the oldest segment supplies the rest.
+ * Packs a frame's position and length into the eight bytes that the index uses per record. Only the
+ * low bits of the segment number fit, and the rest is derived from the number of the oldest
+ * segment.
  */
 final class FrameLocation {
   private static final int LENGTH_BITS = 21;

@@ -15,21 +15,22 @@ import tessera.runtime.Clock;
 import tessera.runtime.Disk;
 
 /**
- * Group commit. One write is in flight, and whatever arrives meanwhile goes in the next, so batches
- * grow with the load. Left at that, a loaded server would keep its disk busy all the time with
- * small writes, and the disk's interrupts would stall whichever thread shares their core. So after
- * a batch that many shared, the next waits until up to 2 ms have passed.
+ * Writes batches with group commit. One write is in flight, and changes that arrive meanwhile go
+ * into the next, so batches grow with the load. With that rule alone, a loaded server would keep
+ * its disk constantly busy with small writes, and the disk's interrupts would stall the thread that
+ * shares their core. After a batch with many changes, the next one is therefore delayed until up to
+ * 2 ms have passed.
  *
- * <p>It follows that a batch on disk proves that the one before it was synced. Nothing proves that
- * of the last batch, where damage would pass for a torn write; so a log that falls idle is
- * <em>sealed</em> with a batch that holds nothing.
+ * <p>Because writes are sequential, a batch on disk proves that the previous one was synced.
+ * Nothing proves that for the last batch, where damage would look like a torn write. A log that
+ * becomes idle is therefore <em>sealed</em> with an empty batch.
  */
 final class GroupCommitWriter {
-  /** So few changes in a batch are what one client causes, who must not be kept waiting. */
-  private static final int LONE_CHANGES = 3;
+  /** A single client causes up to this many changes per batch, and must not be delayed. */
+  private static final int SINGLE_CLIENT_CHANGES = 3;
 
-  private static final long REST_PER_CHANGE_NANOS = MICROSECONDS.toNanos(200);
-  private static final long LONGEST_REST_NANOS = MILLISECONDS.toNanos(2);
+  private static final long DELAY_PER_CHANGE_NANOS = MICROSECONDS.toNanos(200);
+  private static final long MAX_DELAY_NANOS = MILLISECONDS.toNanos(2);
 
   private record Waiter(long serial, Runnable action) {}
 
@@ -40,13 +41,16 @@ final class GroupCommitWriter {
   private final Runnable onSynced;
   private final BatchBuilder builder;
   private final Clock.Timer linger;
-  private final Clock.Timer rest;
+  private final Clock.Timer batchDelay;
   private final Counter heldBack;
   private final Counter syncs;
   private final Counter writtenBytes;
   private final Counter paddingBytes;
 
-  /** Closed and not yet synced. {@link Log#hasRoom} bounds them, and the waiters with them. */
+  /**
+   * The batches that are closed but not yet synced. {@link Log#hasRoom} bounds them and the
+   * waiters.
+   */
   private final ArrayDeque<Batch> closed = new ArrayDeque<>();
 
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
@@ -78,7 +82,7 @@ final class GroupCommitWriter {
         new BatchBuilder(
             tail, disk.sectorBytes(), settings.batchBytes(), oldestPinned, this::onClosed);
     this.linger = clock.timer(() -> urgentSerial = builder.serial());
-    this.rest = clock.timer(() -> {});
+    this.batchDelay = clock.timer(() -> {});
     this.heldBack =
         metrics.counter(
             "log_changes_held_back", "Changes that wait for the rest between two syncs to end.");
@@ -94,13 +98,13 @@ final class GroupCommitWriter {
     this.syncedFloor = tail.floor();
   }
 
-  /** Call once the recovered ledgers have their pins. */
+  /** Starts writing. Call this once the recovered ledgers have pinned their segments. */
   void start(long oldestPinned) {
-    // Damage may have sent a ledger back to a base from before the floor.
+    // Damage may have reverted a ledger to a base that is older than the floor.
     syncedFloor = Math.min(syncedFloor, oldestPinned);
     segments.onReached(LogOffset.segment(builder.end()));
     if (builder.serial() == 0) {
-      // The first batch tells recovery the salt, so it must hold nothing that a client chose.
+      // Recovery reads the salt from the first batch, so it must contain no client data.
       builder.close();
     } else {
       linger.setAfter(lingerNanos);
@@ -134,14 +138,15 @@ final class GroupCommitWriter {
   void flush() {
     runDueWaiters();
     if (mayClose()) {
-      if (openChanges > LONE_CHANGES) {
-        rest.setAfter(Math.min(openChanges * REST_PER_CHANGE_NANOS, LONGEST_REST_NANOS));
+      if (openChanges > SINGLE_CLIENT_CHANGES) {
+        batchDelay.setAfter(Math.min(openChanges * DELAY_PER_CHANGE_NANOS, MAX_DELAY_NANOS));
       }
       openChanges = 0;
       builder.close();
     }
     heldBack.add(
-        (rest.isSet() && urgentSerial == builder.serial() ? openChanges : 0) - heldBack.value());
+        (batchDelay.isSet() && urgentSerial == builder.serial() ? openChanges : 0)
+            - heldBack.value());
     if (mayWrite()) {
       Batch batch = closed.element();
       writing = true;
@@ -154,7 +159,7 @@ final class GroupCommitWriter {
   }
 
   private boolean mayClose() {
-    return closed.isEmpty() && urgentSerial == builder.serial() && !rest.isSet();
+    return closed.isEmpty() && urgentSerial == builder.serial() && !batchDelay.isSet();
   }
 
   private boolean mayWrite() {
@@ -191,7 +196,9 @@ final class GroupCommitWriter {
     runDueWaiters();
   }
 
-  /** An action that asks to be run again waits for the next flush. */
+  /**
+   * Runs the actions that are due. An action that registers itself again waits for the next flush.
+   */
   private void runDueWaiters() {
     for (int left = waiters.size(); left > 0 && hasDueWaiter(); left--) {
       waiters.remove().action().run();
@@ -202,7 +209,10 @@ final class GroupCommitWriter {
     return !waiters.isEmpty() && waiters.element().serial() <= syncedSerial;
   }
 
-  /** Includes the wait for a segment, which to those who need a sync is a stall like any other. */
+  /**
+   * Returns how long the oldest closed batch has been waiting. This includes waiting for a segment
+   * to be created, which stalls a sync just as a slow write does.
+   */
   long pendingForNanos() {
     return closed.isEmpty() ? 0 : clock.nanos() - pendingSinceNanos;
   }
@@ -211,7 +221,10 @@ final class GroupCommitWriter {
     return closedBytes + builder.openBytes();
   }
 
-  /** Whether reclaiming may write so much. A full disk leaves half a segment to view changes. */
+  /**
+   * Returns whether reclamation may write this many bytes. On a full disk, half a segment is
+   * reserved for view changes.
+   */
   boolean canAfford(long bytes) {
     return !segments.isFull() || bytes + segments.segmentBytes() / 2 <= segments.roomAfter(end());
   }
@@ -228,7 +241,7 @@ final class GroupCommitWriter {
     return builder.changeStart();
   }
 
-  /** No recovery will need a segment before this one. */
+  /** Returns the oldest segment that a recovery could still need. */
   long syncedFloor() {
     return syncedFloor;
   }

@@ -3,13 +3,15 @@ package tessera.log;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a ledger holds: its latest base, and the changes since. A running log and recovery both
- * build it with {@link #apply}, so they cannot disagree about what a change means.
+ * The in-memory content of a ledger: its latest base (see {@link StoredLedger}) and the changes
+ * since. Both normal operation and recovery build it with {@link #apply}, so they cannot interpret
+ * a change differently.
  */
 final class LedgerContents {
   /**
-   * What a base may cost beyond its frames, if it is alone in a batch that is then sealed. Padding
-   * is left out, since the {@link SegmentReclaimer} moves small bases a sector's worth at a time.
+   * The space that a base may take beyond its frames, if it is alone in a batch that is then
+   * sealed. Padding is not counted, because the {@link SegmentReclaimer} moves enough small bases
+   * at a time to fill a sector.
    */
   static final int BASE_OVERHEAD_BYTES = 2 * BatchHeader.BYTES;
 
@@ -87,7 +89,7 @@ final class LedgerContents {
     return basePosition;
   }
 
-  /** The size of the latest base, and so the best guess at the size of the next. */
+  /** Returns the size of the latest base, which is the best estimate of the size of the next. */
   long baseBytes() {
     return baseBytes;
   }

@@ -1,11 +1,12 @@
 package tessera.log;
 
 /**
- * One step of a change to a ledger. A change is one part or several, and happens whole or not at
- * all.
+ * One operation within a change to a ledger. A change consists of one or more operations, and is
+ * atomic.
  *
- * @param places the frames that hold its payload: one, unless it was too large for a batch
- * @param payload needed only for a state; the rest is read from its places on demand
+ * @param places the locations of the frames that hold the payload; there is one unless the payload
+ *     was too large for a batch
+ * @param payload is needed only for a state; other payloads are read from their frames on demand
  */
 record LedgerOperation(Kind kind, long index, long[] places, byte[] payload) {
   static final byte[] NO_PAYLOAD = {};
@@ -21,11 +22,11 @@ record LedgerOperation(Kind kind, long index, long[] places, byte[] payload) {
     STATE,
     CHECKPOINT,
     RECORD,
-    /** Carries the mark of damage into a base. */
+    /** Records in a base that the ledger is marked as damaged. */
     DAMAGED,
     /**
-     * A recovery found damage, and the ledger goes on from the change whose position is this part's
-     * index. What lies between is void.
+     * Records that a recovery found damage, and that the ledger continues from the change whose
+     * position is this operation's index. The changes in between are ignored.
      */
     RESUME;
 

@@ -3,34 +3,41 @@ package tessera.log;
 import java.util.List;
 
 /**
- * A server's durable storage: many {@link Ledger}s, interleaved. Changes take effect in memory at
- * once, and reach the disk in the order made, over all ledgers: a crash keeps a prefix of them.
+ * A server's durable storage: a write-ahead log in which many {@link Ledger}s are interleaved.
+ * Changes take effect in memory at once, and reach the disk in the order in which they were made,
+ * across all ledgers. A crash therefore preserves a prefix of them.
  */
 public interface Log {
-  /** Who keeps ledgers. Each numbers its own. */
+  /** The kinds of ledger. Each namespace has its own ledger numbers. */
   enum Namespace {
-    /** What a server knows of itself and its cluster. */
+    /** A server's information about itself and its cluster. */
     SERVER,
     /** A group's entries. */
     GROUP,
-    /** Records that can be done without: they need no checkpoint, and go with their segment. */
+    /** Dispensable records. They need no checkpoint, and are deleted with their segment. */
     HISTORY,
-    /** What is left of a group that this server was removed from. */
+    /** The tombstone of a group that this server was removed from. */
     TOMBSTONE
   }
 
-  /** The ledgers on a shelf that hold anything or were damaged, ascending. */
+  /**
+   * Returns the numbers of the namespace's ledgers that are non-empty or damaged, in ascending
+   * order.
+   */
   List<Integer> ledgers(Namespace namespace);
 
-  /** The ledger of that number, empty if it is new. */
+  /** Returns the ledger with that number, which is empty if it is new. */
   Ledger ledger(Namespace namespace, int number);
 
-  /** Runs the action once every change made so far is synced: in order, and never at once. */
+  /**
+   * Runs the action once every change made so far is synced. Actions run in order, and never within
+   * this call.
+   */
   void afterSync(Runnable action);
 
   /**
-   * False while the disk is full, or far behind. Changes are still taken, from a reserve that is
-   * meant for view changes and checkpoints; new edits must wait.
+   * Returns false while the disk is full or has a large backlog. Changes are still accepted, using
+   * a reserve that is meant for view changes and checkpoints, but new edits must wait.
    */
   boolean hasRoom();
 }

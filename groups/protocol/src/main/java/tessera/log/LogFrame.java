@@ -7,8 +7,8 @@ import java.util.List;
 import tessera.log.LedgerOperation.Kind;
 
 /**
- * A {@link LedgerOperation} on disk, or a piece of a large one, with a checksum of its own so that
- * it can be read alone. The frames of one change are consecutive.
+ * The on-disk form of a {@link LedgerOperation}, or of a piece of a large one. A frame has its own
+ * checksum, so it can be read by itself. The frames of one change are consecutive.
  *
  * <pre>
  * checksum:4  length:4  key:7  flags and kind:1  index:8  payload
@@ -23,7 +23,7 @@ record LogFrame(byte[] bytes, int offset) {
   /** The last frame of a change. */
   static final int CLOSES = 0x20;
 
-  /** The payload goes on in the next frame. */
+  /** The payload continues in the next frame. */
   static final int CONTINUES = 0x40;
 
   private static final List<Kind> KINDS = List.of(Kind.values());
@@ -45,7 +45,10 @@ record LogFrame(byte[] bytes, int offset) {
     INT.set(bytes, offset, checksum.of(position, bytes, offset + LENGTH, length - LENGTH));
   }
 
-  /** Whether this was written at that position, and ends by {@code limit}. */
+  /**
+   * Returns whether this is a valid frame that was written at that position and ends by {@code
+   * limit}.
+   */
   boolean isSound(Checksum checksum, long position, int limit) {
     return limit - offset >= HEADER_BYTES
         && length() >= HEADER_BYTES

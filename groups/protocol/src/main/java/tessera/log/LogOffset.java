@@ -1,6 +1,9 @@
 package tessera.log;
 
-/** A segment and an offset in it, packed so that later positions are larger numbers. */
+/**
+ * Packs a segment number and an offset into a {@code long}, so that later positions are larger
+ * numbers.
+ */
 final class LogOffset {
   static final long NONE = -1;
 

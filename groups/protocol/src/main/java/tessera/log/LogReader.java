@@ -10,16 +10,20 @@ import tessera.base.Counter;
 import tessera.base.Metrics;
 import tessera.runtime.Disk;
 
-/** Fetches payloads by their places: from the disk, or from batches that have yet to reach it. */
+/**
+ * Reads payloads by their frame locations, from the disk or from batches that are not yet synced.
+ */
 final class LogReader {
   private static final Logger LOG = LoggerFactory.getLogger(LogReader.class);
 
-  /** Skipping a page of other ledgers' frames is cheaper than asking the disk again. */
+  /** Reading past a page of other ledgers' frames is cheaper than another disk request. */
   private static final int MAX_GAP_BYTES = 4 << 10;
 
   private static final int MAX_SPAN_BYTES = 256 << 10;
 
-  /** A stretch of one segment that is read at once, and the frames wanted from it. */
+  /**
+   * A range of one segment that is read in one request, and the number of frames wanted from it.
+   */
   private static final class Span {
     final long start;
     final boolean synced;
@@ -43,7 +47,7 @@ final class LogReader {
   private final Checksum checksum;
   private final Counter failures;
 
-  /** Reads that needed no disk, until the end of the turn. */
+  /** The callbacks of reads that needed no disk access. They run at the end of the turn. */
   private final ArrayDeque<Runnable> finished = new ArrayDeque<>();
 
   LogReader(
@@ -56,7 +60,7 @@ final class LogReader {
         metrics.counter("log_read_failures_total", "Reads that met a bad checksum while running.");
   }
 
-  /** Gives the payloads later, up to the first that is damaged. */
+  /** Reads the payloads asynchronously. The result ends before the first damaged one. */
   void read(List<long[]> wanted, Consumer<List<byte[]>> done) {
     var read = new Read(wanted);
     for (Span span : read.onDisk) {
@@ -110,7 +114,9 @@ final class LogReader {
     }
   }
 
-  /** One request. It fixes its positions at the start, so later changes don't affect it. */
+  /**
+   * One read request. It resolves its positions at the start, so later changes do not affect it.
+   */
   private final class Read {
     final List<long[]> wanted;
     final long oldestSegment = segments.oldest();

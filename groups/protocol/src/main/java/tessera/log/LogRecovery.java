@@ -12,17 +12,19 @@ import tessera.log.LedgerOperation.Kind;
 import tessera.log.Log.Namespace;
 
 /**
- * Rebuilds the ledgers from the frames and flaws that the {@link LogScanner} finds.
+ * Rebuilds the ledgers from the frames and the flaws (lost frames) that the {@link LogScanner}
+ * finds.
  *
- * <p>A flaw <em>freezes</em> its ledger: later changes may rest on what was lost, so they are
- * skipped, and the ledger keeps what it held before. It thaws at a base, which rests on nothing, or
- * where an earlier recovery met the same flaw and {@linkplain Kind#RESUME resumed} from the same
- * contents. History does the reverse, and keeps what comes after the flaw.
+ * <p>After a flaw, a ledger's later changes are skipped, because they may depend on what was lost,
+ * and the ledger keeps its earlier content. Changes are applied again from the next base, which
+ * depends on nothing, or from where an earlier recovery found the same flaw and {@linkplain
+ * Kind#RESUME resumed} with the same content. A history ledger does the reverse, and keeps what
+ * comes after the flaw.
  */
 final class LogRecovery implements LogScanner.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(LogRecovery.class);
 
-  /** One ledger, as far as the log has been read. */
+  /** The state of one ledger, up to the point to which the log has been read. */
   static final class Recovered {
     private final long key;
     private LedgerContents contents = new LedgerContents();
@@ -46,7 +48,7 @@ final class LogRecovery implements LogScanner.Listener {
       return lastChange;
     }
 
-    /** Whether it has damage that no earlier recovery has put on record. */
+    /** Returns whether the ledger has damage that no earlier recovery has recorded. */
     boolean isFlawed() {
       return flawed;
     }
@@ -85,7 +87,7 @@ final class LogRecovery implements LogScanner.Listener {
       if (!hasBase && !isHistory()) {
         contents = new LedgerContents();
       }
-      // History needs no base, so its lack of one says nothing.
+      // A history ledger needs no base, so a missing base does not indicate damage.
       flawed |= !hasBase && (headMissing || !isHistory());
       if (flawed) {
         contents.markDamaged();
@@ -105,14 +107,14 @@ final class LogRecovery implements LogScanner.Listener {
   @Override
   public void onFrame(LogFrame frame, long position) {
     if (frame.has(LogFrame.OPENS)) {
-      abandonChange(); // If one was under way, a crash cut it short.
+      abandonChange(); // A crash interrupted any change that is still open.
       if (frame.has(LogFrame.CLOSES)) {
         ledger(frame.key()).onChange(List.of(toPart(frame, position)), position);
         return;
       }
       changeStart = position;
     } else if (changeStart == LogOffset.NONE) {
-      return; // Its start was reclaimed or damaged.
+      return; // The start of this change was reclaimed or damaged.
     }
     LedgerOperation part = toPart(frame, position);
     parts.add(partContinues ? join(parts.remove(parts.size() - 1), part) : part);
@@ -181,7 +183,7 @@ final class LogRecovery implements LogScanner.Listener {
     Recovered ledger = ledgers.get(key);
     if (ledger == null) {
       ledger = new Recovered(key);
-      ledger.flawed = blindFlaws > 0; // It may have begun in what was lost.
+      ledger.flawed = blindFlaws > 0; // The ledger may have begun in the lost data.
       ledgers.put(key, ledger);
     }
     return ledger;

@@ -9,24 +9,28 @@ import org.jspecify.annotations.Nullable;
 import tessera.runtime.Disk;
 
 /**
- * Reads the whole log once, and tells a torn tail from damage (Alagappan et al., FAST 2018).
+ * Reads the whole log once at startup, and distinguishes a torn tail from corruption (Alagappan et
+ * al., FAST 2018).
  *
- * <p>Each batch is judged when the next is found. If that one calls it synced, whatever is wrong
- * with it is damage, and the manifest says whose. If none does, it was never acknowledged: it
- * counts if it is whole, and is cut off otherwise.
+ * <p>Each batch is classified when the next one is found. If the next batch says that it was
+ * synced, any error in it is corruption, and the manifest identifies the affected ledgers. If no
+ * batch says so, it was never acknowledged: it is kept if it is complete, and discarded otherwise.
  */
 final class LogScanner {
-  /** Told what the log holds, in order. */
+  /** Receives the content of the log, in order. */
   interface Listener {
     void onFrame(LogFrame frame, long position);
 
-    /** One frame of this ledger's is lost. */
+    /** Reports that one frame of this ledger is lost. */
     void onFlaw(long key);
 
-    /** Something is lost here, and it may have been anybody's. */
+    /** Reports that data is lost here, and that it may have belonged to any ledger. */
     void onBlindFlaw();
 
-    /** The oldest segments are gone too soon. Told last, though it comes before all the rest. */
+    /**
+     * Reports that the oldest segments are missing although they are still needed. This is called
+     * last, although it concerns the start of the log.
+     */
     void onHeadMissing();
 
     void onTornTail();
@@ -40,13 +44,15 @@ final class LogScanner {
   private long judgedSerial = -1;
   private long floor;
 
-  /** The batch that waits to be judged. */
+  /** The batch that is waiting to be classified. */
   private @Nullable ScannedBatch latest;
 
-  /** The one after it, which may yet turn out to have been replaced. */
+  /**
+   * The batch after {@code latest}. A later batch with the same serial number may still replace it.
+   */
   private @Nullable ScannedBatch newest;
 
-  private boolean debrisAtEnd;
+  private boolean hasGarbageAtEnd;
 
   LogScanner(Disk disk, Listener listener) {
     this.disk = disk;
@@ -54,7 +60,7 @@ final class LogScanner {
     this.segments = disk.segments();
   }
 
-  /** Scans. The arguments are for a log that turns out to be new. */
+  /** Scans the log. The arguments are used only if the log turns out to be new. */
   LogTail scan(long newSalt, int newSegmentBytes) {
     OptionalLong salt = findSalt();
     if (salt.isEmpty()) {
@@ -77,7 +83,10 @@ final class LogScanner {
     return judgeLast(Objects.requireNonNull(latest));
   }
 
-  /** Only a header at the start of a segment is certain not to be some payload's imitation. */
+  /**
+   * Finds the log's salt. Only a header at the start of a segment is certain not to be a forgery
+   * inside a payload.
+   */
   private OptionalLong findSalt() {
     long[] salts =
         segments.stream()
@@ -116,24 +125,27 @@ final class LogScanner {
         onFound(batch, checksum);
         offset = skipZeros(bytes, LogOffset.offset(batch.end()));
       } else {
-        debrisAtEnd = true;
+        hasGarbageAtEnd = true;
         offset = skipZeros(bytes, offset + 1);
       }
     }
   }
 
-  /** A batch whose serial is used again was cut off by an earlier recovery, and is no witness. */
+  /**
+   * Handles a batch. If its serial number is reused later, an earlier recovery discarded it, and it
+   * proves nothing about the previous batch.
+   */
   private void onFound(ScannedBatch batch, Checksum checksum) {
     if (newest != null && newest.serial() != batch.serial()) {
       onBatch(newest, checksum);
     }
     newest = batch;
-    debrisAtEnd = false;
+    hasGarbageAtEnd = false;
   }
 
   private void onBatch(ScannedBatch next, Checksum checksum) {
     if (next.serial() <= judgedSerial) {
-      return; // Stale: the log has since gone on from an earlier place.
+      return; // This batch is stale: the log later continued from an earlier point.
     }
     long syncedThrough = next.header().syncedThrough();
     if (latest == null) {
@@ -144,7 +156,7 @@ final class LogScanner {
       accept(latest);
     }
     if (judgedSerial < next.serial() - 2) {
-      loseBlindly();
+      reportBlindFlaw();
     }
     if (judgedSerial < next.serial() - 1) {
       salvage(next.manifest(), syncedThrough, checksum);
@@ -153,7 +165,9 @@ final class LogScanner {
     latest = next;
   }
 
-  /** Takes a batch's frames if all are sound. If not, it is left to be salvaged. */
+  /**
+   * Accepts a batch's frames if all are valid. Otherwise the batch is left for {@link #salvage}.
+   */
   private void accept(ScannedBatch batch) {
     List<LogFrame> frames = batch.frames();
     if (frames == null) {
@@ -168,16 +182,16 @@ final class LogScanner {
     floor = batch.header().floor();
   }
 
-  /** Reads a damaged batch frame by frame, by the manifest that its successor holds. */
+  /** Reads a damaged batch frame by frame, using the manifest in the next batch. */
   private void salvage(byte @Nullable [] encoded, long end, Checksum checksum) {
     if (encoded == null || Arrays.equals(encoded, BatchManifest.UNKNOWN)) {
-      loseBlindly();
+      reportBlindFlaw();
       return;
     }
     BatchManifest.Listing listing = BatchManifest.read(encoded);
     long start = LogOffset.of(LogOffset.segment(end), listing.batchOffset());
     if (latest == null && start > LogOffset.of(oldestSegment(), 0)) {
-      loseBlindly(); // No earlier serial shows it, but more than this batch is missing.
+      reportBlindFlaw(); // No earlier serial shows it, but more than this batch is missing.
     }
     long framesBytes = listing.lines().stream().mapToLong(BatchManifest.Line::length).sum();
     if (framesBytes > LogOffset.offset(end)) {
@@ -204,15 +218,17 @@ final class LogScanner {
     if (last.isWhole()) {
       accept(last);
     }
-    if (!last.isWhole() || debrisAtEnd) {
+    if (!last.isWhole() || hasGarbageAtEnd) {
       listener.onTornTail();
     }
-    // Writing over a torn batch might, in another crash, supply just the bytes that it lacked.
+    // A torn batch is never overwritten, because another crash could then supply exactly the bytes
+    // that it lacked.
     long position = last.end();
     long sound = segmentAfterHoles(LogOffset.segment(position), header.segmentBytes());
     if (sound > LogOffset.segment(position)) {
-      // The skipped serial shows this flaw to later recoveries, which will look at another tail.
-      loseBlindly();
+      // The skipped serial number shows this flaw to later recoveries, which will see a different
+      // tail.
+      reportBlindFlaw();
       judgedSerial++;
       position = LogOffset.of(sound, 0);
     }
@@ -223,7 +239,9 @@ final class LogScanner {
     return tail(header.salt(), header.segmentBytes(), position, syncedThrough);
   }
 
-  /** The first segment, from this one on, after which none is missing or cut short. */
+  /**
+   * Returns the first segment, from this one on, after which no segment is missing or truncated.
+   */
   private long segmentAfterHoles(long from, int segmentBytes) {
     long sound = from;
     for (long segment = from; segment < endSegment(); segment++) {
@@ -252,7 +270,7 @@ final class LogScanner {
     manifestIsKnown = true;
   }
 
-  private void loseBlindly() {
+  private void reportBlindFlaw() {
     manifestIsKnown = false;
     listener.onBlindFlaw();
   }
@@ -281,7 +299,7 @@ final class LogScanner {
     if (from >= bytes.length || bytes[from] != 0) {
       return from;
     }
-    // The run ends where a byte first differs from the next, which the JVM finds many at a time.
+    // The zeros end where a byte first differs from the next. The JVM vectorises this search.
     int last = Arrays.mismatch(bytes, from, bytes.length - 1, bytes, from + 1, bytes.length);
     return last < 0 ? bytes.length : from + last + 1;
   }

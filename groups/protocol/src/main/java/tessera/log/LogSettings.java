@@ -3,17 +3,18 @@ package tessera.log;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
- * The log's sizes and paces.
+ * The size limits and timing of the log.
  *
  * @param segmentBytes the size of a new log's segments; an existing log keeps the size that it has
- * @param batchBytes the most that one write carries, and never over a quarter of a segment
- * @param spareSegments how many are made ahead of need: the reserve for when the disk is full
- * @param budgetBytes the size above which history is given up. The log outgrows it only to keep
+ * @param batchBytes the maximum size of one write, which is at most a quarter of a segment
+ * @param spareSegments how many segments are preallocated, as the reserve for a full disk
+ * @param budgetBytes the size above which history is discarded. The log exceeds it only to keep
  *     twice the size of all checkpoints, or while an owner declines to make one
  * @param backlogBytes how much may wait to be synced before {@link Log#hasRoom} is false
- * @param lingerNanos how long a history record, or the seal of the last batch, waits for company
- * @param reclaimPauseNanos the time between two small steps of reclaiming
- * @param retryNanos when to try again after a full disk, or an owner that made no checkpoint
+ * @param lingerNanos how long a history record, or the seal of the last batch, waits for other
+ *     changes to share its write
+ * @param reclaimPauseNanos the time between two small steps of reclamation
+ * @param retryNanos the delay before a retry after the disk was full or an owner made no checkpoint
  */
 public record LogSettings(
     int segmentBytes,
@@ -53,7 +54,10 @@ public record LogSettings(
     }
   }
 
-  /** Tiny segments and budget, so that a short simulation splits records, rolls and reclaims. */
+  /**
+   * Returns settings with tiny segments and a tiny budget, so that a short simulation splits
+   * records, fills segments and reclaims them.
+   */
   public static LogSettings small() {
     return new LogSettings(
         16 << 10,

@@ -1,15 +1,15 @@
 package tessera.log;
 
 /**
- * Where recovery leaves off and writing goes on.
+ * The end of the log as recovery found it, from which writing continues.
  *
- * @param oldestSegment the first that exists
- * @param endSegment the first that has yet to be created
- * @param position where the next batch goes
- * @param serial the next batch's
- * @param syncedThrough the end of the last batch that counts
- * @param manifest that batch's
- * @param floor that batch's
+ * @param oldestSegment the first segment that exists
+ * @param endSegment the first segment that has yet to be created
+ * @param position the position of the next batch
+ * @param serial the serial number of the next batch
+ * @param syncedThrough the end of the last accepted batch
+ * @param manifest the manifest of that batch
+ * @param floor the oldest segment that is needed, according to that batch
  */
 record LogTail(
     long salt,

@@ -6,21 +6,23 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The places of one ledger's consecutive records. Later records lie later in the log.
+ * Maps the indexes of one ledger's consecutive records to their frame locations. Records with
+ * higher indexes are later in the log.
  *
- * <p>They are kept in small chunks. One array would be copied at each growth, by us and then by the
- * collector, and a server's indexes come to a hundred megabytes.
+ * <p>The locations are kept in small chunks. A single array would be copied whenever it grew, first
+ * by this class and then by the garbage collector, and a server's indexes total a hundred
+ * megabytes.
  */
 final class RecordIndex {
   private static final int CHUNK = 32;
   private static final long[] NONE = {};
 
-  /** The place of each record's first frame. Record {@code i} is in slot {@code i % CHUNK}. */
+  /** The location of each record's first frame. Record {@code i} is in slot {@code i % CHUNK}. */
   private final List<long[]> chunks = new ArrayList<>();
 
   private long[] lastChunk = NONE;
 
-  /** All the places of the rare record that has several. */
+  /** All frame locations of the rare records that have several frames. */
   private @Nullable TreeMap<Long, long[]> split;
 
   private long first;
@@ -66,7 +68,7 @@ final class RecordIndex {
     }
   }
 
-  /** Drops the records after this index, or all of them if they don't lead up to it. */
+  /** Drops the records after this index, or all records if this index is not among them. */
   void endAt(long index) {
     if (!has(index)) {
       clear();

@@ -6,10 +6,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A sound header that recovery has found, and what it could read behind it.
+ * A valid batch header that recovery has found, and the content that it could read after it.
  *
- * @param manifest of the batch before; null if it fails its checksum
- * @param frames null unless all of them are sound
+ * @param manifest the manifest of the previous batch, or null if it fails its checksum
+ * @param frames the batch's frames, or null unless all of them are valid
  */
 record ScannedBatch(
     long position,

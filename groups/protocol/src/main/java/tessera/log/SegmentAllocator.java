@@ -8,8 +8,8 @@ import tessera.runtime.Clock;
 import tessera.runtime.Disk;
 
 /**
- * The run of segments on disk. Some are always made ahead of need, so a full disk shows itself
- * while there is still a reserve to write view changes and checkpoints to.
+ * Creates and deletes the log's consecutive segments. Some are always preallocated, so that a full
+ * disk is detected while there is still a reserve for view changes and checkpoints.
  */
 final class SegmentAllocator {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentAllocator.class);
@@ -27,7 +27,10 @@ final class SegmentAllocator {
   private boolean starved;
   private boolean deletingHelps = true;
 
-  /** The listener is told of a new spare as of a refused one: either may call for reclaiming. */
+  /**
+   * The listener is called after both a successful and a failed creation, because either may
+   * require reclamation.
+   */
   SegmentAllocator(
       Disk disk, LogTail tail, LogSettings settings, Runnable onCreationEnded, Clock clock) {
     this.disk = disk;
@@ -39,7 +42,7 @@ final class SegmentAllocator {
     this.end = tail.endSegment();
   }
 
-  /** The log has grown into this segment, whether it exists yet or not. */
+  /** Records that the log has grown into this segment, whether or not it exists yet. */
   void onReached(long segment) {
     invariant(
         segment - oldest < FrameLocation.MAX_SEGMENTS - SegmentReclaimer.SWEEP_SEGMENTS - 1,
@@ -85,7 +88,10 @@ final class SegmentAllocator {
     disk.delete(oldest++, this::onDeleted);
   }
 
-  /** If others take the room that we make, history is given up only at the pace of the retries. */
+  /**
+   * Retries a failed creation at once, but only once. If other programs take the freed space,
+   * history is then discarded only at the rate of the timed retries.
+   */
   private void onDeleted() {
     if (retry.isSet() && deletingHelps) {
       deletingHelps = false;
@@ -117,26 +123,32 @@ final class SegmentAllocator {
     return segmentBytes;
   }
 
-  /** How much can be written after this position without another segment. */
+  /** Returns how many bytes can be written after this position without another segment. */
   long roomAfter(long position) {
     return (end - LogOffset.segment(position)) * segmentBytes - LogOffset.offset(position);
   }
 
   /**
-   * Whether the log has gone more than a segment into its reserve while a spare is being created.
-   * That creation may yet be refused, and reclaiming would then have nothing left to write to.
+   * Returns whether the log has used more than one segment of its reserve while a spare is being
+   * created. That creation may still fail, and reclamation would then have no space left to write
+   * to.
    */
   boolean isOutrun() {
     boolean hasHadReserve = end > settings.spareSegments();
     return hasHadReserve && end < reached + settings.spareSegments();
   }
 
-  /** From a refused creation until the reserve is whole again; or near the index's limit. */
+  /**
+   * Returns true from a failed creation until the reserve is complete again, and also when the
+   * number of segments nears the limit of the index.
+   */
   boolean isFull() {
     return full || count() > FrameLocation.MAX_SEGMENTS / 2;
   }
 
-  /** Whether a segment should go, for the budget's sake or to make room for a spare. */
+  /**
+   * Returns whether a segment should be deleted, to meet the budget or to make room for a spare.
+   */
   boolean hasTooMany() {
     return starved
         || count() * segmentBytes > settings.budgetBytes()

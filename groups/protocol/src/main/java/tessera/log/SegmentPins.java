@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Which ledger needs the log from which segment on, oldest first. A new base is always at the log's
- * end, so the order of insertion is the order of age.
+ * Tracks the oldest segment that each ledger needs, which the ledger is said to pin. A new base is
+ * always at the end of the log, so insertion order is also age order.
  */
 final class SegmentPins {
   private record Pin(long segment, long baseBytes) {}
@@ -48,7 +48,7 @@ final class SegmentPins {
     return ledgers;
   }
 
-  /** About what it would take to write every ledger afresh. */
+  /** Returns roughly how many bytes it would take to rewrite every ledger. */
   long baseBytes() {
     return baseBytes;
   }

@@ -8,12 +8,13 @@ import tessera.base.Metrics;
 import tessera.runtime.Clock;
 
 /**
- * Frees segments, strictly oldest first: a change that dropped data thus always outlives that data,
- * and no recovery can bring it back. Ledgers that pin the oldest segment are moved forward a few at
- * a time, so that edits never wait behind thousands of checkpoints.
+ * Garbage-collects segments, strictly oldest first. A change that dropped data therefore always
+ * outlives that data, and no recovery can resurrect it. Ledgers that pin the oldest segment are
+ * rewritten at the end of the log a few at a time, so that edits never wait behind thousands of
+ * checkpoints.
  */
 final class SegmentReclaimer {
-  /** Every ledger's index forgets a freed segment by the time that so many more are freed. */
+  /** Every ledger's index drops a deleted segment before this many more segments are deleted. */
   static final int SWEEP_SEGMENTS = 64;
 
   private static final int MOVES_PER_STEP = 2;
@@ -28,7 +29,10 @@ final class SegmentReclaimer {
   private final Counter reclaimed;
   private final Counter moves;
 
-  /** Those that pinned the oldest segment when this round began, and have not been asked yet. */
+  /**
+   * The ledgers that pinned the oldest segment when this round began, and have yet to be asked to
+   * move.
+   */
   private final ArrayDeque<StoredLedger> round = new ArrayDeque<>();
 
   private long nextRoundNanos;
@@ -58,7 +62,7 @@ final class SegmentReclaimer {
     ledgers.add(ledger);
   }
 
-  /** Something has changed that may call for reclaiming, or allow it. */
+  /** Is called after a change that may require or allow reclamation. */
   void wake() {
     if (segments.hasTooMany()) {
       timer.setWithin(settings.reclaimPauseNanos());
@@ -88,7 +92,10 @@ final class SegmentReclaimer {
     wake();
   }
 
-  /** Otherwise the log would chase its own tail, rewriting live data for ever to no gain. */
+  /**
+   * Returns whether more than half of the log is garbage. Without this check, the log could rewrite
+   * live data forever without freeing space.
+   */
   private boolean isMostlyGarbage() {
     long filledSegments = LogOffset.segment(writer.end()) - segments.oldest();
     return (filledSegments - 1) * segments.segmentBytes() > 2 * pins.baseBytes();
@@ -104,9 +111,9 @@ final class SegmentReclaimer {
       nextRoundNanos = clock.nanos() + settings.retryNanos();
     }
     if (writer.backlogBytes() > settings.backlogBytes() / 2) {
-      return; // The next sync wakes us.
+      return; // The next sync wakes the reclaimer.
     }
-    // A full disk has no edits to delay, and its reserve must not be spent on padding.
+    // On a full disk there are no edits to delay, and the reserve must not be spent on padding.
     boolean isFull = segments.isFull();
     long enough = writer.backlogBytes() + settings.batchBytes() / (isFull ? 1 : 8);
     // A step's batch takes a whole sector, so small ledgers move together until they fill one.

@@ -8,11 +8,14 @@ import tessera.log.LogRecovery.Recovered;
 import tessera.runtime.Clock;
 import tessera.runtime.Disk;
 
-/** The {@link Log} on a {@link Disk}. Its owner calls {@link #flush} at the end of each turn. */
+/**
+ * The implementation of {@link Log} that stores segments on a {@link Disk}. Its owner calls {@link
+ * #flush} at the end of each turn.
+ */
 public final class SegmentedLog implements Log {
   private final LogSettings settings;
 
-  /** One for each ledger that was recovered or asked for. */
+  /** Every ledger that was recovered or requested, by key. */
   private final Long2ObjectHashMap<StoredLedger> ledgers = new Long2ObjectHashMap<>();
 
   private final SegmentPins pins = new SegmentPins();
@@ -43,7 +46,8 @@ public final class SegmentedLog implements Log {
   }
 
   /**
-   * Opens the log that is on the disk, or a new one. All that it then holds is synced.
+   * Opens the log that is on the disk, or creates a new one. Everything that it then contains is
+   * synced.
    *
    * @throws UnreadableLogException if a later release wrote it, or it is a mix of several logs
    */
@@ -113,12 +117,12 @@ public final class SegmentedLog implements Log {
     writer.flush();
   }
 
-  /** Whether {@link #flush} has work now. */
+  /** Returns whether {@link #flush} has work to do now. */
   public boolean wantsFlush() {
     return reader.wantsFlush() || writer.wantsFlush();
   }
 
-  /** How long the write in flight has taken so far; 0 if there is none. */
+  /** Returns how long the write in flight has taken so far, or 0 if there is none. */
   public long pendingForNanos() {
     return writer.pendingForNanos();
   }

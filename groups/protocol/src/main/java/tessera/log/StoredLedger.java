@@ -16,10 +16,11 @@ import tessera.log.LedgerOperation.Kind;
 import tessera.log.Log.Namespace;
 
 /**
- * Turns a ledger's operations into changes in the log.
+ * The implementation of {@link Ledger}, which translates its methods into changes in the log.
  *
- * <p>Its first change, and each checkpoint, is a <em>base</em>: all that the ledger must keep,
- * state included. Nothing before the latest base is needed, and no damage before it matters.
+ * <p>A ledger's first change, and each checkpoint, is a <em>base</em>: a self-contained copy of
+ * everything that the ledger must keep, including its state. Nothing before the latest base is
+ * needed, and damage before it does not matter.
  */
 final class StoredLedger implements Ledger {
   private static final int REPLAY_BYTES = 1 << 20;
@@ -33,7 +34,9 @@ final class StoredLedger implements Ledger {
   private @Nullable Runnable checkpointer;
   private long partsWritten;
 
-  /** The log's oldest when the index last forgot what was reclaimed. */
+  /**
+   * The log's oldest segment at the time when reclaimed records were last dropped from the index.
+   */
   private long oldestSegment;
 
   StoredLedger(
@@ -80,7 +83,7 @@ final class StoredLedger implements Ledger {
   @Override
   public long lastIndex() {
     if (isHistory()) {
-      forgetReclaimed(); // Any other ledger's last index is pinned.
+      forgetReclaimed(); // In other ledgers, the last record is pinned.
     }
     return contents.records().isEmpty() ? contents.checkpointIndex() : contents.records().last();
   }
@@ -208,7 +211,7 @@ final class StoredLedger implements Ledger {
     }
   }
 
-  /** Tells later recoveries what this one made of a flaw, so that they come to the same. */
+  /** Records how this recovery resolved a flaw, so that later recoveries reach the same result. */
   void recordDamage(long lastChangeKept) {
     if (needsCheckpointToMove()) {
       write(Kind.RESUME, OPENS | CLOSES, lastChangeKept, NO_PAYLOAD);
@@ -219,7 +222,7 @@ final class StoredLedger implements Ledger {
 
   void updatePin() {
     if (needsCheckpointToMove() || state() != null || wasDamaged()) {
-      // One whose base was lost holds on to the evidence of that, until its damage is on record.
+      // A ledger whose base was lost pins the evidence of the loss until its damage is recorded.
       long base = contents.basePosition();
       pins.pin(this, base == LogOffset.NONE ? 0 : LogOffset.segment(base), contents.baseBytes());
     } else {
@@ -228,7 +231,8 @@ final class StoredLedger implements Ledger {
   }
 
   /**
-   * Brings the index up to date. It is done when needed, as a segment holds thousands of ledgers.
+   * Drops reclaimed records from the index. This is done lazily, because a segment holds records of
+   * thousands of ledgers.
    */
   void forgetReclaimed() {
     if (oldestSegment < segments.oldest()) {

@@ -1,21 +1,21 @@
 /**
- * One segmented, checksummed log for all of a server's groups, with one sync for all that is
- * pending.
+ * A segmented, checksummed write-ahead log that all of a server's groups share, with one sync for
+ * all pending changes (group commit).
  *
- * <p>A segment is a run of batches, each of them one write that begins in a sector of its own:
+ * <p>A segment is a sequence of batches. Each batch is one write, and starts in a new sector:
  *
  * <pre>
  * | header | manifest of the batch before | frame | frame | ... | header | manifest | frame | ...
  * </pre>
  *
- * <p>A {@code StoredLedger} turns each operation into a change of one or more parts. The {@code
- * BatchBuilder} lays those out as frames, and the {@code GroupCommitWriter} syncs them. Memory
- * holds only states and the places of records, which the {@code LogReader} fetches. The {@code
- * SegmentReclaimer} frees old segments. At the start, the {@code LogScanner} finds which frames
- * count and which are lost, and {@code Recovery} finds what that means to each ledger. One bad bit
- * costs at most one ledger.
+ * <p>A {@code StoredLedger} turns each call into a change of one or more operations. The {@code
+ * BatchBuilder} serialises those as frames, and the {@code GroupCommitWriter} syncs them. Memory
+ * holds only the ledgers' states and the locations of their records, which the {@code LogReader}
+ * reads. The {@code SegmentReclaimer} deletes old segments. At startup, the {@code LogScanner}
+ * finds which frames are valid and which are lost, and {@code LogRecovery} derives the effect on
+ * each ledger. One flipped bit damages at most one ledger.
  *
- * <p>The server's one thread owns everything here; the disk works beside it.
+ * <p>The thread of the event loop owns everything here, and disk operations are asynchronous.
  */
 @NullMarked
 package tessera.log;

@@ -2,7 +2,9 @@ package tessera.runtime;
 
 import java.util.TreeSet;
 
-/** The time as the runtime last told it, and the timers that wait for it. */
+/**
+ * The current time, as last set by the event loop, and the timers that are scheduled against it.
+ */
 public final class Clock {
   public static final long NEVER = Long.MAX_VALUE;
 
@@ -73,7 +75,7 @@ public final class Clock {
       this.action = action;
     }
 
-    /** Replaces any earlier setting. */
+    /** Schedules the timer, replacing any earlier setting. */
     public void setAfter(long delayNanos) {
       cancel();
       dueNanos = nanos + Math.max(0, delayNanos);
@@ -81,7 +83,7 @@ public final class Clock {
       armed.add(this);
     }
 
-    /** Keeps an earlier setting if that is sooner. */
+    /** Schedules the timer, unless it is already due sooner. */
     public void setWithin(long delayNanos) {
       if (nanos + delayNanos < dueNanos) {
         setAfter(delayNanos);

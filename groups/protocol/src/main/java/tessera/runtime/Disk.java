@@ -5,14 +5,15 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * Numbered segment files. The work is done off the caller's thread, and callbacks come later, never
- * from within the call.
+ * Storage as numbered segment files. The work is done off the caller's thread, and callbacks run
+ * later, never from within the call.
  *
- * <p>Writes are carried out in the order asked. So are creations and deletions, but apart from the
- * writes, which must not wait behind them. A read is not affected by a deletion asked for after it.
+ * <p>Writes are carried out in the order requested. Creations and deletions are also ordered, but
+ * separately, so that writes do not wait behind them. A read is not affected by a deletion that is
+ * requested after it.
  *
- * <p>A failed write or sync stops the server: the kernel may have dropped the pages, so trying
- * again proves nothing (Rebello et al., ATC 2020).
+ * <p>A failed write or sync stops the server. The kernel may have dropped the pages, so a
+ * successful retry would prove nothing (Rebello et al., ATC 2020).
  */
 public interface Disk {
   /** The sector of current devices, and the page and block of the usual kernel and file systems. */
@@ -26,20 +27,23 @@ public interface Disk {
   /** The segments that exist, ascending, with all that they hold synced. Only for recovery. */
   List<Long> segments();
 
-  /** The size of a segment, in bytes. Only for recovery. */
+  /** Returns the size of a segment in bytes. Only recovery may call this. */
   int sizeOf(long segment);
 
   /** Reads and waits. Only for recovery, and to set aside a replica that is being erased. */
   byte[] readNow(long segment, int offset, int length);
 
-  /** May begin to read a whole segment; the supplier waits for it. Only for recovery. */
+  /**
+   * May start reading a whole segment in the background. The supplier blocks until the data is
+   * there. Only recovery may call this.
+   */
   default Supplier<byte[]> readAhead(long segment) {
     return () -> readNow(segment, 0, sizeOf(segment));
   }
 
   /**
-   * Durably makes a segment of zeros; a crash leaves all of it or nothing. The callback is told
-   * false if the disk is full.
+   * Durably creates a zero-filled segment, atomically with respect to crashes. The callback
+   * receives false if the disk is full.
    */
   void create(long segment, int bytes, Consumer<Boolean> done);
 
@@ -49,7 +53,7 @@ public interface Disk {
    */
   void write(long segment, int offset, byte[] bytes, Runnable synced);
 
-  /** Reads bytes that were synced earlier; what cannot be read is given as zeros. */
+  /** Reads bytes that were synced earlier. Unreadable bytes are returned as zeros. */
   void read(long segment, int offset, int length, Consumer<byte[]> done);
 
   /** Durably removes a segment. */

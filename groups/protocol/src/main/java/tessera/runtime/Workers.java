@@ -1,11 +1,11 @@
 package tessera.runtime;
 
 /**
- * Other threads, for work that touches nothing but what it is given. The core never depends on
- * them: whatever it hands over it could have done itself, and may ask back at any time.
+ * A pool of worker threads for jobs that touch only the data that they are given. The event loop
+ * never depends on the workers: it could run any job itself, and may take one back at any time.
  */
 public interface Workers {
-  /** For a server that has no core to spare. */
+  /** The empty pool, for a server that has no spare core. */
   Workers NONE =
       new Workers() {
         @Override
@@ -19,18 +19,21 @@ public interface Workers {
         }
       };
 
-  /** Work that has been handed over. */
+  /** A job that has been submitted to the workers. */
   interface Job {
-    /** Returns once the work is done, having done it here if nobody had begun. */
+    /** Returns once the job is done. It runs on the calling thread if no worker has started it. */
     void finish();
   }
 
-  /** Whether they have room for more, and the server's thread is busy enough to gain by it. */
+  /**
+   * Returns whether the workers have room for another job and the event loop is busy enough to
+   * benefit.
+   */
   boolean areWilling();
 
   /**
-   * {@code done} runs in a later turn on the server's own thread, even if that has finished the
-   * job.
+   * Submits a job. {@code done} runs on the event loop in a later turn, even if the event loop
+   * finished the job itself.
    */
   Job start(Runnable work, Runnable done);
 }

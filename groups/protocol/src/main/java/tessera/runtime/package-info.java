@@ -1,8 +1,10 @@
 /**
- * The core's whole view of the world: a network, a disk and a clock. The server implements them
- * with sockets and files, and the simulator with faults. Nothing else in the core does IO.
+ * The protocol's only interfaces to the outside world: a network, a disk, a clock and worker
+ * threads. A real server implements them with sockets and files, and the simulator with models that
+ * inject faults. The protocol code does no other I/O.
  *
- * <p>Every call and every callback here happens on the one thread that owns the server's state.
+ * <p>Every call and every callback here happens on the event loop, the one thread that owns the
+ * server's state.
  */
 @NullMarked
 package tessera.runtime;

@@ -6,7 +6,10 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** One server with a budget, and eight peers without, each way a small message a millisecond. */
+/**
+ * Tests one server that has a datagram budget against eight peers that have none. Each link carries
+ * one small message per millisecond in each direction.
+ */
 class DatagramPacerTest {
   private static final int BUDGET = 4_000;
 

@@ -54,7 +54,7 @@ final class HandshakeTest {
     assertThat(c.links.addressOf(a.id)).isEqualTo(a.address);
   }
 
-  /** JGroups' Reincarnation.txt. */
+  /** Covers the case in JGroups' Reincarnation.txt. */
   @Test
   void aRestartUnderTheSameAddressIsNoticedByThePeerThatSpeaksNext() {
     deliver(a, b);
@@ -92,7 +92,7 @@ final class HandshakeTest {
 
   @Test
   void theDelayedHandshakeOfADeadIncarnationCannotDisplaceItsSuccessor() {
-    // b meets a's challenge, but its answer is held up, so a has never seen that incarnation.
+    // b echoes a's challenge, but its answer is delayed, so a has never seen that incarnation.
     network.blocked = datagram -> datagram.isFrom(b);
     a.send(b, 0, MESSAGE);
     network.runMillis(2);
@@ -131,7 +131,8 @@ final class HandshakeTest {
     a.links.learn(twin.id, twin.address);
     deliver(twin, a);
 
-    // No incumbent can contest the name now, so only the memory of its session keeps it out.
+    // No incumbent can contest the name now, so only the list of retired incarnations keeps it
+    // out.
     network.kill(twin);
     long turnedAway = a.metric("datagrams_dropped_superseded_total");
     b.send(a, 0, MESSAGE);
@@ -355,7 +356,7 @@ final class HandshakeTest {
     assertThat(b.metric("datagrams_dropped_incompatible_total")).isEqualTo(2);
   }
 
-  /** Plays both steps of a's side of a handshake, and gives b's last word. */
+  /** Performs both steps of a's side of a handshake, and returns b's last hello. */
   private Hello greetAs(Formats.Range versions) {
     a.paused = true;
     Hello.Echo echo = Hello.Echo.NONE;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** An idle session is put away, and taken up again where it left off. */
+/** Tests that an idle session becomes dormant and later resumes where it left off. */
 class IdleSessionTest {
   private final TestNetwork network = new TestNetwork(1);
   private final TestServer a = network.start("a");

@@ -17,7 +17,10 @@ import tessera.base.Member;
 import tessera.link.Links.Protocol;
 import tessera.link.TestServer.Received;
 
-/** Three servers under random faults and restarts. {@code -Dlink.seeds=N} runs more seeds. */
+/**
+ * Tests three servers' links under random faults and restarts. {@code -Dlink.seeds=N} runs more
+ * seeds.
+ */
 final class LinkPropertiesTest {
   static LongStream seeds() {
     return LongStream.range(0, Long.getLong("link.seeds", 100));
@@ -80,7 +83,7 @@ final class LinkPropertiesTest {
       }
     }
 
-    /** Once faults stop, everything arrives, and then the links fall silent. */
+    /** Stops the faults, and checks that everything arrives and that the links then go quiet. */
     void healAndDrain() {
       network.loss = 0;
       network.garbling = 0;

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What loss costs, counted in datagrams and in round trips of 1 ms. */
+/** Tests the cost of packet loss, counted in datagrams and in round trips of 1 ms. */
 final class RetransmissionTest {
   private final TestNetwork network = new TestNetwork(1);
   private final TestServer a = network.start("a");

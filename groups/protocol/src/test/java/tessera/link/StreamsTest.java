@@ -12,7 +12,7 @@ import tessera.base.Member;
 import tessera.link.Links.Channel;
 import tessera.link.Links.Protocol;
 
-/** How streams share a link. A round trip takes 1 ms here. */
+/** Tests how streams share a link. A round trip takes 1 ms here. */
 final class StreamsTest {
   private static final int QUIET = 1_000_000;
 

@@ -18,7 +18,7 @@ import tessera.base.Address;
 import tessera.runtime.Clock;
 import tessera.runtime.Network;
 
-/** A seeded network in memory, with its own time, that can do anything UDP can. */
+/** A seeded, in-memory network with simulated time, which can inject any fault that UDP allows. */
 public final class TestNetwork {
   public static final long ONE_WAY_NANOS = MICROSECONDS.toNanos(500);
 
@@ -68,7 +68,7 @@ public final class TestNetwork {
     return server;
   }
 
-  /** Starts a server that knows of nobody. */
+  /** Starts a server that knows no other server's address. */
   public TestServer start(String name, Address address, byte[] secret) {
     var server = new TestServer(name, address, secret, this);
     servers.put(address, server);
@@ -79,7 +79,7 @@ public final class TestNetwork {
     servers.remove(server.address);
   }
 
-  /** Has a datagram arrive at once, whatever the conditions. */
+  /** Delivers a datagram at once, regardless of the network's conditions. */
   public void inject(Datagram datagram) {
     arrivals.add(new Arrival(nanos, scheduled++, datagram));
   }
@@ -88,7 +88,10 @@ public final class TestNetwork {
     run(nanos + MILLISECONDS.toNanos(millis), () -> false);
   }
 
-  /** Fails unless the goal is reached within the limit, and gives the milliseconds that it took. */
+  /**
+   * Runs until the goal is reached and returns the milliseconds taken. It fails if the limit passes
+   * first.
+   */
   public double runUntil(BooleanSupplier goal, long limitMillis) {
     long startNanos = nanos;
     run(nanos + MILLISECONDS.toNanos(limitMillis), goal);

@@ -61,7 +61,7 @@ public final class TestServer {
     links.register(Protocol.GROUP, new Recorder());
   }
 
-  /** Queues a message for its source to give up when polled, and gives the woken channel. */
+  /** Queues a message for the link to poll, and returns the woken channel. */
   public Channel send(TestServer to, int stream, byte[] message) {
     Backlog backlog =
         backlogs.computeIfAbsent(
@@ -101,14 +101,14 @@ public final class TestServer {
     socket.add(datagram);
   }
 
-  /** Gives the network's time at which the next turn is wanted. */
+  /** Runs one turn, and returns the network time at which the next one is needed. */
   long turn() {
     if (paused) {
       return Clock.NEVER;
     }
     clock.advance(
         network.nanos() - startNanos, NANOSECONDS.toMillis(network.nanos()) + wallOffsetMillis);
-    // Timers first: the worst order for a server that wakes from a pause.
+    // Timers run first, which is the worst order for a server that resumes after a pause.
     clock.runDueTimers();
     while (!socket.isEmpty()) {
       Datagram datagram = socket.remove();

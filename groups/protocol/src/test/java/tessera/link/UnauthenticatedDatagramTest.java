@@ -13,7 +13,7 @@ import tessera.base.ServerId;
 import tessera.runtime.Clock;
 import tessera.runtime.Network;
 
-/** What those without the secret can get out of a server. */
+/** Tests what a sender without the secret can make a server do. */
 final class UnauthenticatedDatagramTest {
   private static final int DATAGRAMS = 100_000;
   private static final long GAP_NANOS = 10_000;
@@ -62,7 +62,7 @@ final class UnauthenticatedDatagramTest {
     assertThat(clock.nextDueNanos()).isEqualTo(Clock.NEVER);
   }
 
-  /** Of every kind and version, and often of just the size that a genuine one has. */
+  /** Forges a datagram of any kind and version, often with exactly the size of a genuine one. */
   private static byte[] forgery(Random random) {
     int[] sizes = {
       random.nextInt(2 * DatagramHeader.MIN_DATAGRAM_BYTES),

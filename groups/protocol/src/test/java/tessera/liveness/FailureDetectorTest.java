@@ -15,11 +15,11 @@ import tessera.link.TestNetwork;
 import tessera.link.TestServer;
 import tessera.liveness.Liveness.Verdict;
 
-/** A round trip takes 1 ms here. */
+/** Tests the failure detector over a simulated network. A round trip takes 1 ms here. */
 final class FailureDetectorTest {
   private final TestNetwork network = new TestNetwork(1);
-  private final Judge a = new Judge(network, "a");
-  private final Judge b = new Judge(network, "b");
+  private final MonitoringServer a = new MonitoringServer(network, "a");
+  private final MonitoringServer b = new MonitoringServer(network, "b");
 
   @Test
   void aServerIsAliveOneRoundTripAfterItIsMonitoredThoughItDoesNotMonitorBack() {
@@ -54,7 +54,7 @@ final class FailureDetectorTest {
 
   @Test
   void idleNeighboursExchangeTenDatagramsASecondEachWay() {
-    befriend();
+    monitorEachOther();
     network.sent.clear();
     network.runMillis(10_000);
 
@@ -63,7 +63,7 @@ final class FailureDetectorTest {
 
   @Test
   void heartbeatsRideOnData() {
-    befriend();
+    monitorEachOther();
     network.sent.clear();
     for (int i = 0; i < 1_000; i++) {
       a.server.send(b.server, 1, new byte[100]);
@@ -76,7 +76,7 @@ final class FailureDetectorTest {
 
   @Test
   void aDeadServerIsSuspectedAndLaterGone() {
-    befriend();
+    monitorEachOther();
     network.kill(b.server);
 
     assertThat(network.runUntil(() -> a.verdict(b) == SUSPECTED, 400)).isGreaterThan(250);
@@ -87,7 +87,7 @@ final class FailureDetectorTest {
 
   @Test
   void aBusyServerThatFallsSilentIsSuspectedSooner() {
-    befriend();
+    monitorEachOther();
     converse(1_000);
     network.kill(b.server);
 
@@ -96,7 +96,7 @@ final class FailureDetectorTest {
 
   @Test
   void trafficThatComesAndGoesThroughFivePercentLossRaisesNoSuspicion() {
-    befriend();
+    monitorEachOther();
     network.loss = 0.05;
     for (int burst = 0; burst < 300; burst++) {
       converse(1_000);
@@ -116,7 +116,7 @@ final class FailureDetectorTest {
 
   @Test
   void aOneWayCutIsSuspectedFromBothSidesAndHealsAtTheNextBeat() {
-    befriend();
+    monitorEachOther();
     network.blocked = datagram -> datagram.isFrom(a.server);
     network.runUntil(() -> a.verdict(b) == SUSPECTED && b.verdict(a) == SUSPECTED, 500);
     network.runMillis(20_000);
@@ -128,7 +128,7 @@ final class FailureDetectorTest {
 
   @Test
   void aServerThatWasOnlySlowTwiceIsGivenLongerUntilThatWearsOff() {
-    befriend();
+    monitorEachOther();
     silenceFor(600);
     silenceFor(600);
     assertThat(a.verdictsOn(b)).filteredOn(SUSPECTED::equals).hasSize(2);
@@ -150,7 +150,7 @@ final class FailureDetectorTest {
 
   @Test
   void anHourOfFivePercentLossRaisesNoSuspicion() {
-    befriend();
+    monitorEachOther();
     network.loss = 0.05;
     network.runMillis(3_600_000);
 
@@ -161,7 +161,7 @@ final class FailureDetectorTest {
   /** Corosync #622: the congestion window stays full, but heartbeats are outside it. */
   @Test
   void dataThatLagsFarBehindRaisesNoSuspicion() {
-    befriend();
+    monitorEachOther();
     network.delayNanos =
         datagram ->
             datagram.bytes().length > 500 ? MILLISECONDS.toNanos(900) : TestNetwork.ONE_WAY_NANOS;
@@ -174,7 +174,7 @@ final class FailureDetectorTest {
 
   @Test
   void aPathTooSlowToBeAliveBreedsNoStormOfProbes() {
-    befriend();
+    monitorEachOther();
     network.delayNanos = datagram -> MILLISECONDS.toNanos(400);
     network.runMillis(30_000);
     network.sent.clear();
@@ -187,7 +187,7 @@ final class FailureDetectorTest {
   /** Galera #510 and TiKV #18916: the disk froze, but the network still answered. */
   @Test
   void aFrozenDiskCountsAsSilence() {
-    befriend();
+    monitorEachOther();
     b.stalledSinceNanos = network.nanos();
 
     assertThat(network.runUntil(() -> a.verdict(b) == SUSPECTED, 1_105)).isGreaterThan(999);
@@ -202,7 +202,7 @@ final class FailureDetectorTest {
 
   @Test
   void aServerThatWasPausedBlamesNobodyAndIsSoonAliveAgain() {
-    befriend();
+    monitorEachOther();
     b.server.paused = true;
     network.loss = 1;
     network.runMillis(20_000);
@@ -217,7 +217,7 @@ final class FailureDetectorTest {
 
   @Test
   void aServerThatWasPausedStillFindsWhoDiedMeanwhile() {
-    befriend();
+    monitorEachOther();
     b.server.paused = true;
     network.runMillis(1_000);
     network.kill(a.server);
@@ -246,8 +246,8 @@ final class FailureDetectorTest {
 
   @Test
   void aRestartTooQuickToBeMissedStillCountsAsAFlap() {
-    befriend();
-    new Judge(network, "b");
+    monitorEachOther();
+    new MonitoringServer(network, "b");
     network.runMillis(500);
 
     assertThat(a.verdictsOn(b)).containsExactly(ALIVE);
@@ -269,7 +269,7 @@ final class FailureDetectorTest {
   @Test
   void heartbeatsCarryRoomAndTheWallClock() {
     b.server.wallOffsetMillis = 3_600_000;
-    befriend();
+    monitorEachOther();
     network.runMillis(33);
     long error = a.detector.wallMillis(b.id).orElseThrow() - b.server.clock.wallMillis();
     assertThat(error).isBetween(-2L, 0L);
@@ -284,7 +284,7 @@ final class FailureDetectorTest {
 
   @Test
   void aListenerMayMonitorAndRelease() {
-    befriend();
+    monitorEachOther();
     var other = new ServerId("other");
     a.detector.monitor(other);
     a.detector.addListener(
@@ -299,7 +299,7 @@ final class FailureDetectorTest {
     assertThat(a.verdict(b)).isEqualTo(UNKNOWN);
   }
 
-  private void befriend() {
+  private void monitorEachOther() {
     a.detector.monitor(b.id);
     b.detector.monitor(a.id);
     network.runMillis(2_000);
@@ -329,7 +329,7 @@ final class FailureDetectorTest {
   private record Told(ServerId server, Verdict verdict) {}
 
   /** A server with a detector, a disk, and a record of what its listener was told. */
-  private static final class Judge implements DiskHealth {
+  private static final class MonitoringServer implements DiskHealth {
     final TestNetwork network;
     final TestServer server;
     final ServerId id;
@@ -338,7 +338,7 @@ final class FailureDetectorTest {
     long stalledSinceNanos = -1;
     boolean hasRoom = true;
 
-    Judge(TestNetwork network, String name) {
+    MonitoringServer(TestNetwork network, String name) {
       this.network = network;
       server = network.start(name);
       id = server.id;
@@ -348,11 +348,11 @@ final class FailureDetectorTest {
       detector = made;
     }
 
-    Verdict verdict(Judge other) {
+    Verdict verdict(MonitoringServer other) {
       return detector.verdict(other.id);
     }
 
-    List<Verdict> verdictsOn(Judge other) {
+    List<Verdict> verdictsOn(MonitoringServer other) {
       return told.stream().filter(t -> t.server().equals(other.id)).map(Told::verdict).toList();
     }
 

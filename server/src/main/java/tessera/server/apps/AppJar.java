@@ -20,8 +20,8 @@ import tessera.app.App;
 import tessera.server.runtime.StartupException;
 
 /**
- * A user's jar, read whole. A loader that read classes as they were needed would mix two versions
- * if the file were replaced under a running server.
+ * A user's jar, read entirely into memory. A loader that read classes lazily would mix two versions
+ * if the file were replaced while the server is running.
  */
 public final class AppJar {
   private static final String SERVICES = "META-INF/services/" + App.class.getName();
@@ -34,7 +34,7 @@ public final class AppJar {
     this.file = file;
     try (var zip = new ZipFile(file.toFile())) {
       for (ZipEntry entry : Collections.list(zip.entries())) {
-        if (!entry.isDirectory() && !tellsOfTheBuild(entry.getName())) {
+        if (!entry.isDirectory() && !isBuildMetadata(entry.getName())) {
           entries.put(entry.getName(), zip.getInputStream(entry).readAllBytes());
         }
       }
@@ -43,7 +43,9 @@ public final class AppJar {
     }
   }
 
-  /** A digest of its content, so that nobody can forget to change it. */
+  /**
+   * Returns the version, which is a digest of the content so that nobody can forget to change it.
+   */
   public String version() {
     try {
       var digest = MessageDigest.getInstance("SHA-256");
@@ -82,12 +84,15 @@ public final class AppJar {
     }
   }
 
-  /** These differ between two builds of the same code, as timestamps do. */
-  private static boolean tellsOfTheBuild(String name) {
+  /** Matches the entries that, like timestamps, differ between two builds of the same code. */
+  private static boolean isBuildMetadata(String name) {
     return name.equals("META-INF/MANIFEST.MF") || name.startsWith("META-INF/maven/");
   }
 
-  /** Prefers the jar's classes to the server's, but for the interfaces that the two share. */
+  /**
+   * A child-first class loader. It prefers the jar's classes to the server's, except for the app
+   * API that the two share.
+   */
   private final class Loader extends ClassLoader {
     Loader() {
       super(App.class.getClassLoader());

@@ -11,11 +11,11 @@ import tessera.jsondoc.JsonApp;
 import tessera.server.gateway.json.NameSyntax;
 import tessera.server.runtime.StartupException;
 
-/** All the apps of one server. */
+/** Loads all the apps of one server. */
 public final class AppLoader {
   private AppLoader() {}
 
-  /** The built-in apps, and then each jar's, in the order given. */
+  /** Returns the built-in apps, followed by each jar's apps in the order given. */
   public static List<App> with(List<Path> jars) {
     List<App> apps = new ArrayList<>(List.of(new BerthPlanApp(), new JsonApp()));
     List<String> taken = new ArrayList<>(apps.stream().map(App::name).toList());

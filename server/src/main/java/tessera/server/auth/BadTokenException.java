@@ -1,6 +1,6 @@
 package tessera.server.auth;
 
-/** A token that proves nothing. The message says why, and never quotes the token. */
+/** Thrown when a token cannot be verified. The message says why, and never quotes the token. */
 public final class BadTokenException extends Exception {
   private final boolean mayPass;
 
@@ -17,7 +17,10 @@ public final class BadTokenException extends Exception {
     return new BadTokenException(message, true);
   }
 
-  /** Whether the token may well be good, and this server just can't tell yet. */
+  /**
+   * Returns whether the failure is transient: the token may be valid, but this server cannot verify
+   * it yet.
+   */
   public boolean mayPass() {
     return mayPass;
   }

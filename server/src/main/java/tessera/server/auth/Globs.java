@@ -2,7 +2,7 @@ package tessera.server.auth;
 
 import java.util.List;
 
-/** Patterns in which {@code *} matches anything, and nothing else is special. */
+/** Matches glob patterns, in which {@code *} matches anything and no other character is special. */
 public final class Globs {
   private Globs() {}
 
@@ -15,7 +15,7 @@ public final class Globs {
     return false;
   }
 
-  /** Backs up only to the latest star, so no glob takes exponential time as a regex could. */
+  /** Backtracks only to the latest star, so no glob takes exponential time as a regex could. */
   private static boolean matches(String glob, String text) {
     int inGlob = 0;
     int inText = 0;

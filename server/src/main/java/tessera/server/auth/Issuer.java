@@ -10,11 +10,11 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What an identity provider's tokens must say, and how they grant rights: by roles named {@code
- * tessera:admin}, {@code tessera:read:GLOB} and {@code tessera:write:GLOB}. A provider serves other
- * applications too, so a bare claim such as {@code admin} means nothing here.
+ * The claims that an identity provider's tokens must have, and how they grant rights. Rights come
+ * from roles named {@code tessera:admin}, {@code tessera:read:GLOB} and {@code tessera:write:GLOB}.
+ * A provider serves other applications too, so a bare claim such as {@code admin} is ignored.
  *
- * @param rolesClaim the claim that lists the roles; dots lead into nested objects
+ * @param rolesClaim the claim that lists the roles; dots select nested objects
  */
 public record Issuer(String name, String audience, String rolesClaim) {
   /** A token is used the moment it is issued, and the provider's clock may be ahead. */
@@ -24,7 +24,10 @@ public record Issuer(String name, String audience, String rolesClaim) {
   private static final String READ = "tessera:read:";
   private static final String WRITE = "tessera:write:";
 
-  /** For claims whose signature is good, and that have a subject and an expiry. */
+  /**
+   * Maps claims to rights. The caller has checked the signature, and that there is a subject and an
+   * expiry.
+   */
   Rights rightsOf(JWTClaimsSet claims, long nowMillis) throws BadTokenException {
     if (!name.equals(claims.getIssuer()) || !claims.getAudience().contains(audience)) {
       throw new BadTokenException("the token's `iss` or `aud` is not this cluster's");
@@ -34,7 +37,8 @@ public record Issuer(String name, String audience, String rolesClaim) {
       throw new BadTokenException("the token is not valid yet");
     }
     String subject = claims.getSubject();
-    // Half a surrogate pair has no UTF-8, so two subjects that differed there would become one.
+    // A lone surrogate has no UTF-8 encoding, so two subjects that differed only there would
+    // collide.
     if (subject.isEmpty()
         || subject.length() > Rights.MAX_SUBJECT_CHARS
         || !UTF_8.newEncoder().canEncode(subject)) {
@@ -50,7 +54,7 @@ public record Issuer(String name, String audience, String rolesClaim) {
   }
 
   private List<String> rolesIn(Map<String, Object> claims) {
-    // Some providers name a claim by a URL, whose dots lead nowhere.
+    // Some providers name a claim by a URL, whose dots do not mean nesting.
     Object value = claims.containsKey(rolesClaim) ? claims.get(rolesClaim) : nestedIn(claims);
     var roles = new ArrayList<String>();
     if (value instanceof String words) {

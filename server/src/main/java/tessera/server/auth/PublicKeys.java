@@ -27,9 +27,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The keys that an identity provider publishes (a JWKS, RFC 7517). They are fetched on a thread of
- * their own, each minute and when a token names a new one, so no client waits behind the provider.
- * While it is down the last keys stay in force.
+ * The keys that an identity provider publishes (a JWKS, RFC 7517). A dedicated thread fetches them
+ * each minute and whenever a token names an unknown key, so no client waits for the provider. While
+ * the provider is down, the last keys stay in force.
  */
 public final class PublicKeys implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PublicKeys.class);
@@ -53,7 +53,7 @@ public final class PublicKeys implements AutoCloseable {
 
   private Runnable onChange = () -> {};
 
-  /** However many forged tokens name unknown keys, the provider gets {@code rest} after a fetch. */
+  /** Fetches are at least {@code rest} apart, however many forged tokens name unknown keys. */
   public PublicKeys(URI url, Duration rest) {
     this.url = url;
     this.rest = rest;
@@ -65,13 +65,18 @@ public final class PublicKeys implements AutoCloseable {
     fetcher.scheduleWithFixedDelay(this::fetchSoon, 0, REFRESH_SECONDS, SECONDS);
   }
 
-  /** Never for an HMAC, whose key a forger could take to be one of these public ones. */
+  /**
+   * Excludes HMAC algorithms, since a forger could use one of these public keys as the HMAC key.
+   */
   static boolean couldVerify(JWSAlgorithm algorithm) {
     return JWSAlgorithm.Family.RSA.contains(algorithm)
         || JWSAlgorithm.Family.EC.contains(algorithm);
   }
 
-  /** Only published keys count, never those that a token's header brings or points to. */
+  /**
+   * Verifies the signature against the published keys only, never against a key that the token's
+   * header embeds or links to.
+   */
   void verify(SignedJWT token) throws BadTokenException, JOSEException {
     List<JWK> known = keys;
     List<JWK> candidates =
@@ -88,7 +93,7 @@ public final class PublicKeys implements AutoCloseable {
     throw new BadTokenException("the token was not signed with a key of the identity provider's");
   }
 
-  /** Whether a fetch is under way now. */
+  /** Starts a fetch if the rate limit allows, and returns whether one is in progress. */
   private synchronized boolean fetchSoon() {
     if (!fetching && System.nanoTime() - restsUntilNanos >= 0) {
       fetching = true;

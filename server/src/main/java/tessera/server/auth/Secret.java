@@ -9,7 +9,10 @@ import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 
-/** The cluster's secret. Each use takes its own key from it, so none can be turned on another. */
+/**
+ * The cluster's secret. Each use derives its own key from it, so that the output of one use cannot
+ * be replayed in another.
+ */
 public final class Secret {
   public static final int MIN_BYTES = 32;
 
@@ -23,7 +26,7 @@ public final class Secret {
     return bytes.clone();
   }
 
-  /** Tells secrets apart, for people, and is safe to show. */
+  /** Returns a short identifier by which operators tell secrets apart. It is safe to display. */
   public String fingerprint() {
     return HexFormat.of().formatHex(keyFor("tessera fingerprint"), 0, 4);
   }
@@ -38,7 +41,10 @@ public final class Secret {
     return fingerprint().hashCode();
   }
 
-  /** 32 bytes that tell nothing of the secret, or of the key for any other purpose. */
+  /**
+   * Derives a 32-byte key that reveals nothing about the secret, or about the key for any other
+   * purpose.
+   */
   public byte[] keyFor(String purpose) {
     try {
       Mac mac = Mac.getInstance("HmacSHA256");

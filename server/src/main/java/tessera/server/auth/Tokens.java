@@ -26,12 +26,18 @@ public final class Tokens {
   private static final String PURPOSE = "tessera token v1";
   private static final int MAX_TOKEN_CHARS = 32 << 10;
 
-  /** By size, not by number: the bearer of one token can spell it in endless ways. */
+  /**
+   * The cache is bounded by size rather than by count, because one token can be encoded in endless
+   * ways.
+   */
   private static final int MAX_CACHED_CHARS = 16 << 20;
 
   private record Provider(Issuer issuer, PublicKeys keys) {}
 
-  /** Genuine tokens. When a key changes it is replaced whole, so no old verdict slips back in. */
+  /**
+   * Verified tokens. The whole cache is replaced when a key changes, so that a concurrent
+   * verification cannot add a stale result.
+   */
   private record Cache(Map<String, Rights> rights, AtomicLong chars) {
     Cache() {
       this(new ConcurrentHashMap<>(), new AtomicLong());
@@ -56,7 +62,9 @@ public final class Tokens {
     this.provider = provider;
   }
 
-  /** Also takes what {@code issuer} signs, and starts fetching its keys. */
+  /**
+   * Returns a verifier that also accepts what {@code issuer} signs, and starts fetching its keys.
+   */
   public static Tokens trusting(Secrets secrets, Issuer issuer, PublicKeys keys) {
     var tokens = new Tokens(secrets, new Provider(issuer, keys));
     keys.start(tokens::onKeysChanged);
@@ -72,7 +80,7 @@ public final class Tokens {
     onKeysChanged();
   }
 
-  /** Tells, on any thread, when a token that was good may no longer be. */
+  /** The listener is called, on any thread, when tokens that were valid may no longer be. */
   public void addListener(Runnable listener) {
     listeners.add(listener);
   }
@@ -139,7 +147,7 @@ public final class Tokens {
           globs(claims, "write"),
           claims.getExpirationTime().toInstant().toEpochMilli());
     } catch (ParseException | JOSEException | RuntimeException e) {
-      // Nimbus lets some garbage, such as a header of `null`, out as an unchecked exception.
+      // Nimbus throws unchecked exceptions for some garbage, such as a header of `null`.
       throw new BadTokenException("the token is not a signed JWT; get one from `tessera token`");
     }
   }

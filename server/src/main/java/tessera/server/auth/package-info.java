@@ -1,6 +1,6 @@
 /**
- * Who a client is and what it may do: tokens signed under the cluster's secret or by the operator's
- * identity provider, and the rights that they carry. Safe to use from any thread.
+ * Authentication and authorization: tokens signed with the cluster's secret or by the operator's
+ * identity provider, and the rights that they carry. Everything here is thread-safe.
  */
 @NullMarked
 package tessera.server.auth;

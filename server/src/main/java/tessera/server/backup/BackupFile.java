@@ -23,8 +23,8 @@ import tessera.base.Formats;
 import tessera.base.MalformedException;
 
 /**
- * A backup on a disk: {@link #MAGIC}, the {@link Formats#DISK} version, records that each begin
- * with their length, the last of them the manifest, and the SHA-256 of all that.
+ * Reads a backup file. The file consists of {@link #MAGIC}, the {@link Formats#DISK} version,
+ * length-prefixed records of which the last is the manifest, and the SHA-256 of all that.
  */
 public final class BackupFile implements Closeable {
   static final byte[] MAGIC = "tessera backup\n".getBytes(US_ASCII);
@@ -68,9 +68,9 @@ public final class BackupFile implements Closeable {
   }
 
   /**
-   * Reads every byte of it.
+   * Opens the file and verifies its checksum, which reads every byte.
    *
-   * @throws BackupException if one is not as it was written
+   * @throws BackupException if the file is damaged
    */
   public static BackupFile open(Path path) throws IOException {
     FileChannel channel = FileChannel.open(path, READ);
@@ -93,12 +93,12 @@ public final class BackupFile implements Closeable {
     }
   }
 
-  /** Tells this backup from any other. */
+  /** Returns an id that distinguishes this backup from all others. */
   public long id() {
     return id;
   }
 
-  /** Good until this is closed. */
+  /** Returns the contents, which can be read until this file is closed. */
   public BackupArchive archive(List<App> apps) {
     return new BackupArchive(manifest, this::record, apps);
   }

@@ -19,8 +19,8 @@ import tessera.backup.BackupManifest;
 import tessera.base.Formats;
 
 /**
- * Writes a {@link BackupFile} as a draft beside its place, for its owner's eyes only. So a backup
- * that fails leaves the last good one as it was.
+ * Writes a {@link BackupFile} to a temporary file beside the target, which only its owner can read.
+ * A backup that fails therefore leaves the previous one intact.
  */
 public final class BackupWriter implements Closeable {
   private final Path target;
@@ -43,7 +43,7 @@ public final class BackupWriter implements Closeable {
     out.writeInt(Formats.DISK_WRITTEN);
   }
 
-  /** Gives the record's number. */
+  /** Appends a record, and returns its number. */
   public int append(byte[] record) {
     try {
       out.writeInt(record.length);
@@ -64,7 +64,7 @@ public final class BackupWriter implements Closeable {
     return BackupFile.open(draft);
   }
 
-  /** Puts the finished draft in its place. */
+  /** Atomically renames the finished draft to the target. */
   public void publish() throws IOException {
     Files.move(draft, target, ATOMIC_MOVE);
     try (FileChannel entries = FileChannel.open(folder, READ)) {

@@ -15,12 +15,12 @@ import tessera.runtime.Clock;
 import tessera.runtime.Disk;
 
 /**
- * What a server would find if it started on a disk. It is the server's own recovery that looks, and
- * that checks every batch of the log against its checksum.
+ * The result of checking a stopped server's disk. The check runs the server's own recovery code,
+ * which verifies every batch of the log against its checksum.
  *
  * @param hasTornTail whether the last write was unfinished, as after any crash; nothing is lost
- * @param flaws the places where synced bytes are lost
- * @param damaged the boards whose replicas would have to be mended from their peers
+ * @param flaws the number of places where synced bytes are lost
+ * @param damaged the boards whose replicas would have to be repaired from their peers
  */
 public record DiskAudit(
     int segments, int replicas, boolean hasTornTail, long flaws, List<String> damaged) {

@@ -30,9 +30,9 @@ import tessera.base.MalformedException;
 import tessera.base.ServerId;
 
 /**
- * A cluster by way of HTTP. A request goes straight to one of its board's servers, so that no one
- * server carries the whole backup, and on to others if that fails. Answers are given on the thread
- * that calls {@link #await}.
+ * The HTTP client through which backups and restores reach a cluster. A request goes directly to
+ * one of its board's servers, so that no single server carries the whole backup, and is retried on
+ * others if that fails. Callbacks run on the thread that calls {@link #await}.
  */
 public final class HttpCluster implements ClusterClient, AutoCloseable {
   private static final String PATH = "/v1/archival?timeoutMs=3000";
@@ -41,8 +41,11 @@ public final class HttpCluster implements ClusterClient, AutoCloseable {
   private static final long FIRST_PAUSE_MILLIS = 10;
   private static final long LONGEST_PAUSE_MILLIS = 500;
 
-  /** A paused server would otherwise cost every request that it is offered a timeout. */
-  private static final long SHUN_NANOS = SECONDS.toNanos(10);
+  /**
+   * A server that failed is avoided for this long. Otherwise a paused server would cost every
+   * request a timeout.
+   */
+  private static final long AVOID_NANOS = SECONDS.toNanos(10);
 
   private final URI entrance;
   private final Map<ServerId, URI> urls;
@@ -52,13 +55,13 @@ public final class HttpCluster implements ClusterClient, AutoCloseable {
   private final Map<URI, Long> failedAtNanos = new ConcurrentHashMap<>();
   private final Map<String, List<ServerId>> rosters = new HashMap<>();
 
-  /** As long as the number of requests under way, which the asker bounds. */
+  /** The queue's length is at most the number of requests in flight, which the caller bounds. */
   private final BlockingQueue<Runnable> answers = new LinkedBlockingQueue<>();
 
   /**
-   * Only {@code entrance} need be within the operator's reach.
+   * Only {@code entrance} needs to be reachable from the operator's machine.
    *
-   * @param patience for how long one request is tried
+   * @param patience how long one request is retried
    */
   public HttpCluster(
       URI entrance, Map<ServerId, URI> urls, String token, int width, Duration patience) {
@@ -70,7 +73,7 @@ public final class HttpCluster implements ClusterClient, AutoCloseable {
     this.callers = Executors.newFixedThreadPool(width);
   }
 
-  /** Starts a task, and gives it its answers until it has a result. */
+  /** Starts a task, and runs its callbacks until it produces a result. */
   public <T> T await(Consumer<Consumer<T>> task) throws InterruptedException {
     List<T> result = new ArrayList<>(1);
     task.accept(result::add);
@@ -85,7 +88,7 @@ public final class HttpCluster implements ClusterClient, AutoCloseable {
     List<URI> choices = choicesFor(request);
     callers.execute(
         () -> {
-          Answer given = insist(request, choices);
+          Answer given = sendWithRetries(request, choices);
           answers.add(
               () -> {
                 if (given instanceof Answer.Listing page) {
@@ -102,8 +105,8 @@ public final class HttpCluster implements ClusterClient, AutoCloseable {
   }
 
   /**
-   * Followers come first, as they have less to do. The copy comes from another than the rest, so
-   * that two replicas agree on what is kept.
+   * Orders the servers to try. Followers come first, as they have less load. The copy is read from
+   * a different server than the other requests, so that two replicas agree on what is backed up.
    */
   private List<URI> choicesFor(BackupRequest request) {
     List<ServerId> roster = rosters.get(request.board());
@@ -116,13 +119,13 @@ public final class HttpCluster implements ClusterClient, AutoCloseable {
     return choices;
   }
 
-  private Answer insist(BackupRequest request, List<URI> choices) {
+  private Answer sendWithRetries(BackupRequest request, List<URI> choices) {
     var body = new Encoder();
     request.write(body);
     long deadlineNanos = System.nanoTime() + patience.toNanos();
     long pauseMillis = FIRST_PAUSE_MILLIS;
     for (int attempt = 0; ; attempt++) {
-      List<URI> usable = choices.stream().filter(url -> !isShunned(url)).toList();
+      List<URI> usable = choices.stream().filter(url -> !isAvoided(url)).toList();
       List<URI> among = usable.isEmpty() ? choices : usable;
       Answer answer = attempt(among.get(attempt % among.size()), body.toBytes());
       boolean mayPass = answer instanceof Answer.Refused || answer instanceof Answer.Unknown;
@@ -138,9 +141,9 @@ public final class HttpCluster implements ClusterClient, AutoCloseable {
     }
   }
 
-  private boolean isShunned(URI url) {
+  private boolean isAvoided(URI url) {
     Long failedNanos = failedAtNanos.get(url);
-    return failedNanos != null && System.nanoTime() - failedNanos < SHUN_NANOS;
+    return failedNanos != null && System.nanoTime() - failedNanos < AVOID_NANOS;
   }
 
   private Answer attempt(URI url, byte[] body) {

@@ -8,11 +8,12 @@ import java.util.Optional;
 import java.util.TreeMap;
 
 /**
- * Compares the hashes of one board's replicas. On a busy board no two are seen at the same {@code
- * seq}, so each is compared with what the furthest one's history says that the hash was there.
+ * Compares the hashes of one board's replicas. On a busy board no two are observed at the same
+ * {@code seq}, so each is compared with the hash that the most advanced replica's history records
+ * for that {@code seq}.
  */
 public final class ReplicaAudit {
-  /** What one server said of its replica. */
+  /** One server's report on its replica. */
   public record Sighting(String server, long seq, String hash, String status) {}
 
   /** One server's history. */
@@ -20,14 +21,14 @@ public final class ReplicaAudit {
     Optional<String> hashAt(String server, String board, long seq);
   }
 
-  /** How a board stands, the best first. */
+  /** The result of a comparison, from best to worst. */
   public enum Verdict {
     AGREES,
     INCOMPLETE,
     DIFFERS
   }
 
-  /** A verdict, and for any but the best its grounds. */
+  /** A verdict, with an explanation unless the replicas agree. */
   public record Finding(Verdict verdict, String grounds) {}
 
   private ReplicaAudit() {}

@@ -1,5 +1,5 @@
 /**
- * The files and sockets under {@link tessera.backup}, and the checks of {@code ./tessera verify}.
+ * The file and network I/O for {@link tessera.backup}, and the checks of {@code ./tessera verify}.
  * All of it runs in the operator's command, and none in a server.
  */
 @NullMarked

@@ -17,7 +17,8 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Sends the commands' own requests, all of which are safe to repeat, until they have an outcome.
+ * The HTTP client of the operator's commands. All of their requests are idempotent, so it retries
+ * each until it has a result or the deadline passes.
  */
 public final class AdminClient {
   private static final int ATTEMPT_MILLIS = 10_000;
@@ -34,7 +35,7 @@ public final class AdminClient {
     }
   }
 
-  /** Tells {@code onWait} why, each time that it must try again. */
+  /** Before each retry, {@code onWait} is called with the reason. */
   public AdminClient(URI url, String token, Duration patience, Consumer<String> onWait) {
     this.url = url;
     this.token = token;

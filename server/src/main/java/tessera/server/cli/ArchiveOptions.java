@@ -10,7 +10,7 @@ import tessera.server.backup.HttpCluster;
 import tessera.server.runtime.StartupException;
 import tools.jackson.databind.JsonNode;
 
-/** How hard a backup or a restore leans on a cluster, and how long it waits for it. */
+/** The options that set the concurrency and the timeout of a backup or a restore. */
 final class ArchiveOptions {
   private static final int MAX_WIDTH = 1_024;
 

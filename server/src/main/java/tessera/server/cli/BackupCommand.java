@@ -65,7 +65,10 @@ final class BackupCommand implements Callable<Integer> {
     }
   }
 
-  /** Gives the number of boards whose app is not at hand. */
+  /**
+   * Rebuilds each board as a check, and returns how many were skipped because their app is not
+   * loaded.
+   */
   private static int rebuildAllKnown(BackupArchive archive) {
     List<BackupManifest.Entry> all = archive.manifest().boards();
     List<BackupManifest.Entry> known = all.stream().filter(archive::hasAppOf).toList();

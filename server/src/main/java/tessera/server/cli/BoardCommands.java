@@ -156,7 +156,10 @@ public final class BoardCommands {
     return rescue("/v1/accept-loss", board, lost, yes, remote);
   }
 
-  /** Fails unless it was confirmed, so that no script takes the warning for the deed. */
+  /**
+   * Exits with a failure unless it was confirmed, so that no script mistakes a dry run for the real
+   * thing.
+   */
   private static int rescue(
       String path, @Nullable String board, List<String> servers, boolean yes, RemoteOptions remote)
       throws InterruptedException {

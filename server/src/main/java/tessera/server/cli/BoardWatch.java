@@ -14,7 +14,7 @@ import tessera.server.runtime.StartupException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Prints one board's events, a line each, until it is deleted or the server goes away. */
+/** Prints one board's events, one per line, until the board is deleted or the connection ends. */
 final class BoardWatch implements WebSocket.Listener {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
 
@@ -23,7 +23,7 @@ final class BoardWatch implements WebSocket.Listener {
   private final @Nullable Long after;
   private final StringBuilder frame = new StringBuilder();
 
-  /** Why the watch failed, or nothing if it came to its end. */
+  /** Completes with the reason why the watch failed, or empty if it ended normally. */
   private final CompletableFuture<Optional<String>> end = new CompletableFuture<>();
 
   BoardWatch(RemoteOptions remote, String board, @Nullable Long after) {

@@ -15,7 +15,10 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import tessera.server.runtime.StartupException;
 
-/** The option that says whose certificates a command trusts, for every connection that it makes. */
+/**
+ * The option that names the certificate authorities that a command trusts, for all of its
+ * connections.
+ */
 final class CaFile {
   @Option(
       names = "--ca-file",

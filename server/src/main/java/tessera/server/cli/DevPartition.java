@@ -14,11 +14,12 @@ import tessera.base.Address;
 import tessera.runtime.Network;
 
 /**
- * A network partition that needs no root. {@code tessera dev} lists the ports of the far side in a
- * file, and each of its servers drops what it would send across. Clients still reach both sides.
+ * Simulates a network partition without needing root. {@code tessera dev} lists the ports of the
+ * far side in a file, and each of its servers drops the datagrams that would cross the partition.
+ * Clients still reach both sides.
  *
- * <p>Only a server that was started with the file's name has this in its path, and nothing that
- * arrives over a network can put it there.
+ * <p>A server uses this class only if it was started with the file's name. Nothing that arrives
+ * over the network can enable it.
  */
 public final class DevPartition implements Network {
   private static final long POLL_MILLIS = 50;

@@ -9,9 +9,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Follows what an operator replaces under a running server. It polls the content, since the tools
- * that deliver such files swap links and folders, which a watch on the file would miss. What is
- * missing or half written changes nothing, and is told once.
+ * Reloads a file that an operator replaces while the server is running. It polls the content,
+ * because the tools that deliver such files swap links and folders, which a file system watch would
+ * miss. A missing or partly written file is ignored, and logged once.
  */
 final class FileWatcher<T> implements Runnable {
   private static final Logger LOG = LoggerFactory.getLogger("Server");

@@ -12,8 +12,9 @@ import ch.qos.logback.core.spi.ContextAwareBase;
 import org.slf4j.LoggerFactory;
 
 /**
- * Logs one line per event to stdout, which leaves stderr to the line that ends a command. The level
- * is {@code -Dtessera.log=debug}; {@code -Dlogback.configurationFile} replaces all this.
+ * Configures logging as one line per event on stdout, which leaves stderr for a command's final
+ * error. {@code -Dtessera.log=debug} sets the level, and {@code -Dlogback.configurationFile}
+ * replaces this configuration.
  */
 public final class Logging extends ContextAwareBase implements Configurator {
   private static final int MAX_WAITING_LINES = 8192;
@@ -32,7 +33,8 @@ public final class Logging extends ContextAwareBase implements Configurator {
     console.setEncoder(encoder);
     console.start();
 
-    // A full pipe or a stalled disk under stdout must cost lines, not stop the protocol's thread.
+    // If stdout is a full pipe or a stalled disk, lines are dropped rather than blocking the
+    // protocol thread.
     var background = new AsyncAppender();
     background.setContext(context);
     background.setQueueSize(MAX_WAITING_LINES);
@@ -47,7 +49,7 @@ public final class Logging extends ContextAwareBase implements Configurator {
     return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
   }
 
-  /** Writes the lines that are waiting, for a second at most, and takes no more. */
+  /** Flushes the queued lines, for a second at most, and stops logging. */
   static void finish() {
     ((LoggerContext) LoggerFactory.getILoggerFactory()).stop();
   }

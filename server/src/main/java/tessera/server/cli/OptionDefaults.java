@@ -16,8 +16,9 @@ import tessera.server.runtime.StartupException;
 
 /**
  * Lets any option of a command come from the environment or a file. {@code --secret-file} is {@code
- * TESSERA_SECRET_FILE} in the one and {@code secret-file = …} in the other. A flag beats the
- * environment, which beats the file. All become flags, so that all are checked alike.
+ * TESSERA_SECRET_FILE} in the environment and {@code secret-file = …} in the file. A flag overrides
+ * the environment, which overrides the file. All are converted to flags, so that they are validated
+ * in the same way.
  */
 public final class OptionDefaults {
   static final String FILE_OPTION = "--config";
@@ -32,7 +33,7 @@ public final class OptionDefaults {
     this.environment = environment;
   }
 
-  /** The flags that stand for what is set elsewhere. */
+  /** Returns the flags equivalent to the settings in the environment and the file. */
   public List<String> asFlags() {
     Map<String, String> file =
         flagged(FILE_OPTION).or(() -> variable(FILE_OPTION)).map(this::read).orElse(Map.of());
@@ -87,7 +88,7 @@ public final class OptionDefaults {
       if (line.isEmpty() || line.startsWith("#")) {
         continue;
       }
-      // A mistake is told by its place alone: the file might be the secret's.
+      // An error names only the line number, since this might be the secret file by mistake.
       String place = "line " + (i + 1) + " of " + file;
       String[] sides = line.split("=", 2);
       String name = "--" + sides[0].strip();

@@ -9,7 +9,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import tessera.server.gateway.http.StaticFiles;
 
-/** Where the launcher keeps the built page. A server without one is still a whole server. */
+/**
+ * Locates the built web page, whose folder the launcher passes in. A server works fully without
+ * one.
+ */
 public final class PageFolder {
   private PageFolder() {}
 
@@ -19,7 +22,10 @@ public final class PageFolder {
         .filter(Files::isDirectory);
   }
 
-  /** The page falls back on the seeds: few enough to name in its security policy. */
+  /**
+   * Reads the page. Its fallback servers are the seeds, which are few enough to list in its content
+   * security policy.
+   */
   static StaticFiles read(List<String> seeds, @Nullable String devControls) {
     Optional<Path> folder = find();
     if (folder.isEmpty()) {

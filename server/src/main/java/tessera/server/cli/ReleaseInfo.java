@@ -6,7 +6,9 @@ import java.nio.file.Path;
 import picocli.CommandLine.IVersionProvider;
 import tessera.base.Formats;
 
-/** Which build this is. A release archive says so in a file beside its launcher. */
+/**
+ * Reports the version of this build. A release archive records it in a file beside the launcher.
+ */
 public final class ReleaseInfo implements IVersionProvider {
   static String describe() {
     return "Tessera %s (speaks wire %s, reads disk %s, writes disk %d)"

@@ -15,9 +15,12 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
-/** The options by which a command reaches a cluster, and its way of asking and showing. */
+/**
+ * The options by which a command reaches a cluster, with helpers that send requests and print
+ * answers.
+ */
 final class RemoteOptions {
-  /** For a refusal that may pass, such as the directory's failover. */
+  /** How long a transient refusal is retried, such as during the directory's failover. */
   private static final Duration PATIENCE = Duration.ofSeconds(8);
 
   private static final long POLL_MILLIS = 500;
@@ -68,7 +71,10 @@ final class RemoteOptions {
     return url;
   }
 
-  /** An entry of {@code /v1/cluster}, under the operator's scheme: a token must not leave TLS. */
+  /**
+   * Returns the URL of an entry of {@code /v1/cluster}. It uses the operator's scheme, so that a
+   * token is never sent outside TLS.
+   */
   URI urlOf(JsonNode server) {
     return URI.create(server.path("url").asString().replaceFirst("^https?", url().getScheme()));
   }
@@ -104,7 +110,7 @@ final class RemoteOptions {
     show(answer, unused -> System.out.println(line));
   }
 
-  /** Asks again and again, and tells what is left whenever that changes, until nothing is. */
+  /** Polls until no work remains, and prints the remaining work whenever it changes. */
   void follow(String path, Function<JsonNode, Optional<String>> left) throws InterruptedException {
     Optional<String> told = Optional.empty();
     for (var now = left.apply(get(path)); now.isPresent(); now = left.apply(get(path))) {

@@ -26,9 +26,9 @@ import tessera.server.backup.ReplicaAudit.Verdict;
 import tessera.server.runtime.StartupException;
 import tools.jackson.databind.JsonNode;
 
-/** Asks every server for its replicas, and has each board's judged. */
+/** Asks every server for its replicas, and compares the hashes of each board's replicas. */
 final class ReplicaVerifier {
-  /** A board that could not be compared is looked at again: a replica may have been on its way. */
+  /** A board that could not be compared is checked again, since a replica may have been moving. */
   private static final int LOOKS = 3;
 
   private static final long PAUSE_MILLIS = 500;
@@ -40,7 +40,7 @@ final class ReplicaVerifier {
   private final Map<ServerId, URI> urls;
   private final Map<String, Finding> findings = new TreeMap<>();
 
-  /** Those that have let a request time out in this look, and are asked nothing more in it. */
+  /** The servers that timed out in this pass. They are skipped for the rest of it. */
   private final Set<String> silent = ConcurrentHashMap.newKeySet();
 
   ReplicaVerifier(RemoteOptions remote) throws InterruptedException {
@@ -110,7 +110,7 @@ final class ReplicaVerifier {
     return get(server, path).at("/events/0/hash").stringValueOpt();
   }
 
-  /** An empty object for any failure. */
+  /** Returns an empty object on any failure. */
   private JsonNode get(String server, String path) {
     URI url = urls.get(new ServerId(server));
     if (url == null || silent.contains(server)) {

@@ -79,7 +79,10 @@ final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  /** A board is placed on the servers that there are, and would keep too few replicas. */
+  /**
+   * Waits for the servers to join. A board is placed only on servers that have joined, and would
+   * otherwise keep too few replicas.
+   */
   private void awaitServers() throws InterruptedException {
     Instant deadline = Instant.now().plus(options.patience());
     int wanted = Math.max(servers, FEWEST_SERVERS);

@@ -34,9 +34,9 @@ final class SecretFile {
   }
 
   /**
-   * The secret, and those in {@code FILE.next} and {@code FILE.previous} during a rotation. They
-   * are read in the order in which a secret moves through them, so one that is moving is not
-   * missed.
+   * Reads the secret, and those in {@code FILE.next} and {@code FILE.previous} during a rotation.
+   * The files are read in the order in which a secret moves through them, so one that is moving is
+   * not missed.
    */
   Secrets readAll() {
     Optional<Secret> next = readBeside(".next");

@@ -11,16 +11,16 @@ import tessera.server.auth.Tokens;
 import tessera.server.runtime.DataFolder;
 import tessera.server.runtime.ServiceThread;
 
-/** Keeps all that rests on the cluster's secret in step with the files that hold it. */
+/** Applies changes of the secret files to everything that depends on the cluster's secret. */
 record SecretRotation(
     ServerId name, DataFolder folder, Tokens tokens, Node node, ServiceThread thread) {
-  /** On the node's thread, before its first turn. */
+  /** Starts watching the files. It must run on the protocol thread, before its first turn. */
   void follow(SecretFile file) {
     node.useSecrets(bytesOf(tokens.secrets()));
     FileWatcher.follow("secrets", tokens.secrets(), file::readAll, this::use);
   }
 
-  /** The tokens come after the links, since theirs are the secrets that the operator is shown. */
+  /** Updates the links before the tokens, because the operator is shown the tokens' secrets. */
   private void use(Secrets next) {
     boolean signsAnew = !next.current().equals(tokens.secrets().current());
     CompletableFuture.runAsync(() -> node.useSecrets(bytesOf(next)), thread::execute).join();

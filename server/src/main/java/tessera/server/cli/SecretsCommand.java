@@ -14,7 +14,10 @@ import tessera.server.runtime.StartupException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Each step of a rotation is safe once every server has taken the one before. This tells when. */
+/**
+ * Shows which secrets each server holds. A step of a rotation is safe only once every server has
+ * completed the previous one.
+ */
 @Command(
     name = "secrets",
     description = "Shows which secrets each server holds; exits 0 if all hold the same.",

@@ -24,7 +24,7 @@ import tessera.server.runtime.StartupException;
 
 /** The options that decide which clients a server lets in, and how. SECURITY.md explains them. */
 final class SecurityOptions {
-  private static final Duration PROVIDERS_REST = Duration.ofSeconds(5);
+  private static final Duration MIN_KEY_FETCH_INTERVAL = Duration.ofSeconds(5);
 
   @Option(
       names = "--tls-cert",
@@ -65,7 +65,7 @@ final class SecurityOptions {
 
   private record Pem(String chain, String key) {}
 
-  SecurityConfig perimeter(InetSocketAddress listen, Secrets secrets) {
+  SecurityConfig toConfig(InetSocketAddress listen, Secrets secrets) {
     Tls tls = tls();
     if (tls == null && !allowPlaintext && !listen.getAddress().isLoopbackAddress()) {
       throw new StartupException(
@@ -87,13 +87,15 @@ final class SecurityOptions {
     if (jwks == null || issuer == null || audience == null) {
       throw new StartupException("--jwks, --token-issuer and --token-audience go together");
     }
-    // Whoever could change the keys on their way could make any token.
+    // An attacker who could replace the keys in transit could forge any token.
     if (!jwks.toString()
         .matches("https://.+|file:/.+|http://(localhost|127(\\.\\d+){3}|\\[::1])(:\\d+)?/.*")) {
       throw new StartupException("--jwks takes an https: or a file: URL, or http: on loopback");
     }
     return Tokens.trusting(
-        secrets, new Issuer(issuer, audience, rolesClaim), new PublicKeys(jwks, PROVIDERS_REST));
+        secrets,
+        new Issuer(issuer, audience, rolesClaim),
+        new PublicKeys(jwks, MIN_KEY_FETCH_INTERVAL));
   }
 
   private @Nullable Tls tls() {

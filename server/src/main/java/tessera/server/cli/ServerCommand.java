@@ -44,8 +44,8 @@ import tessera.server.runtime.ProtocolThread;
 import tessera.server.runtime.StartupException;
 
 /**
- * Puts one server together. Whatever was confirmed is already on disk, so even an {@link
- * ShutdownHook} ends as a crash does, and recovery is the only way to start.
+ * Assembles and runs one server. Every confirmed edit is already on disk, so even the {@link
+ * ShutdownHook} ends the process as a crash would, and recovery is the only startup path.
  */
 @Command(
     name = "server",
@@ -154,7 +154,7 @@ final class ServerCommand implements Runnable {
   public void run() {
     InetSocketAddress address = checkFlags();
     Secrets secrets = secretFile.readAll();
-    SecurityConfig securityConfig = security.perimeter(address, secrets);
+    SecurityConfig securityConfig = security.toConfig(address, secrets);
     StaticFiles page =
         PageFolder.read(seeds.stream().map(securityConfig::urlOf).toList(), devControls);
     Thread.setDefaultUncaughtExceptionHandler((thread, bug) -> crash(bug));
@@ -262,7 +262,10 @@ final class ServerCommand implements Runnable {
         .scheduleWithFixedDelay(check, 0, PARENT_POLL_MILLIS, TimeUnit.MILLISECONDS);
   }
 
-  /** A server that has broken one of its rules must not answer again; its peers carry on. */
+  /**
+   * Halts the process. A server that has violated an invariant must not answer again; its peers
+   * continue without it.
+   */
   private static void crash(Throwable bug) {
     try {
       bug.printStackTrace();

@@ -9,7 +9,10 @@ import tessera.server.runtime.StartupException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** {@code server} with a verb. Without one it is {@link ServerCommand}, which runs a server. */
+/**
+ * The subcommands of {@code tessera server}. Without a subcommand, {@link ServerCommand} runs a
+ * server.
+ */
 @Command(name = "server", description = "Manages the fleet's servers.")
 public final class ServerCommands {
   private static final String DETACH = "Returns at once, and does not wait until it is empty.";

@@ -11,7 +11,10 @@ import tessera.node.GracefulShutdown;
 import tessera.server.gateway.Gateway;
 import tessera.server.runtime.ServiceThread;
 
-/** What SIGTERM and Ctrl-C do while this is open: hand over tokens and clients, and exit with 0. */
+/**
+ * Handles SIGTERM and Ctrl-C while it is open: it hands over the ordering tokens, drains the
+ * clients, and exits with 0.
+ */
 final class ShutdownHook implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger("Server");
 
@@ -31,8 +34,9 @@ final class ShutdownHook implements AutoCloseable {
     try {
       LOG.info("Told to stop: handing over tokens and clients");
       protocol.execute(gracefulShutdown::begin);
-      gateway.seeClientsOff(notice);
-      // Last, so that it also covers a token that a view change has brought here meanwhile.
+      gateway.drainConnections(notice);
+      // This comes last, so that it also covers a token that a view change has moved here
+      // meanwhile.
       var relieved = new CountDownLatch(1);
       protocol.execute(() -> gracefulShutdown.finish(relieved::countDown));
       if (!relieved.await(PATIENCE_NANOS, NANOSECONDS)) {
@@ -45,7 +49,7 @@ final class ShutdownHook implements AutoCloseable {
     Runtime.getRuntime().halt(0);
   }
 
-  /** A server that ends for a reason of its own keeps its exit code. */
+  /** Removes the hook, so that a server that stops for another reason keeps its exit code. */
   @Override
   public void close() {
     Runtime.getRuntime().removeShutdownHook(hook);

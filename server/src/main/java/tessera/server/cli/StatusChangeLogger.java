@@ -16,8 +16,8 @@ import org.slf4j.LoggerFactory;
 import tessera.base.Metrics;
 
 /**
- * Says in one line what has happened to how many of a server's boards, and says nothing while
- * nothing does. One failure touches thousands of boards, so they do not speak for themselves.
+ * Periodically logs one line that counts the changes to a server's boards, and logs nothing if
+ * there were none. One failure affects thousands of boards, so they do not log individually.
  */
 final class StatusChangeLogger {
   private static final int PERIOD_SECONDS = 5;
@@ -51,9 +51,9 @@ final class StatusChangeLogger {
     return Stream.concat(EVENTS.stream(), STATES.stream()).map(Item::metric);
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // It goes on for as long as the process.
+  @SuppressWarnings("FutureReturnValueIgnored") // It runs until the process ends.
   void publishOn(Executor protocol) {
-    // Now, so that a metric that was renamed stops the first test and not a server in use.
+    // Reading them now makes a renamed metric fail the first test rather than a running server.
     metricsRead().forEach(metrics::value);
     Runnable publish = () -> next().ifPresent(LoggerFactory.getLogger("Boards")::info);
     Executors.newSingleThreadScheduledExecutor()

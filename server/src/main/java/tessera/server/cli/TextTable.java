@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 
-/** Rows of text in columns that line up. */
+/** Prints rows of text in aligned columns. */
 final class TextTable {
   private final List<List<String>> rows = new ArrayList<>();
 
@@ -14,7 +14,7 @@ final class TextTable {
     rows.add(List.of(headings));
   }
 
-  /** An array becomes a list with commas, and what is missing a dash. */
+  /** Formats an array as a comma-separated list, and a missing value as a dash. */
   static String text(JsonNode value) {
     String text =
         value.isArray()

@@ -17,7 +17,7 @@ import tessera.server.gateway.http.StaticFiles;
 import tessera.server.gateway.websocket.WebSocketConnection;
 import tessera.server.runtime.ServiceThread;
 
-/** Gives each of one event loop's new connections its handlers. Owned by the loop. */
+/** Installs the pipeline handlers of each new connection on one event loop. That loop owns it. */
 final class ConnectionInitializer {
   private final SecurityConfig securityConfig;
   private final OriginPolicy origins;

@@ -28,7 +28,7 @@ import tessera.server.gateway.websocket.WebSocketConnection;
 import tessera.server.runtime.NettyTransport;
 import tessera.server.runtime.ServiceThread;
 
-/** Listens for clients. */
+/** Accepts clients' HTTP and WebSocket connections, and serves them on its own event loops. */
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing is to be done about a failed close.
 public final class Gateway implements AutoCloseable {
   private static final int ORIGINS_SECONDS = 5;
@@ -66,7 +66,7 @@ public final class Gateway implements AutoCloseable {
         new MultiThreadIoEventLoopGroup(
             threads,
             new DefaultThreadFactory("gateway", true),
-            NettyTransport.ioHandlers(thread::beatNanos));
+            NettyTransport.ioHandlers(thread::pacingNanos));
     ticker = new StallTicker(MAX_WAIT_MILLIS, loops);
     ticker.start();
     ChannelFactory<ServerChannel> listeners = NettyTransport::listener;
@@ -142,9 +142,12 @@ public final class Gateway implements AutoCloseable {
     resources.drainer.admit(channel);
   }
 
-  /** Asks clients to go elsewhere, serves them for that long yet, and then closes on the rest. */
-  public void seeClientsOff(Duration notice) throws InterruptedException {
-    resources.drainer.bid(notice, listener, loops, thread, resources.inFlight);
+  /**
+   * Asks clients to move to another server, keeps serving them for the notice period, and then
+   * closes the remaining connections.
+   */
+  public void drainConnections(Duration notice) throws InterruptedException {
+    resources.drainer.drain(notice, listener, loops, thread, resources.inFlight);
   }
 
   @Override

@@ -15,8 +15,8 @@ import tessera.server.gateway.json.ClientRequest;
 import tessera.server.gateway.json.RequestJsonReader;
 
 /**
- * Goes through a token, two requests and an answer before the port opens, and submits nothing. The
- * first of each loads a library, and on an event loop that would hold up all its connections.
+ * Processes a token, two requests and an answer before the port opens, without submitting anything.
+ * The first of each loads a library, which on an event loop would delay all of its connections.
  */
 final class Warmup {
   private static final long TOKEN_MILLIS = 3_600_000;

@@ -1,11 +1,12 @@
 /**
- * The public API: HTTP and WebSocket in, {@link tessera.api.Service} out.
+ * The public API. It translates HTTP and WebSocket requests into calls of {@link
+ * tessera.api.Service}.
  *
- * <p>Everything that can be decided without a board (syntax, sizes, tokens, rights) is decided
- * here, on the gateway's own event loops, so bad input costs the protocol nothing. A connection
- * belongs to one loop. Its requests cross to the protocol's thread through a {@link
- * tessera.server.gateway.connection.ServiceBridge}, which brings answers and events back a turn's
- * worth at a time. The loop answers for the service if that is late: see {@link
+ * <p>Everything that can be checked without a board (syntax, sizes, tokens, rights) is checked
+ * here, on the gateway's own event loops, so bad input costs the protocol thread nothing. A
+ * connection belongs to one loop. Its requests cross to the protocol thread through a {@link
+ * tessera.server.gateway.connection.ServiceBridge}, which returns answers and events in one batch
+ * per turn. If the service is late, the loop answers in its place: see {@link
  * tessera.server.gateway.connection.PendingCall}.
  */
 @NullMarked

@@ -9,30 +9,34 @@ import tessera.api.Service;
 import tessera.base.Metrics;
 
 /**
- * Where clients' edits wait until the server can take them on. An edit that has been admitted costs
- * every replica, and can no longer be refused. So it is here that the excess must pile up, and not
- * in the sockets and groups, where it would delay everything and look like a failure.
+ * The admission control queue, in which clients' edits wait until the server has capacity for them.
+ * An admitted edit costs work on every replica, and can no longer be refused. Excess load must
+ * therefore accumulate here, and not in the sockets and groups, where it would delay everything and
+ * look like a failure.
  *
  * <ul>
- *   <li>Work that was admitted goes first: a turn that left datagrams unread takes few new edits,
- *       and none but probes are taken while the followers are behind ({@link InFlightLimiter},
- *       {@link FollowerThrottle}).
- *   <li>In a long queue, others pass the subject that fills it ({@link FairEditQueue}).
- *   <li>A queue that stands is overload ({@link OverloadDetector}). It is then kept short, by
- *       refusing on the gateway's threads, and first those who hold most of it ({@link
- *       SubjectQuotas}).
+ *   <li>Admitted work has priority. A turn that left datagrams unread admits few new edits, and
+ *       only probes are admitted while the followers are behind ({@link InFlightLimiter}, {@link
+ *       FollowerThrottle}).
+ *   <li>In a long queue, other subjects overtake the one that fills it ({@link FairEditQueue}).
+ *   <li>A standing queue means overload ({@link OverloadDetector}). The queue is then kept short by
+ *       refusing edits on the gateway's threads, starting with the subjects that hold most of it
+ *       ({@link SubjectQuotas}).
  * </ul>
  *
- * <p>Other requests do not come this way, and so pass any backlog of edits. Methods are for the
- * service's thread unless they say otherwise.
+ * <p>Other requests bypass this queue, and so overtake any backlog of edits. Methods must be called
+ * on the service's thread unless they say otherwise.
  */
 public final class AdmissionQueue {
   static final int MAX_PER_TURN = 256;
 
-  /** What one turn admits, the next of every follower must do. An edit waits for several. */
+  /**
+   * Every follower must process in its next turn what one turn admits here, and an edit's latency
+   * spans several turns.
+   */
   private static final int MAX_PER_OVERLOADED_TURN = 64;
 
-  /** Not none, or the clients of a server that follows many busy boards would starve. */
+  /** This is not zero, or the clients of a server that follows many busy boards would starve. */
   static final int MAX_PER_CROWDED_TURN = 32;
 
   private static final long MAX_NANOS_PER_TURN = TimeUnit.MILLISECONDS.toNanos(5);
@@ -40,19 +44,19 @@ public final class AdmissionQueue {
   /** Sheds what piled up before the overload was recognised. */
   private static final long MAX_OVERLOADED_WAIT_MILLIS = 250;
 
-  /** An edit weighs one, and one more for so many bytes of operations. */
+  /** An edit has weight one, plus one for each this many bytes of operations. */
   private static final int BYTES_PER_WEIGHT = 1024;
 
   private final FairEditQueue waiting = new FairEditQueue();
   private final OverloadDetector overload = new OverloadDetector();
-  private final SubjectQuotas shares = new SubjectQuotas();
-  private final InFlightLimiter window = new InFlightLimiter();
+  private final SubjectQuotas quotas = new SubjectQuotas();
+  private final InFlightLimiter limiter = new InFlightLimiter();
   private final FollowerThrottle throttle = new FollowerThrottle();
   private final LongSupplier nanoTime;
   private int admittedInTurn;
   private boolean wasCutShort;
 
-  /** As of the latest call or turn, which spares each answer a look at the clock. */
+  /** The time of the latest call or turn, cached so that each answer need not read the clock. */
   private long nowNanos;
 
   /** The clock must not be negative. */
@@ -62,24 +66,29 @@ public final class AdmissionQueue {
 
   void report(Metrics metrics) {
     metrics.gauge("edits_waiting", "Clients' edits that are not yet admitted.", waiting::size);
-    metrics.gauge("edits_admitted", "Clients' edits that await their outcome.", window::size);
+    metrics.gauge("edits_admitted", "Clients' edits that await their outcome.", limiter::size);
     metrics.gauge(
         "overloaded", "1 while the excess of edits is refused.", () -> overload.isOn() ? 1 : 0);
   }
 
-  /** From any thread. If true, the edit must be refused, and counts as that. */
+  /**
+   * Returns whether the edit must be refused, and if so counts the refusal. Any thread may call
+   * this.
+   */
   public boolean turnsAway(Request.Edit edit) {
-    if (overload.isOn() && !shares.mayTakeMore(edit.subject(), overload.room())) {
+    if (overload.isOn() && !quotas.mayTakeMore(edit.subject(), overload.room())) {
       overload.onRefused(weigh(edit));
       return true;
     }
     return false;
   }
 
-  /** From any thread. Queues the call of an edit that was not turned away, if there is room. */
+  /**
+   * Queues the call of an edit that was not refused, if there is room. Any thread may call this.
+   */
   public boolean offer(Request.Edit edit, Consumer<Service> call) {
     return overload.isOn()
-        ? waiting.offerAhead(edit.subject(), weigh(edit), call, shares)
+        ? waiting.offerAhead(edit.subject(), weigh(edit), call, quotas)
         : waiting.offer(edit.subject(), call);
   }
 
@@ -98,22 +107,25 @@ public final class AdmissionQueue {
     return waitedMillis > MAX_OVERLOADED_WAIT_MILLIS && overload.isOn();
   }
 
-  /** For a call that is about to submit its edit. The service must answer what this returns. */
+  /**
+   * Records an edit that is about to be submitted. The service must answer through the returned
+   * callback.
+   */
   public Consumer<Reply> admit(Request.Edit edit, Consumer<Reply> reply) {
     admittedInTurn++;
     int weight = weigh(edit);
     overload.onAdmitted(weight);
     throttle.onAdmitted(weight, nowNanos);
     long admittedNanos = nowNanos;
-    int place = window.enter(edit.parts().get(0).board(), admittedNanos);
+    int bucket = limiter.enter(edit.parts().get(0).board(), admittedNanos);
     return given -> {
-      window.leave(place, given.answer(), admittedNanos, nowNanos);
+      limiter.leave(bucket, given.answer(), admittedNanos, nowNanos);
       reply.accept(given);
     };
   }
 
   /**
-   * Runs a turn's calls, and says how many.
+   * Runs one turn's calls, and returns how many it ran.
    *
    * @param isCrowded whether the turn left some of the peers' datagrams unread
    * @param isOutrunning whether some follower is falling behind, though its groups are not
@@ -144,12 +156,15 @@ public final class AdmissionQueue {
     return calls;
   }
 
-  /** Whether the last turn took all that it may, so that a nap would only limit the rate. */
+  /**
+   * Returns whether the last turn reached its limit, in which case sleeping would only cap
+   * throughput.
+   */
   boolean wasCutShort() {
     return wasCutShort;
   }
 
-  /** How long the thread may sleep, as far as edits go. */
+  /** Returns how long the thread may sleep before this queue needs it. */
   long idleNanos() {
     if (waiting.size() > 0) {
       return opensInNanos();
@@ -158,7 +173,7 @@ public final class AdmissionQueue {
   }
 
   private long opensInNanos() {
-    return Math.max(window.opensInNanos(nowNanos), throttle.opensInNanos(nowNanos));
+    return Math.max(limiter.opensInNanos(nowNanos), throttle.opensInNanos(nowNanos));
   }
 
   private static int weigh(Request.Edit edit) {

@@ -23,11 +23,12 @@ import tessera.server.auth.Secret;
 import tessera.server.auth.Secrets;
 
 /**
- * A folder that one process has to itself for as long as it is open.
+ * A data folder that one process holds an exclusive lock on while it is open.
  *
- * <p>Its file {@code owner} holds a server's name and a salted fingerprint of the secret. That only
- * tells the operator of a mistake at once: the log carries the name and the cluster too, and has
- * the last word. So a damaged {@code owner} is written afresh, and keeps no server down.
+ * <p>Its file {@code owner} holds a server's name and a salted fingerprint of the secret. The file
+ * only serves to report an operator's mistake early: the log also records the name and the cluster,
+ * and is authoritative. So a damaged {@code owner} is rewritten, and never stops a server from
+ * starting.
  */
 public final class DataFolder implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
@@ -54,7 +55,9 @@ public final class DataFolder implements AutoCloseable {
     this.lock = lock;
   }
 
-  /** Makes the folder if need be. The lock ends with the process, however that ends. */
+  /**
+   * Locks the folder, creating it if necessary. The lock ends with the process, however that ends.
+   */
   public static DataFolder lock(Path path) {
     try {
       Files.createDirectories(path);
@@ -70,7 +73,7 @@ public final class DataFolder implements AutoCloseable {
     }
   }
 
-  /** Checks that the folder is this server's, under any of its secrets, or else is nobody's. */
+  /** Checks that the folder is unowned, or belongs to this server under any of its secrets. */
   public void claim(ServerId name, Secrets secrets) {
     Path file = path.resolve("owner");
     try {
@@ -93,7 +96,7 @@ public final class DataFolder implements AutoCloseable {
     assign(name, secrets.current());
   }
 
-  /** Makes the folder this server's, under the secret that it now signs with. */
+  /** Records this server as the owner, under the secret that it now signs with. */
   public void assign(ServerId name, Secret secret) {
     try {
       write(
@@ -122,7 +125,7 @@ public final class DataFolder implements AutoCloseable {
     Path draft = path.resolve("owner.new");
     Files.writeString(draft, owner.line(), ISO_8859_1, CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
     Files.move(draft, file, ATOMIC_MOVE);
-    // A folder that was just made must outlast a power cut before anything in it is confirmed.
+    // A newly created folder must survive a power cut before anything in it is confirmed.
     for (Path folder = path.toRealPath(); folder != null; folder = folder.getParent()) {
       if (Files.isReadable(folder) && Files.isWritable(folder)) {
         try (FileChannel entries = FileChannel.open(folder, READ)) {

@@ -7,23 +7,27 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.Service;
 
 /**
- * The calls of edits that wait, in order of arrival but for one thing. While it is long, a subject
- * that brings nearly all of it waits <em>aside</em>, and is passed by the others. That refuses
- * nobody, so it can begin at once, a second before a flood can be told from a burst.
+ * The queue of edits that await admission. It is FIFO, with one exception: while it is long, the
+ * edits of a subject that supplies nearly all of it wait <em>aside</em> in a second queue, and
+ * others overtake them. This refuses nothing, so it can begin at once, a second before a flood can
+ * be distinguished from a burst.
  */
 final class FairEditQueue {
   static final int MAX_CALLS_EACH = 1 << 15;
 
   private static final int LONG = 256;
 
-  /** Those aside get one call in so many, if the others want all of them. */
+  /** When both queues have calls, the second queue gets one in this many. */
   private static final int ASIDE_EVERY = 4;
 
   private final Queue<Consumer<Service>> ahead = new MpscArrayQueue<>(MAX_CALLS_EACH);
   private final Queue<Consumer<Service>> aside = new MpscArrayQueue<>(MAX_CALLS_EACH);
 
-  /** Of what came while it was long, so that a short one costs no counting. */
-  private final SubjectQuotas shares = new SubjectQuotas();
+  /**
+   * Counts only the calls that arrived while the queue was long, so that a short queue costs no
+   * counting.
+   */
+  private final SubjectQuotas quotas = new SubjectQuotas();
 
   private volatile boolean isLong;
   private int polls;
@@ -33,15 +37,21 @@ final class FairEditQueue {
     if (!isLong) {
       return ahead.offer(call);
     }
-    return shares.offer(subject, 1, call, shares.holdsNearlyAll(subject) ? aside : ahead);
+    return quotas.offer(subject, 1, call, quotas.holdsNearlyAll(subject) ? aside : ahead);
   }
 
-  /** From any thread, for a caller that keeps subjects to their shares by itself. */
+  /**
+   * Queues a call in the main queue, for a caller that enforces quotas itself. Any thread may call
+   * this.
+   */
   boolean offerAhead(String subject, int weight, Consumer<Service> call, SubjectQuotas counted) {
     return counted.offer(subject, weight, call, ahead);
   }
 
-  /** Once nothing more is put aside, what is there is the oldest, and should go first. */
+  /**
+   * Removes the next call. Once nothing more is put aside, the second queue holds the oldest calls,
+   * which should go first.
+   */
   @Nullable Consumer<Service> poll(boolean asideFirst) {
     if (aside.isEmpty()) {
       return ahead.poll();
@@ -55,7 +65,7 @@ final class FairEditQueue {
     return ahead.size() + aside.size();
   }
 
-  /** Returns its size. */
+  /** Updates whether the queue counts as long, and returns its size. */
   int onTurn() {
     int size = size();
     if (isLong != (size >= LONG)) {

@@ -3,22 +3,26 @@ package tessera.server.runtime;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
- * Halves the rate of an overloaded server while one of its followers is falling behind. A group
- * runs at its majority's pace, and at full tilt nobody has time to spare for catching up. So a
- * follower that lost a second to its compiler would be called slow, and leave the others its work.
+ * Halves the admission rate of an overloaded server while one of its followers is falling behind. A
+ * group runs at the pace of its majority, and at full load no server has spare time for catching
+ * up. Without this, a follower that lost a second to JIT compilation would be declared slow, and
+ * its work would fall on the others.
  *
- * <p>It never slows further, so one that really is slow is found out as before.
+ * <p>The rate is never reduced further, so a follower that really is slow is still detected.
  */
 final class FollowerThrottle {
-  /** Unused time counts for this long, or every long turn would lower the rate further. */
+  /**
+   * Unused time is credited up to this much. Otherwise every long turn would lower the rate
+   * further.
+   */
   private static final long CREDIT_NANOS = MILLISECONDS.toNanos(20);
 
-  /** For each unit of weight; 0 while it is released. */
+  /** The interval per unit of weight, or 0 while the throttle is off. */
   private long gapNanos;
 
   private long nextNanos;
 
-  /** Keeps to the rate that it found when it was first applied. */
+  /** Turns the throttle on. Later calls keep the rate that the first one set. */
   void apply(long usualGapNanos) {
     if (gapNanos == 0) {
       gapNanos = 2 * usualGapNanos;

@@ -5,25 +5,27 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import tessera.api.Answer;
 
 /**
- * Holds new edits back while the rest of the cluster is behind with those that it was given: when
- * many await their outcome, and none has lately been confirmed promptly.
+ * Holds back new edits while the rest of the cluster is behind with those already admitted: that
+ * is, when many await their outcome and none has recently been confirmed promptly.
  *
- * <p>Sick boards must not close it on healthy ones. So one board fills only a part of it, one
- * prompt answer opens it however full it is, and while it is closed it lets probes through to find
- * one.
+ * <p>Unhealthy boards must not block healthy ones. So one board can fill only a part of the limit,
+ * one prompt answer opens the limiter however full it is, and while it is closed it lets probes
+ * through to find such an answer.
  */
 final class InFlightLimiter {
-  /** Still 40,000 edits a second for each server, where every one takes 100 ms. */
+  /** This still allows 40,000 edits a second per server when each takes 100 ms. */
   static final int MAX_EDITS = 4096;
 
   static final int MAX_EDITS_PER_BOARD = MAX_EDITS / 8;
   static final long PROMPT_NANOS = MILLISECONDS.toNanos(50);
   static final long PROBE_NANOS = MILLISECONDS.toNanos(2);
 
-  /** Boards that share a place only count for less. */
-  private static final int PLACES = 1024;
+  /**
+   * Boards are hashed into this many buckets. A collision only makes their edits count for less.
+   */
+  private static final int BUCKETS = 1024;
 
-  private final int[] editsByPlace = new int[PLACES];
+  private final int[] editsByBucket = new int[BUCKETS];
   private int size;
   private long openUntilNanos;
   private long nextProbeNanos;
@@ -38,17 +40,17 @@ final class InFlightLimiter {
     return isOpen ? 0 : Math.max(0, nextProbeNanos - nowNanos);
   }
 
-  /** Returns the place to leave. */
+  /** Counts an edit as in flight, and returns the bucket to pass to {@link #leave}. */
   int enter(String board, long nowNanos) {
-    int place = board.hashCode() & (PLACES - 1);
-    size += editsByPlace[place]++ < MAX_EDITS_PER_BOARD ? 1 : 0;
+    int bucket = board.hashCode() & (BUCKETS - 1);
+    size += editsByBucket[bucket]++ < MAX_EDITS_PER_BOARD ? 1 : 0;
     nextProbeNanos = nowNanos + PROBE_NANOS;
-    return place;
+    return bucket;
   }
 
-  void leave(int place, Answer answer, long enteredNanos, long nowNanos) {
-    size -= --editsByPlace[place] < MAX_EDITS_PER_BOARD ? 1 : 0;
-    // An answer that took no time was remembered, and says nothing of the followers.
+  void leave(int bucket, Answer answer, long enteredNanos, long nowNanos) {
+    size -= --editsByBucket[bucket] < MAX_EDITS_PER_BOARD ? 1 : 0;
+    // An instant answer came from the deduplication table, and says nothing about the followers.
     long tookNanos = nowNanos - enteredNanos;
     if (answer instanceof Answer.Confirmed && tookNanos > 0 && tookNanos < PROMPT_NANOS) {
       openUntilNanos = nowNanos + PROMPT_NANOS;

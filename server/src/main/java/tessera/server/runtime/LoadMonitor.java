@@ -3,22 +3,22 @@ package tessera.server.runtime;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Tells how hard the protocol's thread is pressed, and so what it should trade for throughput.
+ * Measures the load on the protocol thread, and decides how much latency to trade for throughput.
  *
- * <p>A {@link ThreadPacer} pays once requests and datagrams come so fast that it would gather
- * several. One client that waits for each answer stays well below that rate, and so waits for no
- * beat. The nearer the thread is to having no time left, the more an edit waits in queues anyway,
- * and the longer the beat that is worth its cost.
+ * <p>Pacing with a {@link ThreadPacer} pays off once requests and datagrams arrive fast enough for
+ * one interval to batch several. A single client that waits for each answer stays well below that
+ * rate, and so is never delayed by pacing. The closer the thread is to saturation, the longer an
+ * edit waits in queues anyway, and the longer the pacing interval that is worth its cost.
  */
 final class LoadMonitor {
   private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long HEAVY_PER_SECOND = 14_000;
 
-  // An edit waits for about six beats, half a period each on average.
-  private static final long SHORTEST_BEAT_NANOS = TimeUnit.MICROSECONDS.toNanos(400);
-  private static final long LONGEST_BEAT_NANOS = TimeUnit.MICROSECONDS.toNanos(1000);
+  // An edit is paced about six times, and waits half an interval each time on average.
+  private static final long MIN_PACING_NANOS = TimeUnit.MICROSECONDS.toNanos(400);
+  private static final long MAX_PACING_NANOS = TimeUnit.MICROSECONDS.toNanos(1000);
 
-  // Shares of the thread's time.
+  // These are fractions of the thread's time.
   private static final double EASY = 0.4;
   private static final double STRAINED = 0.65;
 
@@ -30,9 +30,9 @@ final class LoadMonitor {
   private long workedNanos;
   private double share;
   private boolean isStrained;
-  private volatile long beatNanos;
+  private volatile long pacingNanos;
 
-  /** From one thread, after every turn. */
+  /** Records a turn. One thread calls this after every turn. */
   void count(int arrived, long turnNanos, long nowNanos) {
     arrivals += arrived;
     workedNanos += turnNanos;
@@ -46,23 +46,27 @@ final class LoadMonitor {
     }
   }
 
-  /** What either remedy saves must not be taken for the end of the load. */
+  /**
+   * Uses hysteresis, so that the work saved by pacing or by the worker thread is not mistaken for
+   * the end of the load.
+   */
   private void judge(long perSecond) {
-    boolean isHeavy = perSecond >= (beatNanos > 0 ? HEAVY_PER_SECOND / 2 : HEAVY_PER_SECOND);
+    boolean isHeavy = perSecond >= (pacingNanos > 0 ? HEAVY_PER_SECOND / 2 : HEAVY_PER_SECOND);
     double strain = Math.min(1, Math.max(0, (share - EASY) / (STRAINED - EASY)));
-    beatNanos =
-        isHeavy
-            ? SHORTEST_BEAT_NANOS + (long) (strain * (LONGEST_BEAT_NANOS - SHORTEST_BEAT_NANOS))
-            : 0;
+    pacingNanos =
+        isHeavy ? MIN_PACING_NANOS + (long) (strain * (MAX_PACING_NANOS - MIN_PACING_NANOS)) : 0;
     isStrained = share >= (isStrained ? STRAINED * 3 / 4 : STRAINED);
   }
 
-  /** The period to keep to, or 0 for none. From any thread. */
-  long beatNanos() {
-    return beatNanos;
+  /** Returns the pacing interval, or 0 for none. Any thread may call this. */
+  long pacingNanos() {
+    return pacingNanos;
   }
 
-  /** Whether relief is worth the CPU that handing work to another thread costs. */
+  /**
+   * Returns whether the thread is busy enough to justify the CPU cost of handing work to another
+   * thread.
+   */
   boolean isStrained() {
     return isStrained;
   }

@@ -13,17 +13,23 @@ import java.net.InetSocketAddress;
 import java.nio.channels.spi.SelectorProvider;
 import java.util.function.LongSupplier;
 
-/** How clients are served: by Linux's epoll, or else by the JDK's NIO. */
+/**
+ * Selects Netty's transport for clients: Linux's epoll if it is available, and otherwise the JDK's
+ * NIO.
+ */
 public final class NettyTransport {
   private NettyTransport() {}
 
-  /** Event loops that sleep until woken, but keep to a {@link ThreadPacer} while there is one. */
-  public static IoHandlerFactory ioHandlers(LongSupplier beatNanos) {
+  /**
+   * Returns handlers for event loops that sleep until woken, or follow a {@link ThreadPacer} while
+   * the pacing interval is above zero.
+   */
+  public static IoHandlerFactory ioHandlers(LongSupplier pacingNanos) {
     SelectStrategyFactory strategies =
         () -> {
           var pacer = new ThreadPacer();
           return (poll, hasTasks) -> {
-            long periodNanos = beatNanos.getAsLong();
+            long periodNanos = pacingNanos.getAsLong();
             if (periodNanos > 0) {
               pacer.await(periodNanos);
               return poll.get();

@@ -5,28 +5,31 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
- * Tells overload from a burst, as CoDel does (Nichols and Jacobson, 2012): by the least that the
- * queue held in an interval, and not by the most. It asks for more than CoDel, since a refusal
- * costs more than a lost packet. The queue must stand for over a second, which cold code does not
- * make it do, must be long, and must not be shrinking, as the backlog of a pause or a failover is.
+ * Distinguishes overload from a burst as CoDel does (Nichols and Jacobson, 2012), by the minimum
+ * length of the queue in an interval rather than the maximum. It requires more evidence than CoDel,
+ * since a refusal costs more than a lost packet. The queue must persist for over a second, which
+ * JIT warm-up does not cause. It must also be long, and must not be shrinking, as the backlog of a
+ * pause or a failover is.
  *
- * <p>Intervals are counted and not timed, so a pause of any length is only one.
+ * <p>Intervals are counted rather than timed, so a pause of any length counts as one.
  */
 final class OverloadDetector {
   static final long INTERVAL_NANOS = MILLISECONDS.toNanos(250);
 
-  /** A few hundred clients that each wait for their answer are never too many. */
+  /** A few hundred clients that each wait for their answer never count as overload. */
   static final int STANDING_EDITS = 512;
 
   static final int STANDING_INTERVALS = 5;
 
-  /** Less work than this is better waited for: clients' own timeouts are not yet in danger. */
+  /**
+   * A queue with less work than this is left to drain, since clients' timeouts are not yet at risk.
+   */
   private static final long LONG_NANOS = MILLISECONDS.toNanos(750);
 
-  /** It is over when nobody has had to be refused for so many. */
+  /** Overload ends after this many intervals without a refusal. */
   static final int QUIET_INTERVALS = 4;
 
-  /** The queue then has room for what the server admits in this time. */
+  /** During overload, the queue has room for what the server admits in this time. */
   private static final long ROOM_NANOS = MILLISECONDS.toNanos(100);
 
   private static final int MIN_ROOM = 256;
@@ -49,17 +52,20 @@ final class OverloadDetector {
     return isOn;
   }
 
-  /** From any thread. The weight that may wait while it is on. */
+  /** Returns the total weight that may wait during overload. Any thread may call this. */
   int room() {
     return room;
   }
 
-  /** The time for each unit of weight that it has lately admitted, or a little less. */
+  /** Returns the recent interval between admissions per unit of weight, or a little less. */
   long gapNanos() {
     return ROOM_NANOS / room;
   }
 
-  /** From any thread. The more are refused, the longer they should stay away. */
+  /**
+   * Returns the retry delay, which grows with the fraction of edits refused. Any thread may call
+   * this.
+   */
   int retryAfterMillis() {
     return retryAfterMillis;
   }

@@ -32,13 +32,16 @@ public final class ProtocolThread implements ServiceThread {
 
   private static final long MAX_CALL_NANOS_PER_TURN = TimeUnit.MILLISECONDS.toNanos(5);
 
-  /** The gateway's. Admitted edits wait far longer anyway, and refusals share system calls. */
-  private static final long OVERLOADED_BEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  /**
+   * The gateway's pacing interval during overload. Admitted edits wait far longer anyway, and it
+   * batches the refusals' system calls.
+   */
+  private static final long OVERLOADED_PACING_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final Queue<Consumer<Service>> calls = new MpscArrayQueue<>(MAX_WAITING_CALLS);
-  private final long bornNanos = System.nanoTime();
+  private final long startNanos = System.nanoTime();
   private final AdmissionQueue admissionQueue =
-      new AdmissionQueue(() -> System.nanoTime() - bornNanos);
+      new AdmissionQueue(() -> System.nanoTime() - startNanos);
   private final List<Runnable> afterTurn = new ArrayList<>();
   private final LoadMonitor loadMonitor = new LoadMonitor();
   private final ThreadPacer pacer = new ThreadPacer();
@@ -59,7 +62,7 @@ public final class ProtocolThread implements ServiceThread {
     return worker;
   }
 
-  /** Takes turns for ever. Whatever the node throws comes out of here. */
+  /** Runs the event loop for ever. Any exception that the node throws propagates to the caller. */
   public void run(Node node) {
     admissionQueue.report(node.metrics());
     metrics = node.metrics();
@@ -98,16 +101,16 @@ public final class ProtocolThread implements ServiceThread {
 
     @Override
     public boolean awaitNextTurn() {
-      boolean isPaced = loadMonitor.beatNanos() > 0 && !admissionQueue.wasCutShort();
+      boolean isPaced = loadMonitor.pacingNanos() > 0 && !admissionQueue.wasCutShort();
       if (isPaced) {
-        pacer.await(loadMonitor.beatNanos());
+        pacer.await(loadMonitor.pacingNanos());
       }
       return isPaced;
     }
 
     @Override
     public long maxSleepNanos() {
-      return calls.isEmpty() && !worker.hasNews() ? admissionQueue.idleNanos() : 0;
+      return calls.isEmpty() && !worker.hasResults() ? admissionQueue.idleNanos() : 0;
     }
   }
 
@@ -126,8 +129,8 @@ public final class ProtocolThread implements ServiceThread {
   }
 
   @Override
-  public long beatNanos() {
-    return admissionQueue.isOverloaded() ? OVERLOADED_BEAT_NANOS : loadMonitor.beatNanos();
+  public long pacingNanos() {
+    return admissionQueue.isOverloaded() ? OVERLOADED_PACING_NANOS : loadMonitor.pacingNanos();
   }
 
   @Override

@@ -10,23 +10,32 @@ public interface ServiceThread {
   /** False while the server is still reading its log. */
   boolean hasStarted();
 
-  /** For how long it pays to let work gather, as so much is arriving; mostly 0. From any thread. */
-  long beatNanos();
+  /**
+   * Returns the pacing interval, for which it pays to batch work under high load. It is usually 0.
+   * Any thread may call this.
+   */
+  long pacingNanos();
 
   /** Runs a client's call in a coming turn, or returns false if too many are waiting. */
   boolean offer(Consumer<Service> call);
 
-  /** The same for the call that submits an edit, which waits in the {@link #admissionQueue}. */
+  /**
+   * Like the other overload, for the call that submits an edit, which waits in the {@link
+   * #admissionQueue}.
+   */
   boolean offer(Request.Edit edit, Consumer<Service> call);
 
   AdmissionQueue admissionQueue();
 
-  /** Runs a task in a coming turn, ahead of clients' calls. Its callers bound their own number. */
+  /**
+   * Runs a task in a coming turn, ahead of clients' calls. Callers must bound the number of their
+   * own tasks.
+   */
   void execute(Runnable task);
 
-  /** Runs a task when the current turn has ended. Only from the thread itself. */
+  /** Runs a task when the current turn has ended. Only the service's thread may call this. */
   void afterTurn(Runnable task);
 
-  /** Only from the thread itself. */
+  /** Only the service's thread may call this. */
   Metrics metrics();
 }

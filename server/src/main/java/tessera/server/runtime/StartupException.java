@@ -1,6 +1,6 @@
 package tessera.server.runtime;
 
-/** Something that the operator must put right. The message is the one line that they will see. */
+/** An error that the operator must fix. Its message is the one line that the command prints. */
 public final class StartupException extends RuntimeException {
   public StartupException(String message) {
     super(message);

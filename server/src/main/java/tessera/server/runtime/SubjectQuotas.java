@@ -8,24 +8,24 @@ import java.util.function.Consumer;
 import tessera.api.Service;
 
 /**
- * How much of a queue each token's subject holds. Safe to use from any thread: two that race may
- * both get the last place, which does no harm.
+ * Tracks how much of a queue each token's subject holds. It is thread-safe, except that two racing
+ * threads may both get the last place, which is harmless.
  */
 final class SubjectQuotas {
-  /** Less than this is too little to judge by. */
+  /** A subject that holds no more than this never counts as dominating the queue. */
   private static final int NOTICEABLE = 64;
 
-  /** Only of those that hold something, so it is no larger than the queue. */
+  /** Has entries only for subjects that hold something, so it is no larger than the queue. */
   private final ConcurrentMap<String, Integer> heldBySubject = new ConcurrentHashMap<>();
 
   private final AtomicInteger held = new AtomicInteger();
 
   /**
-   * Each may hold as much as is still free (Choudhury and Hahne's dynamic thresholds, 1998). One
-   * greedy subject thus takes half and leaves half, many get equal parts, and a modest one finds
-   * room. In a queue that is served in order, equal parts are equal rates.
+   * Lets each subject hold as much as is still free (Choudhury and Hahne's dynamic thresholds,
+   * 1998). One greedy subject thus takes half and leaves half, many get equal shares, and a modest
+   * one finds room. In a FIFO queue, equal shares mean equal rates.
    *
-   * <p>Asks only about what is already held, so that an edit of any weight can get through.
+   * <p>Only what is already held counts, so that an edit of any weight can get through.
    */
   boolean mayTakeMore(String subject, int room) {
     return heldBy(subject) < room - held.get();

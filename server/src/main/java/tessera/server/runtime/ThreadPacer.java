@@ -4,17 +4,18 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * Paces one thread of a busy server, as a network card moderates its interrupts. Waking a thread
- * costs the waker about as much as an edit does, and each round of work has its own datagrams and
- * system calls. A thread that naps between rounds is woken by nobody, and finds more to share them.
+ * Paces one thread of a busy server, much like interrupt moderation in a network card. Waking a
+ * thread costs the waker about as much as an edit does, and each round of work has its own
+ * datagrams and system calls. A thread that sleeps for a fixed interval between rounds needs no
+ * waking, and amortises those costs over a larger batch.
  */
 final class ThreadPacer {
-  /** Linux adds this much to every nap. */
+  /** Linux's timer slack adds this much to every sleep. */
   private static final long SLACK_NANOS = TimeUnit.MICROSECONDS.toNanos(50);
 
   private long latestNanos = System.nanoTime();
 
-  /** Naps for what is left of a period since the last call returned. */
+  /** Sleeps for the rest of the period that began when the last call returned. */
   void await(long periodNanos) {
     long leftNanos = latestNanos + periodNanos - System.nanoTime();
     if (leftNanos > SLACK_NANOS) {

@@ -9,12 +9,13 @@ import org.jctools.queues.SpscArrayQueue;
 import tessera.runtime.Workers;
 
 /**
- * One thread that works for the protocol's while that is strained. It is woken once a turn. One is
- * enough: what can be handed over is less than what cannot.
+ * A thread that takes over work from the protocol thread while that is heavily loaded. It is woken
+ * once per turn. One worker is enough, because less than half of the work can be handed over.
  */
 final class WorkerThread implements Workers {
   /**
-   * With so many jobs under way it is unwilling, and the protocol's thread does the rest itself.
+   * With this many jobs in progress it accepts no more, and the protocol thread does the rest
+   * itself.
    */
   private static final int MAX_JOBS = 1024;
 
@@ -25,13 +26,13 @@ final class WorkerThread implements Workers {
 
   private final Thread thread = new Thread(this::work, "worker");
   private final BooleanSupplier isWanted;
-  private final Runnable onNews;
+  private final Runnable onResults;
 
   /** Owned by the protocol's thread. */
   private int jobs;
 
-  WorkerThread(BooleanSupplier isWanted, Runnable onNews) {
-    this.onNews = onNews;
+  WorkerThread(BooleanSupplier isWanted, Runnable onResults) {
+    this.onResults = onResults;
     this.isWanted = isWanted;
     thread.setDaemon(true);
     thread.start();
@@ -50,7 +51,7 @@ final class WorkerThread implements Workers {
     return task;
   }
 
-  /** At the start of a turn: tells of the jobs that have ended. */
+  /** Runs the callbacks of the finished jobs. It is called at the start of a turn. */
   void collect() {
     for (int left = ended.size(); left > 0; left--) {
       jobs--;
@@ -58,14 +59,14 @@ final class WorkerThread implements Workers {
     }
   }
 
-  /** At its end. */
+  /** Wakes the worker if it has jobs. It is called at the end of a turn. */
   void flush() {
     if (!waiting.isEmpty()) {
       LockSupport.unpark(thread);
     }
   }
 
-  boolean hasNews() {
+  boolean hasResults() {
     return !ended.isEmpty();
   }
 
@@ -76,8 +77,8 @@ final class WorkerThread implements Workers {
         task.runUnlessTaken();
         ended.add(task);
       }
-      VarHandle.fullFence(); // Or the news could pass a thread that is going to sleep.
-      onNews.run();
+      VarHandle.fullFence(); // Or a thread going to sleep could miss the results.
+      onResults.run();
     }
   }
 

@@ -193,7 +193,7 @@ final class FakeServer implements Service, ServiceThread, AutoCloseable {
   }
 
   @Override
-  public long beatNanos() {
+  public long pacingNanos() {
     return busy ? 400_000 : 0;
   }
 

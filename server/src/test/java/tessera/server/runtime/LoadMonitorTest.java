@@ -15,35 +15,35 @@ class LoadMonitorTest {
     nowNanos += MILLISECONDS.toNanos(100);
     loadMonitor.count(500, 0, nowNanos);
 
-    assertThat(loadMonitor.beatNanos()).isZero();
+    assertThat(loadMonitor.pacingNanos()).isZero();
   }
 
   @Test
   void itStaysHeavyThroughASmallDipAndEndsWithTheLoad() {
     arriveEachMillisecond(10);
-    assertThat(loadMonitor.beatNanos()).isZero();
+    assertThat(loadMonitor.pacingNanos()).isZero();
 
     arriveEachMillisecond(30);
     arriveEachMillisecond(10);
-    assertThat(loadMonitor.beatNanos()).isPositive();
+    assertThat(loadMonitor.pacingNanos()).isPositive();
 
     arriveEachMillisecond(0);
-    assertThat(loadMonitor.beatNanos()).isZero();
+    assertThat(loadMonitor.pacingNanos()).isZero();
   }
 
   @Test
   void aThreadWithLittleTimeLeftHasALongerBeatAndHelpUntilItHasPlenty() {
     arriveEachMillisecond(30);
-    long easyBeatNanos = loadMonitor.beatNanos();
+    long easyBeatNanos = loadMonitor.pacingNanos();
 
     workEachMillisecond(900);
-    assertThat(loadMonitor.beatNanos()).isGreaterThan(2 * easyBeatNanos);
+    assertThat(loadMonitor.pacingNanos()).isGreaterThan(2 * easyBeatNanos);
     workEachMillisecond(550);
     assertThat(loadMonitor.isStrained()).isTrue();
 
     workEachMillisecond(200);
     assertThat(loadMonitor.isStrained()).isFalse();
-    assertThat(loadMonitor.beatNanos()).isEqualTo(easyBeatNanos);
+    assertThat(loadMonitor.pacingNanos()).isEqualTo(easyBeatNanos);
   }
 
   private void workEachMillisecond(long micros) {

@@ -41,7 +41,7 @@ public final class DirectoryTarget implements Target {
         new DirectoryExcerpt(
             new Directory.Header(7, 3, null),
             List.of("json"),
-            List.copyOf(state.seats()),
+            List.copyOf(state.positions()),
             List.of(new DirectoryExcerpt.Orphan(new GroupId(2), true)),
             List.copyOf(state.boards()));
     seeds.add(InputSplitter.tagged(EXCERPT, excerpts.write(excerpt)));

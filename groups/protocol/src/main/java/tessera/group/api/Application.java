@@ -5,11 +5,13 @@ import java.util.function.LongConsumer;
 import java.util.zip.CRC32C;
 
 /**
- * What a group delivers to. Every member's application is given the same messages and views at the
- * same positions, and only once they are safe. A new one is in the state of position 0.
+ * The replicated state machine to which a group delivers. Every member's application receives the
+ * same messages and views at the same positions, and only after they are safe, that is, synced to
+ * disk by a majority of the roster. A new instance must be in the state of position 0.
  *
- * <p>Recovery restores and delivers too, from the member's own log. An application may call its
- * {@link Group} from any of these methods; the effects follow after the method returns.
+ * <p>Recovery uses the same methods to restore a snapshot and replay the member's own log. An
+ * application may call its {@link Group} from any of these methods, and the call takes effect after
+ * the method returns.
  */
 public interface Application {
   /** The ticket of a message that this replica did not multicast. */
@@ -22,25 +24,28 @@ public interface Application {
    */
   void onMessage(long position, byte[] message, long ticket);
 
-  /** What an operator knows the group by, or nothing. */
+  /** Returns the group's name for operators, or the empty string if it has none. */
   default String name() {
     return "";
   }
 
-  /** A message in its place. */
+  /** A message and its position in the group's order. */
   record Delivered(long position, byte[] message) {}
 
-  /** Whether it would take messages by {@link #onMessagesAside} just now. */
+  /** Whether the application would accept messages through {@link #onMessagesAside} now. */
   default boolean canWorkAside() {
     return false;
   }
 
   /**
-   * Delivers some of a run of messages for which this replica holds no ticket, to be applied on
-   * another thread. The application hides that from whoever asks it anything meanwhile.
+   * Offers consecutive messages to be applied on another thread. This replica holds no ticket for
+   * any of them. The application must hide the background work from anyone who calls it in the
+   * meantime.
    *
-   * @param done given the {@link #digest} after them, in a later turn
-   * @return how many it has taken, which may be none
+   * @param done receives the {@link #digest} after the accepted messages, in a later turn of the
+   *     event loop
+   * @return how many messages the application accepted from the start of the list, which may be
+   *     zero
    */
   default int onMessagesAside(List<Delivered> run, LongConsumer done) {
     return 0;
@@ -49,31 +54,33 @@ public interface Application {
   /** Delivers a view, in order with the messages. */
   void onView(long position, View view);
 
-  /** All that the deliveries so far have made. */
+  /** Serialises the state that results from all deliveries so far. */
   byte[] snapshot();
 
   /**
-   * Jumps ahead to a snapshot. Every ticket still open is void: its message may be in the snapshot,
-   * may come later without a ticket, or may never come.
+   * Replaces the state with a snapshot. Every outstanding ticket becomes invalid: its message may
+   * be included in the snapshot, may be delivered later without a ticket, or may never be
+   * delivered.
    */
   void restore(byte[] snapshot);
 
   /**
-   * Every ticket still open is void, as after a restore: the group has stood still, and the server
-   * needs the memory. A message that had left may yet be delivered, without a ticket.
+   * Reports that the replica has abandoned its undelivered multicasts, because the group is making
+   * no progress and the server needs the memory. Every outstanding ticket becomes invalid, as after
+   * a restore. A message that was already sent may still be delivered, without a ticket.
    */
   default void onGivenUp() {}
 
   /**
-   * Returns a hash of the state, which members compare at equal positions all the time. By default
-   * it hashes a {@link #snapshot}, so equal states must have equal snapshots. An application with a
-   * large state should keep a hash up to date itself, and override {@link #digestOf} too.
+   * Returns a hash of the state. Members continually compare their hashes at equal positions. The
+   * default hashes a {@link #snapshot}, so equal states must have equal snapshots. An application
+   * with a large state should maintain its hash incrementally, and override {@link #digestOf} too.
    */
   default long digest() {
     return digestOf(snapshot());
   }
 
-  /** What {@link #digest} would be after restoring the snapshot, worked out from its content. */
+  /** Computes from a snapshot's content what {@link #digest} would return after restoring it. */
   default long digestOf(byte[] snapshot) {
     var checksum = new CRC32C();
     checksum.update(snapshot);
@@ -81,7 +88,8 @@ public interface Application {
   }
 
   /**
-   * What {@link Group#status}, {@link Group#roster} or {@link Group#isLeaving} says has changed.
+   * Reports that the result of {@link Group#status}, {@link Group#roster} or {@link
+   * Group#isLeaving} may have changed.
    */
   default void onStatusChanged() {}
 }

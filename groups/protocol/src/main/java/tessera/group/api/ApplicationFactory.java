@@ -1,21 +1,26 @@
 package tessera.group.api;
 
-/** Supplies the applications of a server's groups. */
+/** Creates the {@link Application} for each replica on a server. */
 public interface ApplicationFactory {
-  /** False for a group that is known to be dissolved, so that a late peer does not revive it. */
+  /**
+   * Whether a replica of the group may be created. It should return false for a group that is known
+   * to be dissolved, so that a late message from a peer does not recreate it.
+   */
   default boolean admits(GroupId id) {
     return true;
   }
 
   /**
-   * A replica has come to be: recovered, founded, or named by a peer. The group must not be called
-   * before this returns, except for its id and roster.
+   * Creates the application for a replica that was recovered from the log, founded, or created
+   * because a peer's roster names this server. Until this method returns, only {@link Group#id} and
+   * {@link Group#roster} may be called on the group.
    */
   Application open(Group group);
 
   /**
-   * The group has gone on without this server, or is dissolved, and its replica is erased. Its open
-   * tickets are void. The server may be added again, and is then given a new replica.
+   * Reports that the replica was erased, because this server was removed from the roster or the
+   * group was dissolved. Its outstanding tickets are invalid. If the server is added again, it gets
+   * a new replica.
    */
   default void onRetired(GroupId id) {}
 }

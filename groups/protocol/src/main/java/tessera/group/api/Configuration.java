@@ -9,11 +9,13 @@ import tessera.base.Member;
 import tessera.base.ServerId;
 
 /**
- * A roster that is known to be installed, and perhaps a successor that is not.
+ * A roster that is known to be installed and, during a roster change, the next roster, which is not
+ * yet known to be installed.
  *
- * <p>Until the successor is known to be installed, every view change judges its reports by the old
- * roster, needs a majority of both to log its view, and changes the roster no further. Two rival
- * successors, whose majorities need not meet, can therefore never both come into force.
+ * <p>Until the next roster is known to be installed, every view change judges its reports against
+ * the old roster, needs a majority of both rosters to log its view, and starts no further roster
+ * change. Two competing next rosters, whose majorities need not intersect, can therefore never both
+ * take effect.
  */
 public record Configuration(Roster installed, @Nullable Roster next) {
   public static Configuration of(Roster installed) {
@@ -40,14 +42,18 @@ public record Configuration(Roster installed, @Nullable Roster next) {
     return installed.contains(server) || latest().contains(server);
   }
 
-  /** What remains of this for one who knows that roster to be installed. */
+  /**
+   * Returns this configuration updated with the knowledge that the given roster is installed. That
+   * roster replaces the configuration unless it is older than {@link #latest}.
+   */
   public Configuration given(Roster known) {
     return known.epoch() >= latest().epoch() ? of(known) : this;
   }
 
   /**
-   * Those of these members that a view of this configuration should have, if they are enough. The
-   * first, its coordinator, is always among them; any other leaver only if it is needed.
+   * Chooses the members of a view with this configuration, or returns nothing if the candidates are
+   * not a majority of both rosters. The first candidate is the coordinator, and is kept even if it
+   * is leaving the roster. Any other leaving member is kept only if the majorities need it.
    */
   public Optional<List<Member>> installersAmong(List<Member> members) {
     List<Member> staying =

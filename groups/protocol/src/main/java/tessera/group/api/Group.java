@@ -5,19 +5,30 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.base.ServerId;
 
-/** This server's replica of one group, as its {@link Application} uses it. */
+/**
+ * The interface through which an {@link Application} uses this server's replica of one group: to
+ * multicast, to read linearizably, and to inspect or change the membership.
+ */
 public interface Group {
-  /** What a replica is good for at the moment. */
+  /** Whether a replica can serve clients at the moment. */
   enum Status {
-    /** In a working view. */
+    /** The replica is a member of a working view. */
     MEMBER,
-    /** In touch with a majority, and briefly between views. What it is given waits for the next. */
+    /**
+     * The replica reaches a majority and is briefly between views. Requests wait for the next view.
+     */
     CHANGING_VIEW,
-    /** Out of touch with a working majority. What it has delivered is right, but may be old. */
+    /** The replica is not part of a working majority. Its state is correct, but may be stale. */
     STALLED,
-    /** Restarted, empty or damaged, and not yet level with its group. It must answer nothing. */
+    /**
+     * The replica restarted, or is empty or damaged, and has not caught up yet. It must not answer
+     * requests.
+     */
     CATCHING_UP,
-    /** Its state is not known to be the majority's. It must answer nothing until that is mended. */
+    /**
+     * The replica's state is not known to match the majority's. It must not answer requests until
+     * that is resolved.
+     */
     DIVERGED
   }
 
@@ -27,63 +38,86 @@ public interface Group {
   Roster roster();
 
   /**
-   * Says what the roster should become. Every member is told, and the sequencer sees to it.
+   * Requests a roster change. The caller makes the same request at every member, and whichever is
+   * the sequencer carries it out.
    *
-   * @param installed a roster that some member has reported, which this one may not have heard of
-   * @param next a successor of it, or null for no change. It lapses once the roster has moved on
+   * @param installed a roster that some member has reported as installed, which this replica may
+   *     not know yet
+   * @param next the roster that should follow it, or null for no change. The request expires once a
+   *     later roster is installed
    */
   void intend(Roster installed, @Nullable Roster next);
 
-  /** Whether this server is about to be taken off the roster, and should be given no new work. */
+  /**
+   * Whether this server is about to be removed from the roster, and should be given no new work.
+   */
   boolean isLeaving();
 
-  /** Takes an operator's word that this server's disk, if whole, is no old copy. */
+  /**
+   * Records an operator's assurance that this server's disk is not an old copy. It has no effect if
+   * the replica started empty or damaged.
+   */
   void vouch();
 
   /**
-   * Takes an operator's word that all but these servers are gone for good. They go on from the
-   * furthest of their logs, and whatever only the others held is lost.
+   * Forces a reconfiguration, on an operator's assurance that all servers except the survivors are
+   * permanently lost. The survivors continue from the most advanced of their logs, and any entry
+   * that only the other servers held is lost.
    *
-   * @param knownEpoch the latest roster's that any server knows of. This replica may have missed an
-   *     earlier decree, whose era the new one must not repeat
+   * @param knownEpoch the highest roster epoch that any server knows. This replica may have missed
+   *     an earlier forced reconfiguration, and the new one must not reuse its era
    */
   void acceptLoss(List<ServerId> survivors, long knownEpoch);
 
   Status status();
 
-  /** The view that was delivered last. */
+  /** Returns the view that was delivered last. */
   View view();
 
-  /** Who holds the ordering token, as far as this replica knows. */
+  /** Returns the server that holds the ordering token, as far as this replica knows. */
   @Nullable ServerId sequencer();
 
-  /** Whether this replica holds it, and so is the one to do what a single member should. */
+  /**
+   * Whether this replica holds the ordering token. Applications use this to choose one member for
+   * work that only one should do.
+   */
   boolean isSequencer();
 
-  /** Whether that server last said that it works in a view, with a sequencer that is well. */
+  /** Whether that server last reported that it is working in a view with a healthy sequencer. */
   boolean isWorkingAt(ServerId server);
 
-  /** The servers that are missing or unfit, and whose return would let a stalled group go on. */
+  /**
+   * Returns the servers that are unreachable or have an empty or damaged log. A stalled group is
+   * waiting for these.
+   */
   List<ServerId> waitingFor();
 
-  /** False while too much awaits delivery, or the disks of this replica or a majority are full. */
+  /**
+   * The backpressure signal. It is false while too many messages await delivery, while this
+   * server's disk is full, or while no majority has disk space.
+   */
   boolean hasRoom();
 
   /**
-   * Multicasts a message of up to 512 KiB. It is delivered at most once, after this replica's
-   * earlier ones, and is sent again in each new view until it is or is given up. Callers that can
-   * turn work away look at {@link #status} and {@link #hasRoom} first.
+   * Multicasts a message of up to 512 KiB. The message is delivered at most once, and after this
+   * replica's earlier messages. It is sent again in each new view until it is delivered or
+   * {@linkplain Application#onGivenUp abandoned}. A caller that can refuse work should check {@link
+   * #status} and {@link #hasRoom} first.
    *
-   * @return a ticket, by which the message is known when it is delivered here
+   * @return a ticket, which {@link Application#onMessage} receives with the message on this replica
    */
   long multicast(byte[] message);
 
   /**
-   * Runs the action once this replica has delivered all that any member had delivered when the call
-   * was made. If the replica stalls first, {@code stalled} runs instead.
+   * A barrier for linearizable reads. Runs the action once this replica has delivered everything
+   * that any member had delivered when the call was made. If the replica stalls first, {@code
+   * stalled} runs instead.
    */
   void afterBarrier(Runnable action, Runnable stalled);
 
-  /** Reads back a delivered message. The callback comes later, with null if it is not kept. */
+  /**
+   * Reads a delivered message back from the log. The callback runs later, and receives null if the
+   * log no longer holds the message.
+   */
   void readMessage(long position, Consumer<byte @Nullable []> done);
 }

@@ -1,4 +1,7 @@
 package tessera.group.api;
 
-/** Names a group. A number is never used for a second group, nor for a second founding. */
+/**
+ * Identifies a group. A number is never reused for another group, or to found the same group a
+ * second time.
+ */
 public record GroupId(int number) {}

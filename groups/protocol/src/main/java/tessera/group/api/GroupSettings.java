@@ -4,15 +4,19 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
- * The sizes by which groups bound their work.
+ * The limits on the work and memory of a server's groups.
  *
- * @param checkpointBytes the least that a group logs between two checkpoints of its own accord
- * @param checkpointGapNanos the time that it usually leaves between them, however busy
- * @param batchBytes the size of one piece of a transfer, or of one run of messages
- * @param longestTail a member further behind than this many entries is given a snapshot
- * @param unstableBytes the server's budget for entries kept in memory to be sent again
- * @param busyEntries a group that orders this many in half a second is worth balancing
- * @param workPerFlush how many routine steps, or their worth, come before links and log have a turn
+ * @param checkpointBytes the minimum number of bytes that a group logs between two checkpoints that
+ *     it starts itself
+ * @param checkpointGapNanos the usual minimum time between those checkpoints, however busy the
+ *     group is
+ * @param batchBytes the size of one chunk of a state transfer, or of one batch of messages
+ * @param longestTail a member that is more than this many entries behind receives a snapshot
+ * @param unstableBytes the server's budget for entries that are kept in memory to be sent again
+ * @param busyEntries a group that orders this many entries in half a second is busy, and its token
+ *     is subject to load balancing
+ * @param workPerFlush how many routine steps, or the equivalent in other work, run before the links
+ *     and the log are flushed
  */
 public record GroupSettings(
     int checkpointBytes,
@@ -25,7 +29,7 @@ public record GroupSettings(
   public static final GroupSettings DEFAULT =
       new GroupSettings(64 << 10, SECONDS.toNanos(4), 32 << 10, 20_000, 20 << 20, 100, 1024);
 
-  /** So small that a short simulation reaches every limit. */
+  /** Returns limits so small that a short simulation reaches all of them. */
   public static GroupSettings small() {
     return new GroupSettings(2 << 10, MILLISECONDS.toNanos(20), 512, 24, 8 << 10, 3, 4);
   }

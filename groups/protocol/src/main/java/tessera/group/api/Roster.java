@@ -10,23 +10,28 @@ import tessera.base.Encoder;
 import tessera.base.ServerId;
 
 /**
- * The servers that hold a group. A server's place in the list is its <em>rank</em>.
+ * The servers that hold a group's replicas. A server's index in the list is its <em>rank</em>.
  *
- * <p>The installed rosters of a group form one chain, in which each differs from the last by one
- * server, so that their majorities meet. Only an operator's decree breaks that rule.
+ * <p>The installed rosters of a group form a single chain. Each differs from the previous one by at
+ * most one server, so their majorities intersect. Only a forced reconfiguration by an operator
+ * breaks that rule.
  *
- * @param epoch its place in the chain
- * @param isDecreed it is what an operator says has survived, and no view has taken it up yet
+ * @param epoch the roster's position in the chain
+ * @param isDecreed whether this roster lists the survivors of a forced reconfiguration, and no view
+ *     has yet replaced it with an ordinary roster
  */
 public record Roster(long epoch, List<ServerId> servers, boolean isDecreed) {
-  /** A decree must outrank whatever the lost servers agreed unheard, and begins an era. */
-  private static final long DECREE_EPOCHS = 1 << 20;
+  /**
+   * A forced reconfiguration adds this much to the epoch. It thereby supersedes any roster that the
+   * lost servers installed without the survivors' knowledge, and starts a new era.
+   */
+  private static final long EPOCHS_PER_ERA = 1 << 20;
 
   public Roster {
     servers = List.copyOf(servers);
   }
 
-  /** A group's first roster. */
+  /** Creates a group's first roster. */
   public Roster(List<ServerId> servers) {
     this(0, servers, false);
   }
@@ -39,16 +44,23 @@ public record Roster(long epoch, List<ServerId> servers, boolean isDecreed) {
     out.number(epoch).list(servers, ServerId::write).flag(isDecreed);
   }
 
-  /** Rises with each decree, and so tells the order after a loss from the order that was lost. */
+  /**
+   * Returns a number that increases with each forced reconfiguration. It distinguishes the entries
+   * ordered after a loss from the lost entries at the same positions.
+   */
   public int era() {
-    return (int) (epoch / DECREE_EPOCHS);
+    return (int) (epoch / EPOCHS_PER_ERA);
   }
 
   public int size() {
     return servers.size();
   }
 
-  /** Always of the roster: a majority of a view that had shrunk 5, 3, 2 would be a minority. */
+  /**
+   * Returns the size of a majority. Majorities are always counted over the roster and never over a
+   * view, because a view that shrank from 5 members to 3 and then to 2 would be a minority of the
+   * servers.
+   */
   public int majority() {
     return size() / 2 + 1;
   }
@@ -57,7 +69,7 @@ public record Roster(long epoch, List<ServerId> servers, boolean isDecreed) {
     return servers.get(rank);
   }
 
-  /** The server's rank, or -1 if it is not on the roster. */
+  /** Returns the server's rank, or -1 if it is not on the roster. */
   public int rankOf(ServerId server) {
     return servers.indexOf(server);
   }
@@ -79,17 +91,20 @@ public record Roster(long epoch, List<ServerId> servers, boolean isDecreed) {
         epoch + 1, servers.stream().filter(each -> !each.equals(leaver)).toList(), false);
   }
 
-  /** With that server first, if it is here. The ranks of an installed roster are fixed. */
-  public Roster ledBy(ServerId home) {
-    if (rankOf(home) <= 0) {
+  /**
+   * Returns a copy with the given server moved to the front, if it is on the roster. The ranks of
+   * an installed roster are fixed, so a group adopts the new order only as part of a roster change.
+   */
+  public Roster ledBy(ServerId preferredSequencer) {
+    if (rankOf(preferredSequencer) <= 0) {
       return this;
     }
     var ranked = new ArrayList<>(servers);
-    Collections.rotate(ranked.subList(0, rankOf(home) + 1), 1);
+    Collections.rotate(ranked.subList(0, rankOf(preferredSequencer) + 1), 1);
     return new Roster(epoch, ranked, isDecreed);
   }
 
-  /** Whether this roster may come straight after that one. */
+  /** Whether this roster is a valid immediate successor of the given one. */
   public boolean follows(Roster former) {
     return epoch == former.epoch + 1
         && Math.abs(size() - former.size()) <= 1
@@ -105,12 +120,12 @@ public record Roster(long epoch, List<ServerId> servers, boolean isDecreed) {
    * sides of a partition decree on this roster, the two eras therefore differ, and the later one
    * prevails.
    */
-  public Roster decree(List<ServerId> survivors, long knownEpoch) {
+  public Roster forcedTo(List<ServerId> survivors, long knownEpoch) {
     long eras = 1 + servers.stream().takeWhile(server -> !survivors.contains(server)).count();
-    return new Roster(Math.max(epoch, knownEpoch) + eras * DECREE_EPOCHS, survivors, true);
+    return new Roster(Math.max(epoch, knownEpoch) + eras * EPOCHS_PER_ERA, survivors, true);
   }
 
-  /** The ordinary roster that takes a decree's place. */
+  /** Returns the ordinary roster that succeeds a forced one. It has the same servers. */
   public Roster ratified() {
     return new Roster(epoch + 1, servers, false);
   }

@@ -1,11 +1,20 @@
 package tessera.group.api;
 
-/** How a group would fare if this server stopped now, going by what the others last said. */
+/**
+ * What would happen to a group if this server stopped now, based on the other members' latest
+ * status.
+ */
 public enum ShutdownImpact {
-  /** The others are a majority at work, and one of them has the token. */
+  /** The other members form a working majority, and one of them holds the ordering token. */
   NONE,
-  /** They are not yet, but can be: the token is on its way, or one of them is catching up. */
+  /**
+   * The group still depends on this server, but only temporarily: the token is being passed, or
+   * another member is catching up.
+   */
   PASSING,
-  /** Too few of the others are alive, or they are all slow or leaving too. Waiting won't help. */
+  /**
+   * Too few of the other servers are alive, or all of them are slow or leaving too. Waiting will
+   * not help.
+   */
   LASTING
 }

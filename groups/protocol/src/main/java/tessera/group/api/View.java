@@ -6,13 +6,15 @@ import tessera.base.Encoder;
 import tessera.base.Member;
 
 /**
- * The members that work together for a time.
+ * A numbered set of server incarnations that order and deliver messages together until the next
+ * view change.
  *
- * @param members a majority of the roster or more; the first starts with the ordering token
- * @param configuration the roster that its coordinator knew, and the one that it brings in, if any
+ * @param members at least a majority of the roster. The first member starts with the ordering token
+ * @param configuration the installed roster that the view's coordinator knew, and the roster that
+ *     this view installs, if any
  */
 public record View(long number, List<Member> members, Configuration configuration) {
-  /** What comes before a group's first view. */
+  /** The placeholder for the time before a group's first view. */
   public static final View NONE = new View(0, List.of(), Configuration.of(new Roster(List.of())));
 
   public View {
@@ -27,7 +29,7 @@ public record View(long number, List<Member> members, Configuration configuratio
     configuration.write(out.number(number).list(members, Member::write));
   }
 
-  /** The roster that is in force once this view is installed. */
+  /** Returns the roster that is in effect once this view is installed. */
   public Roster roster() {
     return configuration.latest();
   }

@@ -25,15 +25,21 @@ import tessera.group.state.StateTransferReceiver;
 import tessera.group.store.GroupLog;
 
 /**
- * Leads a view change: propose, gather the reports, recheck them, cut, and fetch up to the cut. It
- * then logs the new view as its sequencer, and its standing tells the others to flush.
+ * The phase of the replica that coordinates a view change. It proposes a view number, collects the
+ * members' reports, rechecks them, chooses the cut, and fetches any entries that it lacks up to the
+ * cut. It then logs the new view with itself as the sequencer, and its next {@link MemberStatus}
+ * tells the other members to flush.
  *
- * <p>It waits for a quorum and nobody else. The view names all who were invited, and the slow ones
- * flush when they get to it. Such a one may have forgotten a higher promise, but its incarnation is
- * older than every report here, so the quorum has someone in it who would have remembered.
+ * <p>The coordinator waits for a quorum of reports and no more. The new view may also name invited
+ * members that have not reported, and they flush later. Such a member may have lost its disk and so
+ * forgotten a higher promise. That is safe, because its incarnation started before any of these
+ * reports was made, so the quorum includes a member that would have remembered.
  */
 final class CoordinatingPhase implements MembershipPhase {
-  /** A last resort. Giving up a change that is merely slow adds work where there is too much. */
+  /**
+   * The timeout is long because it is a last resort. Abandoning a view change that is only slow
+   * adds work to servers that are already overloaded.
+   */
   private static final long GIVE_UP_NANOS = SECONDS.toNanos(15);
 
   private final long number;
@@ -90,7 +96,10 @@ final class CoordinatingPhase implements MembershipPhase {
     }
   }
 
-  /** Above every promise that is known, and one that no other rank would choose. */
+  /**
+   * Returns a view number above every known promise. Modulo the roster's size it equals this
+   * server's rank, so no other server of the roster chooses the same number.
+   */
   private static long nextNumber(GroupPeers peers, long ownPromise) {
     long highest = Math.max(ownPromise, LogEntry.ViewStart.FOUNDING_VIEW);
     for (GroupPeer peer : peers.all()) {
@@ -115,7 +124,7 @@ final class CoordinatingPhase implements MembershipPhase {
   public MembershipPhase step(Next next) {
     if (peers.roster().epoch() != roster.epoch()) {
       counters.coordinatorsOutdated.increment();
-      return next.seek(); // The reports are being judged by a roster that is no more.
+      return next.seek(); // The reports were being judged against an obsolete roster.
     }
     if (cut == null) {
       invited.keySet().removeIf(peer -> !isStillInvited(peer));
@@ -176,7 +185,10 @@ final class CoordinatingPhase implements MembershipPhase {
     return this;
   }
 
-  /** None if the cut leaves a change of roster half made, and too few are here to finish it. */
+  /**
+   * Builds the new view. The result is empty if the cut leaves a roster change unfinished and too
+   * few members are present to finish it.
+   */
   private Optional<View> nextView() {
     List<Member> present =
         invited.keySet().stream()
@@ -186,7 +198,7 @@ final class CoordinatingPhase implements MembershipPhase {
                     .thenComparingInt(GroupPeer::rank))
             .map(peer -> requireNonNull(invited.get(peer)))
             .toList();
-    // The view of the cut may have been installed unseen, and so may the roster that it brings.
+    // The cut's view, and so its roster, may have been installed without this replica knowing.
     Configuration atCut = groupLog.logged().view().configuration().given(roster);
     if (atCut.next() != null) {
       return viewOf(atCut, present);

@@ -16,26 +16,34 @@ import tessera.group.schedule.StepTrigger;
 import tessera.runtime.Clock;
 
 /**
- * Decides when a replica may coordinate a view change.
+ * Decides when a replica may start to coordinate a view change.
  *
- * <p>Proposing wedges everyone, so it takes a majority that wants it: one member with a bad link
- * disturbs nobody. The best placed goes first, and the others only if it does not.
+ * <p>A proposal wedges every member, so a replica proposes only when a majority of the roster wants
+ * a new view, as in Raft's pre-vote. One member with a bad link therefore cannot disturb the group.
+ * The best candidate proposes first. The others wait for staggered delays, and propose only if it
+ * has not.
  */
 final class ElectionPolicy {
-  private static final long TURN_NANOS = MILLISECONDS.toNanos(100);
+  /** The delay that each better candidate adds before this replica proposes. */
+  private static final long STAGGER_NANOS = MILLISECONDS.toNanos(100);
 
-  /** Where nobody waits, a proposal may be long on its way, and a rival would only add work. */
-  private static final long LEISURELY_TURN_NANOS = MILLISECONDS.toNanos(400);
+  /**
+   * The same delay for a group that no client is waiting for. Its proposals may be slow to arrive,
+   * and a competing proposal would only add work.
+   */
+  private static final long LOW_PRIORITY_STAGGER_NANOS = MILLISECONDS.toNanos(400);
 
   private static final long FOUNDING_NANOS = SECONDS.toNanos(3);
   private static final long BACKOFF_NANOS = MILLISECONDS.toNanos(25);
-  private static final long GREETING_NANOS = MILLISECONDS.toNanos(10);
+  private static final long PEER_WAIT_NANOS = MILLISECONDS.toNanos(10);
   private static final int MAX_DOUBLINGS = 6;
 
   /**
-   * One that is starved would only be replaced again. Of the others, the more it is trusted and the
-   * more it holds, the less it must fetch before it can lead. The coordinator starts with the
-   * token, so one that flaps stands back.
+   * Orders the candidates. A starved candidate, which cannot make entries safe because of full
+   * disks, comes last, since it would only be replaced again. Among the others, a more trusted log
+   * and a later last view come first, because such a candidate has less to fetch before it can
+   * lead. A server that has been flapping ranks below a steady one, because the coordinator becomes
+   * the first sequencer.
    */
   private static final Comparator<GroupPeer> BEST_FIRST =
       Comparator.<GroupPeer, Boolean>comparing(
@@ -54,7 +62,7 @@ final class ElectionPolicy {
   private long foundingUntilNanos;
   private long backoffNanos;
   private int attempts;
-  private boolean wasPressed;
+  private boolean wasHighPriority;
 
   ElectionPolicy(
       GroupPeers peers,
@@ -67,7 +75,9 @@ final class ElectionPolicy {
     this.random = random;
   }
 
-  /** For a while, this replica may use {@link tessera.group.message.QuorumRule#FOUNDING}. */
+  /**
+   * Allows this replica to use {@link tessera.group.message.QuorumRule#FOUNDING} for a few seconds.
+   */
   void allowFounding() {
     foundingUntilNanos = trigger.nowNanos() + FOUNDING_NANOS;
   }
@@ -76,7 +86,7 @@ final class ElectionPolicy {
     return trigger.nowNanos() < foundingUntilNanos;
   }
 
-  /** Whom to invite, if it is this replica's turn to propose. */
+  /** Returns the servers to invite if this replica should propose now, and otherwise nothing. */
   Optional<List<GroupPeer>> due() {
     List<GroupPeer> seekers =
         peers.alive(peer -> peer.isOnRoster() && peer.memberStatus().activity().isSeeking());
@@ -88,33 +98,42 @@ final class ElectionPolicy {
       withdraw();
       return Optional.empty();
     }
-    boolean isPressed = trigger.isPressed() || isFounding();
-    if (wantedSinceNanos == Clock.NEVER || (isPressed && !wasPressed)) {
+    boolean isHighPriority = trigger.isHighPriority() || isFounding();
+    if (wantedSinceNanos == Clock.NEVER || (isHighPriority && !wasHighPriority)) {
       wantedSinceNanos = trigger.nowNanos();
-      wasPressed = isPressed;
+      wasHighPriority = isHighPriority;
     }
-    long turn = seekers.stream().filter(this::isBetterPlaced).count();
+    long betterCandidates = seekers.stream().filter(this::isBetterCandidate).count();
     long delayNanos =
         backoffNanos
-            + turn * (wasPressed ? TURN_NANOS : LEISURELY_TURN_NANOS)
-            + (isStillGreeting() ? GREETING_NANOS : 0);
-    if (turn == 0 && alive.stream().anyMatch(this::isAboutToSeek)) {
-      delayNanos += wasPressed ? GREETING_NANOS : LEISURELY_TURN_NANOS;
+            + betterCandidates * (wasHighPriority ? STAGGER_NANOS : LOW_PRIORITY_STAGGER_NANOS)
+            + (isDiscoveringPeers() ? PEER_WAIT_NANOS : 0);
+    if (betterCandidates == 0 && alive.stream().anyMatch(this::isAboutToSeek)) {
+      delayNanos += wasHighPriority ? PEER_WAIT_NANOS : LOW_PRIORITY_STAGGER_NANOS;
     }
     return trigger.isPast(wantedSinceNanos + delayNanos) ? Optional.of(alive) : Optional.empty();
   }
 
-  private boolean isBetterPlaced(GroupPeer peer) {
+  private boolean isBetterCandidate(GroupPeer peer) {
     return BEST_FIRST.compare(peer, peers.self()) < 0;
   }
 
-  /** Members miss a sequencer a moment apart, and the best placed would be a rival to the first. */
+  /**
+   * Whether the peer is a better candidate that still trusts its sequencer. Members detect a failed
+   * sequencer at slightly different times, so this peer is likely to propose soon, and would
+   * compete with an immediate proposal from here.
+   */
   private boolean isAboutToSeek(GroupPeer peer) {
-    return peer.memberStatus().activity() == MemberStatus.Activity.CONTENT && isBetterPlaced(peer);
+    return peer.memberStatus().activity() == MemberStatus.Activity.CONTENT
+        && isBetterCandidate(peer);
   }
 
-  /** Servers that start together meet a moment apart, and the last would need a second view. */
-  private boolean isStillGreeting() {
+  /**
+   * Whether this replica is unproven, as after a start, and the failure detector has no verdict on
+   * some peer yet. Servers that start together connect at slightly different times. Without a short
+   * wait, the last one would need a second view change.
+   */
+  private boolean isDiscoveringPeers() {
     return peers.self().memberStatus().voter().trust() != LogTrust.PROVEN
         && peers.all().stream().anyMatch(peer -> !peer.isAlive() && !peer.isSuspected());
   }
@@ -123,7 +142,10 @@ final class ElectionPolicy {
     wantedSinceNanos = Clock.NEVER;
   }
 
-  /** Rivals that keep overtaking each other draw apart. */
+  /**
+   * Chooses a random, exponentially growing backoff, so that competing coordinators stop preempting
+   * each other.
+   */
   void onProposed() {
     backoffNanos = random.nextLong(BACKOFF_NANOS << Math.min(attempts++, MAX_DOUBLINGS));
   }

@@ -11,8 +11,10 @@ import tessera.group.store.GroupLog;
 import tessera.group.store.HardState;
 
 /**
- * Named in a new view: fetches what it lacks up to the cut, drops what disagrees with it, and only
- * then logs the view. A crash on the way leaves a log that still claims no more than it holds.
+ * The phase of a replica that a new view names as a member. It fetches the entries that it lacks up
+ * to the cut, drops those that conflict with them, and only then logs the view. Because the view is
+ * logged last, a crash during the flush never leaves a log that claims a view without holding the
+ * entries before it.
  */
 final class FlushingPhase implements MembershipPhase {
   private final LogEntry.ViewStart start;
@@ -28,10 +30,13 @@ final class FlushingPhase implements MembershipPhase {
     this.hardState = components.hardState();
     this.groupLog = components.groupLog();
     this.transferReceiver = components.transferReceiver();
-    hardState.witness(start.viewNumber());
+    hardState.observeView(start.viewNumber());
   }
 
-  /** A view that a peer works in, that names this incarnation, and that no promise forbids. */
+  /**
+   * Finds a view to flush into: one that a peer is working in, that names this incarnation, and
+   * whose number is not below this replica's promise.
+   */
   static Optional<LogEntry.ViewStart> invitation(GroupPeers peers, HardState hardState) {
     for (GroupPeer peer : peers.all()) {
       LogEntry.ViewStart start = peer.memberStatus().workingIn();
@@ -50,7 +55,7 @@ final class FlushingPhase implements MembershipPhase {
   public MembershipPhase step(Next next) {
     long number = start.viewNumber();
     if (hardState.promise() > number) {
-      return next.seek(); // An outsider has given it entries of a later view.
+      return next.seek(); // A server outside the view sent entries of a later view.
     }
     if (groupLog.lastView() == number) {
       return next.work(start);
@@ -67,8 +72,8 @@ final class FlushingPhase implements MembershipPhase {
       return next.seek();
     }
     if (groupLog.isSafe(start.position())) {
-      // Something else is safe in this view's place, so a later view has overtaken it.
-      hardState.witness(number + 1);
+      // A different entry is safe at this view's position, so a later view has superseded it.
+      hardState.observeView(number + 1);
       return next.seek();
     }
     if (transferReceiver.isIdle()) {
@@ -78,12 +83,14 @@ final class FlushingPhase implements MembershipPhase {
   }
 
   /**
-   * After each failure those outside the view get a try. Its only other member may be unable to
-   * read what it has delivered, and have nobody to vouch for a snapshot until this one is in.
+   * Fetches from the view's members and, after each failure, from the servers outside the view. The
+   * view's only other member may be unable to read its delivered entries from disk, and it cannot
+   * send a snapshot instead, because no second member can confirm the state hash until this replica
+   * has joined.
    */
   private void fetch(List<GroupPeer> donors) {
     List<GroupPeer> outsiders =
-        hasAskedMembers ? peers.othersAlive(this::isSoundOutsider) : List.of();
+        hasAskedMembers ? peers.othersAlive(this::isUsableOutsider) : List.of();
     hasAskedMembers = outsiders.isEmpty();
     if (hasAskedMembers) {
       transferReceiver.fetchView(donors, start.viewNumber());
@@ -92,8 +99,11 @@ final class FlushingPhase implements MembershipPhase {
     }
   }
 
-  /** One that goes by an earlier roster may hold an order that a decree gave up. */
-  private boolean isSoundOutsider(GroupPeer peer) {
+  /**
+   * Requires the same roster, because a server with an earlier one may hold entries that a forced
+   * reconfiguration discarded.
+   */
+  private boolean isUsableOutsider(GroupPeer peer) {
     return peer.isOnRoster()
         && peer.memberStatus().activity().isSeeking()
         && peer.memberStatus().roster().equals(peers.roster());

@@ -8,7 +8,7 @@ import tessera.group.message.ViewChangeMessage;
 import tessera.group.peer.GroupPeer;
 
 /**
- * Where a replica is in the life of its group's views.
+ * One state of a replica's view change state machine.
  *
  * <pre>
  *   start ──► Seeking ──► Coordinating ─────────────► Working
@@ -17,33 +17,38 @@ import tessera.group.peer.GroupPeer;
  *                │        Wedged ──────► Flushing ─────────┘
  *                │           ▲
  *        from any phase,   from any phase,
- *        on a dead end     on a higher proposal
+ *        on failure        on a higher proposal
  * </pre>
  */
 sealed interface MembershipPhase
     permits SeekingPhase, CoordinatingPhase, WedgedPhase, FlushingPhase, WorkingPhase {
-  /** Makes the phase that comes next. */
+  /** Creates the phase that follows the current one. */
   interface Next {
     MembershipPhase seek();
 
-    /** Proposes a view to these servers, this one among them. */
+    /** Proposes a view to the invited servers, which include this one. */
     MembershipPhase coordinate(List<GroupPeer> invited);
 
-    /** As {@link #coordinate}, and brings in the next roster if its servers take part. */
+    /**
+     * Like {@link #coordinate}, but the view also installs the next roster if enough of its servers
+     * take part.
+     */
     MembershipPhase reconfigure(List<GroupPeer> invited, Roster next);
 
     MembershipPhase flush(LogEntry.ViewStart start);
 
-    /** Begins work in a view that this replica has logged. */
+    /** Starts working in a view that this replica has logged. */
     MembershipPhase work(LogEntry.ViewStart start);
   }
 
-  /** Does what is due, and gives the next phase, or this one. */
+  /**
+   * Does the work that is due. Returns the next phase, or this one if the phase does not change.
+   */
   MembershipPhase step(Next next);
 
   MemberStatus.Activity activity();
 
-  /** Takes a message about the view that this replica has promised. */
+  /** Handles a message whose view number is the one that this replica has promised. */
   default void onChangeMessage(GroupPeer from, ViewChangeMessage message) {}
 
   default void close() {}

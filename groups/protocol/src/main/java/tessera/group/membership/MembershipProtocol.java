@@ -17,8 +17,9 @@ import tessera.group.schedule.GroupResources;
 import tessera.group.store.HardState;
 
 /**
- * Takes one replica from {@link MembershipPhase} to phase, and keeps its roster told where it
- * stands.
+ * Runs one replica's view change state machine. It moves the replica from one {@link
+ * MembershipPhase} to the next, and publishes the replica's {@link MemberStatus} to its peers
+ * whenever that changes.
  */
 public final class MembershipProtocol implements MembershipPhase.Next {
   private final ReplicaComponents components;
@@ -40,12 +41,15 @@ public final class MembershipProtocol implements MembershipPhase.Next {
     this.phase = new SeekingPhase(peers, hardState, components.transferReceiver(), election);
   }
 
-  /** The view that this replica works in, if any. */
+  /** Returns the current phase if this replica is working in a view, and otherwise null. */
   public @Nullable WorkingPhase working() {
     return phase instanceof WorkingPhase working ? working : null;
   }
 
-  /** Logs the first view, unless the group has come further than that. */
+  /**
+   * Logs the group's first view if this incarnation is a founder. It does nothing if the replica
+   * has already made a promise or learned of a later roster.
+   */
   public void found(List<Member> founders) {
     if (hardState.promise() == 0
         && peers.roster().epoch() == 0
@@ -79,8 +83,8 @@ public final class MembershipProtocol implements MembershipPhase.Next {
     }
     long latest = peers.latestWorkingView();
     if (latest > hardState.promise() && latest > LogEntry.ViewStart.FOUNDING_VIEW) {
-      // A quorum has promised that view, so whatever this replica was doing is over.
-      hardState.witness(latest);
+      // A quorum has promised that view, so this replica's current phase cannot succeed.
+      hardState.observeView(latest);
       if (!(phase instanceof SeekingPhase)) {
         enter(seek());
       }
@@ -120,7 +124,7 @@ public final class MembershipProtocol implements MembershipPhase.Next {
 
   @Override
   public MembershipPhase work(LogEntry.ViewStart start) {
-    reconfiguration.memberIndex(start.view());
+    reconfiguration.setWorkingView(start.view());
     return new WorkingPhase(start, components, election, resources);
   }
 
@@ -131,7 +135,7 @@ public final class MembershipProtocol implements MembershipPhase.Next {
 
   private void enter(MembershipPhase next) {
     if (next instanceof SeekingPhase) {
-      reconfiguration.memberIndex(View.NONE);
+      reconfiguration.setWorkingView(View.NONE);
     }
     close();
     election.withdraw();

@@ -22,18 +22,23 @@ import tessera.group.store.GroupLog;
 import tessera.group.store.HardState;
 
 /**
- * Follows the chain of a group's rosters for one replica: which is installed, which should come
- * next, whom the replica must therefore deal with, and whether it is itself still wanted.
+ * Tracks a group's roster changes for one replica: which roster is installed, which should come
+ * next, which servers the replica must therefore talk to, and whether the replica itself is still
+ * needed.
  *
- * <p>That a roster is installed is a fact that never ceases to hold, so anyone's word for it will
- * do. A newcomer needs no orders of its own: it is a <em>guest</em> for as long as some member's
- * standing speaks of a next roster with its name on it.
+ * <p>Once a roster has been installed, that fact stays true, so the replica accepts it from any
+ * source. A server that is being added needs no separate instruction. It is a <em>learner</em> (a
+ * non-voting member) for as long as some member's {@link MemberStatus} announces a next roster that
+ * includes it.
  */
 public final class Reconfiguration {
-  /** A leaver takes no new work from when it hears, and this is ample to finish what it has. */
+  /**
+   * How long a leaving member stays after its removal is requested. It accepts no new work once it
+   * knows, and this is ample time to finish the work that it has.
+   */
   private static final long NOTICE_NANOS = SECONDS.toNanos(1);
 
-  private static final long INQUIRY_NANOS = SECONDS.toNanos(5);
+  private static final long POLL_INTERVAL_NANOS = SECONDS.toNanos(5);
 
   private final GroupPeers peers;
   private final HardState hardState;
@@ -42,12 +47,12 @@ public final class Reconfiguration {
 
   private @Nullable Roster intended;
   private long intendedSinceNanos;
-  private View seated = View.NONE;
+  private View workingView = View.NONE;
   private long loggedView;
-  private long inquiryNanos;
+  private long nextPollNanos;
   private Configuration announced;
   private List<Roster> awaited = List.of();
-  private boolean hasNews;
+  private boolean hasChanged;
   private boolean wasLeftOut;
 
   public Reconfiguration(
@@ -59,14 +64,17 @@ public final class Reconfiguration {
     this.announced = Configuration.of(hardState.roster());
   }
 
-  /** For this replica's standing. A change that it has logged goes before one that it intends. */
+  /**
+   * Returns the configuration for this replica's {@link MemberStatus}. A roster change that it has
+   * logged takes precedence over one that is only intended.
+   */
   Configuration announced() {
     return announced;
   }
 
   public void learn(Roster installed) {
     if (hardState.learn(installed, peers.identity().server())) {
-      hasNews = true;
+      hasChanged = true;
       wasLeftOut |= !installed.contains(peers.identity().server());
       review();
     }
@@ -81,31 +89,34 @@ public final class Reconfiguration {
     }
   }
 
-  public void onStanding(GroupPeer from, MemberStatus memberStatus) {
-    boolean isNews =
+  public void onMemberStatus(GroupPeer from, MemberStatus memberStatus) {
+    boolean isNextChanged =
         !Objects.equals(
             memberStatus.configuration().next(), from.memberStatus().configuration().next());
-    from.onStanding(memberStatus);
-    if (isNews || !awaited.isEmpty()) {
+    from.onMemberStatus(memberStatus);
+    if (isNextChanged || !awaited.isEmpty()) {
       review();
     }
     if (memberStatus.lastView() == 0 && isInviting(from)) {
-      from.oweStanding(); // It may have just erased itself, and only a standing opens it again.
+      from.queueFullStatus(); // It may have just erased its replica. Only a full status reopens it.
     }
   }
 
-  /** The replica needs a peer for each member of the view that it is about to work in. */
-  void memberIndex(View view) {
-    boolean hasGuests =
-        !seated.members().stream().allMatch(this::isOnRoster)
+  /**
+   * Records the view that the replica is about to work in, so that a peer exists for each of its
+   * members.
+   */
+  void setWorkingView(View view) {
+    boolean hasLearners =
+        !workingView.members().stream().allMatch(this::isOnRoster)
             || !view.members().stream().allMatch(this::isOnRoster);
-    seated = view;
-    if (hasGuests) {
+    workingView = view;
+    if (hasLearners) {
       review();
     }
   }
 
-  /** Takes up what the log has shown since the last step. */
+  /** Picks up the rosters and views that have been logged or delivered since the last step. */
   public void step() {
     View logged = groupLog.logged().view();
     learn(logged.configuration().installed());
@@ -116,14 +127,18 @@ public final class Reconfiguration {
         review();
       }
     }
-    // The members may have no reason to speak to a newcomer whose view came to nothing.
-    while (!peers.self().isOnRoster() && trigger.isPast(inquiryNanos)) {
-      inquiryNanos = trigger.nowNanos() + INQUIRY_NANOS;
+    // A learner polls: if its view was never installed, the members have no reason to contact it.
+    while (!peers.self().isOnRoster() && trigger.isPast(nextPollNanos)) {
+      nextPollNanos = trigger.nowNanos() + POLL_INTERVAL_NANOS;
       peers.all().forEach(GroupPeer::query);
     }
   }
 
-  /** The intended roster, if the sequencer can bring it in now without holding anyone up. */
+  /**
+   * Returns the intended roster if the sequencer can install it now without delaying any client,
+   * and otherwise null. A server that is being added must have caught up, a server that is leaving
+   * must have had its notice period, and a majority of the new roster must be ready.
+   */
   @Nullable Roster dueRoster(Predicate<GroupPeer> isPresent, Predicate<GroupPeer> isJoiner) {
     Roster next = intended;
     if (next == null
@@ -155,18 +170,23 @@ public final class Reconfiguration {
     return !awaited.isEmpty() && awaited.stream().anyMatch(next -> !next.contains(peer.server()));
   }
 
-  /** Whether this replica, or one on its roster, speaks of a next roster with that peer on it. */
+  /**
+   * Whether this replica, or a server on its roster, announces a next roster that includes the
+   * peer.
+   */
   boolean isAwaited(GroupPeer peer) {
     return awaited.stream().anyMatch(next -> next.contains(peer.server()));
   }
 
   /**
-   * Whether the replica may erase itself. A newcomer that has logged the view that brings it in may
-   * not, whatever is intended by now: that view may have been installed on its word.
+   * Whether the replica may erase itself. A learner that has logged the view that adds it may not,
+   * whatever roster is intended by now, because that view may have been installed with its
+   * acknowledgement.
    *
-   * <p>One that hears of a roster without it goes even if it is awaited, and starts afresh. So does
-   * one that a decree left out, even if it is on the roster again: what it has delivered may be no
-   * part of the group's order.
+   * <p>A replica that learns of a new installed roster without it erases itself even if a next
+   * roster includes it, and then starts again empty. So does a replica that a forced
+   * reconfiguration left out, even if it is on the roster again, because the entries that it
+   * delivered may not be part of the group's order.
    */
   public boolean isUnwanted() {
     return hardState.isDeclaredLost()
@@ -174,8 +194,10 @@ public final class Reconfiguration {
   }
 
   /**
-   * Why an unwanted replica's log may be the last copy of something, if it may. A group that was
-   * seen at work just now holds all that was confirmed, and no edit rests on a mere guest.
+   * Returns the reason to keep a copy of an unwanted replica's log, or null if the log cannot be
+   * the last copy of anything. No copy is needed if the group was just seen working, since it then
+   * holds every confirmed entry, or if this replica was only a learner, since no entry's durability
+   * depends on a learner.
    */
   public SetAsideCopy.@Nullable Cause causeToSetAside(boolean seesGroupAtWork) {
     if (hardState.isDeclaredLost()) {
@@ -186,17 +208,19 @@ public final class Reconfiguration {
     return wasMember && !seesGroupAtWork ? SetAsideCopy.Cause.REPLACED : null;
   }
 
-  /** Whether the roster, or this replica's prospects on it, have changed since the last call. */
-  public boolean takeNews() {
-    boolean had = hasNews;
-    hasNews = false;
+  /**
+   * Whether the installed roster or the announced next rosters have changed since the last call.
+   */
+  public boolean takeChanged() {
+    boolean had = hasChanged;
+    hasChanged = false;
     return had;
   }
 
-  private boolean isInviting(GroupPeer guest) {
+  private boolean isInviting(GroupPeer learner) {
     return peers.self().isOnRoster()
-        && !guest.isOnRoster()
-        && announced.latest().contains(guest.server());
+        && !learner.isOnRoster()
+        && announced.latest().contains(learner.server());
   }
 
   private boolean isOnRoster(Member member) {
@@ -215,15 +239,18 @@ public final class Reconfiguration {
 
     List<Roster> before = awaited;
     awaited = successorsOf(installed);
-    hasNews |= !awaited.equals(before) || installed.epoch() != peers.roster().epoch();
-    var guests = new ArrayList<ServerId>();
-    awaited.forEach(roster -> guests.addAll(roster.servers()));
-    seated.members().forEach(member -> guests.add(member.server()));
-    peers.keep(installed, guests);
+    hasChanged |= !awaited.equals(before) || installed.epoch() != peers.roster().epoch();
+    var learners = new ArrayList<ServerId>();
+    awaited.forEach(roster -> learners.addAll(roster.servers()));
+    workingView.members().forEach(member -> learners.add(member.server()));
+    peers.keep(installed, learners);
     trigger.wake();
   }
 
-  /** Whether a newcomer's last view was never installed, since a later one has kept the roster. */
+  /**
+   * Whether this is a learner whose last view was never installed. The evidence is a peer that has
+   * logged a later view and kept the old roster.
+   */
   private boolean wasPassedOver(Roster installed) {
     return !installed.contains(peers.identity().server())
         && peers.all().stream()

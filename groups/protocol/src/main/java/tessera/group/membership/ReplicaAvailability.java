@@ -13,19 +13,29 @@ import tessera.group.schedule.StepTrigger;
 import tessera.group.state.DivergenceDetector;
 import tessera.runtime.Clock;
 
-/** Works out what a replica may tell clients it is good for (promises 5 and 6). */
+/**
+ * Computes a replica's {@link Group.Status}, which decides whether it may serve clients. A replica
+ * on the minority side of a partition must refuse edits, and one that has restarted must catch up
+ * before it answers (promises 5 and 6).
+ */
 public final class ReplicaAvailability {
-  /** Longer than a failover takes, and short enough to refuse within 2 s of a cut. */
-  private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(1200);
+  /**
+   * How long a replica may be between views before it counts as stalled. This is longer than a
+   * failover takes, and short enough to refuse clients within 2 s of a partition.
+   */
+  private static final long STALL_TIMEOUT_NANOS = MILLISECONDS.toNanos(1200);
 
-  /** A view change that nobody waits for must still end before it would be taken for a stall. */
-  private static final long LEISURE_NANOS = MILLISECONDS.toNanos(900);
+  /**
+   * After this long a low-priority view change becomes high priority, so that it ends before the
+   * replica would count as stalled.
+   */
+  private static final long LOW_PRIORITY_NANOS = MILLISECONDS.toNanos(900);
 
   private final GroupPeers peers;
   private final DivergenceDetector divergenceDetector;
   private final StepTrigger trigger;
   private boolean hasCaughtUp;
-  private long troubledSinceNanos = Clock.NEVER;
+  private long unhealthySinceNanos = Clock.NEVER;
   private boolean isChanging;
   private boolean seesGroupAtWork;
 
@@ -36,43 +46,52 @@ public final class ReplicaAvailability {
     this.trigger = trigger;
   }
 
-  /** The replica's status, given whether it is delivering in a view. */
+  /** Returns the replica's status, given whether it is delivering in a view. */
   public Group.Status assess(boolean isDelivering) {
     hasCaughtUp |= isDelivering;
     isChanging = false;
-    boolean isWell = isDelivering && peers.self().memberStatus().activity().isSatisfied();
-    troubledSinceNanos = isWell ? Clock.NEVER : Math.min(troubledSinceNanos, trigger.nowNanos());
-    seesGroupAtWork = isWell || isLeftOut();
+    boolean isHealthy = isDelivering && peers.self().memberStatus().activity().isSatisfied();
+    unhealthySinceNanos =
+        isHealthy ? Clock.NEVER : Math.min(unhealthySinceNanos, trigger.nowNanos());
+    seesGroupAtWork = isHealthy || isLeftOut();
     if (divergenceDetector.isInDoubt()) {
       return Group.Status.DIVERGED;
     }
     if (!hasCaughtUp) {
       return Group.Status.CATCHING_UP;
     }
-    if (isWell) {
+    if (isHealthy) {
       return Group.Status.MEMBER;
     }
-    boolean hasHope = !peers.self().isSuspected() && peers.isMajority(peer -> !peer.isSuspected());
+    boolean reachesMajority =
+        !peers.self().isSuspected() && peers.isMajority(peer -> !peer.isSuspected());
     isChanging =
-        hasHope
+        reachesMajority
             && !isLeftOut()
-            && !(trigger.isPast(troubledSinceNanos + LEISURE_NANOS)
-                && trigger.isPast(troubledSinceNanos + PATIENCE_NANOS));
+            && !(trigger.isPast(unhealthySinceNanos + LOW_PRIORITY_NANOS)
+                && trigger.isPast(unhealthySinceNanos + STALL_TIMEOUT_NANOS));
     seesGroupAtWork |= isChanging;
     return isChanging ? Group.Status.CHANGING_VIEW : Group.Status.STALLED;
   }
 
-  /** Whether, when last assessed, the group was at work, with this replica or without it. */
+  /**
+   * Whether, at the last assessment, the group was working or briefly changing its view, with or
+   * without this replica.
+   */
   public boolean seesGroupAtWork() {
     return seesGroupAtWork;
   }
 
-  /** Whether it has been between views for nearly as long as it may. */
+  /** Whether the replica has been between views for so long that it will soon count as stalled. */
   boolean isOverdue() {
-    return isChanging && trigger.nowNanos() - troubledSinceNanos >= LEISURE_NANOS;
+    return isChanging && trigger.nowNanos() - unhealthySinceNanos >= LOW_PRIORITY_NANOS;
   }
 
-  /** Getting back in is paced, and may take seconds. Meanwhile the others can serve at once. */
+  /**
+   * Whether the group works in a later view that excludes this replica. Rejoining is rate limited
+   * and may take seconds, so the replica reports a stall at once and its clients can go to the
+   * other members.
+   */
   private boolean isLeftOut() {
     return worksWithoutUsAfter(peers.self().memberStatus().lastView());
   }
@@ -93,7 +112,9 @@ public final class ReplicaAvailability {
     return false;
   }
 
-  /** Whether the group works in a view that this incarnation is not in, though it should be. */
+  /**
+   * Whether this server is on the roster, but the group works in a view without this incarnation.
+   */
   public boolean isAbsent() {
     return peers.self().isOnRoster() && worksWithoutUsAfter(0);
   }

@@ -14,7 +14,7 @@ import tessera.group.store.GroupLog;
 import tessera.group.store.HardState;
 import tessera.group.store.PendingMulticasts;
 
-/** The parts of one replica that outlast its views, and that each phase works on in its turn. */
+/** The parts of one replica that outlive its views. Each {@link MembershipPhase} works on them. */
 public record ReplicaComponents(
     GroupId id,
     GroupPeers peers,

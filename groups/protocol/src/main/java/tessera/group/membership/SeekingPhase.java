@@ -11,8 +11,9 @@ import tessera.group.state.StateTransferReceiver;
 import tessera.group.store.HardState;
 
 /**
- * In no view, and in no view change. If the group works without this replica, it catches up in the
- * background and asks to join; if not, it stands as a candidate.
+ * The phase of a replica that is neither in a view nor in a view change. If the group is working
+ * without it, the replica catches up in the background and then asks to join. Otherwise it is a
+ * candidate to coordinate the next view change.
  */
 final class SeekingPhase implements MembershipPhase {
   private final GroupPeers peers;
@@ -37,7 +38,7 @@ final class SeekingPhase implements MembershipPhase {
     if (invitation.isPresent()) {
       return next.flush(invitation.get());
     }
-    if (!isLevel() && peers.self().hasRoom() && transferReceiver.isIdle()) {
+    if (!isCaughtUp() && peers.self().hasRoom() && transferReceiver.isIdle()) {
       transferReceiver.catchUp(donors());
     }
     return election.due().map(next::coordinate).orElse(this);
@@ -45,23 +46,24 @@ final class SeekingPhase implements MembershipPhase {
 
   @Override
   public MemberStatus.Activity activity() {
-    return isLevel() ? MemberStatus.Activity.READY_TO_JOIN : MemberStatus.Activity.SEEKING;
+    return isCaughtUp() ? MemberStatus.Activity.READY_TO_JOIN : MemberStatus.Activity.SEEKING;
   }
 
   /**
-   * Having caught up with one view says nothing of a later one. That view may even depend on this
-   * replica to hand on an entry, which it can do only once it has learned that the entry is safe.
+   * Whether the replica has caught up with the latest view that a live peer is working in. Catching
+   * up with an earlier view is not enough. The later view may even need this replica to supply an
+   * entry, which it can do only after it has learned that the entry is safe.
    */
-  private boolean isLevel() {
-    return transferReceiver.levelView() > 0 && peers.othersAlive(this::isDonor).isEmpty();
+  private boolean isCaughtUp() {
+    return transferReceiver.caughtUpView() > 0 && peers.othersAlive(this::isDonor).isEmpty();
   }
 
   private boolean isDonor(GroupPeer peer) {
     return peer.memberStatus().activity().isSatisfied()
-        && peer.memberStatus().workingView() > transferReceiver.levelView();
+        && peer.memberStatus().workingView() > transferReceiver.caughtUpView();
   }
 
-  /** The sequencer comes last: it has the most to do. */
+  /** Returns the peers to catch up from. The sequencer comes last, because it is the busiest. */
   private List<GroupPeer> donors() {
     return peers.othersAlive(this::isDonor).stream()
         .sorted(

@@ -6,10 +6,11 @@ import tessera.group.peer.GroupPeers;
 import tessera.group.store.PendingMulticasts;
 
 /**
- * Knows whether anybody waits for a group. A failure starts thousands of view changes at once, and
- * those that hold up a client go first: in the {@link tessera.group.schedule.StepScheduler}, and in
- * the {@link tessera.group.peer.MembershipBatcher}. The member that has the client tells the others
- * in its standing. Only speed depends on any of this.
+ * Decides whether a replica's work is high priority, which it is when a client is waiting for the
+ * group. One server failure starts thousands of view changes at once, and the high-priority ones go
+ * first in the {@link tessera.group.schedule.StepScheduler} and the {@link
+ * tessera.group.peer.MembershipBatcher}. The member that has the client tells the others in its
+ * member status. Priority affects only latency, never correctness.
  */
 public final class StepPriority {
   private final GroupPeers peers;
@@ -28,15 +29,15 @@ public final class StepPriority {
     this.availability = availability;
   }
 
-  /** Whether somebody waits for this very replica. */
+  /** Whether a multicast or a read is waiting at this replica, or its view change is overdue. */
   boolean isAwaited() {
     return !pendingMulticasts.isEmpty() || barriers.latest() != 0 || availability.isOverdue();
   }
 
-  /** Whether somebody waits for it, or for a member that it may be holding up. */
-  public boolean isPressed() {
+  /** Whether something is waiting at this replica, or at another member that it may be delaying. */
+  public boolean isHighPriority() {
     for (GroupPeer peer : peers.all()) {
-      if (peer.memberStatus().isPressed() && !peer.isSuspected()) {
+      if (peer.memberStatus().isHighPriority() && !peer.isSuspected()) {
         return true;
       }
     }

@@ -17,20 +17,29 @@ import tessera.group.store.GroupLog;
 import tessera.runtime.Clock;
 
 /**
- * Decides whether a sequencer keeps the ordering token, and to whom it goes if not.
+ * Decides whether the sequencer keeps the ordering token and, if not, which member receives it.
  *
- * <p>It leaves a server that is full, slow or leaving. Otherwise a quiet group's token belongs at
- * home, on the roster's first server, and a busy one's wherever the {@link SequencerBalancer} finds
- * room for it.
+ * <p>The token leaves a server that has a full disk, is slow, or is leaving the roster. Otherwise a
+ * quiet group's token returns to the preferred sequencer, which is the roster's first server, and a
+ * busy group's token goes to the server that the {@link SequencerBalancer} chooses.
  */
 final class TokenPolicy implements SequencerBalancer.TokenLoad {
-  /** A member this near to the end of the order can take the token without a pause. */
-  private static final int LEVEL_ENTRIES = 256;
+  /**
+   * A member that is within this many entries of the end of the log can take the token without a
+   * pause.
+   */
+  private static final int CAUGHT_UP_ENTRIES = 256;
 
-  /** Long enough for the balancer to find out whether a token that has just come is busy. */
-  private static final long TRIAL_NANOS = 3 * SequencerBalancer.WINDOW_NANOS;
+  /**
+   * How long a newly received token stays, so that the balancer can measure whether the group is
+   * busy.
+   */
+  private static final long MEASUREMENT_NANOS = 3 * SequencerBalancer.WINDOW_NANOS;
 
-  /** So that a lull does not send a busy token home and back. */
+  /**
+   * How long a busy group's token stays after the group was last busy. Without this, a short lull
+   * would move the token to the preferred sequencer and back.
+   */
   private static final long STAY_NANOS = SECONDS.toNanos(5);
 
   private final ViewMembers viewMembers;
@@ -38,10 +47,10 @@ final class TokenPolicy implements SequencerBalancer.TokenLoad {
   private final ReplicaComponents components;
   private final GroupResources resources;
 
-  private long turn;
+  private long tokenTerm;
   private long stayUntilNanos;
-  private long homecomingNanos = Clock.NEVER;
-  private @Nullable GroupPeer lighter;
+  private long returnNanos = Clock.NEVER;
+  private @Nullable GroupPeer balancerTarget;
 
   TokenPolicy(
       ViewMembers viewMembers,
@@ -54,32 +63,37 @@ final class TokenPolicy implements SequencerBalancer.TokenLoad {
     this.resources = resources;
   }
 
-  /** For its holder. False while it waits for a member to catch up and take it. */
+  /**
+   * Passes the token if it should move. Only the token's holder calls this. Returns true if the
+   * token stays, and false if it was passed or is waiting for a member to become ready for it.
+   */
   boolean step() {
     StepTrigger trigger = components.trigger();
     long tokenPosition = components.groupLog().tokenPosition();
-    if (turn != tokenPosition) {
-      turn = tokenPosition;
-      stayUntilNanos = trigger.nowNanos() + TRIAL_NANOS;
-      homecomingNanos = Clock.NEVER;
-      lighter = null;
+    if (tokenTerm != tokenPosition) {
+      tokenTerm = tokenPosition;
+      stayUntilNanos = trigger.nowNanos() + MEASUREMENT_NANOS;
+      returnNanos = Clock.NEVER;
+      balancerTarget = null;
     }
     GroupPeer self = components.peers().self();
     boolean mustGo = !self.hasRoom() || components.reconfiguration().isLeaving(self);
     boolean isSettled = true;
     for (GroupPeer peer : components.peers().all()) {
-      boolean isRelief =
+      boolean replacesSlowSequencer =
           self.isSlow() && (peer.isSteady() || (!peer.isSlow() && !hasSteadyTaker()));
-      if (isFit(peer)
+      if (isEligible(peer)
           && (mustGo
-              || isRelief
-              || peer.equals(lighter)
-              || (peer.rank() == 0 && isHomecomingDue(peer)))) {
-        // A slow server hears acknowledgements late, so that nobody ever looks level to it.
+              || replacesSlowSequencer
+              || peer.equals(balancerTarget)
+              || (peer.rank() == 0 && isReturnDue(peer)))) {
+        // A slow server receives acknowledgements late, so no member ever looks caught up to it.
         boolean isReady =
-            isLevel(peer)
-                || (isRelief && multicast.syncedBy(viewMembers.of(peer)) >= tokenPosition);
-        // One that has just woken listens first: the token may have long been another's.
+            isCaughtUp(peer)
+                || (replacesSlowSequencer
+                    && multicast.syncedBy(viewMembers.of(peer)) >= tokenPosition);
+        // A server that resumes from a pause first waits for a heartbeat from the peer,
+        // because another member may have become the sequencer in the meantime.
         if (isReady && !peer.isOverdue()) {
           multicast.passToken(viewMembers.of(peer));
           resources.counters().tokensPassed.increment();
@@ -95,14 +109,14 @@ final class TokenPolicy implements SequencerBalancer.TokenLoad {
   @Override
   public List<ServerId> onBusy() {
     stayUntilNanos = components.trigger().nowNanos() + STAY_NANOS;
-    lighter = null;
+    balancerTarget = null;
     if (components.peers().self().memberStatus().workingView() != viewMembers.viewNumber()
         || !multicast.holdsToken()) {
       return List.of();
     }
     return components
         .peers()
-        .othersAlive(peer -> isFit(peer) && peer.isSteady() && isLevel(peer))
+        .othersAlive(peer -> isEligible(peer) && peer.isSteady() && isCaughtUp(peer))
         .stream()
         .map(GroupPeer::server)
         .toList();
@@ -110,30 +124,31 @@ final class TokenPolicy implements SequencerBalancer.TokenLoad {
 
   @Override
   public void moveTo(ServerId taker) {
-    lighter = components.peers().find(taker);
+    balancerTarget = components.peers().find(taker);
     components.trigger().wake();
   }
 
   /**
-   * After a bad spell there may be none for a minute, and any other is then better than a slow one.
+   * Whether a steady member could take the token. After a period of failures no member may be
+   * steady for a minute, and any member that is not slow is then better than a slow sequencer.
    */
   private boolean hasSteadyTaker() {
-    return components.peers().all().stream().anyMatch(peer -> isFit(peer) && peer.isSteady());
+    return components.peers().all().stream().anyMatch(peer -> isEligible(peer) && peer.isSteady());
   }
 
-  private boolean isHomecomingDue(GroupPeer home) {
+  private boolean isReturnDue(GroupPeer preferred) {
     StepTrigger trigger = components.trigger();
-    if (!home.isSteady() || !trigger.isPast(stayUntilNanos)) {
-      homecomingNanos = Clock.NEVER;
+    if (!preferred.isSteady() || !trigger.isPast(stayUntilNanos)) {
+      returnNanos = Clock.NEVER;
       return false;
     }
-    if (homecomingNanos == Clock.NEVER) {
-      homecomingNanos = resources.homecomings().book(trigger.nowNanos());
+    if (returnNanos == Clock.NEVER) {
+      returnNanos = resources.tokenReturns().book(trigger.nowNanos());
     }
-    return trigger.isPast(homecomingNanos);
+    return trigger.isPast(returnNanos);
   }
 
-  private boolean isFit(GroupPeer peer) {
+  private boolean isEligible(GroupPeer peer) {
     int memberIndex = viewMembers.of(peer);
     return memberIndex >= 0
         && viewMembers.isListening(memberIndex)
@@ -145,9 +160,9 @@ final class TokenPolicy implements SequencerBalancer.TokenLoad {
         && !components.reconfiguration().isLeaving(peer);
   }
 
-  private boolean isLevel(GroupPeer peer) {
+  private boolean isCaughtUp(GroupPeer peer) {
     GroupLog groupLog = components.groupLog();
     return multicast.syncedBy(viewMembers.of(peer))
-        >= Math.max(groupLog.tokenPosition(), groupLog.last() - LEVEL_ENTRIES);
+        >= Math.max(groupLog.tokenPosition(), groupLog.last() - CAUGHT_UP_ENTRIES);
   }
 }

@@ -19,15 +19,22 @@ import tessera.group.peer.GroupPeer;
 import tessera.group.peer.GroupPeers;
 
 /**
- * The reports on one proposal, and the Recheck round that makes them simultaneous.
+ * Collects the members' reports for one proposal, and runs the recheck round, which shows that all
+ * the reports were true at the same moment.
  *
- * <p>Reports that were each true once prove nothing together. A member may report, lose its disk,
- * be flushed into an <em>earlier</em> view by members that have not wedged yet, and there help to
- * confirm an edit that its report knows nothing of. So a report counts only if the same incarnation
- * is still on the same promise after all the others have come in.
+ * <p>Reports that were true at different times do not form a quorum. A member may report, lose its
+ * disk, be flushed into an <em>earlier</em> view by members that have not wedged yet, and there
+ * help to confirm an edit that its report does not mention. So a report counts only if the same
+ * incarnation still holds the same promise after all the other reports have arrived.
  */
 final class ViewChangeReports {
-  /** Where the old view ends, and who can give it. */
+  /**
+   * The point at which the old view ends.
+   *
+   * @param holders the reporters whose logs reach that point
+   * @param rule the quorum rule that the reports satisfied
+   * @param adopts whether the point lies in a view that is not known to have been installed
+   */
   record Cut(Viewstamp point, List<GroupPeer> holders, QuorumRule rule, boolean adopts) {}
 
   private final long number;
@@ -48,7 +55,8 @@ final class ViewChangeReports {
   }
 
   void onReport(GroupPeer from, ViewChangeMessage.Report report) {
-    // It may have erased its log on leaving. Its standing is about to end this change.
+    // The sender knows a later roster, and may have erased its log when it left this one.
+    // Its member status is about to end this view change.
     if (report.rosterEpoch() > peers.roster().epoch()) {
       return;
     }
@@ -66,7 +74,7 @@ final class ViewChangeReports {
     }
   }
 
-  /** Forgets all but these servers. */
+  /** Discards the reports of all servers except these. */
   void retain(List<GroupPeer> servers) {
     reports.keySet().retainAll(servers);
     rechecked.retainAll(servers);
@@ -96,8 +104,10 @@ final class ViewChangeReports {
   }
 
   /**
-   * The furthest point in the latest view, if the rechecked reports are enough. A view that a dead
-   * coordinator left half installed is thereby adopted: a majority may have logged it unseen.
+   * Returns the cut if the rechecked reports form a quorum. The cut is the furthest reported
+   * position in the latest reported view. A view that a failed coordinator left half installed is
+   * therefore adopted, which is necessary because a majority may have logged it without any
+   * reporter knowing.
    */
   Optional<Cut> cut() {
     return ruleMetBy(rechecked)
@@ -123,9 +133,9 @@ final class ViewChangeReports {
   }
 
   private Optional<QuorumRule> ruleMetBy(Collection<GroupPeer> servers) {
-    var witnesses =
+    var voters =
         servers.stream().filter(GroupPeer::isOnRoster).map(peer -> reportOf(peer).voter()).toList();
-    return QuorumRule.metBy(witnesses, peers.roster(), founding);
+    return QuorumRule.metBy(voters, peers.roster(), founding);
   }
 
   private ViewChangeMessage.Report reportOf(GroupPeer peer) {

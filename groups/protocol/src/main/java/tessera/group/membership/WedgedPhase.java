@@ -10,8 +10,10 @@ import tessera.group.store.HardState;
 import tessera.log.Log;
 
 /**
- * Has promised a coordinator's number, and stands by its report until that view appears or the
- * coordinator is lost. It needs no timer: a coordinator that gives up says so in its standing.
+ * The phase of a replica that has promised a coordinator's view number. It acknowledges nothing
+ * more in the old view, sends its report once the promise is on disk, and answers rechecks. The
+ * phase ends when the new view appears, or the coordinator is suspected or gives up. It needs no
+ * timer, because a coordinator that gives up shows that in its {@link MemberStatus}.
  */
 final class WedgedPhase implements MembershipPhase {
   private final long number;

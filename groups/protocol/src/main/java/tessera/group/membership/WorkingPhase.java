@@ -23,16 +23,20 @@ import tessera.group.schedule.StepTrigger;
 import tessera.runtime.Clock;
 
 /**
- * In a view. The member goes on working even while it would welcome another, since only a promise
- * ends its part in this one. The sequencer also looks after the view: it admits joiners, drops the
+ * The phase of a replica that is a member of a view and runs {@link OrderedMulticast} in it. A
+ * member keeps working even while it wants a new view, because only a higher promise ends its
+ * participation in this one. The sequencer also maintains the view: it admits joiners, drops
  * members that are gone, changes the roster, and passes the token.
  */
 public final class WorkingPhase implements MembershipPhase {
 
-  /** How long a new view is left alone by changes that can wait. */
+  /** How long view changes that are not urgent are postponed after a new view starts. */
   private static final long SETTLE_NANOS = MILLISECONDS.toNanos(250);
 
-  /** Long enough for news of a disk to reach everyone, and for the token to leave a full one. */
+  /**
+   * How long a sequencer that is starved of disk space is tolerated. This is long enough for every
+   * member to learn of a full disk, and for the token to leave that server.
+   */
   private static final long STARVATION_NANOS = MILLISECONDS.toNanos(500);
 
   private final LogEntry.ViewStart start;
@@ -45,7 +49,7 @@ public final class WorkingPhase implements MembershipPhase {
   private final TokenPolicy tokenPolicy;
   private final SequencerBalancer.Tally tally;
   private final long settledNanos;
-  private @Nullable BurstLimiter changePace;
+  private @Nullable BurstLimiter changeLimiter;
   private long changeNanos = Clock.NEVER;
   private long starvedSinceNanos = Clock.NEVER;
   private boolean isRoutine;
@@ -74,13 +78,19 @@ public final class WorkingPhase implements MembershipPhase {
     return start;
   }
 
-  /** Whether it has delivered the view, and is not left behind in it by a full disk. */
+  /**
+   * Whether the replica has delivered this view, and has not fallen behind because its disk is
+   * full.
+   */
   public boolean isDelivering() {
     return components.groupLog().deliveredPosition() >= start.position()
         && (peers.self().hasRoom() || !multicast.isBehind());
   }
 
-  /** False if the message does not belong to this view. */
+  /**
+   * Handles an ordering message. Returns false if the message or its sender does not belong to this
+   * view.
+   */
   public boolean onMessage(NeighbourTable.@Nullable Neighbour from, OrderingMessage message) {
     int memberIndex = viewMembers.of(from);
     if (memberIndex < 0 || message.view() != viewMembers.viewNumber()) {
@@ -90,7 +100,7 @@ public final class WorkingPhase implements MembershipPhase {
     return true;
   }
 
-  /** False if it does not belong to this view. */
+  /** Handles an acknowledgement. Returns false if it or its sender does not belong to this view. */
   public boolean onProgress(NeighbourTable.@Nullable Neighbour from, MemberProgress progress) {
     int memberIndex = viewMembers.of(from);
     if (memberIndex < 0 || progress.view() != viewMembers.viewNumber()) {
@@ -105,7 +115,10 @@ public final class WorkingPhase implements MembershipPhase {
     return memberIndex < 0 ? null : multicast.poll(memberIndex);
   }
 
-  /** A bulletin is leaving for that peer, and an acknowledgement may have waited for it. */
+  /**
+   * Sends any deferred acknowledgement to the peer. It is called when a membership batch is about
+   * to be sent there.
+   */
   public void announceTo(GroupPeer peer) {
     int memberIndex = viewMembers.of(peer);
     if (memberIndex >= 0) {
@@ -113,12 +126,16 @@ public final class WorkingPhase implements MembershipPhase {
     }
   }
 
-  /** Whether the last full step left nothing open that the view's own traffic could settle. */
+  /**
+   * Whether the last full step left no membership decision pending that ordinary traffic in the
+   * view could affect. If so, such traffic needs only a routine step, which skips the membership
+   * protocol.
+   */
   public boolean isRoutine() {
     return isRoutine;
   }
 
-  /** Takes up what has changed in the peers. It must come before a full step. */
+  /** Refreshes the cached state of the view's members. It must be called before a full step. */
   public void review() {
     viewMembers.review();
   }
@@ -146,8 +163,8 @@ public final class WorkingPhase implements MembershipPhase {
   public MembershipPhase step(Next next) {
     isRoutine = false;
     if (start.view().roster().epoch() < peers.roster().epoch()) {
-      // Only a later view can have brought that roster in.
-      components.hardState().witness(start.viewNumber() + 1);
+      // Only a later view can have installed that roster.
+      components.hardState().observeView(start.viewNumber() + 1);
       return next.seek();
     }
     beforeDelivery();
@@ -187,11 +204,13 @@ public final class WorkingPhase implements MembershipPhase {
   }
 
   /**
-   * A member that the view needs may flush slowly, or be unable to. A joiner has caught up already
-   * and can take that member's place in the majority, so it does not wait for the view.
+   * Admits a joiner although this view is not installed yet. A member that the view needs may flush
+   * slowly, or be unable to flush. A joiner has already caught up and can take that member's place
+   * in the majority, so it does not wait for the installation.
    *
-   * <p>The server that this view removes does not count. The next view would leave it out as well,
-   * so it would ask again and again, and each time the slow flush would begin anew.
+   * <p>The server that this view removes from the roster does not count as a joiner. The next view
+   * would leave it out as well, so it would ask again and again, and each request would restart the
+   * slow flush.
    */
   private MembershipPhase admitBeforeInstalled(Next next) {
     Roster latest = start.view().roster();
@@ -229,7 +248,7 @@ public final class WorkingPhase implements MembershipPhase {
     if (isTokenStranded(sequencer) || hasStarvedTooLong()) {
       return MemberStatus.Activity.SEEKING;
     }
-    // A sequencer that answers is still missed if it says that it has no majority.
+    // A reachable sequencer must still be replaced if it reports that it has no majority.
     MemberStatus theirs = viewMembers.peer(sequencer).memberStatus();
     if (theirs.promise() == start.viewNumber() && theirs.activity().isSeeking()) {
       return MemberStatus.Activity.SEEKING;
@@ -242,7 +261,10 @@ public final class WorkingPhase implements MembershipPhase {
     multicast.close();
   }
 
-  /** A taker whose disk has filled since the pass cannot log it, and so cannot pass it on. */
+  /**
+   * Whether the token was passed to a member whose disk filled before it logged the pass. That
+   * member can neither use the token nor pass it on.
+   */
   private boolean isTokenStranded(int taker) {
     long passPosition = components.groupLog().tokenPosition();
     return passPosition > start.position()
@@ -250,7 +272,10 @@ public final class WorkingPhase implements MembershipPhase {
         && multicast.syncedBy(taker) < passPosition;
   }
 
-  /** A starved sequencer still serves reads, so it is left alone unless another could do better. */
+  /**
+   * Whether full disks keep the sequencer from making entries safe while another server could. A
+   * starved sequencer still serves reads, so it is replaced only in that case.
+   */
   private boolean isStarvedNeedlessly() {
     return viewMembers.peer(components.groupLog().sequencer()).memberStatus().reachability()
             == QuorumReachability.STARVED
@@ -290,9 +315,9 @@ public final class WorkingPhase implements MembershipPhase {
     BurstLimiter limiter =
         needsOtherMembers()
             ? resources.optionalChanges()
-            : hasGoneMember() ? resources.dismissals() : null;
-    if (limiter == null || !limiter.equals(changePace)) {
-      changePace = limiter;
+            : hasGoneMember() ? resources.evictions() : null;
+    if (limiter == null || !limiter.equals(changeLimiter)) {
+      changeLimiter = limiter;
       changeNanos = Clock.NEVER;
     }
     if (limiter == null) {
@@ -305,7 +330,10 @@ public final class WorkingPhase implements MembershipPhase {
     return changeNanos != Clock.NEVER && trigger.isPast(changeNanos);
   }
 
-  /** A member that is merely silent costs nothing, since the majority carries on without it. */
+  /**
+   * Whether the failure detector has declared a member gone. A member that is only suspected stays
+   * in the view, because the majority continues without it at no cost.
+   */
   private boolean hasGoneMember() {
     for (GroupPeer peer : peers.all()) {
       if (peer.isGone() && viewMembers.includes(peer)) {

@@ -6,10 +6,10 @@ import tessera.base.Encoder;
 import tessera.base.MalformedException;
 
 /**
- * What the replicas of one group say to each other. Between two incarnations these arrive once.
- * Standings and {@link ViewChangeMessage}s go in {@link MembershipBatch}s, and the others on the
- * group's own stream; each way keeps its order, but may overtake the other. A message begins with
- * its tag, and a tag is never given a second meaning.
+ * A message between the replicas of one group. Between two incarnations, each message arrives once.
+ * Status messages and {@link ViewChangeMessage}s travel in a {@link MembershipBatch}, and the
+ * others on the group's own stream. Each of the two paths is FIFO, but one may overtake the other.
+ * An encoded message begins with its tag, and a tag is never reused for another meaning.
  */
 public sealed interface GroupMessage
     permits MemberStatus,
@@ -20,7 +20,7 @@ public sealed interface GroupMessage
         StateTransferMessage {
   void write(Encoder out);
 
-  /** For one of several messages that may name the same servers. */
+  /** Writes this message as part of a batch whose messages share the intern tables. */
   default void write(Encoder out, MemberStatus.InternTables tables) {
     write(out);
   }
@@ -33,7 +33,7 @@ public sealed interface GroupMessage
     return read(in, null);
   }
 
-  /** With {@code tables} if it was written with them. */
+  /** Reads a message. The caller passes {@code tables} if the message was written with them. */
   static GroupMessage read(Decoder in, MemberStatus.@Nullable InternTables tables) {
     int tag = in.int31();
     return switch (tag) {

@@ -4,9 +4,10 @@ import tessera.base.Decoder;
 import tessera.base.Encoder;
 
 /**
- * Stands for a delivered prefix: in the log as a checkpoint, and in a state transfer.
+ * The application's state after a delivered prefix of the order. It is stored in the log as a
+ * checkpoint, and sent in a state transfer.
  *
- * @param digest what a second member vouched for, and so what the state must come to when restored
+ * @param digest the state hash that a second member confirmed, which the restored state must match
  */
 public record GroupSnapshot(PrefixSummary prefix, long digest, byte[] state) {
   public static GroupSnapshot fromBytes(byte[] bytes) {

@@ -11,28 +11,29 @@ import tessera.base.Encoder;
 import tessera.base.MalformedException;
 
 /**
- * Spells each value out the first time, and gives only its number after that. A writer and a reader
- * each start with an empty one and keep it for one message, whose length therefore bounds it.
+ * Compresses repeated values within one message: a value is written in full the first time, and as
+ * a number after that. The writer and the reader each start with an empty table and keep it for one
+ * message, so the length of the message bounds the table.
  */
 final class InternTable<T> {
-  private static final int SPELLED_OUT = 0;
+  private static final int LITERAL = 0;
 
   private final Map<T, Integer> written = new HashMap<>();
   private final List<T> read = new ArrayList<>();
 
-  void write(T value, Encoder out, BiConsumer<T, Encoder> spell) {
+  void write(T value, Encoder out, BiConsumer<T, Encoder> writer) {
     Integer number = written.putIfAbsent(value, written.size() + 1);
     if (number == null) {
-      spell.accept(value, out.number(SPELLED_OUT));
+      writer.accept(value, out.number(LITERAL));
     } else {
       out.number(number);
     }
   }
 
-  T read(Decoder in, Function<Decoder, T> spelled) {
+  T read(Decoder in, Function<Decoder, T> reader) {
     int number = in.int31();
-    if (number == SPELLED_OUT) {
-      read.add(spelled.apply(in));
+    if (number == LITERAL) {
+      read.add(reader.apply(in));
       return read.get(read.size() - 1);
     }
     if (number > read.size()) {

@@ -6,18 +6,18 @@ import tessera.base.MalformedException;
 import tessera.group.api.View;
 
 /**
- * One position of a group's order. Members are named by their <em>seat</em>, which is their index
- * in the entry's view.
+ * The entry at one position of a group's total order. Entries identify a member by its index in the
+ * entry's view.
  */
 public sealed interface LogEntry {
-  /** The objects around one message take about this much memory. */
+  /** The approximate memory overhead of the objects that hold one message. */
   int OVERHEAD_BYTES = 64;
 
   long position();
 
   long viewNumber();
 
-  /** The point that a log must hold for this entry to follow it. */
+  /** Returns the viewstamp that a log must contain for this entry to follow it. */
   default Viewstamp previous() {
     return new Viewstamp(viewNumber(), position() - 1);
   }
@@ -39,7 +39,7 @@ public sealed interface LogEntry {
     };
   }
 
-  /** A multicast, in its place. */
+  /** A multicast that has been assigned a position. */
   record Message(long position, long viewNumber, int sender, Multicast multicast)
       implements LogEntry {
     @Override
@@ -53,7 +53,7 @@ public sealed interface LogEntry {
     }
   }
 
-  /** From here on, {@code taker} is the sequencer. */
+  /** Passes the ordering token: after this entry, {@code taker} is the sequencer. */
   record TokenPass(long position, long viewNumber, int taker) implements LogEntry {
     @Override
     public void write(Encoder out) {
@@ -61,9 +61,11 @@ public sealed interface LogEntry {
     }
   }
 
-  /** A view's first entry. The point before it is the cut, where the view before it ends. */
+  /**
+   * The first entry of a view. The viewstamp before it is the cut, where the previous view ends.
+   */
   record ViewStart(long position, long previousView, View view) implements LogEntry {
-    /** Only founding makes a view of this number; proposals begin above it. */
+    /** The number of the view that founding creates. Proposed views have higher numbers. */
     public static final long FOUNDING_VIEW = 1;
 
     public static ViewStart after(Viewstamp cut, View view) {

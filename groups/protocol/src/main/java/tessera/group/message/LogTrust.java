@@ -1,11 +1,14 @@
 package tessera.group.message;
 
-/** How much a replica's log proves about what that server once acknowledged. Least first. */
+/**
+ * How reliably a replica's log reflects what its server has acknowledged in the past. The constants
+ * are ordered from least to most reliable.
+ */
 public enum LogTrust {
-  /** It started empty or damaged. */
+  /** The log was empty or damaged at startup. */
   NONE,
-  /** Its log is whole, but may be an old copy. */
+  /** The log is undamaged, but it may be an old copy. */
   INTACT,
-  /** This incarnation has been through a flush, and has forgotten nothing since. */
+  /** This incarnation has completed a flush, and has lost nothing since. */
   PROVEN
 }

@@ -4,11 +4,12 @@ import tessera.base.Decoder;
 import tessera.base.Encoder;
 
 /**
- * How far a member has come in one view of one group: a line of a {@link
- * tessera.group.peer.ProgressBatcher}. Each figure only grows, so these may come in any order.
+ * The progress of one member in one view of one group, as sent by a {@link
+ * tessera.group.peer.ProgressBatcher}. The positions only grow, so these reports may arrive in any
+ * order.
  *
- * @param synced its acknowledgement: everything up to here is on its disk
- * @param digest its application's digest at {@code delivered}
+ * @param synced the member's acknowledgement: every entry up to this position is on its disk
+ * @param digest the hash of its application's state at {@code delivered}
  */
 public record MemberProgress(
     int group, long view, long synced, long safe, long delivered, long digest) {

@@ -9,15 +9,17 @@ import tessera.group.api.Roster;
 import tessera.group.api.View;
 
 /**
- * Where a replica stands, told to its roster whenever that changes and to each new incarnation.
- * This one message is the invitation to a wiped server, the poll before a view change, the news of
- * a cut, and the request to join. It holds no position, so a working group never sends it.
+ * The membership state of a replica. The replica sends it to its roster whenever it changes, and to
+ * each new incarnation of a peer. This one message invites a wiped server, serves as the pre-vote
+ * before a view change, announces a cut, and requests to join. It contains no log position, so a
+ * group in a stable view never sends it.
  *
- * @param configuration the roster, and the next one that the replica has logged or intends
+ * @param configuration the roster, and the next roster that the replica has logged or plans
  * @param workingView the view that the replica has logged and is not wedged in, or 0
- * @param workingIn that view's first entry, unless an {@link Update} has left it out
- * @param lastView the view of its last entry
- * @param isPressed somebody waits for the replica, and it waits for a view
+ * @param workingIn the first entry of that view, unless an {@link Update} omitted it
+ * @param lastView the view of the replica's last entry
+ * @param isHighPriority whether the replica needs a view with high priority, because a request is
+ *     waiting for it
  */
 public record MemberStatus(
     Configuration configuration,
@@ -28,11 +30,11 @@ public record MemberStatus(
     long lastView,
     QuorumRule.Voter voter,
     QuorumReachability reachability,
-    boolean isPressed)
+    boolean isHighPriority)
     implements GroupMessage {
   static final int TAG = 0;
 
-  /** The rosters and incarnations that the standings of one message have spelled out so far. */
+  /** The configurations and members that the statuses in one batch have written in full so far. */
   record InternTables(InternTable<Configuration> configurations, InternTable<Member> members) {
     InternTables() {
       this(new InternTable<>(), new InternTable<>());
@@ -63,19 +65,21 @@ public record MemberStatus(
     }
   }
 
-  /** What a replica thinks should happen. */
+  /** What a replica is doing, and whether it wants a view change. */
   public enum Activity {
-    /** It holds the token, and a majority is behind it. */
+    /** The replica holds the token, and a majority follows it. */
     SEQUENCING,
-    /** Its sequencer is well, and it reaches enough members to take the token itself. */
+    /**
+     * Its sequencer is healthy, and the replica reaches enough members to take the token itself.
+     */
     CONTENT,
-    /** Its sequencer is well, but it reaches too few of the others to take over. */
+    /** Its sequencer is healthy, but the replica reaches too few members to take over. */
     SECLUDED,
-    /** It is taking part in a view change that is still under way. */
+    /** The replica is taking part in a view change that is in progress. */
     CHANGING,
-    /** It would welcome a view change. */
+    /** The replica wants a view change. */
     SEEKING,
-    /** It is seeking, and has caught up with a view that it is not in. */
+    /** The replica wants a view change, and has caught up with a view that it is not in. */
     READY_TO_JOIN;
 
     public boolean isSatisfied() {
@@ -87,7 +91,7 @@ public record MemberStatus(
     }
   }
 
-  /** Asks for a standing that may have been sent before there was anyone to take it. */
+  /** Asks a peer to resend its status, which may have arrived before the local replica existed. */
   public record Query() implements GroupMessage {
     static final int TAG = 20;
 
@@ -98,8 +102,9 @@ public record MemberStatus(
   }
 
   /**
-   * A standing without its roster and its view, which are nine tenths of it. Every member tells
-   * every other several in each view change, and one server's failure brings thousands of those.
+   * A status without the roster and the view, which make up nine tenths of its size. In a view
+   * change every member sends several statuses to every other member, and the failure of one server
+   * causes thousands of view changes.
    */
   public record Update(
       long promise,
@@ -108,18 +113,18 @@ public record MemberStatus(
       long lastView,
       QuorumRule.Voter voter,
       QuorumReachability reachability,
-      boolean isPressed)
+      boolean isHighPriority)
       implements GroupMessage {
     static final int TAG = 21;
 
     static Update read(Decoder in) {
       return new Update(
           in.number(),
-          in.choice(MOODS),
+          in.choice(ACTIVITIES),
           in.number(),
           in.number(),
           QuorumRule.Voter.read(in),
-          in.choice(REACHES),
+          in.choice(REACHABILITIES),
           in.flag());
     }
 
@@ -133,24 +138,24 @@ public record MemberStatus(
           lastView,
           voter,
           reachability,
-          isPressed);
+          isHighPriority);
     }
 
     @Override
     public void write(Encoder out) {
       voter.write(
           out.number(TAG).number(promise).choice(activity).number(workingView).number(lastView));
-      out.choice(reachability).flag(isPressed);
+      out.choice(reachability).flag(isHighPriority);
     }
   }
 
-  private static final Activity[] MOODS = Activity.values();
-  private static final QuorumReachability[] REACHES = QuorumReachability.values();
+  private static final Activity[] ACTIVITIES = Activity.values();
+  private static final QuorumReachability[] REACHABILITIES = QuorumReachability.values();
 
   static MemberStatus read(Decoder in, InternTables tables) {
     Configuration configuration = tables.readConfiguration(in);
     long promise = in.number();
-    Activity activity = in.choice(MOODS);
+    Activity activity = in.choice(ACTIVITIES);
     LogEntry.ViewStart start = in.flag() ? tables.readViewStart(in) : null;
     return new MemberStatus(
         configuration,
@@ -160,17 +165,18 @@ public record MemberStatus(
         start,
         in.number(),
         QuorumRule.Voter.read(in),
-        in.choice(REACHES),
+        in.choice(REACHABILITIES),
         in.flag());
   }
 
-  /** What is assumed of a replica that has not spoken yet. */
+  /** Returns the status that is assumed for a replica that has not sent one yet. */
   public static MemberStatus unheard(Roster roster) {
     return blank(Configuration.of(roster), 0, Activity.CHANGING, 0);
   }
 
-  /** What is said to a server that one has no more to do with. */
-  public static MemberStatus parted(Configuration configuration, long promise, long lastView) {
+  /** Returns the status that is sent to a server that is no longer a peer. */
+  public static MemberStatus forFormerPeer(
+      Configuration configuration, long promise, long lastView) {
     return blank(configuration, promise, Activity.SEEKING, lastView);
   }
 
@@ -193,7 +199,8 @@ public record MemberStatus(
   }
 
   public Update asUpdate() {
-    return new Update(promise, activity, workingView, lastView, voter, reachability, isPressed);
+    return new Update(
+        promise, activity, workingView, lastView, voter, reachability, isHighPriority);
   }
 
   @Override
@@ -209,6 +216,6 @@ public record MemberStatus(
       tables.write(workingIn, out);
     }
     voter.write(out.number(lastView));
-    out.choice(reachability).flag(isPressed);
+    out.choice(reachability).flag(isHighPriority);
   }
 }

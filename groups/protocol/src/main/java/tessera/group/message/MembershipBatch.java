@@ -7,16 +7,19 @@ import tessera.base.Decoder;
 import tessera.base.Encoder;
 
 /**
- * One message in which a server speaks for many groups. After a failure thousands of them say the
- * same few things about the same few servers, so each thing and each server is spelled out once,
- * and most of a group's messages then take two bytes.
+ * One message that carries the membership messages of many groups from one server to another. After
+ * a failure, thousands of groups send nearly identical messages about the same few servers. Each
+ * distinct message and server is therefore written in full only once, and most of a group's
+ * messages then take two bytes.
  *
- * @param items each group's are in the order in which they were said
+ * @param items the messages; those of each group are in the order in which they were sent
  */
 public record MembershipBatch(List<Item> items) {
   public record Item(int group, GroupMessage message) {}
 
-  /** Items go in the order of their groups, so that each needs only its distance from the last. */
+  /**
+   * Encodes the batch. Items are sorted by group so that the group numbers can be delta-encoded.
+   */
   public byte[] toBytes() {
     var sorted = new ArrayList<>(items);
     sorted.sort(Comparator.comparingInt(Item::group));
@@ -49,13 +52,16 @@ public record MembershipBatch(List<Item> items) {
           new Item(
               group,
               (head & 1) != 0
-                  ? common.read(in, spelled -> GroupMessage.read(spelled, tables))
+                  ? common.read(in, literal -> GroupMessage.read(literal, tables))
                   : GroupMessage.read(in, tables)));
     }
     return new MembershipBatch(items);
   }
 
-  /** The others hold a position, and so are hardly ever the same for two groups. */
+  /**
+   * Returns whether the message is worth interning. The excluded types contain a position, so they
+   * are rarely equal in two groups.
+   */
   private static boolean isCommon(GroupMessage message) {
     return !(message instanceof MemberStatus || message instanceof ViewChangeMessage.Report);
   }

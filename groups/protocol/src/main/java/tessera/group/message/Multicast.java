@@ -4,20 +4,22 @@ import tessera.base.Decoder;
 import tessera.base.Encoder;
 
 /**
- * A message as its sender made it, before it has a position.
+ * A message as its sender created it, before it is assigned a position.
  *
- * @param seq counts the messages of one incarnation in one group, from 1
+ * @param seq the sequence number among the messages of one incarnation in one group, from 1
  */
 public record Multicast(long seq, Audience audience, byte[] payload) {
-  /** Whom it is delivered to. */
+  /** The component that receives the message on delivery. */
   public enum Audience {
     APPLICATION,
-    AUDIT,
-    /** Empty. It shows the members that its sender has given up its earlier messages. */
+    HASH_COMPARISON,
+    /**
+     * An empty message, which tells the members that the sender has abandoned its earlier messages.
+     */
     NOBODY
   }
 
-  /** Up to this size, a message fits the datagram that must bring its position anyway. */
+  /** A message up to this size fits in the datagram that must carry its position anyway. */
   private static final int SMALL_BYTES = 1024;
 
   private static final Audience[] AUDIENCES = Audience.values();
@@ -30,7 +32,10 @@ public record Multicast(long seq, Audience audience, byte[] payload) {
     out.number(seq).choice(audience).bytes(payload);
   }
 
-  /** Whether its sender takes it to every member. A small one goes with its order instead. */
+  /**
+   * Returns whether the sender sends this message directly to every member. The sequencer relays a
+   * small message together with its position instead.
+   */
   public boolean isBulky() {
     return payload.length > SMALL_BYTES;
   }

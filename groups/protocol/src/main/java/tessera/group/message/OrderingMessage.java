@@ -4,15 +4,15 @@ import java.util.List;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 
-/** What members of one view say to each other. It means nothing in any other view. */
+/** A message between the members of one view. It has no meaning in any other view. */
 public sealed interface OrderingMessage extends GroupMessage {
   long view();
 
   /**
-   * A run of the sender's messages.
+   * Consecutive multicasts from the sender.
    *
-   * @param tokenPosition the turn with the token in which the receiver is to order them, or 0 if
-   *     the sender does not take it for the sequencer
+   * @param tokenPosition the position at which the receiver got the token that it should order them
+   *     with, or 0 if the sender does not regard the receiver as the sequencer
    */
   record Data(long view, long tokenPosition, List<Multicast> messages) implements OrderingMessage {
     static final int TAG = 5;
@@ -23,7 +23,7 @@ public sealed interface OrderingMessage extends GroupMessage {
     }
   }
 
-  /** The sequencer's word on a run of positions. */
+  /** The sequencer's assignment of entries to consecutive positions. */
   record Order(long view, long firstPosition, List<Slot> slots) implements OrderingMessage {
     static final int TAG = 6;
 
@@ -33,7 +33,7 @@ public sealed interface OrderingMessage extends GroupMessage {
     }
   }
 
-  /** What goes at one position. */
+  /** The content of one position in an {@link Order}. */
   sealed interface Slot {
     int weight();
 
@@ -44,7 +44,7 @@ public sealed interface OrderingMessage extends GroupMessage {
     }
   }
 
-  /** A message that the receiver has from its sender, or has sent itself. */
+  /** Refers to a message that the receiver got directly from its sender, or sent itself. */
   record Reference(int sender, long seq) implements Slot {
     @Override
     public int weight() {
@@ -57,7 +57,7 @@ public sealed interface OrderingMessage extends GroupMessage {
     }
   }
 
-  /** An entry of the sequencer's own, or a small message that it sends on. */
+  /** A complete entry: either the sequencer's own, or a small message that it relays. */
   record Whole(LogEntry entry) implements Slot {
     @Override
     public int weight() {
@@ -70,7 +70,7 @@ public sealed interface OrderingMessage extends GroupMessage {
     }
   }
 
-  /** Asks for a member's last position, on behalf of some reads. */
+  /** Asks for a member's last log position, on behalf of a batch of reads. */
   record ReadIndexRequest(long view, long round) implements OrderingMessage {
     static final int TAG = 8;
 
@@ -80,7 +80,7 @@ public sealed interface OrderingMessage extends GroupMessage {
     }
   }
 
-  /** The answer of a member that is not wedged. */
+  /** The reply to a {@link ReadIndexRequest}. A wedged member does not send it. */
   record ReadIndexReply(long view, long round, long last) implements OrderingMessage {
     static final int TAG = 9;
 

@@ -5,11 +5,12 @@ import tessera.base.Encoder;
 import tessera.group.api.View;
 
 /**
- * All that the group layer needs to know of the entries up to a position.
+ * Everything that the group layer needs to know about the entries up to a position.
  *
- * @param sequencer the seat that holds the token after them
- * @param tokenPosition the entry that gave it the token, which names that turn with the token
- * @param hasMessages false while the order holds nothing but views and passes
+ * @param sequencer the index of the member that holds the token after those entries
+ * @param tokenPosition the position of the entry that gave that member the token, which identifies
+ *     its term as sequencer
+ * @param hasMessages false while the order contains only view starts and token passes
  */
 public record PrefixSummary(
     long position, View view, int sequencer, long tokenPosition, boolean hasMessages) {

@@ -1,9 +1,15 @@
 package tessera.group.message;
 
-/** What a replica could do as sequencer, going by the servers that it reaches and their disks. */
+/**
+ * What a replica could do as the sequencer, given the servers that it can reach and their free disk
+ * space.
+ */
 public enum QuorumReachability {
   NO_MAJORITY,
-  /** It could serve reads, but make nothing safe: it has no room, or its majority has none. */
+  /**
+   * The replica could serve reads but could make no entry safe, because it has no disk space or no
+   * majority with disk space.
+   */
   STARVED,
   ENOUGH
 }

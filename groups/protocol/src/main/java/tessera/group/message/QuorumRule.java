@@ -7,25 +7,35 @@ import tessera.base.Encoder;
 import tessera.group.api.Roster;
 
 /**
- * The ways in which a set of reports is sure to include one from a member that still holds each
- * safe entry. They assume that a group has at most one old disk, and that its old and lost disks
- * together are a minority.
+ * The conditions under which a set of view-change reports is certain to include, for each safe
+ * entry, a member that still has it. The rules assume that at most one disk in a group is an old
+ * copy, and that the old and lost disks together are a minority.
  */
 public enum QuorumRule {
-  /** Any two majorities meet, and these members have forgotten nothing. */
+  /**
+   * A majority of proven members. Any two majorities intersect, and these members have lost
+   * nothing.
+   */
   PROVEN_MAJORITY("quorum_proven_total"),
-  /** These meet any majority in two members, so one old disk cannot hide an entry. */
+  /**
+   * One more than a majority of intact members. They share two members with any majority, so one
+   * old disk cannot hide an entry.
+   */
   INTACT_MAJORITY_PLUS_ONE("quorum_intact_total"),
-  /** Every majority has a good disk in it, and everyone has spoken. */
+  /** Every server has reported, and every majority contains a good disk. */
   WHOLE_ROSTER("quorum_whole_roster_total"),
-  /** Everyone has spoken, and there is nothing to lose. Only an operator's founding may use it. */
+  /**
+   * Every server has reported, and none has a message that could be lost. This rule applies only
+   * when an operator founds the group.
+   */
   FOUNDING("quorum_founding_total"),
   /**
-   * An operator has accepted the loss of what only the others held, and every survivor has spoken.
+   * A forced reconfiguration: an operator has accepted the loss of entries that only the other
+   * servers had, and every survivor has reported.
    */
-  DECREE("quorum_decree_total");
+  FORCED_RECONFIGURATION("quorum_decree_total");
 
-  /** What the rules ask of one member. */
+  /** The facts about one member that the rules depend on. */
   public record Voter(LogTrust trust, boolean hasMessages) {
     private static final LogTrust[] TRUSTS = LogTrust.values();
 
@@ -44,13 +54,13 @@ public enum QuorumRule {
     this.metric = metric;
   }
 
-  /** The first rule that these members, each a different server of the roster, satisfy. */
-  public static Optional<QuorumRule> metBy(List<Voter> witnesses, Roster roster, boolean founding) {
-    long proven = witnesses.stream().filter(each -> each.trust() == LogTrust.PROVEN).count();
-    long intact = witnesses.stream().filter(each -> each.trust() != LogTrust.NONE).count();
-    boolean everyone = witnesses.size() == roster.size();
+  /** Returns the first rule that these members satisfy. Each must be a different roster server. */
+  public static Optional<QuorumRule> metBy(List<Voter> voters, Roster roster, boolean founding) {
+    long proven = voters.stream().filter(each -> each.trust() == LogTrust.PROVEN).count();
+    long intact = voters.stream().filter(each -> each.trust() != LogTrust.NONE).count();
+    boolean everyone = voters.size() == roster.size();
     if (roster.isDecreed()) {
-      return everyone ? Optional.of(DECREE) : Optional.empty();
+      return everyone ? Optional.of(FORCED_RECONFIGURATION) : Optional.empty();
     }
     if (proven >= roster.majority()) {
       return Optional.of(PROVEN_MAJORITY);
@@ -61,7 +71,7 @@ public enum QuorumRule {
     if (everyone && intact >= roster.majority()) {
       return Optional.of(WHOLE_ROSTER);
     }
-    if (everyone && founding && witnesses.stream().noneMatch(Voter::hasMessages)) {
+    if (everyone && founding && voters.stream().noneMatch(Voter::hasMessages)) {
       return Optional.of(FOUNDING);
     }
     return Optional.empty();

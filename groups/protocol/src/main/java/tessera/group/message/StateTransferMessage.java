@@ -3,7 +3,9 @@ package tessera.group.message;
 import java.util.List;
 import tessera.base.Encoder;
 
-/** A request for a piece of the order, and its answers, which repeat its {@code id}. */
+/**
+ * A request for a part of a group's order, or a response, which repeats the request's {@code id}.
+ */
 public sealed interface StateTransferMessage extends GroupMessage {
   long id();
 
@@ -12,32 +14,34 @@ public sealed interface StateTransferMessage extends GroupMessage {
   }
 
   /**
-   * Asks for what comes after a position.
+   * Requests the entries after a position, or a snapshot that covers them.
    *
-   * @param view the view whose order is wanted, safe or not; or {@link #DELIVERED}
-   * @param batches how large a piece of the tail is wanted
+   * @param view the view whose order is wanted, including entries that are not safe; or {@link
+   *     #DELIVERED}
+   * @param batches the maximum size of the response's entries, in batches
    */
   record Fetch(long id, long after, long view, Need need, int batches)
       implements StateTransferMessage {
-    /** What will serve the asker. */
+    /** The kind of response that the requester can use. */
     public enum Need {
-      /** Whichever is cheaper. */
+      /** Entries or a snapshot, whichever is cheaper. */
       ANYTHING,
-      /** Its own state, which is at that position, is wrong. */
+      /** A snapshot, because the requester's own state at that position is wrong. */
       SNAPSHOT,
       /**
-       * It has just had a snapshot, and by the end of another would be as far behind again. Or its
-       * state is in dispute, and with a copy of the donor's it could not tell whether it was wrong.
+       * Entries, for one of two reasons. The requester has just received a snapshot, and would be
+       * as far behind again after another. Or its state hash is disputed, and with a copy of the
+       * donor's state it could not determine whether its own was wrong.
        */
       ENTRIES
     }
 
     static final int TAG = 10;
 
-    /** With the longest message on top, a piece of this many still fits a link. */
+    /** A response of this many batches, plus the largest message, still fits in a link message. */
     public static final int MAX_BATCHES = 15;
 
-    /** Asks only for what is delivered, and so belongs to every view to come. */
+    /** Requests only delivered entries, which are part of every future view's order. */
     public static final long DELIVERED = 0;
 
     @Override
@@ -46,7 +50,7 @@ public sealed interface StateTransferMessage extends GroupMessage {
     }
   }
 
-  /** The next entries, and how far the donor had delivered. */
+  /** The next entries, and the position up to which the donor had delivered. */
   record Tail(long id, List<LogEntry> entries, long delivered, boolean more)
       implements StateTransferMessage {
     static final int TAG = 11;
@@ -78,10 +82,10 @@ public sealed interface StateTransferMessage extends GroupMessage {
   }
 
   /**
-   * The donor cannot vouch for what was asked.
+   * The donor cannot supply a trustworthy response to the request.
    *
-   * @param delivered how far it has delivered, at least. The asker may hold those very entries, and
-   *     lack only the word that they are safe
+   * @param delivered a lower bound on what the donor has delivered. The requester may already have
+   *     those entries, and only need to learn that they are safe
    */
   record Unavailable(long id, Viewstamp delivered) implements StateTransferMessage {
     static final int TAG = 13;

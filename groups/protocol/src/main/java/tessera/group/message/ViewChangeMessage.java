@@ -2,7 +2,7 @@ package tessera.group.message;
 
 import tessera.base.Encoder;
 
-/** The exchange between a coordinator and a member, on the way to the view of some number. */
+/** A message between a coordinator and a member during the change to the view {@link #number}. */
 public sealed interface ViewChangeMessage extends GroupMessage {
   long number();
 
@@ -17,10 +17,10 @@ public sealed interface ViewChangeMessage extends GroupMessage {
   }
 
   /**
-   * The member's promise is on disk, and its log ends at {@code last}.
+   * Reports that the member's promise is on disk and that its log ends at {@code last}.
    *
-   * @param installed whether it knows that the view of {@code last} was installed
-   * @param rosterEpoch of the latest roster that it knows to be installed
+   * @param installed whether the member knows that the view of {@code last} was installed
+   * @param rosterEpoch the epoch of the latest roster that the member knows to be installed
    */
   record Report(
       long number, Viewstamp last, boolean installed, QuorumRule.Voter voter, long rosterEpoch)
@@ -35,7 +35,7 @@ public sealed interface ViewChangeMessage extends GroupMessage {
     }
   }
 
-  /** Asks a member whether its report still stands. */
+  /** Asks a member whether its report is still valid. */
   record Recheck(long number, int round) implements ViewChangeMessage {
     static final int TAG = 3;
 
@@ -45,7 +45,7 @@ public sealed interface ViewChangeMessage extends GroupMessage {
     }
   }
 
-  /** It does. */
+  /** Answers a {@link Recheck}: the member's report is still valid. */
   record StillWedged(long number, int round) implements ViewChangeMessage {
     static final int TAG = 4;
 

@@ -4,8 +4,9 @@ import tessera.base.Decoder;
 import tessera.base.Encoder;
 
 /**
- * A place in a group's order. Each view has one sequence of entries, so two logs that share a point
- * agree on everything before it. The greater point has the later view, or else is further on.
+ * A view number and a position, which together identify an entry in a group's order. Each view has
+ * one sequence of entries, so two logs that contain the same viewstamp agree on everything before
+ * it. Viewstamps are compared by view and then by position.
  */
 public record Viewstamp(long view, long position) implements Comparable<Viewstamp> {
   static Viewstamp read(Decoder in) {

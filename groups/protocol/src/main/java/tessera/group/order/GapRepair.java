@@ -11,13 +11,17 @@ import tessera.group.state.StateTransferReceiver;
 import tessera.group.store.GroupLog;
 
 /**
- * Fetches what others in the view are known to hold and this member is stuck without: a message
- * whose sender died or is out of reach, or a run that was skipped while this member was slow. Lost
- * datagrams are the links' business, and never come to this.
+ * Fills gaps in this member's log by fetching entries that other members of the view are known to
+ * hold. A gap arises when a message's sender has crashed or is unreachable, or when the sequencer
+ * skipped entries because this member was slow. Lost datagrams do not cause gaps, because the links
+ * retransmit them.
  */
 final class GapRepair {
-  /** Long enough for a message that is merely on its way by another link. */
-  private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(30);
+  /**
+   * How long a gap must last before it is fetched. The missing message may still be in flight on
+   * another link.
+   */
+  private static final long FETCH_DELAY_NANOS = MILLISECONDS.toNanos(30);
 
   private final ViewMembers viewMembers;
   private final GroupLog groupLog;
@@ -59,14 +63,14 @@ final class GapRepair {
       stuckAt = last;
       stuckSinceNanos = trigger.nowNanos();
     }
-    if (trigger.isPast(stuckSinceNanos + PATIENCE_NANOS)) {
+    if (trigger.isPast(stuckSinceNanos + FETCH_DELAY_NANOS)) {
       List<GroupPeer> holders =
           IntStream.range(0, held.length)
               .filter(memberIndex -> held[memberIndex] > last && viewMembers.isPresent(memberIndex))
               .mapToObj(viewMembers::peer)
               .toList();
       if (viewMembers.isStraggler(viewMembers.own())) {
-        transferReceiver.trail(holders, viewMembers.viewNumber());
+        transferReceiver.fetchViewWithPermit(holders, viewMembers.viewNumber());
       } else {
         transferReceiver.fetchView(holders, viewMembers.viewNumber());
       }

@@ -14,13 +14,17 @@ import tessera.group.store.GroupLog;
 import tessera.group.store.PendingMulticasts;
 
 /**
- * Matches the senders' messages with the sequencer's order, which come by different links, and logs
- * each position once it has both. Anything here may be dropped: {@link GapRepair} makes up for it.
+ * Matches the senders' messages with the positions that the sequencer assigns. The two can arrive
+ * on different links, and an entry is appended to the log once both are here and all earlier
+ * positions are logged. Anything in this queue may be dropped, because {@link GapRepair} fetches
+ * what is missing.
  */
 final class HoldBackQueue {
   private static final long MAX_BYTES = 2L * PendingMulticasts.MAX_BYTES;
 
-  /** What one group may hold even when the server's budget is spent. */
+  /**
+   * The number of bytes that one group may hold even when the server's memory budget is exhausted.
+   */
   private static final long MIN_BYTES = 4 << 10;
 
   private final ViewMembers viewMembers;
@@ -72,7 +76,10 @@ final class HoldBackQueue {
     }
   }
 
-  /** A message is in the log, by whatever way it came. */
+  /**
+   * Notes that a message is in the log, whether it came through this queue or not, and drops any
+   * buffered copy.
+   */
   void onLogged(LogEntry.Message message) {
     loggedSeq[message.sender()] = message.multicast().seq();
     if (bytes > 0) {
@@ -81,10 +88,12 @@ final class HoldBackQueue {
   }
 
   /**
-   * A snapshot has hidden which messages are logged. One that it holds would wait here for ever, so
-   * each sender is ignored until the log shows again how far it has come.
+   * Handles a jump of the log past entries that this queue never saw, as when a snapshot is
+   * installed. It is then unknown which messages are logged, and one that the snapshot includes
+   * would stay here forever. So each sender's messages are ignored until the log contains a new
+   * message from that sender.
    */
-  void onLeap() {
+  void onEntriesSkipped() {
     for (int sender = 0; sender < loggedSeq.length; sender++) {
       loggedSeq[sender] = Long.MAX_VALUE;
       dropBefore(sender, Long.MAX_VALUE);
@@ -105,7 +114,10 @@ final class HoldBackQueue {
     }
   }
 
-  /** Gives up on holding for a member that has fallen far behind. */
+  /**
+   * Empties the queue if it is over its limit, which happens when this member has fallen far
+   * behind.
+   */
   void shed() {
     if (bytes > (memory.isSpent() ? MIN_BYTES : MAX_BYTES)) {
       clear();

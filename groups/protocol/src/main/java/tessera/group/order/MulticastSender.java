@@ -10,15 +10,19 @@ import tessera.group.peer.ViewMembers;
 import tessera.group.store.PendingMulticasts;
 
 /**
- * Multicasts a member's own messages to its view. It keeps a cursor for each member, not a queue: a
- * member so slow that a message is delivered before its turn fetches that one from a log.
+ * Sends a member's own messages to its view. It keeps a cursor for each recipient instead of a
+ * queue. If a recipient is so slow that a message is delivered here before it is sent there, that
+ * recipient fetches the message from a log.
  *
- * <p>A bulky message goes straight to every member, which spares the sequencer's link. A small one
- * goes to the sequencer alone, which sends it on with its position: no member could log it sooner.
+ * <p>A large message goes directly to every member, which saves bandwidth on the sequencer's link.
+ * A small message goes only to the sequencer, which forwards it with its position. No member could
+ * have logged it sooner anyway.
  *
- * <p>Exactly once, without a table of duplicates: each copy for the sequencer names one turn with
- * the token, and is ordered in that turn or never. A sender that logs the start of a new turn sees
- * in its own log which messages the earlier turns took, and offers the rest again.
+ * <p>A message is ordered exactly once, without a table of duplicates. A <em>token term</em> lasts
+ * from the start of the view or a token pass until the next, and is identified by the position of
+ * that entry. Each copy that is sent to the sequencer names one term, and is ordered in that term
+ * or never. When a sender logs the start of a new term, its own log shows which of its messages the
+ * earlier terms ordered, and it offers the rest again.
  */
 final class MulticastSender {
   private final ViewMembers viewMembers;
@@ -35,8 +39,11 @@ final class MulticastSender {
     this.sentSeq = new long[viewMembers.count()];
   }
 
-  /** A turn with the token has begun, and the turns before it took the messages up to a seq. */
-  void onTurn(PrefixSummary logged, long orderedSeq) {
+  /**
+   * Starts a new token term. The earlier terms ordered this member's messages up to {@code
+   * orderedSeq}.
+   */
+  void onTokenTerm(PrefixSummary logged, long orderedSeq) {
     sequencer = logged.sequencer();
     tokenPosition = logged.tokenPosition();
     for (int memberIndex = 0; memberIndex < sentSeq.length; memberIndex++) {
@@ -45,8 +52,11 @@ final class MulticastSender {
     }
   }
 
-  /** The sequencer's own messages travel with their order instead. */
-  boolean owes(int memberIndex) {
+  /**
+   * Whether there are messages to send to the member. It is false on the sequencer, whose own
+   * messages are sent together with their positions.
+   */
+  boolean hasPendingFor(int memberIndex) {
     return sequencer != viewMembers.own()
         && (memberIndex == sequencer
             ? hasUnsent(memberIndex)
@@ -57,7 +67,7 @@ final class MulticastSender {
     return !pendingMulticasts.isEmpty() && sentSeq[memberIndex] < pendingMulticasts.lastSeq();
   }
 
-  /** The next run of messages for a seat, which may be this member's own. */
+  /** Returns the next batch of messages for a member, which may be this member itself. */
   OrderingMessage.Data take(int memberIndex) {
     var run = new ArrayList<Multicast>();
     long seq = Math.max(sentSeq[memberIndex], pendingMulticasts.firstSeq() - 1);

@@ -13,8 +13,10 @@ import tessera.group.state.DivergenceDetector;
 import tessera.group.store.GroupLog;
 
 /**
- * Totally ordered multicast within one view. It is closed when the member wedges, and that is what
- * stops the member from acknowledging any more.
+ * Totally ordered multicast within one view, for one member. It connects the {@link
+ * MulticastSender}, {@link Sequencer}, {@link HoldBackQueue}, {@link StabilityTracker}, {@link
+ * GapRepair} and {@link ReadIndexRounds}. It is closed when the member wedges, and closing it is
+ * what stops the member from acknowledging anything more in the view.
  */
 public final class OrderedMulticast {
   private final ViewMembers viewMembers;
@@ -65,16 +67,16 @@ public final class OrderedMulticast {
       if (data.tokenPosition() != 0) {
         sequencer.onOffer(memberIndex, data);
       }
-    } else if (message instanceof OrderingMessage.ReadIndexRequest question) {
-      reads.onHowFar(memberIndex, question);
-    } else if (message instanceof OrderingMessage.ReadIndexReply answer) {
-      reads.onThisFar(memberIndex, answer);
+    } else if (message instanceof OrderingMessage.ReadIndexRequest request) {
+      reads.onRequest(memberIndex, request);
+    } else if (message instanceof OrderingMessage.ReadIndexReply reply) {
+      reads.onReply(memberIndex, reply);
     }
   }
 
   /**
-   * Logs whatever can be logged, and finds out what is safe. Returns how much load it ordered
-   * itself.
+   * Logs every entry that is ready, and updates the safe position. Returns the number of
+   * application messages that this member ordered as the sequencer.
    */
   public long beforeDelivery() {
     invariant(groupLog.lastView() == viewMembers.viewNumber(), "a member's log ends in its view");
@@ -100,13 +102,18 @@ public final class OrderedMulticast {
     return ordered;
   }
 
-  /** Lets reads through, and wakes the links to the members that are owed something. */
+  /**
+   * Releases the reads that may proceed, and wakes the link to each member for which there is
+   * something to send.
+   */
   public void afterDelivery() {
     reads.step();
     stability.announce();
     for (int memberIndex = 0; memberIndex < viewMembers.count(); memberIndex++) {
       if (viewMembers.isListening(memberIndex)
-          && (sequencer.owes(memberIndex) || sender.owes(memberIndex) || reads.owes(memberIndex))) {
+          && (sequencer.hasPendingFor(memberIndex)
+              || sender.hasPendingFor(memberIndex)
+              || reads.hasPendingFor(memberIndex))) {
 
         viewMembers.peer(memberIndex).wake();
       }
@@ -117,24 +124,29 @@ public final class OrderedMulticast {
     stability.announceTo(memberIndex);
   }
 
-  /** The short messages that others wait for go first, so that a busy link cannot starve them. */
+  /**
+   * Returns the next message for a member, or null. The short messages that others are waiting for
+   * go first, so that bulk data on a busy link cannot starve them.
+   */
   public @Nullable OrderingMessage poll(int memberIndex) {
     if (!viewMembers.isListening(memberIndex)) {
       return null;
     }
 
-    if (reads.owes(memberIndex)) {
+    if (reads.hasPendingFor(memberIndex)) {
       return reads.take(memberIndex);
     }
-    if (sequencer.owes(memberIndex)) {
+    if (sequencer.hasPendingFor(memberIndex)) {
       return sequencer.take(memberIndex);
     }
-    return sender.owes(memberIndex) ? sender.take(memberIndex) : null;
+    return sender.hasPendingFor(memberIndex) ? sender.take(memberIndex) : null;
   }
 
   /**
-   * How far entries are of no more use in memory. The sequencer keeps them until they are stable
-   * among the members that are present and keep up; the others can always turn to their logs.
+   * Returns the position up to which entries need not stay in memory. The sequencer keeps an entry
+   * until every member that is present and keeping up has synced it. A former sequencer keeps the
+   * entries that it has yet to announce. Any other need for an entry is served from the log on
+   * disk.
    */
   public long stablePosition() {
     long stable = Long.MAX_VALUE;
@@ -144,7 +156,7 @@ public final class OrderedMulticast {
           && !viewMembers.isStraggler(memberIndex)) {
         if (sequencer.holdsToken()) {
           stable = Math.min(stable, stability.syncedBy(memberIndex));
-        } else if (sequencer.owes(memberIndex)) {
+        } else if (sequencer.hasPendingFor(memberIndex)) {
           stable = Math.min(stable, sequencer.announcedTo(memberIndex));
         }
       }
@@ -168,7 +180,10 @@ public final class OrderedMulticast {
     sequencer.passToken(taker);
   }
 
-  /** Drops the messages and the order that wait for each other. Repair makes up for them. */
+  /**
+   * Frees memory by emptying the hold-back queue. {@link GapRepair} fetches the dropped entries
+   * later.
+   */
   public void shed() {
     holdBackQueue.clear();
   }
@@ -190,19 +205,20 @@ public final class OrderedMulticast {
     }
     PrefixSummary logged = groupLog.logged();
     if (tokenPosition != 0) {
-      // The passer may die before everyone has heard. Acknowledging a pass to all the members
-      // shows those that missed it that there is something to fetch.
+      // The old sequencer may crash before every member has heard of the pass. Acknowledging
+      // the pass to all members shows those that missed it that they have an entry to fetch.
       for (int memberIndex = 0; memberIndex < viewMembers.count(); memberIndex++) {
         stability.onAwaited(memberIndex, logged.tokenPosition());
       }
     }
     tokenPosition = logged.tokenPosition();
-    sender.onTurn(logged, groupLog.lastUndeliveredSeqOf(viewMembers.member(viewMembers.own())));
+    sender.onTokenTerm(
+        logged, groupLog.lastUndeliveredSeqOf(viewMembers.member(viewMembers.own())));
   }
 
   private void noticeNewMessages() {
     if (groupLog.firstInMemory() > noticedThrough + 1) {
-      holdBackQueue.onLeap();
+      holdBackQueue.onEntriesSkipped();
     }
     for (long position = Math.max(noticedThrough + 1, groupLog.firstInMemory());
         position <= groupLog.last();

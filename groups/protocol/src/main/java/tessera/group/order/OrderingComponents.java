@@ -7,7 +7,7 @@ import tessera.group.state.StateTransferReceiver;
 import tessera.group.store.GroupLog;
 import tessera.group.store.PendingMulticasts;
 
-/** The parts of a replica that {@link OrderedMulticast} uses. They outlast the view. */
+/** The parts of a replica that {@link OrderedMulticast} uses. They outlive the view. */
 public record OrderingComponents(
     GroupId id,
     GroupLog groupLog,

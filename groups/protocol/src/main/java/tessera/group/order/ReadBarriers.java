@@ -2,7 +2,10 @@ package tessera.group.order;
 
 import tessera.group.store.RingBuffer;
 
-/** The reads that wait for a replica to be provably up to date. They outlast view changes. */
+/**
+ * The queue of reads that are waiting until the replica is known to be up to date. {@link
+ * ReadIndexRounds} releases them. The queue survives view changes.
+ */
 public final class ReadBarriers {
   private record Barrier(Runnable action, Runnable stalled) {}
 
@@ -13,7 +16,10 @@ public final class ReadBarriers {
     waiting.add(new Barrier(action, stalled));
   }
 
-  /** Barriers are numbered as they come. This is the latest's number, or 0 if none waits. */
+  /**
+   * Returns the number of the newest barrier, or 0 if none is waiting. Barriers are numbered in
+   * order of arrival.
+   */
   public long latest() {
     return waiting.size() == 0 ? 0 : waiting.last();
   }

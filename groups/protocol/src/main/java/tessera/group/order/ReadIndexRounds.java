@@ -6,15 +6,18 @@ import tessera.group.peer.ViewMembers;
 import tessera.group.store.GroupLog;
 
 /**
- * Makes reads linearizable without a clock. A majority that is not wedged, asked after the read
- * arrived, shows that no later view had been installed, and one of them holds each entry that was
- * safe. So the read waits for the furthest of their last positions.
+ * Makes reads linearizable without a clock, like Raft's read index, but at any member. After a read
+ * arrives, the member asks the others for their last log positions. Answers from a majority that is
+ * not wedged show that no later view had been installed, and every entry that was safe is held by
+ * at least one member of that majority. So the read waits until the highest of their positions is
+ * delivered here.
  *
- * <p>That position may never become safe, if full disks keep the others from logging it. So a read
- * also goes ahead once too few members are left that could have made a later position safe.
+ * <p>That position may never become safe, if full disks keep the other members from logging it. So
+ * a read also proceeds once the members that might hold an undelivered entry are too few to have
+ * made it safe.
  *
- * <p>A round is named by the latest barrier that it serves. One is under way at a time, and serves
- * all that came during the one before.
+ * <p>A round is identified by the newest barrier that it serves. Only one round is in progress at a
+ * time, and it serves all the barriers that arrived during the previous one.
  */
 final class ReadIndexRounds {
   private record ReadIndex(long round, long position) {}
@@ -23,10 +26,10 @@ final class ReadIndexRounds {
   private final GroupLog groupLog;
   private final ReadBarriers barriers;
   private final long[] askedRound;
-  private final long[] owedRound;
+  private final long[] roundToAnswer;
   private final long[] answeredRound;
   private final long[] answeredLast;
-  private final ArrayDeque<ReadIndex> vouched = new ArrayDeque<>(0);
+  private final ArrayDeque<ReadIndex> confirmed = new ArrayDeque<>(0);
   private boolean wasAsked;
   private long round;
   private int answersNeeded;
@@ -37,48 +40,51 @@ final class ReadIndexRounds {
     this.groupLog = groupLog;
     this.barriers = barriers;
     this.askedRound = new long[viewMembers.count()];
-    this.owedRound = new long[viewMembers.count()];
+    this.roundToAnswer = new long[viewMembers.count()];
     this.answeredRound = new long[viewMembers.count()];
     this.answeredLast = new long[viewMembers.count()];
   }
 
-  void onHowFar(int memberIndex, OrderingMessage.ReadIndexRequest question) {
-    owedRound[memberIndex] = question.round();
+  void onRequest(int memberIndex, OrderingMessage.ReadIndexRequest request) {
+    roundToAnswer[memberIndex] = request.round();
     wasAsked = true;
   }
 
-  void onThisFar(int memberIndex, OrderingMessage.ReadIndexReply answer) {
-    answeredRound[memberIndex] = answer.round();
-    answeredLast[memberIndex] = answer.last();
-    if (answer.round() == round && answersNeeded > 0) {
-      count(memberIndex, answer.last());
+  void onReply(int memberIndex, OrderingMessage.ReadIndexReply reply) {
+    answeredRound[memberIndex] = reply.round();
+    answeredLast[memberIndex] = reply.last();
+    if (reply.round() == round && answersNeeded > 0) {
+      count(memberIndex, reply.last());
     }
   }
 
-  /** Follows delivery. */
+  /**
+   * Starts a round if one is needed, and releases the reads that may proceed. It is called after
+   * delivery.
+   */
   void step() {
     if (answersNeeded == 0 && barriers.latest() > round) {
       round = barriers.latest();
       answersNeeded = viewMembers.majority();
       count(viewMembers.own(), groupLog.last());
     }
-    while (round > 0 && !vouched.isEmpty() && isDeliveredFor(vouched.getFirst())) {
-      barriers.passThrough(vouched.removeFirst().round());
+    while (round > 0 && !confirmed.isEmpty() && isDeliveredFor(confirmed.getFirst())) {
+      barriers.passThrough(confirmed.removeFirst().round());
     }
   }
 
-  boolean owes(int memberIndex) {
-    return (wasAsked && owedRound[memberIndex] != 0)
+  boolean hasPendingFor(int memberIndex) {
+    return (wasAsked && roundToAnswer[memberIndex] != 0)
         || (answersNeeded > 0 && askedRound[memberIndex] < round);
   }
 
   OrderingMessage take(int memberIndex) {
-    if (owedRound[memberIndex] != 0) {
-      var answer =
+    if (roundToAnswer[memberIndex] != 0) {
+      var reply =
           new OrderingMessage.ReadIndexReply(
-              viewMembers.viewNumber(), owedRound[memberIndex], groupLog.last());
-      owedRound[memberIndex] = 0;
-      return answer;
+              viewMembers.viewNumber(), roundToAnswer[memberIndex], groupLog.last());
+      roundToAnswer[memberIndex] = 0;
+      return reply;
     }
     askedRound[memberIndex] = round;
     return new OrderingMessage.ReadIndexRequest(viewMembers.viewNumber(), round);
@@ -97,7 +103,7 @@ final class ReadIndexRounds {
   private void count(int memberIndex, long last) {
     furthest = Math.max(furthest, last);
     if (viewMembers.votes(memberIndex) && --answersNeeded == 0) {
-      vouched.add(new ReadIndex(round, furthest));
+      confirmed.add(new ReadIndex(round, furthest));
     }
   }
 }

@@ -11,8 +11,10 @@ import tessera.group.peer.ViewMembers;
 import tessera.group.store.GroupLog;
 
 /**
- * Gives messages their positions while this member holds the token, and announces the order a run
- * at a time (Isis's ABCAST). Its own messages, and others' small ones, go along with it.
+ * Assigns positions to messages while this member holds the ordering token, and announces the order
+ * to the other members in batches (Isis's ABCAST). An announcement includes the content of the
+ * sequencer's own messages and of other members' small messages, and refers to the rest by sender
+ * and sequence number.
  */
 final class Sequencer {
   private record Offer(int sender, OrderingMessage.Data data) {}
@@ -21,7 +23,10 @@ final class Sequencer {
   private final GroupLog groupLog;
   private final int batchBytes;
 
-  /** Offers may outrun the token. Their senders' windows bound them. */
+  /**
+   * The messages that are waiting for a position. They may arrive before the token does. The
+   * senders' flow-control windows bound this queue.
+   */
   private final ArrayDeque<Offer> offers = new ArrayDeque<>(0);
 
   private final long[] announced;
@@ -34,7 +39,10 @@ final class Sequencer {
     this.announced = new long[viewMembers.count()];
   }
 
-  /** Logging the pass is all that it takes, since a log has no gaps. */
+  /**
+   * Whether this member is the sequencer. Logging the token pass is enough, because a log has no
+   * gaps, so the member then has every earlier entry.
+   */
   boolean holdsToken() {
     return groupLog.sequencer() == viewMembers.own();
   }
@@ -43,15 +51,20 @@ final class Sequencer {
     offers.add(new Offer(sender, data));
   }
 
-  /** Forgets the offers to turns that are over. Their senders will make them again. */
+  /**
+   * Drops the offers for token terms that have ended. Their senders will offer the messages again.
+   */
   void dropStaleOffers() {
     if (!offers.isEmpty()) {
-      long turn = groupLog.tokenPosition();
-      offers.removeIf(offer -> offer.data().tokenPosition() < turn);
+      long tokenTerm = groupLog.tokenPosition();
+      offers.removeIf(offer -> offer.data().tokenPosition() < tokenTerm);
     }
   }
 
-  /** Returns how many were the application's. An audit's few do not make a group busy. */
+  /**
+   * Orders all waiting messages, and returns how many were application messages. The few messages
+   * of a hash comparison do not count as load.
+   */
   long orderOffers() {
     long load = 0;
     for (Offer offer = offers.poll(); offer != null; offer = offers.poll()) {
@@ -73,8 +86,11 @@ final class Sequencer {
     order(new LogEntry.TokenPass(groupLog.last() + 1, viewMembers.viewNumber(), taker));
   }
 
-  /** True after the token has gone too, until the member has heard this turn's whole order. */
-  boolean owes(int memberIndex) {
+  /**
+   * Whether the member has yet to be sent positions that were assigned here. This can remain true
+   * after the token has been passed on.
+   */
+  boolean hasPendingFor(int memberIndex) {
     return nextToAnnounce(memberIndex) <= orderedThrough;
   }
 
@@ -96,24 +112,30 @@ final class Sequencer {
 
   private void order(LogEntry entry) {
     for (int memberIndex = 0; memberIndex < announced.length; memberIndex++) {
+      // Entries that other sequencers ordered in the meantime are not announced from here.
       if (announced[memberIndex] >= orderedThrough) {
-        announced[memberIndex] =
-            groupLog.last(); // What came between our turns is not ours to tell.
+        announced[memberIndex] = groupLog.last();
       }
     }
     groupLog.append(entry);
     orderedThrough = entry.position();
   }
 
-  /** What has left memory is skipped: the member sees the gap, and fetches it at its own pace. */
+  /**
+   * Skips entries that are no longer in memory. The member sees the gap, and fetches them at its
+   * own pace.
+   */
   private long nextToAnnounce(int memberIndex) {
     return Math.max(announced[memberIndex] + 1, groupLog.firstInMemory());
   }
 
-  /** A member that has no message for a reference fetches it, so a stowed one needs no more. */
+  /**
+   * Chooses between the whole entry and a reference to it. A reference is enough for a message that
+   * was spilled to disk, because a member fetches any referenced message that it lacks.
+   */
   private OrderingMessage.Slot slotOf(LogEntry entry, int memberIndex) {
     return entry instanceof LogEntry.Message message
-            && (hasCopy(memberIndex, message) || groupLog.isStowed(entry.position()))
+            && (hasCopy(memberIndex, message) || groupLog.isSpilled(entry.position()))
         ? new OrderingMessage.Reference(message.sender(), message.multicast().seq())
         : new OrderingMessage.Whole(entry);
   }

@@ -13,23 +13,27 @@ import tessera.group.store.GroupLog;
 import tessera.log.Log;
 
 /**
- * Tracks how far each member of one view has synced, and so what is safe (promise 1).
+ * Tracks how far each member of one view has synced its log, and from that the safe position: the
+ * highest that a majority of the roster has on disk (promise 1).
  *
- * <p>Every acknowledgement in a view covers that view's first entry. An entry of an earlier view
- * thus becomes safe only together with this view, and never by counting old copies of it.
+ * <p>Every acknowledgement in a view covers that view's first entry. An entry from an earlier view
+ * therefore becomes safe only together with this view, and never by counting its old copies. Raft
+ * has the same rule for entries of earlier terms.
  *
- * <p>A member acknowledges to the sequencer, which tells everyone what is safe, and also straight
- * to each message's sender, which spares the waiting client a hop.
+ * <p>A member acknowledges to the sequencer, which tells every member what is safe. It also
+ * acknowledges directly to each message's sender, which saves the waiting client one network hop.
  */
 public final class StabilityTracker implements ProgressBatcher.Reporter {
   /**
-   * A newcomer counts as a lost disk until it has logged a view, so one that is on the roster
-   * before that leaves a group of four no loss to spare. Its view therefore waits for it, but no
-   * longer than a failover would take. Nothing but progress depends on this.
+   * How long a view that adds a server waits for that server's acknowledgement before it is
+   * installed without it. A new server counts as a lost disk until it has logged a view, so if it
+   * is on the roster before then, a group of four can tolerate no further loss. The wait is no
+   * longer than a failover would take. Only liveness depends on it.
    */
   private static final long NEWCOMER_NANOS = MILLISECONDS.toNanos(200);
 
-  // What is known of each seat. One array, since a quiet group's are never in the cache.
+  // The columns of the table, which has a row for each member. It is a single array to save
+  // cache misses, since a quiet group's data is never in the CPU cache.
   private static final int SYNCED = 0;
   private static final int AWAITED = 1;
   private static final int TOLD_SYNCED = 2;
@@ -44,11 +48,14 @@ public final class StabilityTracker implements ProgressBatcher.Reporter {
   private final Log log;
   private final StepTrigger trigger;
   private final long[] table;
-  private final long impatientNanos;
+  private final long newcomerDeadlineNanos;
   private long syncAskedThrough;
   private long safe;
 
-  /** The seats in whose {@link tessera.group.peer.ProgressBatcher} this view has a place. */
+  /**
+   * A bit set of the members whose {@link tessera.group.peer.ProgressBatcher} has this tracker in
+   * its queue.
+   */
   private int posted;
 
   private boolean isClosed;
@@ -63,7 +70,7 @@ public final class StabilityTracker implements ProgressBatcher.Reporter {
     this.log = log;
     this.trigger = components.trigger();
     this.table = new long[viewMembers.count() * COLUMNS];
-    this.impatientNanos = trigger.nowNanos() + NEWCOMER_NANOS;
+    this.newcomerDeadlineNanos = trigger.nowNanos() + NEWCOMER_NANOS;
   }
 
   void onProgress(int memberIndex, MemberProgress progress) {
@@ -72,7 +79,7 @@ public final class StabilityTracker implements ProgressBatcher.Reporter {
     consider(progress.synced());
   }
 
-  /** The member at that seat wants to hear when the position is synced here. */
+  /** Notes that the member wants an acknowledgement when the position is synced here. */
   void onAwaited(int memberIndex, long position) {
     raise(memberIndex, AWAITED, position);
   }
@@ -83,7 +90,7 @@ public final class StabilityTracker implements ProgressBatcher.Reporter {
       syncAskedThrough = last;
       log.afterSync(() -> onSynced(last));
     }
-    // Whether a view is installed depends on more than the acknowledgements.
+    // Recheck every member, because installing a view also depends on time and on who is present.
     for (int memberIndex = 0; memberIndex < viewMembers.count(); memberIndex++) {
       consider(syncedBy(memberIndex));
     }
@@ -95,28 +102,31 @@ public final class StabilityTracker implements ProgressBatcher.Reporter {
   }
 
   /**
-   * Takes a place in the feeds of the members that are owed news. That of a new view which nobody
-   * waits for goes with the next bulletin.
+   * Queues a progress report for each member that is due one. If the view has no entries after its
+   * first and no client is waiting, the report is deferred until the next membership batch.
    */
   void announce() {
-    boolean mayLinger = groupLog.last() == startPosition && !trigger.isPressed();
+    boolean mayDefer = groupLog.last() == startPosition && !trigger.isHighPriority();
     for (int memberIndex = 0; memberIndex < viewMembers.count(); memberIndex++) {
-      if (!mayLinger) {
+      if (!mayDefer) {
         announceTo(memberIndex);
-      } else if (owes(memberIndex)) {
+      } else if (hasPendingFor(memberIndex)) {
         viewMembers.peer(memberIndex).post();
       }
     }
   }
 
   void announceTo(int memberIndex) {
-    if ((posted & 1 << memberIndex) == 0 && owes(memberIndex)) {
+    if ((posted & 1 << memberIndex) == 0 && hasPendingFor(memberIndex)) {
       posted |= 1 << memberIndex;
       viewMembers.neighbour(memberIndex).feed().post(this);
     }
   }
 
-  /** Writes this view's line of a feed, if it still has one. */
+  /**
+   * Writes this view's progress into a batch for the given server, if there is still something to
+   * report.
+   */
   @Override
   public void report(NeighbourTable.Neighbour reader, Encoder out) {
     int memberIndex = viewMembers.of(reader);
@@ -124,7 +134,7 @@ public final class StabilityTracker implements ProgressBatcher.Reporter {
       return;
     }
     posted &= ~(1 << memberIndex);
-    if (owes(memberIndex)) {
+    if (hasPendingFor(memberIndex)) {
       long synced = syncedBy(viewMembers.own());
       raise(memberIndex, TOLD_SYNCED, synced);
       raise(memberIndex, TOLD_SAFE, safe);
@@ -139,7 +149,10 @@ public final class StabilityTracker implements ProgressBatcher.Reporter {
     }
   }
 
-  /** A member that has left the view, as by a promise, must acknowledge nothing more in it. */
+  /**
+   * Stops all acknowledgements. A member that has left the view, for example by making a higher
+   * promise, must acknowledge nothing more in it.
+   */
   void close() {
     isClosed = true;
   }
@@ -149,7 +162,7 @@ public final class StabilityTracker implements ProgressBatcher.Reporter {
     return isClosed;
   }
 
-  private boolean owes(int memberIndex) {
+  private boolean hasPendingFor(int memberIndex) {
     if (isClosed || !viewMembers.isListening(memberIndex)) {
       return false;
     }
@@ -186,10 +199,11 @@ public final class StabilityTracker implements ProgressBatcher.Reporter {
       holders |= syncedBy(memberIndex) >= position ? 1 << memberIndex : 0;
     }
     if (safe == 0) {
-      // Without the newcomer, the word of a member that has restarted since is not enough.
+      // The view is not installed yet. If a server that it adds has not acknowledged it, only the
+      // members that are still present count, and so not one that has restarted since.
       return viewMembers.hasNewcomersAmong(holders)
           ? viewMembers.canInstall(holders)
-          : trigger.isPast(impatientNanos)
+          : trigger.isPast(newcomerDeadlineNanos)
               && viewMembers.canInstall(holders & viewMembers.where(viewMembers::isPresent));
     }
     return viewMembers.isMajority(holders);

@@ -21,8 +21,9 @@ import tessera.link.Links;
 import tessera.liveness.Liveness;
 
 /**
- * One server of a group as one replica sees it: what it last said, and what it is owed. Of each
- * kind of message only the latest is owed, so a silent peer costs no memory.
+ * One replica's record of another server in its group: the last status received from it, and the
+ * messages that have yet to be sent to it. Only the latest message of each kind is pending, so an
+ * unresponsive peer causes no memory growth.
  */
 public final class GroupPeer {
   private final NeighbourTable.Neighbour neighbour;
@@ -36,17 +37,17 @@ public final class GroupPeer {
   private MemberStatus memberStatus;
   private boolean isHeard;
 
-  /** The configuration that it was last told, or null if its next standing must be whole. */
-  private @Nullable Configuration toldConfiguration;
+  /** The configuration last sent to the peer, or null if the next status must be sent in full. */
+  private @Nullable Configuration sentConfiguration;
 
-  /** The last view that was spelled out to it, if it has been told of no other since. */
-  private long toldView;
+  /** The last view sent to the peer in full, provided that no other view was announced since. */
+  private long sentView;
 
-  /** A view of which it has been told only the number, or 0. */
+  /** A view of which the peer was sent only the number, or 0. */
   private long unnamedView;
 
-  private boolean isOwedStanding;
-  private boolean isOwedQuery;
+  private boolean isStatusPending;
+  private boolean isQueryPending;
   private @Nullable ViewChangeMessage change;
   private StateTransferMessage.@Nullable Fetch request;
   private StateTransferMessage.@Nullable Fetch unanswered;
@@ -60,17 +61,20 @@ public final class GroupPeer {
     neighbour.add(this);
   }
 
-  /** The replica's own server has no channel. */
+  /** Attaches the channels to the peer. This is not called for the replica's own server. */
   public void connect(Links.Channel channel, MembershipBatcher.GroupSlot groupSlot) {
     this.channel = channel;
     this.groupSlot = groupSlot;
-    // A session that is yet to begin will bring the peer's standing unasked.
-    isOwedQuery = incarnation() != null;
-    isOwedStanding = true;
+    // If there is no session yet, the peer will send its status unasked when one begins.
+    isQueryPending = incarnation() != null;
+    isStatusPending = true;
     groupSlot.post(false);
   }
 
-  /** Its place on the installed roster, or -1 for a guest: one that is on its way in or out. */
+  /**
+   * Returns the peer's rank in the installed roster, or -1 for a learner: a non-voting server that
+   * is joining or leaving.
+   */
   public int rank() {
     return rank;
   }
@@ -103,7 +107,10 @@ public final class GroupPeer {
     return !isClosed && neighbour.verdict() == Liveness.Verdict.ALIVE;
   }
 
-  /** Not the opposite of alive: a server that has not been judged yet is neither. */
+  /**
+   * Returns whether the peer is suspected or gone. This is not the opposite of {@link #isAlive}: a
+   * server without a failure-detector verdict is neither.
+   */
   public boolean isSuspected() {
     return neighbour.verdict() == Liveness.Verdict.SUSPECTED || isGone();
   }
@@ -132,30 +139,30 @@ public final class GroupPeer {
     return neighbour.hasRoom();
   }
 
-  public void onStanding(MemberStatus memberStatus) {
+  public void onMemberStatus(MemberStatus memberStatus) {
     this.memberStatus = memberStatus;
     isHeard = true;
-    isOwedQuery = false;
+    isQueryPending = false;
     if (unnamedView != 0 && !isBoundFor(unnamedView)) {
-      // It may have lost its coordinator, and then needs another member's invitation.
-      oweUpdate();
+      // The peer may have lost its coordinator, and then needs the view from another member.
+      queueStatusUpdate();
     }
   }
 
-  /** False until a whole standing has come, for updates to apply to. */
+  /** Returns whether a full status has arrived, to which updates can be applied. */
   public boolean isHeard() {
     return isHeard;
   }
 
-  /** A new incarnation knows nothing of what the last one said or asked. */
+  /** Resets the state for a new incarnation, which knows nothing of what the previous one sent. */
   void onSession() {
     memberStatus = MemberStatus.unheard(memberStatus.roster());
     isHeard = false;
     change = null;
     request = null;
     dropDonation();
-    toldConfiguration = null;
-    isOwedStanding = true;
+    sentConfiguration = null;
+    isStatusPending = true;
     if (groupSlot != null) {
       groupSlot.post(false);
     }
@@ -164,7 +171,7 @@ public final class GroupPeer {
 
   void onJudged() {
     if (isSuspected() && (unanswered != null || donation != null)) {
-      // A snapshot is too large to keep for a peer that may be dead. If it is not, it asks again.
+      // A snapshot is too large to keep for a peer that may be dead. A live peer asks again.
       long id = unanswered != null ? unanswered.id() : requireNonNull(donation).getFirst().id();
       dropDonation();
       enqueue(List.of(unavailable(id)));
@@ -172,26 +179,29 @@ public final class GroupPeer {
     trigger.wakeWithMany();
   }
 
-  /** It is more or less steady or slow than it was, which is nothing to a settled follower. */
-  void onPaceJudged() {
+  /**
+   * Is called when the peer's steadiness or slowness changes, which does not affect a follower in a
+   * stable view.
+   */
+  void onSpeedChanged() {
     if (!trigger.isSettledFollower()) {
       trigger.wakeWithMany();
     }
   }
 
-  /** For one that may know nothing of this replica. */
-  public void oweStanding() {
-    toldConfiguration = null;
-    oweUpdate();
+  /** Schedules a full status, for a peer that may know nothing about this replica. */
+  public void queueFullStatus() {
+    sentConfiguration = null;
+    queueStatusUpdate();
   }
 
-  void oweUpdate() {
-    isOwedStanding = true;
+  void queueStatusUpdate() {
+    isStatusPending = true;
     post();
   }
 
   public void query() {
-    isOwedQuery = true;
+    isQueryPending = true;
     post();
   }
 
@@ -205,7 +215,7 @@ public final class GroupPeer {
     wake();
   }
 
-  /** Notes a fetch that is about to be answered. It supersedes any earlier one. */
+  /** Records a fetch that is about to be answered. It supersedes any earlier one. */
   public void onFetch(StateTransferMessage.Fetch fetch) {
     dropDonation();
     unanswered = fetch;
@@ -213,42 +223,46 @@ public final class GroupPeer {
 
   /** Answers a fetch, unless it was superseded while the disk was being read. */
   @SuppressWarnings("ReferenceEquality")
-  public // An equal one may be another incarnation's.
+  public // An equal fetch may be from another incarnation.
   void donate(StateTransferMessage.Fetch fetch, List<? extends StateTransferMessage> answer) {
     if (unanswered == fetch) {
       unanswered = null;
-      // A flush waits for its tail, and must not wait for other peers' snapshots too.
-      boolean isPressing =
+      // A flush is waiting for these entries, and must not also wait for other peers' snapshots.
+      boolean isHighPriority =
           fetch.view() != StateTransferMessage.Fetch.DELIVERED && answer.size() == 1;
-      enqueue(isPressing || mayBeGiven() ? answer : List.of(unavailable(fetch.id())));
+      enqueue(isHighPriority || hasMemoryForResponse() ? answer : List.of(unavailable(fetch.id())));
     }
   }
 
-  /** Whether there is memory for an answer to a fetch. */
-  public boolean mayBeGiven() {
+  /** Returns whether there is memory for a response to a fetch. */
+  public boolean hasMemoryForResponse() {
     return memory.mayDonate();
   }
 
-  /** Somebody waits for the replica now, so its news must linger no longer. */
-  public void hurry() {
-    if (hasNews()) {
+  /**
+   * Raises the priority of the pending messages, because a request is now waiting for the replica.
+   */
+  public void raisePriority() {
+    if (hasPendingMessages()) {
       post();
     }
   }
 
-  /** Words the news that is owed. A standing goes before whatever presumes it. */
-  public void tellNews(GroupPeer self, Consumer<GroupMessage> out) {
-    if (isOwedStanding) {
-      out.accept(tell(self.memberStatus(), self.server()));
+  /**
+   * Builds the pending membership messages. The status goes first, because the others depend on it.
+   */
+  public void writePending(GroupPeer self, Consumer<GroupMessage> out) {
+    if (isStatusPending) {
+      out.accept(buildStatus(self.memberStatus(), self.server()));
     }
-    if (isOwedQuery) {
+    if (isQueryPending) {
       out.accept(new MemberStatus.Query());
     }
     if (change != null) {
       out.accept(change);
     }
-    isOwedStanding = false;
-    isOwedQuery = false;
+    isStatusPending = false;
+    isQueryPending = false;
     change = null;
   }
 
@@ -263,10 +277,10 @@ public final class GroupPeer {
     return next;
   }
 
-  /** Asks for a column in the next bulletin. */
+  /** Requests a slot in the next membership batch. */
   public void post() {
     if (groupSlot != null) {
-      groupSlot.post(trigger.isPressed());
+      groupSlot.post(trigger.isHighPriority());
     }
   }
 
@@ -282,29 +296,34 @@ public final class GroupPeer {
     neighbour.remove(this);
   }
 
-  private GroupMessage tell(MemberStatus own, ServerId self) {
+  private GroupMessage buildStatus(MemberStatus own, ServerId self) {
     long view = own.workingView();
-    boolean knowsView = view == 0 || view == toldView;
+    boolean knowsView = view == 0 || view == sentView;
     boolean isBrief =
-        own.configuration().equals(toldConfiguration)
+        own.configuration().equals(sentConfiguration)
             && own.configuration().equals(memberStatus.configuration())
             && memberStatus.lastView() > 0
-            && (knowsView || (isBoundFor(view) && !awaitsWordFrom(own, self)));
-    toldConfiguration = own.configuration();
+            && (knowsView || (isBoundFor(view) && !awaitsViewFrom(own, self)));
+    sentConfiguration = own.configuration();
     unnamedView = isBrief && !knowsView ? view : 0;
-    toldView = unnamedView == 0 ? view : 0;
+    sentView = unnamedView == 0 ? view : 0;
     return isBrief ? own.asUpdate() : own;
   }
 
-  /** Whether it works in that view, or waits to hear of it from its coordinator. */
+  /**
+   * Returns whether the peer is working in that view, or expects it from the view's coordinator.
+   */
   private boolean isBoundFor(long view) {
     return memberStatus.workingView() == view
         || (memberStatus.promise() == view
             && memberStatus.activity() == MemberStatus.Activity.CHANGING);
   }
 
-  /** A coordinator is its view's first member. */
-  private boolean awaitsWordFrom(MemberStatus own, ServerId self) {
+  /**
+   * Returns whether this server coordinates the view and the peer has yet to enter it. The
+   * coordinator is the view's first member.
+   */
+  private boolean awaitsViewFrom(MemberStatus own, ServerId self) {
     return memberStatus.workingView() != own.workingView()
         && requireNonNull(own.workingIn()).view().members().get(0).server().equals(self);
   }
@@ -313,8 +332,8 @@ public final class GroupPeer {
     return new StateTransferMessage.Unavailable(id, PrefixSummary.EMPTY.end());
   }
 
-  private boolean hasNews() {
-    return isOwedStanding || isOwedQuery || change != null;
+  private boolean hasPendingMessages() {
+    return isStatusPending || isQueryPending || change != null;
   }
 
   private void enqueue(List<? extends StateTransferMessage> answer) {

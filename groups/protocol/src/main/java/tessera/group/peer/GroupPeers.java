@@ -13,9 +13,11 @@ import tessera.group.message.MemberStatus;
 import tessera.group.message.QuorumReachability;
 import tessera.group.message.QuorumRule;
 
-/** The servers that one replica deals with: its roster and its guests, itself included. */
+/**
+ * The servers that one replica communicates with: its roster and any learners, including itself.
+ */
 public final class GroupPeers {
-  /** Begins and ends the dealings with one server. */
+  /** Opens and closes the communication with one server. */
   public interface Contacts {
     GroupPeer open(ServerId server);
 
@@ -37,10 +39,10 @@ public final class GroupPeers {
     keep(roster, List.of());
   }
 
-  /** Deals from now on with just these servers. */
-  public void keep(Roster installed, Collection<ServerId> guests) {
+  /** Sets the peers to exactly these servers and this one, opening and closing peers as needed. */
+  public void keep(Roster installed, Collection<ServerId> learners) {
     var servers = new LinkedHashSet<>(installed.servers());
-    servers.addAll(guests);
+    servers.addAll(learners);
     servers.add(identity.server());
     List<GroupPeer> before = all;
     roster = installed;
@@ -67,7 +69,7 @@ public final class GroupPeers {
     return self;
   }
 
-  /** The roster by rank, and then the guests. */
+  /** Returns the roster's servers in rank order, followed by the learners. */
   public List<GroupPeer> all() {
     return all;
   }
@@ -81,12 +83,12 @@ public final class GroupPeers {
     return null;
   }
 
-  /** The servers that are alive and match, this one among them if it does. */
+  /** Returns the servers that are alive and pass the test, which may include this one. */
   public List<GroupPeer> alive(Predicate<GroupPeer> test) {
     return all.stream().filter(peer -> peer.isAlive() && test.test(peer)).toList();
   }
 
-  /** The other servers that are alive and match. */
+  /** Returns the other servers that are alive and pass the test. */
   public List<GroupPeer> othersAlive(Predicate<GroupPeer> test) {
     return alive(peer -> !peer.equals(self) && test.test(peer));
   }
@@ -99,14 +101,14 @@ public final class GroupPeers {
     return count >= roster.majority();
   }
 
-  /** Whether these servers' reports would be enough, going by what they last said. */
+  /** Returns whether reports from these servers would form a quorum, given their last statuses. */
   public boolean couldFormQuorum(List<GroupPeer> servers, boolean founding) {
-    var witnesses =
+    var voters =
         servers.stream()
             .filter(GroupPeer::isOnRoster)
             .map(peer -> peer.memberStatus().voter())
             .toList();
-    return QuorumRule.metBy(witnesses, roster, founding).isPresent();
+    return QuorumRule.metBy(voters, roster, founding).isPresent();
   }
 
   /** The latest view that any server is known to have worked in. */
@@ -118,11 +120,11 @@ public final class GroupPeers {
     return latest;
   }
 
-  /** Tells the others, if it is news. */
+  /** Sends this replica's status to the peers if it has changed. */
   public void publish(MemberStatus own) {
     if (!own.equals(self.memberStatus())) {
-      self.onStanding(own);
-      all.forEach(GroupPeer::oweUpdate);
+      self.onMemberStatus(own);
+      all.forEach(GroupPeer::queueStatusUpdate);
     }
   }
 

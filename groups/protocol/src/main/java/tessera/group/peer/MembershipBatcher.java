@@ -17,30 +17,33 @@ import tessera.link.Links;
 import tessera.runtime.Clock;
 
 /**
- * Gathers all that this server's replicas have to tell one other server about their views, into one
- * stream of {@link MembershipBatch}s. A replica only asks for a column, and words it when the
- * bulletin leaves, so news that has been overtaken by then is never sent.
+ * Batches the membership messages that all of this server's replicas send to one other server into
+ * one stream of {@link MembershipBatch} messages. A replica only requests a slot, and builds its
+ * messages when the batch is sent, so a message that is obsolete by then is never sent.
  *
- * <p>News that somebody waits for leaves at once. So does any other, unless the server is flooded
- * with such work: then it lingers, so that datagrams leave full.
+ * <p>High-priority messages are sent at once. So are the others, unless the server is flooded with
+ * low-priority work. They are then delayed briefly so that datagrams are full.
  */
 public final class MembershipBatcher implements Links.Source {
-  /** A view change has eight steps, and even an idle board's should be over within a second. */
+  /** A view change has eight steps, and should finish within a second even for an idle board. */
   private static final long LINGER_NANOS = MILLISECONDS.toNanos(40);
 
-  /** The recipient reads a bulletin at one go, and a pressing one may be behind it. */
-  private static final int MAX_COLUMNS = 256;
+  /**
+   * Limits the size of a batch, because the recipient handles it all at once and a high-priority
+   * batch may be next.
+   */
+  private static final int MAX_SLOTS = 256;
 
-  /** Words one group's news. */
+  /** Builds one group's pending messages. */
   public interface MessageSource {
     void write(Consumer<GroupMessage> out);
   }
 
-  /** One group's place in the bulletins. It is in each queue at most once, which bounds them. */
+  /** One group's slot in the batches. It is in each queue at most once, which bounds the queues. */
   public final class GroupSlot {
     private final int group;
     private final MessageSource messageSource;
-    private boolean isPressing;
+    private boolean isQueuedAtHighPriority;
     private boolean isLingering;
 
     private GroupSlot(int group, MessageSource messageSource) {
@@ -48,12 +51,12 @@ public final class MembershipBatcher implements Links.Source {
       this.messageSource = messageSource;
     }
 
-    public void post(boolean isPressed) {
-      if (isPressed && !isPressing) {
-        isPressing = true;
-        pressing.add(this);
+    public void post(boolean isHighPriority) {
+      if (isHighPriority && !isQueuedAtHighPriority) {
+        isQueuedAtHighPriority = true;
+        highPriority.add(this);
         channel.wakeUrgently();
-      } else if (!isPressing && !isLingering) {
+      } else if (!isQueuedAtHighPriority && !isLingering) {
         isLingering = true;
         lingering.add(this);
         onLingering();
@@ -64,37 +67,37 @@ public final class MembershipBatcher implements Links.Source {
   private final StepScheduler scheduler;
   private final Links.Channel channel;
   private final Clock.Timer timer;
-  private final ArrayDeque<GroupSlot> pressing = new ArrayDeque<>();
+  private final ArrayDeque<GroupSlot> highPriority = new ArrayDeque<>();
   private final ArrayDeque<GroupSlot> lingering = new ArrayDeque<>();
   private boolean isDue;
 
   public MembershipBatcher(ServerId recipient, Links links, StepScheduler scheduler, Clock clock) {
     this.scheduler = scheduler;
-    this.channel = links.channel(recipient, Links.Protocol.BULLETIN, 0, this);
+    this.channel = links.channel(recipient, Links.Protocol.MEMBERSHIP_BATCH, 0, this);
     this.timer = clock.timer(this::release);
   }
 
-  public GroupSlot column(GroupId group, MessageSource messageSource) {
+  public GroupSlot slotFor(GroupId group, MessageSource messageSource) {
     return new GroupSlot(group.number(), messageSource);
   }
 
   @Override
   public byte @Nullable [] poll(Member peer) {
     var items = new ArrayList<MembershipBatch.Item>();
-    int columns = 0;
-    while (!pressing.isEmpty() && columns++ < MAX_COLUMNS) {
-      GroupSlot groupSlot = pressing.remove();
-      groupSlot.isPressing = false;
+    int slots = 0;
+    while (!highPriority.isEmpty() && slots++ < MAX_SLOTS) {
+      GroupSlot groupSlot = highPriority.remove();
+      groupSlot.isQueuedAtHighPriority = false;
       write(groupSlot, items);
     }
-    while (isDue && !lingering.isEmpty() && (items.isEmpty() || columns++ < MAX_COLUMNS)) {
+    while (isDue && !lingering.isEmpty() && (items.isEmpty() || slots++ < MAX_SLOTS)) {
       GroupSlot groupSlot = lingering.remove();
       groupSlot.isLingering = false;
       write(groupSlot, items);
     }
     isDue &= !lingering.isEmpty();
     if (items.isEmpty()) {
-      return pressing.isEmpty() ? null : poll(peer);
+      return highPriority.isEmpty() ? null : poll(peer);
     }
     return new MembershipBatch(items).toBytes();
   }

@@ -10,7 +10,10 @@ import tessera.base.ServerId;
 import tessera.link.Links;
 import tessera.liveness.Liveness;
 
-/** The servers that share a group with this one. Each is judged once, for all those groups. */
+/**
+ * The servers that share a group with this one. The failure detector monitors each server once, on
+ * behalf of all of those groups.
+ */
 public final class NeighbourTable {
   private final Member self;
   private final Links links;
@@ -34,7 +37,10 @@ public final class NeighbourTable {
     return neighbour;
   }
 
-  /** A datagram's messages all have one sender, who is looked up once. */
+  /**
+   * Returns the neighbour, or null. The last result is cached, because all messages in a datagram
+   * have the same sender.
+   */
   public @Nullable Neighbour find(ServerId server) {
     if (lastFound == null || !lastFound.server.equals(server)) {
       lastFound = byServer.get(server);
@@ -56,15 +62,15 @@ public final class NeighbourTable {
       Liveness.Verdict verdict = neighbour.verdict;
       boolean hadRoom = neighbour.room;
       neighbour.refresh();
-      boolean isPaceOnly =
+      boolean isSpeedOnly =
           verdict == neighbour.verdict
               && hadRoom == neighbour.room
               && !server.equals(self.server());
-      neighbour.peers.forEach(isPaceOnly ? GroupPeer::onPaceJudged : GroupPeer::onJudged);
+      neighbour.peers.forEach(isSpeedOnly ? GroupPeer::onSpeedChanged : GroupPeer::onJudged);
     }
   }
 
-  /** What is known of one server, kept at hand since every step of every replica asks. */
+  /** The state of one server. It is cached here because every step of every replica reads it. */
   public final class Neighbour {
     private final ServerId server;
     private final Set<GroupPeer> peers = new LinkedHashSet<>();
@@ -85,7 +91,7 @@ public final class NeighbourTable {
       return server;
     }
 
-    /** The incarnation that can be spoken to, if there has been one. */
+    /** Returns the incarnation of the latest session, or null if there has been none. */
     @Nullable Member incarnation() {
       return incarnation;
     }

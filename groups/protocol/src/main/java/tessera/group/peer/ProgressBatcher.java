@@ -7,22 +7,26 @@ import tessera.base.Member;
 import tessera.link.Links;
 
 /**
- * The {@link tessera.group.message.MemberProgress} that all of a server's groups owe one neighbour.
- * Two of an edit's three messages to or from a follower are such, and one sync makes dozens of them
- * due. They need no order, so they travel together and spare the link a frame each. Each is worded
- * only when it leaves.
+ * Batches the {@link tessera.group.message.MemberProgress} reports that all of a server's groups
+ * have to send to one neighbour. Two of the three messages that an edit causes to or from a
+ * follower are progress reports, and one disk sync makes dozens of them due. They need no ordering,
+ * so they are sent together, which saves one link frame for each. A report is built only when it is
+ * sent.
  */
 public final class ProgressBatcher implements Links.Source {
-  /** One group's progress in one view. */
+  /** The source of one group's progress reports in one view. */
   public interface Reporter {
-    /** Writes the progress that is owed to the reader, if any. */
+    /** Writes the pending progress report for the reader, if there is one. */
     void report(NeighbourTable.Neighbour reader, Encoder out);
 
     /** Says whether the view has ended, so that nothing more will be reported. */
     boolean isClosed();
   }
 
-  /** Well under a datagram, so that few are split and a lost one takes few with it. */
+  /**
+   * This is well below the size of a datagram, so that few batches are split and a lost datagram
+   * affects few reports.
+   */
   private static final int MAX_BYTES = 512;
 
   private static final int MIN_SWEEP_SIZE = 1024;
@@ -31,8 +35,10 @@ public final class ProgressBatcher implements Links.Source {
   private final Links.Channel channel;
   private final Encoder out = new Encoder();
 
-  /** Holds each working view at most once, and no more ended ones than that. */
-  private final ArrayDeque<Reporter> owing = new ArrayDeque<>();
+  /**
+   * Contains each working view at most once. Ended views are swept out, so they cannot accumulate.
+   */
+  private final ArrayDeque<Reporter> pending = new ArrayDeque<>();
 
   private int sweepSize = MIN_SWEEP_SIZE;
 
@@ -42,20 +48,20 @@ public final class ProgressBatcher implements Links.Source {
   }
 
   public void post(Reporter view) {
-    if (owing.size() >= sweepSize) {
-      owing.removeIf(Reporter::isClosed);
-      sweepSize = Math.max(MIN_SWEEP_SIZE, 2 * owing.size());
+    if (pending.size() >= sweepSize) {
+      pending.removeIf(Reporter::isClosed);
+      sweepSize = Math.max(MIN_SWEEP_SIZE, 2 * pending.size());
     }
-    owing.add(view);
-    // Others wait for these few bytes, so a busy link must not starve them.
+    pending.add(view);
+    // Other members are waiting for these few bytes, so a busy link must not starve them.
     channel.wakeUrgently();
   }
 
   @Override
   public byte @Nullable [] poll(Member peer) {
     out.clear();
-    while (!owing.isEmpty() && out.size() < MAX_BYTES) {
-      owing.remove().report(reader, out);
+    while (!pending.isEmpty() && out.size() < MAX_BYTES) {
+      pending.remove().report(reader, out);
     }
     return out.size() == 0 ? null : out.toBytes();
   }

@@ -10,8 +10,9 @@ import tessera.base.Member;
 import tessera.group.api.View;
 
 /**
- * One view's members by seat, and the peers that they are reached through. How those stand is asked
- * for every message, and changes seldom, so it is kept here as of the last {@link #review}.
+ * The members of one view by member index, and the peers through which they are reached. Their
+ * state is needed for every message and rarely changes, so it is cached here as of the last {@link
+ * #review}.
  */
 public final class ViewMembers {
   private final View view;
@@ -21,13 +22,13 @@ public final class ViewMembers {
   private final int majority;
   private final int own;
 
-  // Sets of seats, a bit for each.
+  // These are sets of members, with one bit for each member index.
   private final int voters;
   private final int formerVoters;
   private int restarted;
   private int present;
   private int listening;
-  private int brisk;
+  private int fast;
   private boolean hasRoom;
 
   public ViewMembers(View view, GroupPeers roster) {
@@ -64,11 +65,11 @@ public final class ViewMembers {
             memberIndex ->
                 memberIndex != own
                     && peers[memberIndex].memberStatus().workingView() == viewNumber);
-    brisk = present & where(memberIndex -> !peers[memberIndex].isSlow());
+    fast = present & where(memberIndex -> !peers[memberIndex].isSlow());
     hasRoom = peers[own].hasRoom();
   }
 
-  /** Whether this member's own disk has room. */
+  /** Returns whether this member's own disk has room. */
   public boolean hasRoom() {
     return hasRoom;
   }
@@ -85,36 +86,40 @@ public final class ViewMembers {
     return majority;
   }
 
-  /** False for a member that is here only to help install a roster without it. */
+  /**
+   * Returns false for a member that is in the view only to help install a roster that excludes it.
+   */
   public boolean votes(int memberIndex) {
     return contains(voters, memberIndex);
   }
 
-  /** The set of the seats that match. */
+  /** Returns the members that pass the test, as a bit set of member indexes. */
   public int where(IntPredicate test) {
-    int seats = 0;
+    int memberSet = 0;
     for (int memberIndex = 0; memberIndex < peers.length; memberIndex++) {
-      seats |= test.test(memberIndex) ? 1 << memberIndex : 0;
+      memberSet |= test.test(memberIndex) ? 1 << memberIndex : 0;
     }
-    return seats;
+    return memberSet;
   }
 
-  public boolean isMajority(int seats) {
-    return Integer.bitCount(seats & voters) >= majority();
+  public boolean isMajority(int memberSet) {
+    return Integer.bitCount(memberSet & voters) >= majority();
   }
 
   /**
-   * A view that changes the roster must reach a majority of the former one too. Coordinators that
-   * have not heard of the change ask only those, and would bring in a rival roster.
+   * Returns whether these members are enough to install the view. A view that changes the roster
+   * also needs a majority of the former roster. Coordinators that do not know of the change consult
+   * only the former roster, and could otherwise install a conflicting one.
    */
-  public boolean canInstall(int seats) {
-    return isMajority(seats)
-        && Integer.bitCount(seats & formerVoters) >= view.configuration().installed().majority();
+  public boolean canInstall(int memberSet) {
+    return isMajority(memberSet)
+        && Integer.bitCount(memberSet & formerVoters)
+            >= view.configuration().installed().majority();
   }
 
-  /** Whether every member that this view brings onto the roster is among these. */
-  public boolean hasNewcomersAmong(int seats) {
-    return (voters & ~formerVoters & ~seats) == 0;
+  /** Returns whether the set includes every member that this view adds to the roster. */
+  public boolean hasNewcomersAmong(int memberSet) {
+    return (voters & ~formerVoters & ~memberSet) == 0;
   }
 
   public int own() {
@@ -133,12 +138,12 @@ public final class ViewMembers {
     return peers[memberIndex];
   }
 
-  /** Whether any incarnation of the peer has a seat. */
+  /** Returns whether any incarnation of the peer is a member. */
   public boolean includes(GroupPeer peer) {
     return Arrays.asList(peers).contains(peer);
   }
 
-  /** The seat of the peer's present incarnation, or -1. */
+  /** Returns the member index of the peer's current incarnation, or -1. */
   public int of(GroupPeer peer) {
     return of(peer.neighbour());
   }
@@ -152,23 +157,26 @@ public final class ViewMembers {
     return -1;
   }
 
-  /** Whether the member may still be counted on: not suspected, restarted or wedged. */
+  /** Returns whether the member is still usable: it is not suspected, restarted or wedged. */
   public boolean isPresent(int memberIndex) {
     return contains(present, memberIndex);
   }
 
-  /** Whether the member is slow, and those that are not make a majority. */
+  /** Returns whether the member is slow or absent, while the fast members form a majority. */
   public boolean isStraggler(int memberIndex) {
-    return !contains(brisk, memberIndex) && isMajority(brisk);
+    return !contains(fast, memberIndex) && isMajority(fast);
   }
 
-  /** Whether another member has logged the view. What it is sent before that, it would drop. */
+  /**
+   * Returns whether another member has logged the view. Until then, it would drop the view's
+   * messages.
+   */
   public boolean isListening(int memberIndex) {
     return contains(listening, memberIndex);
   }
 
-  private static boolean contains(int seats, int memberIndex) {
-    return (seats >> memberIndex & 1) != 0;
+  private static boolean contains(int memberSet, int memberIndex) {
+    return (memberSet >> memberIndex & 1) != 0;
   }
 
   private boolean hasRestarted(int memberIndex) {

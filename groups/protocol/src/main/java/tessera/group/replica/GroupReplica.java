@@ -11,7 +11,6 @@ import tessera.group.api.Application;
 import tessera.group.api.Group;
 import tessera.group.api.GroupId;
 import tessera.group.api.Roster;
-import tessera.group.api.SetAsideCopy;
 import tessera.group.api.ShutdownImpact;
 import tessera.group.api.View;
 import tessera.group.membership.MembershipProtocol;
@@ -26,12 +25,9 @@ import tessera.group.message.MemberProgress;
 import tessera.group.message.MemberStatus;
 import tessera.group.message.Multicast;
 import tessera.group.message.OrderingMessage;
-import tessera.group.message.StateTransferMessage;
-import tessera.group.message.ViewChangeMessage;
 import tessera.group.order.ReadBarriers;
 import tessera.group.peer.GroupPeer;
 import tessera.group.peer.GroupPeers;
-import tessera.group.peer.MembershipBatcher;
 import tessera.group.peer.NeighbourTable;
 import tessera.group.schedule.GroupResources;
 import tessera.group.schedule.StepTrigger;
@@ -44,36 +40,20 @@ import tessera.group.store.GroupLog;
 import tessera.group.store.HardState;
 import tessera.group.store.PendingMulticasts;
 import tessera.group.store.Tombstone;
-import tessera.link.Links;
 import tessera.log.Ledger;
 import tessera.log.Log;
 
-/** One server's member of one group. It joins the parts, and decides nothing itself. */
+/**
+ * One server's replica of one group. It creates the components, dispatches messages to them and
+ * runs their steps. The protocol's decisions are made in the components.
+ */
 final class GroupReplica implements Group, StepTrigger.Steppable {
   private static final int MAX_MESSAGE_BYTES = 512 << 10;
-
-  /** What a replica needs of the server that holds it. */
-  interface Owner {
-    StepTrigger waker(StepTrigger.Steppable replica);
-
-    Application open(Group group);
-
-    Links.Channel channel(ServerId server, GroupId id, Links.Source source);
-
-    MembershipBatcher.GroupSlot column(
-        ServerId server, GroupId id, MembershipBatcher.MessageSource messageSource);
-
-    /** Tells a server that this one has no dealings with it in the group, and by which roster. */
-    void sendNotice(ServerId server, GroupId id);
-
-    /** Must {@link #dissolve} the replica, and given a cause, first set its log aside. */
-    void onRetired(GroupId id, Tombstone tombstone, SetAsideCopy.@Nullable Cause cause);
-  }
 
   private final GroupId id;
   private final GroupResources resources;
   private final NeighbourTable neighbours;
-  private final Owner owner;
+  private final ReplicaHost owner;
   private final StepTrigger trigger;
   private final HardState hardState;
   private final GroupPeers peers;
@@ -84,7 +64,7 @@ final class GroupReplica implements Group, StepTrigger.Steppable {
   private final Application application;
   private final DivergenceDetector divergenceDetector;
   private final SafeDelivery delivery;
-  private final StateTransferDonor donor;
+  private final MessageDispatcher dispatcher;
   private final StateTransferReceiver transferReceiver;
   private final StepPriority priority;
   private final MembershipProtocol membership;
@@ -94,7 +74,7 @@ final class GroupReplica implements Group, StepTrigger.Steppable {
   private boolean isDissolved;
   private boolean isAbsent;
 
-  // As of the last full step, so that the traffic of a settled view need not ask.
+  // Cached by the last full step, so that routine steps need not recompute them.
   private @Nullable WorkingPhase routine;
   private int landmarks;
   private boolean majorityHasRoom = true;
@@ -104,13 +84,13 @@ final class GroupReplica implements Group, StepTrigger.Steppable {
       Tombstone earlier,
       GroupResources resources,
       NeighbourTable neighbours,
-      Owner owner) {
+      ReplicaHost owner) {
     Ledger ledger = resources.log().ledger(Log.Namespace.GROUP, id.number());
     this.id = id;
     this.resources = resources;
     this.neighbours = neighbours;
     this.owner = owner;
-    this.trigger = owner.waker(this);
+    this.trigger = owner.newTrigger(this);
     this.hardState = new HardState(ledger, earlier);
     this.peers = new GroupPeers(hardState.roster(), resources.self(), new Contacts());
     this.groupLog =
@@ -133,7 +113,7 @@ final class GroupReplica implements Group, StepTrigger.Steppable {
             checkpointer,
             resources,
             trigger);
-    this.donor = new StateTransferDonor(groupLog, checkpointer, resources.settings());
+    var donor = new StateTransferDonor(groupLog, checkpointer, resources.settings());
     this.transferReceiver =
         new StateTransferReceiver(
             earlier.lastSerial(), groupLog, hardState, delivery, resources, trigger);
@@ -153,10 +133,12 @@ final class GroupReplica implements Group, StepTrigger.Steppable {
             priority,
             trigger);
     this.membership = new MembershipProtocol(components, resources);
+    this.dispatcher =
+        new MessageDispatcher(components, membership, donor, owner, resources.counters());
     this.stallEviction = new StallEviction(components, application, resources);
 
     delivery.recover();
-    hardState.witness(groupLog.lastView());
+    hardState.observeView(groupLog.lastView());
     ledger.onCheckpointWanted(checkpointer::onWantedByLog);
     trigger.wake();
   }
@@ -180,9 +162,7 @@ final class GroupReplica implements Group, StepTrigger.Steppable {
     }
   }
 
-  /**
-   * Takes a step only if that makes more safe, or shows a gap. Most acknowledgements do neither.
-   */
+  /** Schedules no step in a settled view unless the safe position advances or a gap appears. */
   void onProgress(NeighbourTable.@Nullable Neighbour sender, MemberProgress progress) {
     WorkingPhase working = receiving();
     if (working != null && working.onProgress(sender, progress)) {
@@ -198,7 +178,7 @@ final class GroupReplica implements Group, StepTrigger.Steppable {
   private @Nullable WorkingPhase receiving() {
     WorkingPhase working = working();
     if (working != null && trigger.isDisturbed()) {
-      // Its step may be turns away, and what a member that was just met sends is sent only once.
+      // The step may be several turns away, and a newly connected member sends each message once.
       working.review();
     }
     return working;
@@ -206,29 +186,16 @@ final class GroupReplica implements Group, StepTrigger.Steppable {
 
   void onMessage(ServerId sender, GroupMessage message) {
     routine = null;
-    boolean isUnaware =
-        message instanceof MemberStatus.Query || message instanceof MemberStatus.Update;
-    if (message instanceof MemberStatus memberStatus) {
-      reconfiguration.learn(memberStatus.roster());
-      isUnaware = memberStatus.roster().epoch() < roster().epoch();
-    }
-    GroupPeer from = peers.find(sender);
-    if (from == null && isUnaware) {
-      owner.sendNotice(sender, id);
-    }
-    if (from == null || hardState.isDeclaredLost()) {
-      resources.counters().staleMessages.increment();
-    } else {
-      dispatch(from, message);
-    }
+    dispatcher.onMessage(sender, message);
     trigger.wake();
   }
 
-  /** What to tell a server that was a peer. Nothing, if it is one again. */
+  /** Returns the status to send to a former peer, or null if it has become a peer again. */
   @Nullable MemberStatus noticeFor(ServerId server) {
     MemberStatus own = peers.self().memberStatus();
     return peers.find(server) == null
-        ? MemberStatus.parted(own.configuration().given(roster()), own.promise(), own.lastView())
+        ? MemberStatus.forFormerPeer(
+            own.configuration().given(roster()), own.promise(), own.lastView())
         : null;
   }
 
@@ -240,7 +207,7 @@ final class GroupReplica implements Group, StepTrigger.Steppable {
     return peers.shutdownImpact();
   }
 
-  /** What a later replica on this server must not go back on. */
+  /** Returns the state that a later replica of this group on this server must respect. */
   Tombstone toTombstone() {
     long lastSerial = Math.max(pendingMulticasts.lastSeq(), transferReceiver.lastId());
     return new Tombstone(roster(), hardState.promise() + 1, lastSerial);
@@ -263,29 +230,9 @@ final class GroupReplica implements Group, StepTrigger.Steppable {
     return routine != null ? routine : membership.working();
   }
 
-  private void dispatch(GroupPeer from, GroupMessage message) {
-    if (message instanceof MemberStatus memberStatus) {
-      reconfiguration.onStanding(from, memberStatus);
-    } else if (message instanceof MemberStatus.Update update) {
-      // Otherwise this replica is newer than the sender knows, and has asked for a whole standing.
-      if (from.isHeard()) {
-        reconfiguration.onStanding(from, update.appliedTo(from.memberStatus()));
-      }
-    } else if (message instanceof MemberStatus.Query) {
-      from.oweStanding();
-    } else if (message instanceof ViewChangeMessage change) {
-      membership.onChangeMessage(from, change);
-    } else if (message instanceof StateTransferMessage.Fetch fetch) {
-      donor.onFetch(from, fetch);
-    } else if (message instanceof StateTransferMessage answer) {
-      transferReceiver.onAnswer(from, answer);
-      trigger.nudge(); // It holds a permit, or else its group may need it.
-    }
-  }
-
   @Override
-  public boolean isPressed() {
-    return priority.isPressed();
+  public boolean isHighPriority() {
+    return priority.isHighPriority();
   }
 
   @Override
@@ -306,19 +253,19 @@ final class GroupReplica implements Group, StepTrigger.Steppable {
       delivery.step();
     }
     afterDelivery(working);
-    if (groupLog.landmarks() != landmarks) {
+    if (groupLog.summaryVersion() != landmarks) {
       trigger.wake();
     }
     if (trigger.isDisturbed() || barriers.latest() != 0) {
       report(availability.assess(working.isDelivering()));
     }
-    spareMemory(working);
-    trigger.notePressed(!pendingMulticasts.isEmpty() || barriers.latest() != 0);
+    reclaimMemory(working);
+    trigger.noteHighPriority(!pendingMulticasts.isEmpty() || barriers.latest() != 0);
   }
 
   private void fullStep() {
     routine = null;
-    landmarks = groupLog.landmarks();
+    landmarks = groupLog.summaryVersion();
     if (!hardState.isDeclaredLost()) {
       transferReceiver.step();
       membership.step();
@@ -337,11 +284,11 @@ final class GroupReplica implements Group, StepTrigger.Steppable {
     report(availability.assess(working != null && working.isDelivering()));
     routine = status == Status.MEMBER && working != null && working.isRoutine() ? working : null;
     trigger.setSettled(routine != null, isSequencer());
-    spareMemory(working);
-    boolean isPressed = priority.isPressed();
-    trigger.notePressed(isPressed);
-    if (isPressed) {
-      peers.all().forEach(GroupPeer::hurry);
+    reclaimMemory(working);
+    boolean isHighPriority = priority.isHighPriority();
+    trigger.noteHighPriority(isHighPriority);
+    if (isHighPriority) {
+      peers.all().forEach(GroupPeer::raisePriority);
     }
   }
 
@@ -352,7 +299,7 @@ final class GroupReplica implements Group, StepTrigger.Steppable {
     }
   }
 
-  private void spareMemory(@Nullable WorkingPhase working) {
+  private void reclaimMemory(@Nullable WorkingPhase working) {
     if (stallEviction.step(status == Status.STALLED) && working != null) {
       working.shed();
     }
@@ -383,12 +330,12 @@ final class GroupReplica implements Group, StepTrigger.Steppable {
   }
 
   private void report(Status assessed) {
-    boolean hasRosterNews = reconfiguration.takeNews();
-    if (assessed != status || hasRosterNews) {
+    boolean hasRosterChanged = reconfiguration.takeChanged();
+    if (assessed != status || hasRosterChanged) {
       status = assessed;
       application.onStatusChanged();
     }
-    // A secluded member keeps up through its sequencer, but no majority would answer its reads.
+    // A member that reaches too few peers still follows the order, but cannot complete a read.
     boolean isSecluded = peers.self().memberStatus().activity() == MemberStatus.Activity.SECLUDED;
     if ((status == Status.MEMBER && !isSecluded) || status == Status.CHANGING_VIEW) {
       barriers.runPassed();
@@ -413,11 +360,11 @@ final class GroupReplica implements Group, StepTrigger.Steppable {
     return resources.scratch().toBytes();
   }
 
-  private void writeColumn(GroupPeer peer, Consumer<GroupMessage> out) {
+  private void writeMembershipMessages(GroupPeer peer, Consumer<GroupMessage> out) {
     if (peer.isClosed()) {
       return;
     }
-    peer.tellNews(peers.self(), out);
+    peer.writePending(peers.self(), out);
     WorkingPhase working = working();
     if (working != null) {
       working.announceTo(peer);
@@ -455,7 +402,7 @@ final class GroupReplica implements Group, StepTrigger.Steppable {
 
   @Override
   public void acceptLoss(List<ServerId> survivors, long knownEpoch) {
-    intend(roster().decree(survivors, knownEpoch), null);
+    intend(roster().forcedTo(survivors, knownEpoch), null);
   }
 
   @Override
@@ -525,14 +472,14 @@ final class GroupReplica implements Group, StepTrigger.Steppable {
       if (!server.equals(resources.self().server())) {
         peer.connect(
             owner.channel(server, id, unused -> poll(peer)),
-            owner.column(server, id, out -> writeColumn(peer, out)));
+            owner.groupSlot(server, id, out -> writeMembershipMessages(peer, out)));
       }
       return peer;
     }
 
     @Override
     public void part(GroupPeer peer) {
-      // One that is gone will speak first, if it ever returns.
+      // A peer that is gone needs no notice, because it sends its status first if it returns.
       if (!peer.isGone()) {
         owner.sendNotice(peer.server(), id);
       }

@@ -50,7 +50,11 @@ import tessera.liveness.Liveness;
 import tessera.log.Log;
 import tessera.runtime.Clock;
 
-/** All of one server's replicas, on its one set of links, one failure detector and one log. */
+/**
+ * Holds all of one server's replicas, which share one set of links, one failure detector and one
+ * log. It creates, recovers and erases replicas, and routes each incoming message to the replica of
+ * its group.
+ */
 public final class ReplicaManager {
   private static final int MAX_CATCH_UPS = 64;
 
@@ -64,8 +68,11 @@ public final class ReplicaManager {
   private final Int2ObjectHashMap<GroupReplica> replicas = new Int2ObjectHashMap<>();
   private final StepScheduler scheduler;
 
-  /** One for each link at most, until it is dormant. */
-  private final Map<ServerId, MembershipBatcher> batcher = new HashMap<>();
+  /**
+   * At most one batcher for each link. It is removed when the link is dormant and no replica uses
+   * that server.
+   */
+  private final Map<ServerId, MembershipBatcher> batchers = new HashMap<>();
 
   private @Nullable ApplicationFactory applicationFactory;
 
@@ -94,8 +101,8 @@ public final class ReplicaManager {
             memory,
             new CatchUpLimiter(MAX_CATCH_UPS, clock),
             BurstLimiter.ofViewChanges(),
-            BurstLimiter.ofDismissals(),
-            BurstLimiter.ofHomecomings(),
+            BurstLimiter.ofEvictions(),
+            BurstLimiter.ofTokenReturns(),
             new RejoinTracker(liveness),
             new ScrubLimiter(),
             new SequencerBalancer(settings.busyEntries(), liveness, clock, metrics),
@@ -109,10 +116,13 @@ public final class ReplicaManager {
     liveness.addListener(neighbours::onJudged);
     links.register(Links.Protocol.GROUP, new Receiver());
     links.register(Links.Protocol.PROGRESS, new ProgressReader());
-    links.register(Links.Protocol.BULLETIN, new MembershipBatchReader());
+    links.register(Links.Protocol.MEMBERSHIP_BATCH, new MembershipBatchReader());
   }
 
-  /** Recovers the replicas in the log. One whose roster was lost waits for a peer to name it. */
+  /**
+   * Recovers the replicas in the log. A replica whose stored roster was lost is not opened until a
+   * peer sends a roster that names this server.
+   */
   public void start(ApplicationFactory applicationFactory) {
     this.applicationFactory = applicationFactory;
     for (int number : resources.log().ledgers(Log.Namespace.GROUP)) {
@@ -122,10 +132,11 @@ public final class ReplicaManager {
   }
 
   /**
-   * Founds a group, if this incarnation is a founder; the others follow when they hear of it. The
-   * caller vouches that the id is new, and gives every server the same founders.
+   * Founds a group if this incarnation is one of the founders. The roster's other servers join when
+   * they hear of it. The caller must guarantee that the id is new, and must give every server the
+   * same founders.
    *
-   * @param founders a majority of the roster or more, the first sequencer first
+   * @param founders at least a majority of the roster, starting with the first sequencer
    */
   public void found(GroupId id, Roster roster, List<Member> founders) {
     if (founders.contains(resources.self())) {
@@ -134,14 +145,15 @@ public final class ReplicaManager {
   }
 
   /**
-   * Tries for a few seconds to found a group that nobody can vouch is new. That takes the word of
-   * the whole roster that it has never held a message, so it is harmless on a group that exists.
+   * Tries for a few seconds to found a group whose id is not guaranteed to be new. This succeeds
+   * only if every server of the roster reports that it holds no message, so it is harmless if the
+   * group already exists.
    */
   public void foundUnanimously(GroupId id, Roster roster) {
     findOrOpen(id, Configuration.of(roster)).ifPresent(GroupReplica::allowFounding);
   }
 
-  /** Erases the replica of a group that is no more, and sets its log aside. */
+  /** Erases the replica of a deleted group, and sets a copy of its log aside. */
   public void dissolve(GroupId id) {
     GroupReplica replica = replicas.get(id.number());
     if (replica != null) {
@@ -153,17 +165,20 @@ public final class ReplicaManager {
     tombstones.remove(id);
   }
 
-  /** The groups that this server was once removed from. */
+  /** Returns the groups that this server was removed from. */
   public List<GroupId> tombstones() {
     return tombstones.groups();
   }
 
-  /** The roster that left this server out of the group, if it was once removed from it. */
+  /** Returns the roster that removed this server from the group, if it was ever removed. */
   public Optional<Roster> rosterInTombstone(GroupId id) {
     return tombstones.find(id).map(Tombstone::roster);
   }
 
-  /** How many groups depend on this server in that way. It looks at them all. */
+  /**
+   * Counts the groups on which stopping this server would have the given impact. It scans every
+   * replica.
+   */
   public long count(ShutdownImpact shutdownImpact) {
     return replicas.values().stream()
         .filter(replica -> replica.shutdownImpact() == shutdownImpact)
@@ -183,9 +198,10 @@ public final class ReplicaManager {
   }
 
   /**
-   * Gives the replicas that have been disturbed their steps, and says whether all have had one. One
-   * verdict on a neighbour disturbs thousands. A server that saw to them all before its next
-   * heartbeat would be suspected in its turn, and so on round the fleet.
+   * Runs the steps of the replicas that have work, up to a limit, and returns whether all of them
+   * ran. The limit is needed because one verdict of the failure detector wakes thousands of
+   * replicas. A server that ran them all before sending its next heartbeat would be suspected too,
+   * and the suspicions would cascade through the fleet.
    */
   public boolean flush() {
     scheduler.run();
@@ -225,9 +241,9 @@ public final class ReplicaManager {
     }
   }
 
-  private final class ReplicaOwner implements GroupReplica.Owner {
+  private final class ReplicaOwner implements ReplicaHost {
     @Override
-    public StepTrigger waker(StepTrigger.Steppable replica) {
+    public StepTrigger newTrigger(StepTrigger.Steppable replica) {
       return new StepTrigger(clock, scheduler, replica);
     }
 
@@ -242,16 +258,16 @@ public final class ReplicaManager {
     }
 
     @Override
-    public MembershipBatcher.GroupSlot column(
+    public MembershipBatcher.GroupSlot groupSlot(
         ServerId server, GroupId id, MembershipBatcher.MessageSource messageSource) {
-      return batcher
+      return batchers
           .computeIfAbsent(server, unused -> new MembershipBatcher(server, links, scheduler, clock))
-          .column(id, messageSource);
+          .slotFor(id, messageSource);
     }
 
     @Override
     public void sendNotice(ServerId server, GroupId id) {
-      column(server, id, out -> wordNotice(server, id, out)).post(false);
+      groupSlot(server, id, out -> buildNotice(server, id, out)).post(false);
     }
 
     @Override
@@ -259,21 +275,22 @@ public final class ReplicaManager {
       if (cause != null) {
         setAside(id, requireNonNull(replicas.get(id.number())), cause);
       }
-      // In this order, since an erased replica that left no tombstone is as bad as a lost disk.
+      // Write the tombstone first: an erased replica without one is equivalent to a lost disk.
       tombstones.put(id, tombstone);
       erase(id);
       resources.counters().retired.increment();
       if (tombstone.roster().contains(resources.self().server())) {
-        // It was declared lost, and has been added again since.
+        // A forced reconfiguration declared this server lost, and it has since been added again.
         ReplicaManager.this.open(id, tombstone.roster());
       }
     }
   }
 
   /**
-   * A notice is worded only when it leaves, so that it cannot contradict anything said meanwhile.
+   * Builds a notice at the moment it is sent, so that it cannot contradict a message that was sent
+   * after the notice was queued.
    */
-  private void wordNotice(ServerId server, GroupId id, Consumer<GroupMessage> out) {
+  private void buildNotice(ServerId server, GroupId id, Consumer<GroupMessage> out) {
     GroupReplica replica = replicas.get(id.number());
     MemberStatus memberStatus =
         replica != null
@@ -303,7 +320,10 @@ public final class ReplicaManager {
     }
   }
 
-  /** Each group is a stream of its own, so that a loss in one delays no other. */
+  /**
+   * Receives ordering and state transfer messages. Each group has its own stream, so a lost
+   * datagram in one group does not delay the others.
+   */
   private final class Receiver implements Links.Receiver {
     @Override
     public void onSession(Member peer) {
@@ -328,7 +348,7 @@ public final class ReplicaManager {
     @Override
     public void onDormant(ServerId peer) {
       if (neighbours.find(peer) == null) {
-        batcher.remove(peer);
+        batchers.remove(peer);
       }
     }
 
@@ -345,7 +365,7 @@ public final class ReplicaManager {
     private void onItem(ServerId sender, int group, GroupMessage message) {
       GroupReplica replica = replicas.get(group);
       if (replica == null && message instanceof MemberStatus memberStatus) {
-        replica = onStandingOfUnheld(sender, new GroupId(group), memberStatus);
+        replica = onStatusWithoutReplica(sender, new GroupId(group), memberStatus);
       }
       if (replica == null && message instanceof MemberStatus.Update) {
         tombstones
@@ -359,7 +379,7 @@ public final class ReplicaManager {
       }
     }
 
-    private @Nullable GroupReplica onStandingOfUnheld(
+    private @Nullable GroupReplica onStatusWithoutReplica(
         ServerId sender, GroupId id, MemberStatus memberStatus) {
       Optional<GroupReplica> opened = findOrOpen(id, memberStatus.configuration());
       if (opened.isEmpty()

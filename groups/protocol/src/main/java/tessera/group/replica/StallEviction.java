@@ -13,15 +13,21 @@ import tessera.group.store.PendingMulticasts;
 import tessera.runtime.Clock;
 
 /**
- * Takes memory back from a replica that delivers nothing, so that a sick group hurts no other. What
- * it has logged is stowed, and its own messages are given up: their clients will send them again.
+ * Reclaims memory from a replica that is not delivering, so that one stalled group cannot starve
+ * the others. The replica's logged entries are spilled to disk, and its own undelivered multicasts
+ * are abandoned. Their clients will retry them.
  *
- * <p>This happens only while memory is tight, and yet nobody need be woken when it becomes so. Of
- * the replicas that kept what they had, the last to look counted all the others, and found room.
+ * <p>Stalled replicas are evicted only while memory is tight, yet no replica has to be woken when
+ * it becomes tight. Each replica checks the budget in its own steps. Among the replicas that kept
+ * their memory, the last one to check saw a total that included all the others, and found that it
+ * was not tight.
  */
 final class StallEviction {
-  /** Longer than any failover, for a group that stands still for some reason other than a stall. */
-  private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(1500);
+  /**
+   * How long a replica that does not report a stall may go without delivering. This is longer than
+   * any failover.
+   */
+  private static final long NO_PROGRESS_NANOS = MILLISECONDS.toNanos(1500);
 
   private final GroupLog groupLog;
   private final PendingMulticasts pendingMulticasts;
@@ -41,10 +47,13 @@ final class StallEviction {
     this.resources = resources;
   }
 
-  /** Called after delivery. True if the replica should let go of whatever else it can. */
+  /**
+   * Called after delivery. Returns true if the replica is stuck and should free any other memory
+   * that it can.
+   */
   boolean step(boolean isStalled) {
     boolean isStuck = isStuck(isStalled);
-    // A diverged replica needs the entries after its new snapshot at hand, to log them with it.
+    // A diverged replica needs the entries after its new snapshot in memory, to log them with it.
     if (!divergenceDetector.hasDiverged()) {
       if (isStuck || resources.memory().isOverdrawn()) {
         groupLog.spill();
@@ -52,7 +61,7 @@ final class StallEviction {
       groupLog.reload(resources.settings().batchBytes(), trigger);
     }
     if (isStuck && pendingMulticasts.hasAnyFor(Multicast.Audience.APPLICATION)) {
-      pendingMulticasts.startAfresh();
+      pendingMulticasts.abandonAndAnnounce();
       application.onGivenUp();
     }
     return isStuck;
@@ -69,6 +78,6 @@ final class StallEviction {
       position = delivered;
       sinceNanos = trigger.nowNanos();
     }
-    return isStalled || trigger.isPast(sinceNanos + PATIENCE_NANOS);
+    return isStalled || trigger.isPast(sinceNanos + NO_PROGRESS_NANOS);
   }
 }

@@ -1,6 +1,8 @@
 /**
- * Joins the packages below it into one replica, and holds all of a server's replicas. It dispatches
- * messages and decides nothing.
+ * Assembles the other group packages into a working replica. {@code GroupReplica} connects the
+ * components of one replica and runs their steps. {@link tessera.group.replica.ReplicaManager}
+ * holds all of a server's replicas and routes messages to them. The ordering and membership
+ * decisions are made in the other packages.
  *
  * <p>The thread of the event loop owns everything here.
  */

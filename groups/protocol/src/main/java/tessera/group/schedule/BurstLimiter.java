@@ -3,13 +3,14 @@ package tessera.group.schedule;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
- * Spreads out work that can wait, so that one server's fate starts no storm. It goes in bursts,
- * since what goes together shares its datagrams and syncs.
+ * Rate-limits work that is not urgent, so that the failure or return of one server does not cause a
+ * storm of it. Work is released in bursts, because work that starts together shares datagrams and
+ * disk syncs.
  */
 public final class BurstLimiter {
-  private static final int VIEWS_A_BURST = 128;
-  private static final int DISMISSALS_A_BURST = VIEWS_A_BURST / 4;
-  private static final int TOKENS_A_BURST = 16;
+  private static final int VIEWS_PER_BURST = 128;
+  private static final int EVICTIONS_PER_BURST = VIEWS_PER_BURST / 4;
+  private static final int TOKENS_PER_BURST = 16;
 
   private final int burst;
   private final long intervalNanos;
@@ -22,25 +23,28 @@ public final class BurstLimiter {
     this.burstNanos = -intervalNanos;
   }
 
-  /** For the view changes that admit a joiner or change a roster. */
+  /** Returns a limiter for view changes that admit a joiner or change a roster. */
   public static BurstLimiter ofViewChanges() {
-    return new BurstLimiter(VIEWS_A_BURST, MILLISECONDS.toNanos(200));
-  }
-
-  /** For those that drop a silent member. Nobody gains by them soon, and it may be restarting. */
-  public static BurstLimiter ofDismissals() {
-    return new BurstLimiter(DISMISSALS_A_BURST, MILLISECONDS.toNanos(200));
+    return new BurstLimiter(VIEWS_PER_BURST, MILLISECONDS.toNanos(200));
   }
 
   /**
-   * For tokens that go home. Their clients follow them, and a server that has just started must
-   * compile its code as they come.
+   * Returns a limiter for view changes that evict a silent member. They bring no immediate benefit,
+   * and the member may only be restarting.
    */
-  public static BurstLimiter ofHomecomings() {
-    return new BurstLimiter(TOKENS_A_BURST, MILLISECONDS.toNanos(400));
+  public static BurstLimiter ofEvictions() {
+    return new BurstLimiter(EVICTIONS_PER_BURST, MILLISECONDS.toNanos(200));
   }
 
-  /** Books a place in the next burst that has one. */
+  /**
+   * Returns a limiter for returning tokens to their preferred sequencers. Clients follow the
+   * tokens, and a server that has just started must JIT-compile its code while they arrive.
+   */
+  public static BurstLimiter ofTokenReturns() {
+    return new BurstLimiter(TOKENS_PER_BURST, MILLISECONDS.toNanos(400));
+  }
+
+  /** Reserves a slot in the next burst that has one free, and returns the time of that burst. */
   public long book(long nowNanos) {
     if (booked == burst || burstNanos < nowNanos) {
       burstNanos = Math.max(burstNanos + intervalNanos, nowNanos);

@@ -8,23 +8,24 @@ import java.util.Set;
 import tessera.runtime.Clock;
 
 /**
- * Paces catch-ups, so that 10,000 replicas do not all begin theirs at once.
+ * Rate-limits catch-ups, so that 10,000 replicas do not all start a state transfer at once.
  *
- * <p>Their number bounds the memory that they take. They also begin evenly, the further apart the
- * more they have lately fetched: a donor makes each snapshot between two turns of its own boards,
- * which can wait for one but not for a dozen.
+ * <p>The limit on concurrent catch-ups bounds their memory. Their starts are also spaced evenly, in
+ * proportion to the size of recent transfers. A donor builds each snapshot on its event loop, and
+ * its own groups can tolerate the delay of one snapshot but not of a dozen.
  */
 public final class CatchUpLimiter {
-  private static final long BYTES_A_SECOND = 32 << 20;
+  private static final long BYTES_PER_SECOND = 32 << 20;
 
-  /** The usual size is a moving average over about this many. */
+  /** The typical transfer size is a moving average over about this many transfers. */
   private static final int AVERAGED = 16;
 
-  /** So that the turns' own beat does not slow the pace. */
+  /** The slack that keeps the granularity of event-loop turns from lowering the rate. */
   private static final long SLACK_NANOS = MILLISECONDS.toNanos(1);
 
   /**
-   * Once all are out, the next wait so long for the rest to come back, and then share datagrams.
+   * Once all permits are taken, the next catch-ups wait up to this long for all permits to be
+   * released, so that they start together and share datagrams.
    */
   private static final long GATHER_NANOS = MILLISECONDS.toNanos(20);
 
@@ -33,7 +34,7 @@ public final class CatchUpLimiter {
   private final Clock.Timer timer;
   private final Set<StepTrigger> waiting = new LinkedHashSet<>();
   private int free;
-  private long usualBytes;
+  private long averageBytes;
   private long nextNanos;
   private long gatheredNanos;
 
@@ -44,9 +45,9 @@ public final class CatchUpLimiter {
     this.timer = clock.timer(this::wakeNext);
   }
 
-  /** If there is none to be had, the replica is woken to try again when there is. */
+  /** Takes a permit. If none is available, the replica is woken to retry when one is. */
   public boolean tryAcquire(StepTrigger replica) {
-    if (!isOnOffer()) {
+    if (!isPermitAvailable()) {
       waiting.add(replica);
       return false;
     }
@@ -55,22 +56,22 @@ public final class CatchUpLimiter {
     }
     nextNanos =
         Math.max(nextNanos, clock.nanos() - SLACK_NANOS)
-            + SECONDS.toNanos(usualBytes) / BYTES_A_SECOND;
+            + SECONDS.toNanos(averageBytes) / BYTES_PER_SECOND;
     return true;
   }
 
   public void release(long fetchedBytes) {
-    usualBytes += (fetchedBytes - usualBytes) / AVERAGED;
+    averageBytes += (fetchedBytes - averageBytes) / AVERAGED;
     if (++free == count) {
       gatheredNanos = 0;
     }
   }
 
   boolean canWakeNext() {
-    return !waiting.isEmpty() && isOnOffer();
+    return !waiting.isEmpty() && isPermitAvailable();
   }
 
-  /** One at a time, since the one that is woken may have lost interest. */
+  /** Wakes one replica at a time, because the woken replica may no longer need a permit. */
   void wakeNext() {
     if (canWakeNext()) {
       StepTrigger next = waiting.iterator().next();
@@ -79,8 +80,10 @@ public final class CatchUpLimiter {
     }
   }
 
-  /** If it is only too early, there will be a turn when it no longer is. */
-  private boolean isOnOffer() {
+  /**
+   * Returns whether a permit is available now. If one is free but not yet due, sets a timer for it.
+   */
+  private boolean isPermitAvailable() {
     long dueNanos = Math.max(nextNanos, gatheredNanos);
     if (free > 0 && clock.nanos() < dueNanos) {
       timer.setWithin(dueNanos - clock.nanos());

@@ -5,7 +5,7 @@ import tessera.base.Counter;
 import tessera.base.Metrics;
 import tessera.group.message.QuorumRule;
 
-/** What a server's groups count, the rare paths above all. */
+/** The metrics that all groups on a server share. Most of them count rare code paths. */
 public final class GroupCounters {
   public final Counter viewsInstalled;
   public final Counter viewsProposed;
@@ -15,7 +15,7 @@ public final class GroupCounters {
   public final Counter snapshotsInstalled;
   public final Counter snapshotsRefused;
   public final Counter entriesFetched;
-  public final Counter entriesStowed;
+  public final Counter entriesSpilled;
   public final Counter tokensPassed;
   public final Counter rostersProposed;
   public final Counter rostersCarriedOn;
@@ -25,7 +25,7 @@ public final class GroupCounters {
   public final Counter tombstonesShown;
   public final Counter dissolved;
   public final Counter vouched;
-  public final Counter auditsCalled;
+  public final Counter hashComparisonsStarted;
   public final Counter diverged;
   public final Counter rebuilt;
   public final Counter staleMessages;
@@ -44,7 +44,7 @@ public final class GroupCounters {
         metrics.counter("snapshots_refused_total", "Snapshots that did not match their digest.");
     entriesFetched =
         metrics.counter("tail_entries_fetched_total", "Entries fetched from a peer's log.");
-    entriesStowed =
+    entriesSpilled =
         metrics.counter(
             "entries_stowed_total", "Undelivered entries left to the disk, to free memory.");
     tokensPassed =
@@ -62,7 +62,7 @@ public final class GroupCounters {
         metrics.counter("tombstones_shown_total", "Peers that a tombstone told of a later roster.");
     dissolved = metrics.counter("replicas_dissolved_total", "Replicas erased with their group.");
     vouched = metrics.counter("disks_vouched_for_total", "Replicas that an operator vouched for.");
-    auditsCalled =
+    hashComparisonsStarted =
         metrics.counter(
             "audits_called_total",
             "Calls for testimony, to settle a doubt or to vouch for a checkpoint.");

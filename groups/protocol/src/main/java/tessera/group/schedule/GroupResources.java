@@ -7,13 +7,13 @@ import tessera.group.api.GroupSettings;
 import tessera.log.Log;
 
 /**
- * What all the replicas on one server share.
+ * The resources that all replicas on one server share.
  *
- * @param catchUps paces the state transfers of joiners
- * @param optionalChanges paces the view changes that admit a joiner or change a roster
- * @param dismissals paces those that only drop a silent member
- * @param homecomings paces the tokens that go back to their rosters' first servers
- * @param scratch for whoever writes a message and is done with it before the next call
+ * @param catchUps limits the state transfers of joiners
+ * @param optionalChanges limits the view changes that admit a joiner or change a roster
+ * @param evictions limits the view changes that only evict a silent member
+ * @param tokenReturns limits the return of tokens to the first servers of their rosters
+ * @param scratch a reusable encoder; a caller must finish with its content before the next use
  */
 public record GroupResources(
     Member self,
@@ -24,8 +24,8 @@ public record GroupResources(
     MemoryBudget memory,
     CatchUpLimiter catchUps,
     BurstLimiter optionalChanges,
-    BurstLimiter dismissals,
-    BurstLimiter homecomings,
+    BurstLimiter evictions,
+    BurstLimiter tokenReturns,
     RejoinTracker rejoinTracker,
     ScrubLimiter scrubLimiter,
     SequencerBalancer balancer,

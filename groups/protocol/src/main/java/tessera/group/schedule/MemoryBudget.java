@@ -2,7 +2,9 @@ package tessera.group.schedule;
 
 import tessera.link.Links;
 
-/** The bytes that a server's groups hold in memory in order to send or to log them. */
+/**
+ * Accounts for the memory that a server's groups use for messages that they have to send or log.
+ */
 public final class MemoryBudget {
   private final long limit;
   private long used;
@@ -16,13 +18,16 @@ public final class MemoryBudget {
     used += bytes;
   }
 
-  /** For the answers to fetches, which can be neither stowed nor given up. */
+  /** Accounts for state-transfer responses, which can be neither spilled to disk nor discarded. */
   public void addDonated(long bytes) {
     donated += bytes;
     used += bytes;
   }
 
-  /** If not, askers are sent to other donors until some of what is under way has left. */
+  /**
+   * Returns whether there is memory for another state-transfer response. If not, requesters must
+   * use other donors until some of the queued responses have been sent.
+   */
   public boolean mayDonate() {
     return donated <= limit / 2;
   }
@@ -31,17 +36,20 @@ public final class MemoryBudget {
     return used;
   }
 
-  /** From here on, groups that stand still give back what they hold. */
+  /** Returns whether groups that are making no progress should release their memory. */
   public boolean isTight() {
     return used > limit / 4;
   }
 
-  /** From here on, what the log can give back is let go, and senders get a small window. */
+  /**
+   * Returns whether the limit is exceeded. Entries that can be read back from the log are then
+   * released, and senders get a small window.
+   */
   public boolean isSpent() {
     return used > limit;
   }
 
-  /** From here on, new messages are turned away. */
+  /** Returns whether the limit is exceeded so far that new messages are rejected. */
   public boolean isOverdrawn() {
     return used > limit + Math.max(limit / 2, Links.MAX_MESSAGE_BYTES);
   }

@@ -3,9 +3,9 @@ package tessera.group.schedule;
 import tessera.liveness.Liveness;
 
 /**
- * Counts the groups that work without this server, though it is on their rosters. While there are
- * many it is on its way back from a restart, a wipe or a cut, and has enough to do: it calls itself
- * slow, so that no token and no forwarded request comes to wait behind its catching up.
+ * Counts the groups that have this server on their roster but are working without it. While there
+ * are many, the server is recovering from a restart, a wipe or a partition. It then announces
+ * itself as slow, so that no token and no forwarded request is queued behind its catch-ups.
  */
 public final class RejoinTracker {
   private static final int MANY = 64;

@@ -3,13 +3,14 @@ package tessera.group.schedule;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
- * Rations the hashing anew of a server's own checkpoints, each of which costs a restore. A quiet
- * server checks all that are small, and a busy one a sample.
+ * Rate-limits scrubbing: recomputing the state hash of a server's own checkpoints, which costs one
+ * restore each. A lightly loaded server checks every small checkpoint, and a busy one checks a
+ * sample.
  */
 public final class ScrubLimiter {
   private static final long BYTES_PER_SECOND = 1 << 20;
 
-  /** A larger state is never checked: that would hold up every other group. */
+  /** A larger state is never checked, because that would delay every other group. */
   private static final long BURST_BYTES = 256 << 10;
 
   private long paidUntilNanos = -nanosFor(BURST_BYTES);

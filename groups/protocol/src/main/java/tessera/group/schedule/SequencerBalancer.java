@@ -12,29 +12,33 @@ import tessera.liveness.Liveness;
 import tessera.runtime.Clock;
 
 /**
- * Keeps busy groups from sharing a sequencer. A server's <em>load</em> is the entries that it
- * orders a second, and rides on its heartbeats. Twice a second it gives busy tokens to members that
- * would still be clearly less loaded than itself, so every move lowers the higher of two loads and
- * tokens come to rest. Nobody coordinates this, and a server that orders nothing has no timer.
+ * Spreads the sequencers of busy groups over the servers. A server's <em>load</em> is the number of
+ * entries that it orders per second, and is piggybacked on its heartbeats. Twice a second, the
+ * server passes busy tokens to members that would still be clearly less loaded than itself. Every
+ * move therefore lowers the higher of two loads, and the placement converges. There is no
+ * coordinator, and a server that orders nothing runs no timer.
  */
 public final class SequencerBalancer {
   public static final long WINDOW_NANOS = MILLISECONDS.toNanos(500);
-  private static final long WINDOWS_A_SECOND = SECONDS.toNanos(1) / WINDOW_NANOS;
+  private static final long WINDOWS_PER_SECOND = SECONDS.toNanos(1) / WINDOW_NANOS;
 
   /**
-   * A move must leave the taker lighter by this part of the giver's load, so noise moves nothing.
+   * After a move, the taker's load must be below the giver's previous load by the giver's load
+   * divided by this. The margin keeps noise from moving tokens.
    */
   private static final int MARGIN_DIVISOR = 5;
 
   /** A token that can be moved. */
   public interface TokenLoad {
-    /** It was busy in the last window. Gives the servers that could take it. */
+    /**
+     * Is called if the token was busy in the last window. Returns the servers that could take it.
+     */
     List<ServerId> onBusy();
 
     void moveTo(ServerId taker);
   }
 
-  /** Counts what is ordered under one token. */
+  /** Counts the entries that are ordered with one token in the current window. */
   public final class Tally {
     private final TokenLoad tokenLoad;
     private long window;
@@ -60,7 +64,7 @@ public final class SequencerBalancer {
     }
   }
 
-  /** Load that was given away, and that its taker's heartbeats may not show yet. */
+  /** Load that was handed over, and that the taker's heartbeats may not reflect yet. */
   private record Handover(ServerId taker, long load, long window) {}
 
   private final int busyEntries;
@@ -84,11 +88,12 @@ public final class SequencerBalancer {
   }
 
   private void onWindowEnded() {
-    load = windowEntries * WINDOWS_A_SECOND;
+    load = windowEntries * WINDOWS_PER_SECOND;
     handovers.removeIf(handover -> handover.window() <= currentWindow - 3);
-    // The lightest first: a token that outweighs all the rest does best to be left alone.
+    // Move the lightest tokens first. A token that is busier than all the others together is best
+    // left here by itself.
     busy.sort(Comparator.comparingLong(tally -> tally.entries));
-    busy.forEach(this::lighten);
+    busy.forEach(this::tryHandOver);
     liveness.announceLoad(load);
     if (windowEntries > 0) {
       timer.setAfter(WINDOW_NANOS);
@@ -98,8 +103,8 @@ public final class SequencerBalancer {
     currentWindow++;
   }
 
-  private void lighten(Tally token) {
-    long weight = token.entries * WINDOWS_A_SECOND;
+  private void tryHandOver(Tally token) {
+    long weight = token.entries * WINDOWS_PER_SECOND;
     token.tokenLoad.onBusy().stream()
         .min(Comparator.comparingLong(this::loadOf))
         .filter(taker -> loadOf(taker) + weight <= load - load / MARGIN_DIVISOR)

@@ -6,25 +6,28 @@ import java.util.ArrayDeque;
 import tessera.runtime.Clock;
 
 /**
- * The replicas that are due a step. One verdict on a neighbour disturbs thousands, and somebody
- * waits for only a few of them. Those go first, and the others get a small share of each turn, so
- * that neither an edit nor a heartbeat is held up behind a failover.
+ * The run queue of the replicas that need a step. One failure-detector verdict affects thousands of
+ * replicas, but requests are waiting for only a few of them. Those run first, and the others get a
+ * small share of each turn, so that a failover delays neither edits nor heartbeats.
  */
 public final class StepScheduler {
-  // In routine steps.
+  // The cost of a step that reviews membership, measured in ordinary steps.
   private static final int FULL_STEP_WORK = 4;
 
-  /** The work that nobody waits for gets one part in so many, however much there is of the rest. */
-  private static final int LEISURE_DIVISOR = 8;
+  /** Low-priority work gets a turn's budget divided by this, regardless of other work. */
+  private static final int LOW_PRIORITY_DIVISOR = 8;
 
-  /** So many at once are the doing of a whole server, and more will follow for a while. */
+  /**
+   * This many queued replicas indicate an event that affects a whole server, so more will follow
+   * for a while.
+   */
   private static final int FLOOD_REPLICAS = 64;
 
   private static final long FLOOD_NANOS = SECONDS.toNanos(2);
 
-  // A replica is in each at most once.
-  private final ArrayDeque<StepTrigger> pressing = new ArrayDeque<>();
-  private final ArrayDeque<StepTrigger> leisurely = new ArrayDeque<>();
+  // A replica is in each queue at most once.
+  private final ArrayDeque<StepTrigger> highPriority = new ArrayDeque<>();
+  private final ArrayDeque<StepTrigger> lowPriority = new ArrayDeque<>();
   private final CatchUpLimiter catchUps;
   private final int workPerTurn;
   private final Clock clock;
@@ -36,13 +39,13 @@ public final class StepScheduler {
     this.workPerTurn = workPerTurn;
   }
 
-  void addPressing(StepTrigger replica) {
-    pressing.add(replica);
+  void addHighPriority(StepTrigger replica) {
+    highPriority.add(replica);
   }
 
-  void addLeisurely(StepTrigger replica) {
-    leisurely.add(replica);
-    if (leisurely.size() > FLOOD_REPLICAS) {
+  void addLowPriority(StepTrigger replica) {
+    lowPriority.add(replica);
+    if (lowPriority.size() > FLOOD_REPLICAS) {
       floodUntilNanos = clock.nanos() + FLOOD_NANOS;
     }
   }
@@ -52,26 +55,26 @@ public final class StepScheduler {
   }
 
   public boolean isEmpty() {
-    return pressing.isEmpty() && leisurely.isEmpty() && !catchUps.canWakeNext();
+    return highPriority.isEmpty() && lowPriority.isEmpty() && !catchUps.canWakeNext();
   }
 
-  /** Does a turn's worth. */
+  /** Runs as many steps as the budget of one turn allows. */
   public void run() {
-    runPressing();
-    for (int work = 0; work <= workPerTurn / LEISURE_DIVISOR; work += FULL_STEP_WORK) {
-      if (leisurely.isEmpty()) {
+    runHighPriority();
+    for (int work = 0; work <= workPerTurn / LOW_PRIORITY_DIVISOR; work += FULL_STEP_WORK) {
+      if (lowPriority.isEmpty()) {
         catchUps.wakeNext();
       }
-      if (leisurely.isEmpty()) {
+      if (lowPriority.isEmpty()) {
         return;
       }
-      leisurely.remove().stepAtLeisure();
+      lowPriority.remove().stepAtLowPriority();
     }
   }
 
-  private void runPressing() {
-    for (int work = 0; work < workPerTurn && !pressing.isEmpty(); ) {
-      StepTrigger next = pressing.remove();
+  private void runHighPriority() {
+    for (int work = 0; work < workPerTurn && !highPriority.isEmpty(); ) {
+      StepTrigger next = highPriority.remove();
       work += next.isDisturbed() ? FULL_STEP_WORK : 1;
       next.step();
     }

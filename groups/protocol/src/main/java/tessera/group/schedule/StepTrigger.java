@@ -3,20 +3,20 @@ package tessera.group.schedule;
 import tessera.runtime.Clock;
 
 /**
- * Gets one replica its next step: in this turn, or when a deadline passes.
+ * Schedules the next step of one replica, either as soon as possible or at a deadline.
  *
- * <p>Nearly all steps are for the traffic of a settled view, which cannot change who is in it. Such
- * traffic only <em>nudges</em> the replica, and the step then leaves membership alone. Anything
- * else <em>wakes</em> it, to look at everything; but if nobody waits for the replica, that step is
- * at the {@link StepScheduler}'s leisure.
+ * <p>Nearly all steps handle the traffic of a stable view, which cannot change its membership. Such
+ * traffic calls {@link #nudge}, and the step then skips the membership logic. Any other event calls
+ * {@link #wake}, and the step re-evaluates everything. If no request is waiting for the replica,
+ * the {@link StepScheduler} runs that step with low priority.
  */
 public final class StepTrigger {
-  /** A replica, as the agenda sees it. */
+  /** The operations of a replica that the scheduler needs. */
   public interface Steppable {
     void step();
 
-    /** Whether somebody waits for it. */
-    boolean isPressed();
+    /** Returns whether the replica has high priority because a request is waiting for it. */
+    boolean isHighPriority();
   }
 
   private final Clock clock;
@@ -24,11 +24,11 @@ public final class StepTrigger {
   private final Steppable replica;
   private final Clock.Timer timer;
   private boolean isQueued;
-  private boolean isQueuedAtLeisure;
+  private boolean isQueuedAtLowPriority;
   private boolean isDisturbed;
   private boolean isSettled;
   private boolean isSequencer;
-  private boolean wasPressed;
+  private boolean wasHighPriority;
 
   public StepTrigger(Clock clock, StepScheduler scheduler, Steppable replica) {
     this.clock = clock;
@@ -38,27 +38,30 @@ public final class StepTrigger {
   }
 
   public void wake() {
-    wake(isQueued || replica.isPressed());
+    wake(isQueued || replica.isHighPriority());
   }
 
-  private void wake(boolean isPressed) {
+  private void wake(boolean isHighPriority) {
     isDisturbed = true;
-    if (isQueued || isPressed) {
+    if (isQueued || isHighPriority) {
       nudge();
-    } else if (!isQueuedAtLeisure) {
-      isQueuedAtLeisure = true;
-      scheduler.addLeisurely(this);
+    } else if (!isQueuedAtLowPriority) {
+      isQueuedAtLowPriority = true;
+      scheduler.addLowPriority(this);
     }
   }
 
   public void nudge() {
     if (!isQueued) {
       isQueued = true;
-      scheduler.addPressing(this);
+      scheduler.addHighPriority(this);
     }
   }
 
-  /** For news that calls for no step in itself, but may be what an unsettled replica waits for. */
+  /**
+   * Reports an event that needs no step in a stable view, but that a replica outside one may be
+   * waiting for.
+   */
   public void nudgeUnlessSettled() {
     if (!isSettled) {
       wake();
@@ -78,27 +81,28 @@ public final class StepTrigger {
     return isQueued;
   }
 
-  public boolean isPressed() {
-    return replica.isPressed();
+  public boolean isHighPriority() {
+    return replica.isHighPriority();
   }
 
   /**
-   * As {@link #wake}, for news that comes to thousands of replicas at once. It goes by what each
-   * said after its last step, since to ask them all would itself take a long turn.
+   * Works like {@link #wake}, for an event that affects thousands of replicas at once. It uses the
+   * priority that the replica reported after its last step, because querying every replica would
+   * itself make the turn long.
    */
   public void wakeWithMany() {
-    wake(wasPressed);
+    wake(wasHighPriority);
   }
 
-  public void notePressed(boolean isPressed) {
-    wasPressed = isPressed;
+  public void noteHighPriority(boolean isHighPriority) {
+    wasHighPriority = isHighPriority;
   }
 
   public boolean isDisturbed() {
     return isDisturbed;
   }
 
-  /** Whether the replica was woken since the last call, and not merely nudged. */
+  /** Returns whether the replica was woken, and not only nudged, since the last call. */
   public boolean takeDisturbance() {
     boolean was = isDisturbed;
     isDisturbed = false;
@@ -109,7 +113,7 @@ public final class StepTrigger {
     return clock.nanos();
   }
 
-  /** Whether the deadline has passed. If not, the replica takes a step when it does. */
+  /** Returns whether the deadline has passed. If not, schedules a step for the deadline. */
   public boolean isPast(long deadlineNanos) {
     if (clock.nanos() >= deadlineNanos) {
       return true;
@@ -123,9 +127,11 @@ public final class StepTrigger {
     replica.step();
   }
 
-  /** Does nothing if a nudge has brought the step forward. */
-  void stepAtLeisure() {
-    isQueuedAtLeisure = false;
+  /**
+   * Runs a low-priority step, unless a nudge has already moved the step to the high-priority queue.
+   */
+  void stepAtLowPriority() {
+    isQueuedAtLowPriority = false;
     if (isDisturbed && !isQueued) {
       replica.step();
     }

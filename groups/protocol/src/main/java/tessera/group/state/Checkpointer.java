@@ -15,32 +15,39 @@ import tessera.group.store.GroupLog;
 import tessera.runtime.Clock;
 
 /**
- * The only way out of a replica's memory for its state, to its disk or to a peer. <b>No state
- * leaves until a second member has vouched for it.</b>
+ * Takes the snapshots of a replica's state, both for its own log and for peers. <b>No state is
+ * written or sent until a second member has confirmed its hash.</b>
  *
- * <p>Every replica is thus a right state plus its own work on the log, and so an independent
- * witness in an {@link DivergenceDetector}. Were a wrong state copied before anyone had noticed, it
- * would have two votes, and the right one would be rebuilt from it.
+ * <p>Every replica's state is therefore a correct state plus its own execution of the log, which
+ * makes it an independent voter for the {@link DivergenceDetector}. If a wrong state were copied
+ * before it was detected, it would have two votes, and the correct replica would be rebuilt from
+ * it.
  *
- * <p>A follower is vouched for all the time, by the digests that its sequencer sends anyway. A
- * member that is not calls an audit, takes a <em>draft</em> at the call, and logs that once it is
- * upheld. A member that nobody can vouch for still has its last checkpoint, and the log after it.
+ * <p>A follower's state is confirmed continually by the hashes that its sequencer sends anyway. A
+ * member whose state is not confirmed requests a hash comparison, takes a <em>draft</em> snapshot
+ * at the position of the request, and logs the draft once a majority agrees with it. A member whose
+ * state nobody can confirm still has its last checkpoint and the log after it.
  */
 public final class Checkpointer {
   /** Checkpoints add at most a quarter to what a group writes. */
   private static final int LOGGED_BYTES_PER_CHECKPOINT_BYTE = 4;
 
   /**
-   * A few busy groups would make most of the checkpoints, though they add little to a restart's
-   * replay. So one that follows another within {@link
-   * tessera.group.api.GroupSettings#checkpointGapNanos} waits for so many times as much.
+   * A few busy groups would take most of the checkpoints, although they add little to the replay at
+   * a restart. Within {@link tessera.group.api.GroupSettings#checkpointGapNanos} of a checkpoint,
+   * the next one therefore needs this many times the usual number of bytes.
    */
   private static final int RECENT_FACTOR = 8;
 
-  /** Long enough for a digest that is on its way, which saves the call. */
-  private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(50);
+  /**
+   * How long to wait for a peer's hash that may be in flight, which makes a comparison unnecessary.
+   */
+  private static final long CONFIRMATION_WAIT_NANOS = MILLISECONDS.toNanos(50);
 
-  /** A draft keeps every later entry in memory, so it does not wait for absent witnesses. */
+  /**
+   * How long a draft is kept. It holds all later entries in memory, so it cannot wait for absent
+   * voters.
+   */
   private static final long DRAFT_NANOS = SECONDS.toNanos(2);
 
   private final Application application;
@@ -79,7 +86,7 @@ public final class Checkpointer {
     }
   }
 
-  /** The log's checkpoint is now this one, or is about to be. */
+  /** Records that this snapshot is, or is about to become, the log's checkpoint. */
   void onLogged(GroupSnapshot snapshot) {
     lastPosition = snapshot.position();
     lastBytes = snapshot.state().length;
@@ -91,16 +98,19 @@ public final class Checkpointer {
     dropDraft();
   }
 
-  /** Called between any two deliveries, since a busy replica is vouched for only that long. */
+  /**
+   * Takes a checkpoint if one is due. This is called between any two deliveries, because a busy
+   * replica's state is confirmed only until the next one.
+   */
   void takeIfDue() {
     if (groupLog.hasSpilledAfter(0)) {
       return;
     }
-    if (draft != null && divergenceDetector.hasUpheld(draft)) {
+    if (draft != null && divergenceDetector.hasMajorityFor(draft)) {
       log(draft);
-    } else if (isDue() && divergenceDetector.isVouchedFor()) {
+    } else if (isDue() && divergenceDetector.isConfirmed()) {
       log(snapshot());
-    } else if (isDue() && divergenceDetector.isAtCall() && !hasCurrentDraft()) {
+    } else if (isDue() && divergenceDetector.isAtComparison() && !hasCurrentDraft()) {
       draft = snapshot();
       draftedNanos = trigger.nowNanos();
       groupLog.retainAfter(draft.position());
@@ -114,17 +124,19 @@ public final class Checkpointer {
     }
     if (draft == null && isDue()) {
       dueSinceNanos = Math.min(dueSinceNanos, trigger.nowNanos());
-      if (trigger.isPast(dueSinceNanos + PATIENCE_NANOS)) {
-        divergenceDetector.call();
+      if (trigger.isPast(dueSinceNanos + CONFIRMATION_WAIT_NANOS)) {
+        divergenceDetector.requestComparison();
       }
     }
   }
 
-  /** The log wants its old segments back, and asks again and again until it has them. */
+  /**
+   * Is called when the log needs to reclaim old segments. The log repeats the call until it can.
+   */
   public void onWantedByLog() {
     if (groupLog.hasSpilledAfter(0)) {
       groupLog.carryForward();
-    } else if (divergenceDetector.isVouchedFor()) {
+    } else if (divergenceDetector.isConfirmed()) {
       log(snapshot());
     } else if (isWanted || !resources.log().hasRoom()) {
       groupLog.carryForward();
@@ -133,18 +145,21 @@ public final class Checkpointer {
     }
   }
 
-  /** Whether {@link #give} has a snapshot at or beyond the position. */
+  /** Returns whether {@link #give} has a snapshot at or beyond the position. */
   boolean reaches(long position) {
     return position
-        <= (divergenceDetector.isVouchedFor() ? groupLog.deliveredPosition() : lastPosition);
+        <= (divergenceDetector.isConfirmed() ? groupLog.deliveredPosition() : lastPosition);
   }
 
-  /** Gives a snapshot at or beyond the position, now or later; or nothing, and sees about one. */
+  /**
+   * Passes a snapshot at or beyond the position to the callback, now or later. If there is none, it
+   * passes an empty result and schedules a checkpoint.
+   */
   void give(long position, Consumer<Optional<byte[]>> done) {
     if (!reaches(position)) {
       want();
       done.accept(Optional.empty());
-    } else if (divergenceDetector.isVouchedFor()) {
+    } else if (divergenceDetector.isConfirmed()) {
       done.accept(Optional.of(snapshot().toBytes()));
     } else {
       groupLog.readCheckpoint(
@@ -173,7 +188,10 @@ public final class Checkpointer {
         && !groupLog.hasSpilledAfter(0);
   }
 
-  /** An earlier draft is of no use any more: only the latest call is judged. */
+  /**
+   * Returns whether the draft is at the delivered position. An earlier draft is useless, because
+   * only the latest comparison is evaluated.
+   */
   private boolean hasCurrentDraft() {
     return draft != null && draft.position() == groupLog.deliveredPosition();
   }
@@ -182,12 +200,15 @@ public final class Checkpointer {
     return new GroupSnapshot(groupLog.delivered(), application.digest(), application.snapshot());
   }
 
-  /** A flipped bit need not show in a hash that is kept by sums, and is then vouched for. */
+  /**
+   * Logs a checkpoint, after recomputing its hash if the budget allows. A flipped bit need not
+   * change an incrementally maintained hash, so a peer may have confirmed a corrupt state.
+   */
   private void log(GroupSnapshot snapshot) {
     if (resources.scrubLimiter().affords(snapshot.state().length, trigger.nowNanos())
         && application.digestOf(snapshot.state()) != snapshot.digest()) {
       dropDraft();
-      divergenceDetector.onSpoilt();
+      divergenceDetector.onCorrupt();
       return;
     }
     groupLog.checkpoint(snapshot);

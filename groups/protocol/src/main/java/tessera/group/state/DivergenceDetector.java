@@ -21,20 +21,22 @@ import tessera.group.store.GroupLog;
 import tessera.group.store.PendingMulticasts;
 
 /**
- * Guards promise 2 against what ordering cannot: a bug or a flipped bit in the application's state.
+ * Detects replicas whose states differ although they delivered the same order, because of a bug or
+ * a flipped bit in the application's state. This protects promise 2 where ordering cannot.
  *
- * <p>Digests ride on acknowledgements, and are compared whenever two members are at one position. A
- * mismatch says only that one of the two is wrong. So the member that sees it stops serving and
- * multicasts a <em>call</em>, every member <em>testifies</em> to its digest at the call's position,
- * and the majority's digest is the right one.
+ * <p>State hashes (digests) are piggybacked on acknowledgements, and compared whenever two members
+ * are at the same position. A mismatch shows only that one of the two is wrong. The member that
+ * sees it therefore stops serving and multicasts a request for a <em>hash comparison</em>. Every
+ * member votes with its hash at the position of the request, and the majority's hash is taken as
+ * correct.
  *
- * <p>That holds only if no witness is a copy of a wrong one. So this also keeps track of when a
- * second member has <em>vouched</em> for the state, for {@link Checkpointer} to let it out only
- * then.
+ * <p>That is valid only if no voter's state was copied from a wrong one. This class therefore also
+ * tracks when a second member has <em>confirmed</em> the state, and the {@link Checkpointer} writes
+ * or sends the state only then.
  */
 public final class DivergenceDetector {
   private static final Logger LOG = LoggerFactory.getLogger(DivergenceDetector.class);
-  private static final long CALL_AGAIN_NANOS = SECONDS.toNanos(1);
+  private static final long COMPARISON_RETRY_NANOS = SECONDS.toNanos(1);
 
   private enum Finding {
     SOUND,
@@ -49,20 +51,20 @@ public final class DivergenceDetector {
   private final PendingMulticasts pendingMulticasts;
   private final GroupCounters counters;
   private final StepTrigger trigger;
-  private final Map<ServerId, Long> testimony = new TreeMap<>();
+  private final Map<ServerId, Long> votes = new TreeMap<>();
   private Finding finding = Finding.SOUND;
   private long peerPosition;
   private long peerDigest;
-  private long callPosition;
-  private long digestAtCall;
-  private long ownCallSeq;
-  private long nextCallNanos;
+  private long comparisonPosition;
+  private long digestAtComparison;
+  private long ownRequestSeq;
+  private long nextRequestNanos;
   private long mismatchPosition;
   private long changedPosition;
   private long digestPosition;
   private long deliveredDigest;
-  private long vouchedPosition = -1;
-  private long vouchedDigest;
+  private long confirmedPosition = -1;
+  private long confirmedDigest;
 
   public DivergenceDetector(
       GroupId id,
@@ -93,27 +95,37 @@ public final class DivergenceDetector {
     return finding == Finding.DIVERGED;
   }
 
-  /** Whether a second member has had the very state that is here now. */
-  boolean isVouchedFor() {
-    return !isInDoubt() && vouchedPosition >= changedPosition && vouchedDigest == digest();
+  /** Returns whether a second member has had exactly the state that this replica has now. */
+  boolean isConfirmed() {
+    return !isInDoubt() && confirmedPosition >= changedPosition && confirmedDigest == digest();
   }
 
-  /** Whether the last entry delivered is a call that this member testifies to. */
-  boolean isAtCall() {
-    return callPosition != 0 && callPosition == groupLog.deliveredPosition();
+  /**
+   * Returns whether the last delivered entry is a comparison request in which this member votes.
+   */
+  boolean isAtComparison() {
+    return comparisonPosition != 0 && comparisonPosition == groupLog.deliveredPosition();
   }
 
-  /** Whether it was taken at the latest call, and a majority has testified to its digest. */
-  boolean hasUpheld(GroupSnapshot snapshot) {
-    return snapshot.position() == callPosition && hasMajority(snapshot.digest());
+  /**
+   * Returns whether the snapshot was taken at the latest comparison, and a majority voted for its
+   * hash.
+   */
+  boolean hasMajorityFor(GroupSnapshot snapshot) {
+    return snapshot.position() == comparisonPosition && hasMajority(snapshot.digest());
   }
 
-  /** The application is given a message. Even if its digest stays, the others' may not. */
+  /**
+   * Records that the application received a message. Even if the hash here is unchanged, the other
+   * members' hashes may have changed.
+   */
   void onChanged(long position) {
     changedPosition = position;
   }
 
-  /** Takes the digest while the state is in the cache, for all the acknowledgements to come. */
+  /**
+   * Reads the hash while the state is still in the CPU cache, for use in later acknowledgements.
+   */
   void onDelivered() {
     onDelivered(digest());
   }
@@ -123,7 +135,7 @@ public final class DivergenceDetector {
     deliveredDigest = digest;
   }
 
-  /** Whether a peer's digest waits to be compared at the position. */
+  /** Returns whether a peer's hash is waiting to be compared at the position. */
   boolean awaits(long position) {
     return peerPosition == position;
   }
@@ -132,7 +144,7 @@ public final class DivergenceDetector {
     return deliveredDigest;
   }
 
-  /** The position that {@link #deliveredDigest} is for, or 0 if it is not worth comparing with. */
+  /** Returns the position of {@link #deliveredDigest}, or 0 if peers should not compare with it. */
   public long comparablePosition() {
     return isInDoubt() ? 0 : digestPosition;
   }
@@ -141,7 +153,10 @@ public final class DivergenceDetector {
     return application.digest();
   }
 
-  /** Keeps the nearest digest that is still ahead, or a member that lags would never reach one. */
+  /**
+   * Records a peer's hash. The nearest one that is still ahead is kept, because otherwise a lagging
+   * member would never reach one.
+   */
   public void onPeerDigest(long position, long digest) {
     long delivered = groupLog.deliveredPosition();
     if (position >= delivered
@@ -157,44 +172,51 @@ public final class DivergenceDetector {
       long position = peerPosition;
       peerPosition = 0;
       if (peerDigest == deliveredDigest) {
-        onVouched(position, peerDigest);
+        onConfirmed(position, peerDigest);
       } else if (finding == Finding.SOUND) {
         mismatchPosition = position;
         LOG.warn(
             "Group {} differs from a peer's copy, and is not served until a majority vouches for it",
             id.number());
         conclude(Finding.IN_DOUBT);
-        nextCallNanos = 0;
+        nextRequestNanos = 0;
       }
     }
   }
 
-  /** Calls again and again while in doubt, since the members that can settle it may be away. */
+  /**
+   * Repeats the comparison while the state is in doubt, because the members that can decide it may
+   * be unreachable.
+   */
   public void step() {
     if (finding == Finding.IN_DOUBT) {
-      call();
+      requestComparison();
     }
   }
 
-  /** Calls for testimony, unless its last call is still on its way or was made just now. */
-  void call() {
-    if (pendingMulticasts.find(ownCallSeq) == null && trigger.isPast(nextCallNanos)) {
-      nextCallNanos = trigger.nowNanos() + CALL_AGAIN_NANOS;
-      counters.auditsCalled.increment();
-      ownCallSeq =
-          pendingMulticasts.add(Multicast.Audience.AUDIT, new Encoder().number(0).toBytes());
+  /** Requests a hash comparison, unless the last request is undelivered or very recent. */
+  void requestComparison() {
+    if (pendingMulticasts.find(ownRequestSeq) == null && trigger.isPast(nextRequestNanos)) {
+      nextRequestNanos = trigger.nowNanos() + COMPARISON_RETRY_NANOS;
+      counters.hashComparisonsStarted.increment();
+      ownRequestSeq =
+          pendingMulticasts.add(
+              Multicast.Audience.HASH_COMPARISON, new Encoder().number(0).toBytes());
     }
   }
 
-  /** A call is the number 0, and a testimony is a call's position and a digest. */
+  /**
+   * Handles a comparison message. A request is encoded as the number 0, and a vote as the request's
+   * position followed by a hash.
+   */
   void onMessage(long position, ServerId sender, byte[] payload) {
     var in = new Decoder(payload);
-    long answeredCall = in.number();
-    if (answeredCall == 0) {
-      onCall(position);
-    } else if (answeredCall == callPosition) {
-      testimony.put(sender, in.fixed64());
-      judge();
+    long requestPosition = in.number();
+    if (requestPosition == 0) {
+      onComparisonRequest(position);
+    } else if (requestPosition == comparisonPosition) {
+      votes.put(sender, in.fixed64());
+      countVotes();
     }
   }
 
@@ -204,56 +226,64 @@ public final class DivergenceDetector {
       LOG.warn("Group {} was rebuilt from a peer's snapshot", id.number());
     }
     conclude(Finding.SOUND);
-    callPosition = 0;
-    onVouched(snapshot.position(), snapshot.digest());
+    comparisonPosition = 0;
+    onConfirmed(snapshot.position(), snapshot.digest());
   }
 
-  /** The state, hashed anew, is not what its kept hash says. That needs no witness. */
-  void onSpoilt() {
+  /**
+   * Is called when the recomputed hash of the state differs from the incrementally maintained one.
+   * That proves divergence without a vote.
+   */
+  void onCorrupt() {
     conclude(Finding.DIVERGED);
     counters.diverged.increment();
     LOG.error("GROUP {} DOES NOT MATCH ITS OWN HASH, and will be rebuilt", id.number());
   }
 
-  private void onVouched(long position, long digest) {
-    if (position >= vouchedPosition) {
-      vouchedPosition = position;
-      vouchedDigest = digest;
+  private void onConfirmed(long position, long digest) {
+    if (position >= confirmedPosition) {
+      confirmedPosition = position;
+      confirmedDigest = digest;
     }
   }
 
-  private void onCall(long position) {
-    // A call that is replayed from the log, or met while catching up, was settled without us.
+  private void onComparisonRequest(long position) {
+    // A request that is replayed from the log, or delivered during a catch-up, was decided without
+    // this incarnation.
     if (groupLog.deliveredView().members().contains(peers.identity())) {
-      callPosition = position;
-      digestAtCall = digest();
-      testimony.clear();
+      comparisonPosition = position;
+      digestAtComparison = digest();
+      votes.clear();
       pendingMulticasts.add(
-          Multicast.Audience.AUDIT, new Encoder().number(position).fixed64(digestAtCall).toBytes());
+          Multicast.Audience.HASH_COMPARISON,
+          new Encoder().number(position).fixed64(digestAtComparison).toBytes());
     }
   }
 
-  private void judge() {
-    if (hasMajority(digestAtCall)) {
-      onVouched(callPosition, digestAtCall);
-      // An earlier call cannot clear a state that may have gone wrong since.
-      if (callPosition > mismatchPosition) {
+  private void countVotes() {
+    if (hasMajority(digestAtComparison)) {
+      onConfirmed(comparisonPosition, digestAtComparison);
+      // A comparison before the mismatch says nothing about errors that happened since.
+      if (comparisonPosition > mismatchPosition) {
         conclude(Finding.SOUND);
       }
-    } else if (testimony.values().stream().anyMatch(this::hasMajority)) {
+    } else if (votes.values().stream().anyMatch(this::hasMajority)) {
       conclude(Finding.DIVERGED);
       counters.diverged.increment();
       LOG.error(
           "GROUP {} HAS DIVERGED from its majority at position {}, and will be rebuilt",
           id.number(),
-          callPosition);
-    } else if (testimony.values().stream().anyMatch(digest -> digest != digestAtCall)) {
+          comparisonPosition);
+    } else if (votes.values().stream().anyMatch(digest -> digest != digestAtComparison)) {
       conclude(Finding.IN_DOUBT);
-      nextCallNanos = trigger.nowNanos() + CALL_AGAIN_NANOS;
+      nextRequestNanos = trigger.nowNanos() + COMPARISON_RETRY_NANOS;
     }
   }
 
-  /** Peers are told, and a rebuild begins, in the next step. An idle group would take none. */
+  /**
+   * Records the result and wakes the replica. Peers are informed and a rebuild starts in the next
+   * step, which an idle group would otherwise not take.
+   */
   private void conclude(Finding next) {
     if (finding != next) {
       finding = next;
@@ -262,6 +292,6 @@ public final class DivergenceDetector {
   }
 
   private boolean hasMajority(long digest) {
-    return peers.isMajority(peer -> Objects.equals(testimony.get(peer.server()), digest));
+    return peers.isMajority(peer -> Objects.equals(votes.get(peer.server()), digest));
   }
 }

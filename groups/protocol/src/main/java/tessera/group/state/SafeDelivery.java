@@ -15,11 +15,14 @@ import tessera.group.schedule.StepTrigger;
 import tessera.group.store.GroupLog;
 import tessera.group.store.PendingMulticasts;
 
-/** Hands safe entries to the application in order, or a snapshot in their place. */
+/** Delivers safe entries to the application in order, or installs a snapshot that replaces them. */
 public final class SafeDelivery {
   private static final Logger LOG = LoggerFactory.getLogger(SafeDelivery.class);
 
-  /** So that whoever must have the application back does not wait long. */
+  /**
+   * Limits a batch, so that a caller that needs the application back from the other thread does not
+   * wait long.
+   */
   private static final int MAX_RUN = 256;
 
   private final Application application;
@@ -31,7 +34,7 @@ public final class SafeDelivery {
   private final StepTrigger trigger;
 
   /**
-   * The run that the application is busy with on another thread. Nothing is delivered meanwhile.
+   * The batch that the application is applying on another thread. Nothing is delivered meanwhile.
    */
   private @Nullable List<Application.Delivered> aside;
 
@@ -73,10 +76,10 @@ public final class SafeDelivery {
       return;
     }
     review();
-    // A diverged replica stands still, so that a peer's snapshot can overtake it.
+    // A diverged replica stops delivering, so that a peer's snapshot can get ahead of it.
     while (groupLog.hasSafeEntry() && !divergenceDetector.hasDiverged()) {
-      // With messages of its own under way a member has clients waiting, and does not make them
-      // wait for a thread.
+      // A member with pending multicasts has waiting clients, so it avoids the latency of a hand-
+      // off to another thread.
       if (pendingMulticasts.isEmpty() && application.canWorkAside() && deliverAside()) {
         return;
       }
@@ -87,7 +90,8 @@ public final class SafeDelivery {
   }
 
   /**
-   * A run ends where there is a digest to compare, or a busy replica would never be vouched for.
+   * Hands a batch of messages to another thread. The batch ends where a peer's hash is waiting to
+   * be compared, because otherwise a busy replica's state would never be confirmed.
    */
   private boolean deliverAside() {
     var run = new ArrayList<Application.Delivered>(2);
@@ -115,7 +119,7 @@ public final class SafeDelivery {
   @SuppressWarnings("ReferenceEquality")
   private void onApplied(List<Application.Delivered> run, long digest) {
     if (aside != run) {
-      return; // A snapshot has overtaken it, or the replica is gone.
+      return; // A snapshot has replaced the state, or the replica is closed.
     }
     aside = null;
     divergenceDetector.onDelivered(digest);
@@ -131,7 +135,9 @@ public final class SafeDelivery {
     aside = null;
   }
 
-  /** Whether this state differs from a peer's, and no majority has yet said which is right. */
+  /**
+   * Returns whether this state differs from a peer's, and no majority has decided which is correct.
+   */
   boolean isDisputed() {
     return divergenceDetector.isDisputed();
   }
@@ -141,8 +147,9 @@ public final class SafeDelivery {
   }
 
   /**
-   * Swaps in a peer's snapshot, which is not older than what was delivered here. False if it is not
-   * the state that was vouched for: a flipped bit need not show in a hash that is kept by sums.
+   * Installs a peer's snapshot, which must not be older than what was delivered here. Returns false
+   * if the state does not match its confirmed hash, which can happen because a flipped bit need not
+   * change the donor's incrementally maintained hash.
    */
   boolean install(GroupSnapshot snapshot) {
     if (application.digestOf(snapshot.state()) != snapshot.digest()) {
@@ -151,8 +158,9 @@ public final class SafeDelivery {
     }
     checkpointer.onLogged(snapshot);
     groupLog.install(snapshot);
-    // A snapshot hides which of the messages it holds, and sending one again could double it.
-    pendingMulticasts.startAfresh();
+    // A snapshot does not show which pending messages it includes, so resending one could deliver
+    // it twice.
+    pendingMulticasts.abandonAndAnnounce();
     resources.counters().snapshotsInstalled.increment();
     restore(snapshot);
     return true;
@@ -204,7 +212,7 @@ public final class SafeDelivery {
             multicast.payload(),
             isAwaited ? multicast.seq() : Application.NO_TICKET);
       }
-      case AUDIT ->
+      case HASH_COMPARISON ->
           divergenceDetector.onMessage(
               message.position(),
               groupLog.deliveredView().members().get(message.sender()).server(),

@@ -9,7 +9,10 @@ import tessera.group.message.StateTransferMessage.Fetch.Need;
 import tessera.group.peer.GroupPeer;
 import tessera.group.store.GroupLog;
 
-/** Answers fetches: with the log's tail where it can, and else with a snapshot in chunks. */
+/**
+ * The sending side of state transfer. It answers a fetch with log entries where it can, and
+ * otherwise with a snapshot in chunks.
+ */
 public final class StateTransferDonor {
   private final GroupLog groupLog;
   private final Checkpointer checkpointer;
@@ -26,7 +29,8 @@ public final class StateTransferDonor {
     long delivered = groupLog.deliveredPosition();
     boolean deliveredOnly = fetch.view() == StateTransferMessage.Fetch.DELIVERED;
     long through = deliveredOnly ? delivered : groupLog.last();
-    // The asker will drop what disagrees with our answer, so we must be on the very order it names.
+    // The requester drops entries that conflict with the response, so this log must be in exactly
+    // the view that it names.
     if (!deliveredOnly && groupLog.lastView() != fetch.view()) {
       peer.donate(fetch, List.of(unavailable(fetch)));
     } else if (fetch.need() == Need.SNAPSHOT
@@ -61,7 +65,7 @@ public final class StateTransferDonor {
   }
 
   private void donateSnapshot(GroupPeer peer, StateTransferMessage.Fetch fetch) {
-    if (!peer.mayBeGiven()) {
+    if (!peer.hasMemoryForResponse()) {
       peer.donate(fetch, List.of(unavailable(fetch)));
       return;
     }

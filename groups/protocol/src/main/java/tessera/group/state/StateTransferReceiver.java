@@ -22,12 +22,13 @@ import tessera.group.store.GroupLog;
 import tessera.group.store.HardState;
 
 /**
- * Brings a replica's log level with a donor's: for a joiner, for a flush, and for repair within a
- * view. It asks for each piece when the last is on disk, so a transfer goes at the receiver's pace.
+ * The receiving side of state transfer. It brings a replica's log up to date from a donor: for a
+ * joiner, for a flush, and for gap repair within a view. It requests each piece only when the
+ * previous one is on disk, which gives the receiver backpressure.
  */
 public final class StateTransferReceiver {
-  private static final long SILENCE_NANOS = SECONDS.toNanos(5);
-  private static final long REST_NANOS = MILLISECONDS.toNanos(50);
+  private static final long RESPONSE_TIMEOUT_NANOS = SECONDS.toNanos(5);
+  private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(50);
 
   private final GroupLog groupLog;
   private final HardState hardState;
@@ -37,8 +38,8 @@ public final class StateTransferReceiver {
   private @Nullable Transfer transfer;
   private long lastId;
   private int failures;
-  private long restUntilNanos;
-  private long levelView;
+  private long retryAtNanos;
+  private long caughtUpView;
 
   public StateTransferReceiver(
       long lastId,
@@ -55,9 +56,9 @@ public final class StateTransferReceiver {
     this.trigger = trigger;
   }
 
-  /** Whether a transfer may begin. If not, the replica takes a step when one may. */
+  /** Returns whether a transfer may begin. If not, the replica takes a step when one may. */
   public boolean isIdle() {
-    return transfer == null && trigger.isPast(restUntilNanos);
+    return transfer == null && trigger.isPast(retryAtNanos);
   }
 
   public long lastId() {
@@ -68,11 +69,11 @@ public final class StateTransferReceiver {
    * The view that the donor of the last complete transfer was known to work in when it was asked,
    * or 0 if no transfer has been completed since the last {@link #reset}.
    */
-  public long levelView() {
-    return levelView;
+  public long caughtUpView() {
+    return caughtUpView;
   }
 
-  /** Fetches a view's order, safe or not, from one of the donors. */
+  /** Fetches a view's order, including entries that are not safe, from one of the donors. */
   public void fetchView(List<GroupPeer> donors, long view) {
     if (!donors.isEmpty()) {
       begin(donors, view, false);
@@ -80,17 +81,19 @@ public final class StateTransferReceiver {
   }
 
   /**
-   * As {@link #fetchView}, for a member that nobody waits for. It takes its turn with the
-   * catch-ups, or a slow server would have its donors read and hold an answer for every one of its
-   * boards.
+   * Works like {@link #fetchView}, for a lagging member that nobody is waiting for. It needs a
+   * catch-up permit. Otherwise a slow server would make its donors read and buffer a response for
+   * every one of its groups.
    */
-  public void trail(List<GroupPeer> donors, long view) {
+  public void fetchViewWithPermit(List<GroupPeer> donors, long view) {
     if (!donors.isEmpty() && resources.catchUps().tryAcquire(trigger)) {
       begin(donors, view, false).hasPermit = true;
     }
   }
 
-  /** Fetches what is delivered, in the background. A diverged replica gets a snapshot this way. */
+  /**
+   * Fetches delivered entries in the background. A diverged replica fetches a snapshot this way.
+   */
   public void catchUp(List<GroupPeer> donors) {
     if (!donors.isEmpty() && resources.catchUps().tryAcquire(trigger)) {
       begin(donors, StateTransferMessage.Fetch.DELIVERED, delivery.needsSnapshot()).hasPermit =
@@ -98,18 +101,23 @@ public final class StateTransferReceiver {
     }
   }
 
-  /** Fetches a snapshot, and then the rest of the view's order, for a diverged member of it. */
+  /**
+   * Fetches a snapshot and then the rest of the view's order, for a diverged member of the view.
+   */
   public void rebuild(List<GroupPeer> donors, long view) {
     if (!donors.isEmpty()) {
       begin(donors, view, true);
     }
   }
 
-  /** What was asked in one phase may contradict the next, so answers still to come are dropped. */
+  /**
+   * Cancels the transfer and drops later responses, because what was requested in one membership
+   * phase may conflict with the next.
+   */
   public void reset() {
     end();
-    levelView = 0;
-    restUntilNanos = 0;
+    caughtUpView = 0;
+    retryAtNanos = 0;
   }
 
   public void onAnswer(GroupPeer donor, StateTransferMessage answer) {
@@ -118,7 +126,7 @@ public final class StateTransferReceiver {
       resources.counters().staleMessages.increment();
       return;
     }
-    current.deadlineNanos = trigger.nowNanos() + SILENCE_NANOS;
+    current.deadlineNanos = trigger.nowNanos() + RESPONSE_TIMEOUT_NANOS;
     current.bytes += answer.weight();
     if (answer instanceof StateTransferMessage.Tail tail) {
       onTail(current, tail);
@@ -143,14 +151,15 @@ public final class StateTransferReceiver {
     }
   }
 
-  /** Each failure moves on to the next donor. */
+  /** Starts a transfer. After each failure, the next donor is chosen. */
   private Transfer begin(List<GroupPeer> donors, long view, boolean needsSnapshot) {
     invariant(transfer == null, "a replica makes one transfer at a time");
-    List<GroupPeer> brisk = donors.stream().filter(donor -> !donor.isSlow()).toList();
-    List<GroupPeer> choice = brisk.isEmpty() ? donors : brisk;
+    List<GroupPeer> fast = donors.stream().filter(donor -> !donor.isSlow()).toList();
+    List<GroupPeer> choice = fast.isEmpty() ? donors : fast;
     var begun = new Transfer(choice.get(Math.floorMod(failures, choice.size())), view);
     transfer = begun;
-    // Only what is delivered, or was logged in that very view, is sure to be in the donor's log.
+    // Only entries that were delivered, or logged in the same view, are certain to be in the
+    // donor's log.
     boolean isOnView = groupLog.lastView() == view;
     long after = isOnView && !needsSnapshot ? groupLog.last() : groupLog.deliveredPosition();
     request(begun, after, needsSnapshot);
@@ -158,7 +167,7 @@ public final class StateTransferReceiver {
   }
 
   private void request(Transfer current, long after, boolean needsSnapshot) {
-    current.deadlineNanos = trigger.nowNanos() + SILENCE_NANOS;
+    current.deadlineNanos = trigger.nowNanos() + RESPONSE_TIMEOUT_NANOS;
     current.askedNanos = trigger.nowNanos();
     boolean needsEntries = current.hasHadSnapshot || delivery.isDisputed();
     Need need = needsSnapshot ? Need.SNAPSHOT : needsEntries ? Need.ENTRIES : Need.ANYTHING;
@@ -188,9 +197,10 @@ public final class StateTransferReceiver {
       }
     }
     if (tail.more()) {
-      // One batch a round trip may be less than the traffic, and the group may need this member.
-      // But an answer that takes as long as a silence would be given up, and sent in vain.
-      boolean wasPrompt = trigger.nowNanos() - current.askedNanos < SILENCE_NANOS / 4;
+      // One batch per round trip may be slower than the group's traffic, and the group may need
+      // this member, so the size grows. But a response that takes as long as the timeout would be
+      // sent in vain, so the size shrinks when responses are slow.
+      boolean wasPrompt = trigger.nowNanos() - current.askedNanos < RESPONSE_TIMEOUT_NANOS / 4;
       current.batches =
           wasPrompt
               ? Math.min(2 * current.batches, StateTransferMessage.Fetch.MAX_BATCHES)
@@ -198,11 +208,14 @@ public final class StateTransferReceiver {
       requestAfterSync(current, position);
     } else {
       end();
-      levelView = current.donorView;
+      caughtUpView = current.donorView;
     }
   }
 
-  /** False if the donor's order contradicts a safe entry: a later view has overtaken it. */
+  /**
+   * Logs a fetched entry. Returns false if the donor's order conflicts with a safe entry, which
+   * means that a later view has superseded it.
+   */
   private boolean accept(LogEntry entry, long deliveredByDonor) {
     long safeThrough = Math.min(deliveredByDonor, entry.position());
     if (groupLog.holds(new Viewstamp(entry.viewNumber(), entry.position()))) {
@@ -212,7 +225,7 @@ public final class StateTransferReceiver {
     if (!groupLog.canAppend(entry)) {
       return false;
     }
-    hardState.witness(entry.viewNumber());
+    hardState.observeView(entry.viewNumber());
     groupLog.append(entry, safeThrough);
     resources.counters().entriesFetched.increment();
     return true;
@@ -230,7 +243,7 @@ public final class StateTransferReceiver {
     if (groupLog.holds(end) && !delivery.needsSnapshot()) {
       groupLog.markSafe(end.position());
     } else if (delivery.install(snapshot)) {
-      hardState.witness(end.view());
+      hardState.observeView(end.view());
     } else {
       fail();
       return;
@@ -242,7 +255,7 @@ public final class StateTransferReceiver {
   private void fail() {
     end();
     failures++;
-    restUntilNanos = trigger.nowNanos() + REST_NANOS;
+    retryAtNanos = trigger.nowNanos() + RETRY_DELAY_NANOS;
   }
 
   private void end() {
@@ -252,7 +265,7 @@ public final class StateTransferReceiver {
     transfer = null;
   }
 
-  /** One attempt, with one incarnation of one donor. */
+  /** One transfer attempt, with one incarnation of one donor. */
   private static final class Transfer {
     final GroupPeer donor;
     final long view;

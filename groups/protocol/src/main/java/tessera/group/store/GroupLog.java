@@ -23,9 +23,9 @@ import tessera.group.schedule.StepTrigger;
 import tessera.log.Ledger;
 
 /**
- * One replica's copy of its group's order. All of it is in the log. The entries that are not yet
- * delivered are in memory too, and so are delivered ones for as long as a member may need them.
- * When memory is tight, undelivered ones may leave their payloads to the log ({@link
+ * One replica's copy of its group's order. Every entry is written to the log. Undelivered entries
+ * are also kept in memory, and so are delivered ones for as long as a member may need them to be
+ * resent. When memory is tight, the payloads of undelivered entries may be spilled to disk ({@link
  * SpilledEntries}).
  *
  * <pre>
@@ -50,7 +50,7 @@ public final class GroupLog {
     this.ledger = ledger;
     this.memory = memory;
     this.suffixesDropped = counters.suffixesDropped;
-    this.spilled = new SpilledEntries(entries, ledger, memory, counters.entriesStowed);
+    this.spilled = new SpilledEntries(entries, ledger, memory, counters.entriesSpilled);
   }
 
   public PrefixSummary delivered() {
@@ -77,7 +77,7 @@ public final class GroupLog {
     return logged.viewNumber();
   }
 
-  /** The seat that holds the token after the last entry. */
+  /** Returns the index of the member that holds the token after the last entry. */
   public int sequencer() {
     return logged.sequencer();
   }
@@ -86,14 +86,17 @@ public final class GroupLog {
     return logged.sequencerServer();
   }
 
-  /** The entry that gave it the token. */
+  /** Returns the position of the entry that gave the sequencer the token. */
   public long tokenPosition() {
     return logged.tokenPosition();
   }
 
-  /** Grows whenever more has changed in {@link #logged} than its position. */
-  public int landmarks() {
-    return logged.landmarks();
+  /**
+   * Returns a counter that grows whenever a field of {@link #logged} other than the position
+   * changes.
+   */
+  public int summaryVersion() {
+    return logged.summaryVersion();
   }
 
   public long last() {
@@ -108,14 +111,17 @@ public final class GroupLog {
     return entries.get(position);
   }
 
-  /** Whether this log reaches the point. Before {@link #delivered} it cannot tell, and says no. */
+  /**
+   * Returns whether this log contains the viewstamp. For positions before {@link #delivered} it
+   * cannot tell, and returns false.
+   */
   public boolean holds(Viewstamp point) {
     return point.position() > delivered.position()
         ? point.position() <= last() && entry(point.position()).viewNumber() == point.view()
         : point.equals(delivered().end());
   }
 
-  /** Whether the entry follows a point in this log, and would displace nothing that is safe. */
+  /** Returns whether the entry follows an entry of this log and would overwrite no safe entry. */
   public boolean canAppend(LogEntry entry) {
     return !isSafe(entry.position()) && holds(entry.previous());
   }
@@ -129,9 +135,9 @@ public final class GroupLog {
   }
 
   /**
-   * Logs an entry in place of whatever is at or after its position.
+   * Appends an entry, replacing any entries at or after its position.
    *
-   * @param safeThrough how far the order that it belongs to is known to be safe
+   * @param safeThrough the position up to which the entry's order is known to be safe
    */
   public void append(LogEntry entry, long safeThrough) {
     if (entry.position() <= last()) {
@@ -154,26 +160,29 @@ public final class GroupLog {
   }
 
   public void spill() {
-    spilled.stowAfter(delivered.position());
+    spilled.spillAfter(delivered.position());
   }
 
-  /** Reads back the next stowed entries, if they are safe, and then wakes the replica. */
+  /** Reads the next spilled entries back from disk if they are safe, and then wakes the replica. */
   public void reload(int maxBytes, StepTrigger trigger) {
     if (spilled.has(delivered.position() + 1)) {
       spilled.readBack(safePosition, maxBytes, trigger::wake);
     }
   }
 
-  public boolean isStowed(long position) {
+  public boolean isSpilled(long position) {
     return spilled.has(position);
   }
 
-  /** If so, no checkpoint can be logged at the position: it is followed by all later entries. */
+  /**
+   * Returns whether a later entry is spilled. If so, no checkpoint can be logged at the position,
+   * because a checkpoint is written together with all later entries.
+   */
   public boolean hasSpilledAfter(long position) {
     return spilled.hasAnyAfter(position);
   }
 
-  /** Counts the next safe entry as delivered. */
+  /** Returns the next safe entry and marks it as delivered. */
   public LogEntry takeSafeEntry() {
     LogEntry entry = entry(delivered.position() + 1);
     delivered.advance(entry);
@@ -184,7 +193,7 @@ public final class GroupLog {
     return entries.first() <= delivered.position();
   }
 
-  /** Lets delivered entries up to the position go from memory. */
+  /** Removes delivered entries up to the position from memory. */
   public void release(long position) {
     long through = Math.min(Math.min(position, retainedAfter), delivered.position());
     while (entries.first() <= through) {
@@ -197,7 +206,7 @@ public final class GroupLog {
     retainedAfter = position;
   }
 
-  /** The highest {@code seq} among the member's messages that are logged but not delivered. */
+  /** Returns the highest {@code seq} among the member's logged but undelivered messages. */
   public long lastUndeliveredSeqOf(Member member) {
     long seq = 0;
     View view = delivered.view();
@@ -213,12 +222,15 @@ public final class GroupLog {
     return seq;
   }
 
-  /** Whether {@link #read} can begin at the position. */
+  /** Returns whether {@link #read} can begin at the position. */
   public boolean keeps(long position) {
     return position >= Math.min(entries.first(), ledger.firstIndex());
   }
 
-  /** Gives a run of entries that begins at {@code from}, or none if that one cannot be read. */
+  /**
+   * Passes consecutive entries starting at {@code from} to the callback, or an empty list if the
+   * first cannot be read.
+   */
   public void read(long from, long through, int maxBytes, Consumer<List<LogEntry>> done) {
     if (from < entries.first() || (from <= through && hasSpilledAfter(from - 1))) {
       ledger.read(
@@ -238,37 +250,46 @@ public final class GroupLog {
     done.accept(run);
   }
 
-  /** Reads one entry from the log. The callback always comes later. */
+  /** Reads one entry from the log. The callback is always asynchronous. */
   public void readBack(long position, Consumer<Optional<LogEntry>> done) {
     ledger.read(
         position, 1, records -> done.accept(records.stream().findFirst().map(GroupLog::entryOf)));
   }
 
-  /** Lets the log forget the entries that the snapshot stands for. The rest must be in memory. */
+  /**
+   * Logs a checkpoint, so that the log may discard the entries that it covers. All later entries
+   * must be in memory.
+   */
   public void checkpoint(GroupSnapshot snapshot) {
     ledger.checkpoint(snapshot.position(), snapshot.toBytes(), recordsAfter(snapshot.position()));
   }
 
-  /** Lets the log have its old segments back without a new checkpoint. */
+  /**
+   * Rewrites the existing checkpoint and entries, so that the log can reclaim its old segments
+   * without a new checkpoint.
+   */
   public void carryForward() {
     ledger.carryForward();
   }
 
-  /** Gives the checkpoint as a {@link GroupSnapshot}'s bytes, later, if it can be read. */
+  /**
+   * Reads the checkpoint asynchronously, as the bytes of a {@link GroupSnapshot}, if it is
+   * readable.
+   */
   public void readCheckpoint(Consumer<Optional<byte[]>> done) {
     ledger.readCheckpoint(done);
   }
 
-  /** Jumps to a peer's snapshot, in one atomic step of the log. */
+  /** Installs a peer's snapshot, as one atomic change to the log. */
   public void install(GroupSnapshot snapshot) {
     jumpTo(snapshot.prefix());
     ledger.replace(snapshot.position(), snapshot.toBytes(), recordsAfter(snapshot.position()));
   }
 
   /**
-   * Reads the log back after a start.
+   * Replays the log after a restart.
    *
-   * @param deliver called after each entry, so that memory need not hold them all
+   * @param deliver is called after each entry, so that the entries need not all be in memory
    */
   public void recover(Consumer<GroupSnapshot> restore, Runnable deliver) {
     ledger.replay(
@@ -317,8 +338,8 @@ public final class GroupLog {
 
   private void jumpTo(PrefixSummary prefix) {
     invariant(prefix.position() >= delivered.position(), "delivery never goes back");
-    // Entries that continue the snapshot may have been acknowledged, so they stay. Any others
-    // contradict what was delivered, and can never be safe.
+    // Entries that follow the snapshot may have been acknowledged, so they are kept. Any others
+    // contradict what was delivered, and can never become safe.
     boolean continuesIt = holds(prefix.end());
     delivered.moveTo(prefix);
     invariant(!continuesIt || !hasSpilledAfter(prefix.position()), "what stays is in memory");
@@ -348,7 +369,10 @@ public final class GroupLog {
     return records;
   }
 
-  /** Each record says how far behind it the safe entries end, so recovery can deliver those. */
+  /**
+   * Encodes an entry with its distance from the last safe position, so that recovery can deliver
+   * the entries that were safe.
+   */
   private Encoder toRecord(LogEntry entry) {
     entry.write(scratch.clear());
     return scratch.number(Math.max(0, entry.position() - safePosition));

@@ -11,10 +11,12 @@ import tessera.group.message.LogTrust;
 import tessera.log.Ledger;
 
 /**
- * What a replica has promised, and how far its word can be trusted.
+ * The durable voting state of a replica, as in Raft: its promise, its roster, and how far its log
+ * can be trusted.
  *
- * <p>An old disk looks just like a good one. So every start leaves a replica <em>unproven</em>, and
- * one that starts empty or damaged is durably not <em>intact</em> either. Only a flush mends that.
+ * <p>An old copy of a disk cannot be distinguished from a current one. A replica is therefore not
+ * <em>proven</em> after any start, and one that starts empty or damaged also records durably that
+ * it is not <em>intact</em>. Only a flush restores these properties.
  */
 public final class HardState {
   private final Ledger ledger;
@@ -24,7 +26,10 @@ public final class HardState {
   private boolean proven;
   private boolean isDeclaredLost;
 
-  /** Takes up what the ledger holds, and goes back on nothing that an earlier replica here knew. */
+  /**
+   * Loads the state from the ledger. The roster and the promise are never older than those in the
+   * tombstone of an earlier replica on this server.
+   */
   public HardState(Ledger ledger, Tombstone earlier) {
     this.ledger = ledger;
     this.roster = earlier.roster();
@@ -36,13 +41,13 @@ public final class HardState {
       intact = in.flag() && !ledger.wasDamaged();
       isDeclaredLost = in.remaining() > 0 && in.flag(); // Disk format 6 lacks it.
     }
-    witness(earlier.promise());
+    observeView(earlier.promise());
     if (state == null || ledger.wasDamaged()) {
       save();
     }
   }
 
-  /** The roster that a ledger names, unless damage took it. */
+  /** Returns the roster that a ledger records, unless it was lost to damage. */
   public static Optional<Roster> rosterIn(Ledger ledger) {
     return Optional.ofNullable(ledger.state()).map(state -> Roster.read(new Decoder(state)));
   }
@@ -53,8 +58,9 @@ public final class HardState {
   }
 
   /**
-   * False if that is no news. A decree needs all its survivors, so each of them learns the decree
-   * itself. A replica that hears of a later era in any other way was not among them.
+   * Records an installed roster, and returns false if it is not newer than the known one. A forced
+   * reconfiguration needs all of its survivors, so each of them learns the forced roster itself. A
+   * replica that learns of a later era in any other way was not a survivor.
    */
   public boolean learn(Roster installed, ServerId self) {
     if (installed.epoch() <= roster.epoch()) {
@@ -70,19 +76,23 @@ public final class HardState {
   }
 
   /**
-   * Whether the group has gone on from other logs than this one, which may contradict its order. It
-   * is logged with the roster that says so, or a crash could let this log back into the group.
+   * Returns whether the group was forced to continue without this log, which may therefore
+   * contradict the group's order. The flag is logged together with the roster that implies it.
+   * Otherwise a crash could let this log back into the group.
    */
   public boolean isDeclaredLost() {
     return isDeclaredLost;
   }
 
-  /** An operator's word that this disk is no old copy. It holds until the next restart. */
+  /**
+   * Records an operator's statement that this disk is not an old copy. It lasts until the next
+   * restart.
+   */
   public void vouch() {
     proven |= intact;
   }
 
-  /** This replica acknowledges nothing in a view below this number. */
+  /** Returns the promise: this replica acknowledges nothing in a view with a lower number. */
   public long promise() {
     return promise;
   }
@@ -98,14 +108,20 @@ public final class HardState {
     save();
   }
 
-  /** Gives up on the views below one that exists. Nobody relies on that, so it is not logged. */
-  public void witness(long view) {
+  /**
+   * Raises the promise to a view that is known to exist. Nobody relies on this, so it is not
+   * logged.
+   */
+  public void observeView(long view) {
     promise = Math.max(promise, view);
   }
 
-  /** This incarnation has logged a view that names it, and everything up to that view's cut. */
+  /**
+   * Records that this incarnation has logged a view that includes it, and every entry up to that
+   * view's cut.
+   */
   public void onFlushed(long view) {
-    witness(view);
+    observeView(view);
     proven = true;
     if (!intact) {
       intact = true;

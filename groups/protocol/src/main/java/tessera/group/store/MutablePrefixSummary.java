@@ -9,8 +9,9 @@ import tessera.group.message.LogEntry;
 import tessera.group.message.PrefixSummary;
 
 /**
- * A {@link PrefixSummary} that moves along a group's order. It changes in place, since an object
- * that each edit left behind in a long-lived replica would have to be copied at every collection.
+ * A {@link PrefixSummary} that advances along a group's order. It is updated in place, because a
+ * new object for each edit, referenced from a long-lived replica, would have to be copied by every
+ * garbage collection.
  */
 final class MutablePrefixSummary {
   private long position;
@@ -20,7 +21,7 @@ final class MutablePrefixSummary {
   private @Nullable ServerId sequencerServer;
   private long tokenPosition;
   private boolean hasMessages;
-  private int landmarks;
+  private int summaryVersion;
 
   PrefixSummary prefix() {
     return new PrefixSummary(position, view, sequencer, tokenPosition, hasMessages);
@@ -50,9 +51,9 @@ final class MutablePrefixSummary {
     return tokenPosition;
   }
 
-  /** How often more than the position has changed. */
-  int landmarks() {
-    return landmarks;
+  /** Returns how many times a field other than the position has changed. */
+  int summaryVersion() {
+    return summaryVersion;
   }
 
   void advance(LogEntry entry) {
@@ -77,6 +78,6 @@ final class MutablePrefixSummary {
     sequencerServer = position == 0 ? null : view.members().get(sequencer).server();
     tokenPosition = prefix.tokenPosition();
     hasMessages = prefix.hasMessages();
-    landmarks++;
+    summaryVersion++;
   }
 }

@@ -8,14 +8,17 @@ import tessera.group.message.Multicast;
 import tessera.group.schedule.MemoryBudget;
 import tessera.group.schedule.StepTrigger;
 
-/** A replica's own messages, from when they are multicast until it delivers them. */
+/** A replica's own messages, from the time they are multicast until the replica delivers them. */
 public final class PendingMulticasts {
-  /** The window: it bounds what every other part holds of one sender's messages. */
+  /** The send window. It bounds how many of one sender's messages every other component holds. */
   static final int MAX_MESSAGES = 4096;
 
   public static final int MAX_BYTES = 4 << 20;
 
-  /** The window while the budget is spent, which leaves the rest of it to groups that keep up. */
+  /**
+   * The send window while the memory budget is exceeded. It leaves the remaining memory to groups
+   * that are keeping up.
+   */
   private static final int SCARCE_BYTES = 16 << 10;
 
   private final RingBuffer<Multicast> messages;
@@ -72,7 +75,7 @@ public final class PendingMulticasts {
     return messages.has(seq) ? messages.get(seq) : null;
   }
 
-  /** Strikes off a message that was delivered. False if it had been given up. */
+  /** Removes a delivered message. Returns false if the message had been abandoned. */
   public boolean onDelivered(long seq) {
     if (seq < messages.first()) {
       return false;
@@ -82,11 +85,12 @@ public final class PendingMulticasts {
     return true;
   }
 
-  /** Gives up the messages. Those that have left may still be delivered. */
-  public void startAfresh() {
+  /** Abandons the pending messages. Those that were already sent may still be delivered. */
+  public void abandonAndAnnounce() {
     if (!isEmpty()) {
       giveUp();
-      // Members hold copies that may never be ordered, until they log a later one of this sender's.
+      // Members keep copies that may never be ordered until they log a later message from this
+      // sender.
       add(Multicast.Audience.NOBODY, new byte[0]);
     }
   }

@@ -5,7 +5,10 @@ import static tessera.base.Invariants.invariant;
 
 import org.jspecify.annotations.Nullable;
 
-/** A run of consecutively numbered items, which grows at its end and shrinks at either. */
+/**
+ * A growable circular buffer of consecutively numbered items. Items are added at the end, and
+ * removed at either end.
+ */
 public final class RingBuffer<T> {
   private static final int LEAST_CAPACITY = 4;
 
@@ -21,7 +24,9 @@ public final class RingBuffer<T> {
     return first;
   }
 
-  /** One less than {@link #first} if the ring is empty. */
+  /**
+   * Returns the number of the last item, which is {@link #first} minus one if the buffer is empty.
+   */
   public long last() {
     return first + size - 1;
   }
@@ -40,7 +45,7 @@ public final class RingBuffer<T> {
     return (T) requireNonNull(items[slot(number)]);
   }
 
-  /** Returns the item that it replaces. */
+  /** Replaces an item and returns the previous one. */
   T set(long number, T item) {
     T replaced = get(number);
     items[slot(number)] = item;
@@ -70,7 +75,7 @@ public final class RingBuffer<T> {
     return item;
   }
 
-  /** Numbers an empty ring anew. */
+  /** Sets the number of the next item. The buffer must be empty. */
   void startAt(long number) {
     invariant(size == 0, "only an empty ring is renumbered");
     first = number;

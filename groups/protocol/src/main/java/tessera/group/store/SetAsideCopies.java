@@ -20,26 +20,26 @@ import tessera.log.UnreadableLogException;
 import tessera.runtime.Clock;
 
 /**
- * Keeps the log of an erased replica for a week, if that may be the last copy of anything.
+ * Keeps the log of an erased replica for a week, if it may be the last copy of any data.
  *
- * <p>It copies the log and not the state in memory. The log also has the entries that were
- * confirmed elsewhere but not yet delivered here, and holds no state that a second member has not
- * vouched for. The copy goes to the same log before the erasure does, so no crash keeps only the
- * erasure.
+ * <p>The log is copied rather than the state in memory. The log also has the entries that were
+ * confirmed elsewhere but not yet delivered here, and it contains only state whose hash a second
+ * member has confirmed. The copy is written to the same log before the erasure, so a crash cannot
+ * keep the erasure and lose the copy.
  *
- * <p>Age is counted in hours for which this server has run, so no wall clock can expire a copy.
+ * <p>Age is counted in hours of this server's uptime, so a wrong wall clock cannot expire a copy.
  */
 public final class SetAsideCopies {
   private static final Logger LOG = LoggerFactory.getLogger(SetAsideCopies.class);
   private static final long HOUR_NANOS = HOURS.toNanos(1);
   private static final long KEPT_HOURS = 7 * 24;
 
-  /** Beyond this size in all, the oldest copies go early, but not within their first day. */
+  /** Above this total size the oldest copies are deleted early, but not within their first day. */
   private static final long BUDGET_BYTES = 1L << 30;
 
   private static final long LEAST_HOURS = 24;
 
-  /** Beyond this many, the oldest goes whatever its age. */
+  /** Above this number of copies, the oldest is deleted regardless of its age. */
   private static final int MAX_COPIES = 100_000;
 
   private final Log log;
@@ -71,11 +71,13 @@ public final class SetAsideCopies {
         .forEach(this::track);
   }
 
-  /** Copies the group's ledger, which the caller then erases. It waits to read the disk. */
+  /**
+   * Copies the group's ledger, which the caller then erases. This blocks while it reads the disk.
+   */
   public void add(GroupId group, String name, SetAsideCopy.Cause cause) {
     var content = new Encoder();
     try {
-      SetAsideCopy.copy(log.ledger(Log.Namespace.GROUP, group.number()), content);
+      copy(log.ledger(Log.Namespace.GROUP, group.number()), content);
     } catch (UnreadableLogException e) {
       LOG.error("The log of board {} is damaged; only what comes before is set aside", name);
     }
@@ -84,7 +86,7 @@ public final class SetAsideCopies {
         new SetAsideCopy(number, group, name, cause, clock.wallMillis(), hour, content.size());
     var description = new Encoder();
     copy.write(description);
-    // In this order, since a ledger without a checkpoint is not taken for a copy.
+    // The checkpoint is written last, because a ledger without one does not count as a copy.
     Ledger ledger = SetAsideCopy.ledgerOf(number, log);
     ledger.erase();
     ledger.putState(description.toBytes());
@@ -136,5 +138,11 @@ public final class SetAsideCopies {
       bytes -= oldest.bytes();
       SetAsideCopy.ledgerOf(oldest.number(), log).erase();
     }
+  }
+
+  /** Appends a replica's checkpoint and records in the form that {@code SetAsideReader} reads. */
+  private static void copy(Ledger replica, Encoder out) {
+    replica.replay(
+        checkpoint -> out.flag(true).bytes(checkpoint), record -> out.flag(false).bytes(record));
   }
 }

@@ -10,25 +10,26 @@ import tessera.log.Ledger;
 import tessera.log.UnreadableLogException;
 
 /**
- * The run of a {@link GroupLog}'s undelivered entries whose payloads are on disk only. Each keeps
- * its place, view and sender in memory, which is all that a view change asks of it.
+ * The range of a {@link GroupLog}'s undelivered entries whose payloads are only on disk. The
+ * position, view and sender of each entry stay in memory, which is all that a view change needs.
  */
 final class SpilledEntries {
-  private static final byte[] STOWED = new byte[0];
+  private static final byte[] NO_PAYLOAD = new byte[0];
 
   private final RingBuffer<LogEntry> entries;
   private final Ledger ledger;
   private final MemoryBudget memory;
-  private final Counter stowed;
+  private final Counter spilledCount;
   private long first = 1;
   private long last;
   private boolean isReading;
 
-  SpilledEntries(RingBuffer<LogEntry> entries, Ledger ledger, MemoryBudget memory, Counter stowed) {
+  SpilledEntries(
+      RingBuffer<LogEntry> entries, Ledger ledger, MemoryBudget memory, Counter spilledCount) {
     this.entries = entries;
     this.ledger = ledger;
     this.memory = memory;
-    this.stowed = stowed;
+    this.spilledCount = spilledCount;
   }
 
   boolean has(long position) {
@@ -39,22 +40,29 @@ final class SpilledEntries {
     return Math.max(first, position + 1) <= last;
   }
 
-  /** Makes the run reach the log's end. If there is none yet, it begins after the position. */
-  void stowAfter(long position) {
+  /**
+   * Extends the spilled range to the end of the log. If the range is empty, it starts after the
+   * position.
+   */
+  void spillAfter(long position) {
     if (first > last) {
       first = position + 1;
       last = position;
     }
     while (last < entries.last()) {
       if (entries.get(++last) instanceof LogEntry.Message message) {
-        var bare = new Multicast(message.multicast().seq(), message.multicast().audience(), STOWED);
+        var bare =
+            new Multicast(message.multicast().seq(), message.multicast().audience(), NO_PAYLOAD);
         replace(new LogEntry.Message(last, message.viewNumber(), message.sender(), bare));
-        stowed.increment();
+        spilledCount.increment();
       }
     }
   }
 
-  /** Reads some of the run back. Only safe entries are sure to be the same when the read ends. */
+  /**
+   * Reads the start of the range back from disk. It restores only safe entries, because others may
+   * be replaced before the read completes.
+   */
   void readBack(long safePosition, int maxBytes, Runnable done) {
     long from = first;
     if (!isReading && has(from) && from <= safePosition) {
@@ -78,7 +86,8 @@ final class SpilledEntries {
 
   private void restore(List<byte[]> records, long through) {
     if (records.isEmpty()) {
-      // It may have been acknowledged. Only a recovery can take that back, by a new incarnation.
+      // The entry may have been acknowledged. Only recovery can retract that, by starting a new
+      // incarnation.
       throw new UnreadableLogException(
           "the disk has damaged an entry that is not in memory; start the server again to mend it");
     }

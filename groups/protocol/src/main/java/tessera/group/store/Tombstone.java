@@ -7,12 +7,15 @@ import tessera.group.api.Roster;
 import tessera.group.message.MemberStatus;
 
 /**
- * What a server keeps of a group that has gone on without it. Members that slept through the change
- * still count on this server's word, and are told the later roster instead.
+ * The record that a server keeps after it has been removed from a group. Members that missed the
+ * roster change still need this server's vote, and the tombstone lets it tell them the later roster
+ * instead.
  *
- * @param promise above every view that named the replica, so that a new one enters none of them
- * @param lastSerial the highest number that it gave a message or a fetch. A new replica in the same
- *     incarnation goes on from there, or it would take the old one's for its own
+ * @param promise a number above every view that included the replica, so that a new replica enters
+ *     none of them
+ * @param lastSerial the highest number that the replica gave to a message or a fetch. A new replica
+ *     in the same incarnation continues from it, or it would mistake the old replica's messages for
+ *     its own
  */
 public record Tombstone(Roster roster, long promise, long lastSerial) {
   static Tombstone fromBytes(byte[] bytes) {
@@ -27,6 +30,6 @@ public record Tombstone(Roster roster, long promise, long lastSerial) {
   }
 
   public MemberStatus memberStatus() {
-    return MemberStatus.parted(Configuration.of(roster), promise, 0);
+    return MemberStatus.forFormerPeer(Configuration.of(roster), promise, 0);
   }
 }

@@ -10,17 +10,18 @@ import tessera.group.api.Roster;
 import tessera.log.Log;
 
 /**
- * A server's tombstones. There is at most one for each group that exists, so the directory's limit
- * on boards bounds them. None may go sooner: to a member that slept through the change, a server
- * that has forgotten its tombstone is a lost disk.
+ * Stores a server's tombstones. There is at most one for each existing group, so the directory's
+ * limit on boards bounds their number. A tombstone must be kept as long as its group exists: to a
+ * member that missed the roster change, a server without its tombstone looks like a lost disk.
  */
 public final class TombstoneStore {
   private final Log log;
   private final Map<Integer, Tombstone> byGroup = new TreeMap<>();
 
   /**
-   * The groups dissolved here in this life; a later life is in none of their views. It is a few
-   * bytes for each, where the directory keeps every deleted board's name.
+   * The groups that were dissolved here during this incarnation. A later incarnation is in none of
+   * their views, so the set need not be durable. It takes a few bytes per group, whereas the
+   * directory keeps the name of every deleted board.
    */
   private final IntHashSet forgotten = new IntHashSet();
 
@@ -41,7 +42,7 @@ public final class TombstoneStore {
     return Optional.ofNullable(byGroup.get(id.number()));
   }
 
-  /** What a new replica starts from, given a roster that is known to be installed. */
+  /** Returns the initial state of a new replica, given a roster that is known to be installed. */
   public Tombstone of(GroupId id, Roster installed) {
     return find(id)
         .map(old -> new Tombstone(old.roster().orLater(installed), old.promise(), old.lastSerial()))
@@ -66,9 +67,10 @@ public final class TombstoneStore {
   }
 
   /**
-   * The group is no more, but a late peer may open it here again: a new excerpt of the directory
-   * names no orphans. That replica must not go back into a view that the old one was in. Its word
-   * would count as proven, without the log that it vouched for, and a deleted board would live on.
+   * Remembers a dissolved group. A delayed peer may still open it here again, because a new excerpt
+   * of the directory lists no orphans. The new replica must not re-enter a view that the old one
+   * was in. It would count as proven without having the log that it acknowledged, and a deleted
+   * board would keep running.
    */
   public void onForgotten(GroupId id, Tombstone last) {
     forgotten.add(id.number());

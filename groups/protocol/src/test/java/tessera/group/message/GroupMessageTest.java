@@ -19,7 +19,7 @@ import tessera.group.api.View;
 final class GroupMessageTest {
   private static final ServerId SERVER = new ServerId("s1");
   private static final Multicast MULTICAST =
-      new Multicast(7, Multicast.Audience.AUDIT, new byte[] {1, 2, 3});
+      new Multicast(7, Multicast.Audience.HASH_COMPARISON, new byte[] {1, 2, 3});
   private static final Roster ROSTER = new Roster(3, List.of(SERVER), true);
   private static final Configuration CHANGE =
       new Configuration(ROSTER, ROSTER.with(new ServerId("s9")));

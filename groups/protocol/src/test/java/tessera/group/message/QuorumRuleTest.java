@@ -33,20 +33,20 @@ final class QuorumRuleTest {
   private static void checkQuorums(Roster roster, int lost, int old) {
     for (int answering = 0; answering < 1 << roster.size(); answering++) {
       for (LogTrust ofGoodDisks : List.of(LogTrust.INTACT, LogTrust.PROVEN)) {
-        var witnesses = new ArrayList<QuorumRule.Voter>();
+        var voters = new ArrayList<QuorumRule.Voter>();
         for (int bit = 1; bit <= answering; bit <<= 1) {
           if ((answering & bit) != 0) {
-            witnesses.add(
+            voters.add(
                 used(
                     (lost & bit) != 0
                         ? LogTrust.NONE
                         : (old & bit) != 0 ? LogTrust.INTACT : ofGoodDisks));
           }
         }
-        if (QuorumRule.metBy(witnesses, roster, true).isPresent()) {
+        if (QuorumRule.metBy(voters, roster, true).isPresent()) {
           int notHeardTruly = roster.size() - Integer.bitCount(answering & ~lost & ~old);
           boolean couldHideAnEntry = notHeardTruly >= roster.majority();
-          assertThat(couldHideAnEntry).as("%s of %d", witnesses, roster.size()).isFalse();
+          assertThat(couldHideAnEntry).as("%s of %d", voters, roster.size()).isFalse();
         }
       }
     }

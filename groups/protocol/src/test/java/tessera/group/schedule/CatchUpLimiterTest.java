@@ -60,7 +60,7 @@ final class CatchUpLimiterTest {
     }
 
     @Override
-    public boolean isPressed() {
+    public boolean isHighPriority() {
       return false;
     }
 

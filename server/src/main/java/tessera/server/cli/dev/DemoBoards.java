@@ -13,7 +13,10 @@ import java.util.stream.IntStream;
 import tessera.server.cli.AdminClient;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Container terminals with a fortnight of calls each. The terminals and the ships are invented. */
+/**
+ * Creates the demo boards: container terminals with two weeks of port calls each. The terminals and
+ * the ships are invented.
+ */
 final class DemoBoards {
   private record Terminal(String port, String name, int replicas, int berths) {
     String id() {

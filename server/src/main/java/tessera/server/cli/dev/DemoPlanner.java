@@ -22,8 +22,8 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * One pretend planner, who points at a ship and drags it by an hour or two, again and again. It is
- * an ordinary client, and its presence has the shape that the page gives its own.
+ * One simulated planner, which repeatedly points at a ship and drags it by an hour or two. It is an
+ * ordinary client, and sends presence in the same format as the page.
  */
 final class DemoPlanner implements Runnable {
   private static final HttpClient HTTP =
@@ -73,7 +73,8 @@ final class DemoPlanner implements Runnable {
       socket =
           HTTP.newWebSocketBuilder()
               .connectTimeout(PATIENCE)
-              .buildAsync(URI.create(url.replaceFirst("http", "ws") + "/v1/ws"), new Deaf())
+              .buildAsync(
+                  URI.create(url.replaceFirst("http", "ws") + "/v1/ws"), new DiscardingListener())
               .get();
       send(socket, Map.of("type", "hello", "ref", ++lastRef, "token", token));
       send(socket, Map.of("type", "watch", "ref", ++lastRef, "board", board));
@@ -82,7 +83,7 @@ final class DemoPlanner implements Runnable {
         Thread.sleep(1000 + random.nextInt(3000));
       }
     } catch (IOException | ExecutionException | TimeoutException failed) {
-      // Disturbing servers is what this cluster is for. The next try picks another.
+      // Servers of this cluster are expected to fail. The next attempt picks one at random.
     } finally {
       if (socket != null) {
         socket.abort();
@@ -170,6 +171,6 @@ final class DemoPlanner implements Runnable {
         .get(PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
   }
 
-  /** Reads everything and heeds nothing: a nudge that is rejected is simply forgotten. */
-  private static final class Deaf implements WebSocket.Listener {}
+  /** Discards every incoming message, so a rejected edit is simply ignored. */
+  private static final class DiscardingListener implements WebSocket.Listener {}
 }

@@ -7,11 +7,11 @@ import tessera.server.auth.Rights;
 import tessera.server.auth.Tokens;
 
 /**
- * The pretend planners of {@code tessera dev}, so that one window is enough to see a board live.
- * They work only while a page is open: a script that uses the cluster finds it still.
+ * The simulated planners of {@code tessera dev}, which make one window enough to see a board change
+ * live. They edit only while a page is open, so they do not disturb a script that uses the cluster.
  */
 final class DemoPlanners {
-  /** The page asks the controls for news more often than this. */
+  /** An open page polls the controls more often than this. */
   private static final Duration LINGER = Duration.ofSeconds(10);
 
   private record Post(String planner, String board) {}
@@ -33,7 +33,7 @@ final class DemoPlanners {
     var tokens = new Tokens(cluster.secret());
     List<String> urls = cluster.servers().stream().map(DevServer::url).toList();
     for (Post post : POSTS) {
-      long expiry = Instant.now().plus(DevCommand.TOKEN_LIFE).toEpochMilli();
+      long expiry = Instant.now().plus(DevCommand.TOKEN_LIFETIME).toEpochMilli();
       var rights = new Rights(post.planner(), false, List.of(), List.of(post.board()), expiry);
       var demoPlanner = new DemoPlanner(urls, tokens.issue(rights), post.board(), this::areAtWork);
       var thread = new Thread(demoPlanner, "colleague-" + post.planner());

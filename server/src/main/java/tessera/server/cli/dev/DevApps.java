@@ -10,13 +10,16 @@ import java.util.stream.Stream;
 import tessera.server.apps.AppJar;
 
 /**
- * Keeps every version of a jar that a local cluster has run with. Its developer overwrites the jar
- * with each build, and yesterday's boards still need yesterday's.
+ * Keeps every version of a jar that a local cluster has run with. A developer overwrites the jar
+ * with each build, but older boards still need the version that created them.
  */
 final class DevApps {
   private DevApps() {}
 
-  /** The servers' flags: the kept jars, and last the given ones, which new boards then get. */
+  /**
+   * Returns the servers' flags: first the kept jars, then the given ones, which new boards
+   * therefore use.
+   */
   static List<String> flags(Path home, List<Path> jars) throws IOException {
     Path folder = Files.createDirectories(home.resolve("apps"));
     List<Path> given = new ArrayList<>();

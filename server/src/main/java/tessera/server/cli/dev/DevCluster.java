@@ -97,7 +97,8 @@ final class DevCluster {
       command.addAll(List.of("--listen", HOST + ":" + (firstPort + i), "--data", data.toString()));
       command.addAll(List.of("--seeds", seeds, "--secret-file", secretFile.toString()));
       command.addAll(moreFlags);
-      // Also for a server that was started again by hand, and also if this process is killed.
+      // This also stops a server that was restarted by hand, and works even if this process is
+      // killed.
       command.addAll(List.of("--exit-with", Long.toString(ProcessHandle.current().pid())));
       command.addAll(List.of("--zone", "zone-" + "abc".charAt(i % 3)));
       command.addAll(List.of("--dev-partition", partitionFile.toString()));
@@ -142,8 +143,9 @@ final class DevCluster {
   }
 
   /**
-   * Wipes it, unless another wiped server has yet to catch up, which it then returns. The promises
-   * assume that lost disks are a minority, and a demonstration should not wreck its own boards.
+   * Wipes a server, unless another wiped server has not yet caught up; that one is then returned.
+   * The guarantees assume that only a minority of disks is lost, and a demonstration should not
+   * destroy its own boards.
    */
   Optional<DevServer> wipe(DevServer server) throws IOException, InterruptedException {
     if (lastWiped != null && !lastWiped.equals(server) && !isReady(lastWiped)) {

@@ -22,7 +22,7 @@ import tessera.server.runtime.StartupException;
     description = "Runs a local cluster of five servers with demo boards, until Ctrl-C.",
     sortOptions = false)
 public final class DevCommand implements Callable<Integer> {
-  static final Duration TOKEN_LIFE = Duration.ofDays(30);
+  static final Duration TOKEN_LIFETIME = Duration.ofDays(30);
 
   private static final Duration PATIENCE = Duration.ofMinutes(3);
 
@@ -52,11 +52,11 @@ public final class DevCommand implements Callable<Integer> {
       Runtime.getRuntime().addShutdownHook(new Thread(cluster::stop));
       System.err.println("Starting five servers...");
       cluster.start(DevApps.flags(home, appJars));
-      String token = TokenCommand.adminToken(cluster.secret(), "dev", TOKEN_LIFE);
+      String token = TokenCommand.adminToken(cluster.secret(), "dev", TOKEN_LIFETIME);
       prepare(cluster, token);
-      var colleagues = new DemoPlanners(!noColleagues);
-      colleagues.start(cluster);
-      new DevControls(cluster, colleagues).listen();
+      var planners = new DemoPlanners(!noColleagues);
+      planners.start(cluster);
+      new DevControls(cluster, planners).listen();
       introduce(cluster.servers(), token);
       cluster.reportExits();
       new CountDownLatch(1).await();

@@ -13,13 +13,13 @@ import tessera.server.auth.Tokens;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * What the fleet page's buttons call: {@code GET /dev}, {@code POST /dev/servers/NAME/ACTION} and
- * {@code POST /dev/colleagues/on} or {@code off}. It lives in the process of {@code tessera dev},
- * not in any server, and listens on loopback alone.
+ * The endpoints behind the fleet page's buttons: {@code GET /dev}, {@code POST
+ * /dev/servers/NAME/ACTION} and {@code POST /dev/colleagues/on} or {@code off}. They run in the
+ * {@code tessera dev} process, not in any server, and listen on loopback only.
  */
 final class DevControls {
   private final DevCluster cluster;
-  private final DemoPlanners colleagues;
+  private final DemoPlanners planners;
   private final Tokens tokens;
 
   private record Response(int status, Object body) {
@@ -29,9 +29,9 @@ final class DevControls {
     }
   }
 
-  DevControls(DevCluster cluster, DemoPlanners colleagues) {
+  DevControls(DevCluster cluster, DemoPlanners planners) {
     this.cluster = cluster;
-    this.colleagues = colleagues;
+    this.planners = planners;
     this.tokens = new Tokens(cluster.secret());
   }
 
@@ -80,11 +80,11 @@ final class DevControls {
 
   private Response route(String method, String[] path) throws IOException, InterruptedException {
     if (method.equals("GET") && path.length == 2) {
-      colleagues.onPageOpen();
+      planners.onPageOpen();
       return state();
     }
     if (method.equals("POST") && path.length == 4 && path[2].equals("colleagues")) {
-      colleagues.setEnabled(path[3].equals("on"));
+      planners.setEnabled(path[3].equals("on"));
       return state();
     }
     if (method.equals("POST") && path.length == 5 && path[2].equals("servers")) {
@@ -130,6 +130,6 @@ final class DevControls {
         cluster.servers().stream()
             .map(s -> Map.of("name", s.name(), "process", s.state(), "cutOff", cluster.isCutOff(s)))
             .toList();
-    return new Response(200, Map.of("servers", servers, "colleagues", colleagues.isEnabled()));
+    return new Response(200, Map.of("servers", servers, "colleagues", planners.isEnabled()));
   }
 }

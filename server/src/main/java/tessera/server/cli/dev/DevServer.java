@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** One server of {@code tessera dev}, through all its lives. */
+/** One server of {@code tessera dev}, across all restarts of its process. */
 final class DevServer {
   private final String name;
   private final int port;
@@ -21,7 +21,7 @@ final class DevServer {
   private Process process;
   private boolean paused;
 
-  /** Starts it. */
+  /** Starts the server's process. */
   DevServer(String name, int port, Path data, List<String> command, Consumer<DevServer> onExit)
       throws IOException {
     this.name = name;
@@ -66,7 +66,7 @@ final class DevServer {
     return command.stream().map(DevServer::quoted).collect(Collectors.joining(" "));
   }
 
-  /** By SIGKILL, which loses nothing, and which even a paused server obeys. */
+  /** Sends SIGKILL, which loses no data and also stops a paused server. */
   synchronized void kill() throws InterruptedException {
     process.destroyForcibly().waitFor();
     paused = false;
@@ -77,7 +77,7 @@ final class DevServer {
     process = launch();
   }
 
-  /** Brings it back with an empty disk. */
+  /** Restarts the server with an empty disk. */
   synchronized void wipe() throws IOException, InterruptedException {
     kill();
     if (Files.exists(data)) {

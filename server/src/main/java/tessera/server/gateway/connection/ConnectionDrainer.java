@@ -13,7 +13,7 @@ import tessera.api.Answer;
 import tessera.api.Reply;
 import tessera.server.runtime.ServiceThread;
 
-/** Sees a gateway's clients off, so that no connection closes with a request unanswered. */
+/** Drains a gateway's connections at shutdown, so that none closes with a request unanswered. */
 public final class ConnectionDrainer {
   /** Marks the handler of a connection that closes by itself once it has answered, as HTTP does. */
   public interface ClosesAfterLastAnswer extends ChannelHandler {}
@@ -28,7 +28,9 @@ public final class ConnectionDrainer {
     CLOSED
   }
 
-  /** Soon, since the client is to try another server, and will find this one gone if it doesn't. */
+  /**
+   * The delay is short, because the client should try another server: this one is about to be gone.
+   */
   private static final int RETRY_AFTER_MILLIS = 10;
 
   public static final Reply REFUSAL =
@@ -40,7 +42,7 @@ public final class ConnectionDrainer {
           null);
 
   private static final long POLL_MILLIS = 5;
-  private static final long LAST_WORDS_MILLIS = 500;
+  private static final long STEP_TIMEOUT_MILLIS = 500;
 
   private final ChannelGroup channels;
   private volatile Stage stage = Stage.SERVING;
@@ -49,7 +51,7 @@ public final class ConnectionDrainer {
     this.channels = channels;
   }
 
-  /** For a connection whose pipeline is complete. */
+  /** Registers a connection whose pipeline is complete. */
   public void admit(Channel channel) {
     channels.add(channel);
     if (stage != Stage.SERVING) {
@@ -57,8 +59,11 @@ public final class ConnectionDrainer {
     }
   }
 
-  /** Returns when the connections have closed. One that is stuck gets the usual time to answer. */
-  public void bid(
+  /**
+   * Runs all stages, and returns when the connections have closed. A stuck request gets the default
+   * timeout to finish.
+   */
+  public void drain(
       Duration notice,
       Channel listener,
       EventLoopGroup loops,
@@ -67,7 +72,7 @@ public final class ConnectionDrainer {
       throws InterruptedException {
     enter(Stage.LEAVING, loops);
     Thread.sleep(notice.toMillis());
-    listener.close().await(LAST_WORDS_MILLIS);
+    listener.close().await(STEP_TIMEOUT_MILLIS);
 
     enter(Stage.CLOSING, loops);
     long deadlineNanos = System.nanoTime() + MILLISECONDS.toNanos(RequestValidator.USUAL_MILLIS);
@@ -75,13 +80,14 @@ public final class ConnectionDrainer {
         && System.nanoTime() - deadlineNanos < 0) {
       Thread.sleep(POLL_MILLIS);
     }
-    // An answer ceases to count in the turn that makes it, and reaches its loop when that ends.
+    // An answer stops counting as in flight in the turn that produces it, but reaches its event
+    // loop only when that turn ends.
     var handedOver = new CountDownLatch(1);
     thread.execute(() -> thread.afterTurn(handedOver::countDown));
-    boolean unused = handedOver.await(LAST_WORDS_MILLIS, MILLISECONDS);
+    boolean unused = handedOver.await(STEP_TIMEOUT_MILLIS, MILLISECONDS);
 
     enter(Stage.CLOSED, loops);
-    channels.newCloseFuture().await(LAST_WORDS_MILLIS);
+    channels.newCloseFuture().await(STEP_TIMEOUT_MILLIS);
   }
 
   /** An HTTP connection closes by itself after its last answer. */
@@ -94,7 +100,7 @@ public final class ConnectionDrainer {
     stage = next;
     channels.forEach(channel -> channel.pipeline().fireUserEventTriggered(next));
     for (EventExecutor loop : loops) {
-      loop.submit(() -> {}).await(LAST_WORDS_MILLIS);
+      loop.submit(() -> {}).await(STEP_TIMEOUT_MILLIS);
     }
   }
 }

@@ -5,9 +5,10 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntSupplier;
 
 /**
- * Memory that all connections share for one purpose. Each may always use a little, so that greedy
- * ones can't starve the rest, and more while the whole has room. The little shrinks as connections
- * grow many, so that all of them together never hold much over twice the budget.
+ * A memory budget that all connections share for one purpose. Each connection has a small
+ * guaranteed allowance, so that greedy ones cannot starve the rest, and may use more while the
+ * budget has room. The allowance shrinks as the number of connections grows, so that the total
+ * never much exceeds twice the budget.
  */
 public final class ConnectionMemoryBudget {
   private static final long GUARANTEED_BYTES = 64 << 10;
@@ -16,7 +17,10 @@ public final class ConnectionMemoryBudget {
   private final long maxBytesInAll;
   private final IntSupplier connections;
 
-  /** Written for every message by every thread, and read only for connections that hold much. */
+  /**
+   * Every thread updates this for every message, but it is read only for connections that hold a
+   * lot.
+   */
   private final LongAdder total = new LongAdder();
 
   ConnectionMemoryBudget(long maxBytesEach, long maxBytesInAll, IntSupplier connections) {
@@ -29,7 +33,7 @@ public final class ConnectionMemoryBudget {
     return total.sum();
   }
 
-  /** For a connection that holds nothing yet. */
+  /** Returns whether a connection that holds nothing yet may take this many bytes. */
   boolean hasRoomFor(long bytes) {
     return isGuaranteed(bytes) || !isTight();
   }
@@ -50,7 +54,10 @@ public final class ConnectionMemoryBudget {
   public final class Account {
     private final AtomicLong used = new AtomicLong();
 
-    /** While the whole has room, only what is already held counts, so any message gets through. */
+    /**
+     * While the budget has room, only the bytes already held count, so a message of any size can
+     * pass.
+     */
     public boolean hasRoomFor(long bytes) {
       return isUnder(bytes, maxBytesEach, maxBytesInAll);
     }

@@ -8,7 +8,8 @@ import tessera.routing.TimeoutQueue;
 import tessera.runtime.Clock;
 
 /**
- * One event loop's {@link TimeoutQueue}, all of which share one of its timers. Owned by the loop.
+ * One event loop's {@link TimeoutQueue}, whose timeouts all share a single Netty timer. That loop
+ * owns it.
  */
 final class EventLoopTimeouts {
   private final long startNanos = System.nanoTime();

@@ -23,7 +23,7 @@ public final class GatewayResources {
 
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
-  /** What a connection may take without being charged for it, with room to spare. */
+  /** A generous estimate of the memory that a connection uses without being charged for it. */
   private static final long CONNECTION_BYTES = 16 << 10;
 
   /**
@@ -44,12 +44,12 @@ public final class GatewayResources {
   public final ConnectionMemoryBudget unsent =
       new ConnectionMemoryBudget(64 << 20, Math.min(1 << 30, HEAP_BYTES / 4), connections::get);
 
-  /** Watches, by a round figure for each. Without room, new ones are refused. */
+  /** Watches, at a fixed estimate for each. Without room, new ones are refused. */
   public final ConnectionMemoryBudget watches =
       new ConnectionMemoryBudget(
           (long) MAX_WATCHES * WATCH_BYTES, HEAP_BYTES / 16, connections::get);
 
-  /** Of requests that have yet to arrive whole. Without room, the slowest sender is closed. */
+  /** The limit on partly received requests. Beyond it, the slowest sender is closed. */
   public final long maxArrivingBytesPerLoop;
 
   public final LongAdder arrivingBytes = new LongAdder();

@@ -5,18 +5,20 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import tessera.routing.TimeoutQueue;
 
 /**
- * A call that its event loop owes an answer for. The service keeps deadlines too, and gives better
- * reasons, but its thread can be held up for seconds while a server starts. So the loop keeps a
- * slightly later one, and whichever answer the loop has first is the only one.
+ * A call that its event loop has yet to answer. The service enforces deadlines too, and gives
+ * better reasons, but its thread can be blocked for seconds while a server starts. So the loop
+ * keeps a slightly later deadline, and sends only the first answer that it has.
  */
 public final class PendingCall {
-  /** Told on the loop that time is up. */
+  /** Is called on the event loop when the deadline passes. */
   interface Expiry {
     /** Unless {@code wasTaken}, the service has not seen the call and never will. */
     void onExpired(boolean wasTaken);
   }
 
-  /** Of the time that was kept for the way back, the service's own answer may use this much. */
+  /**
+   * The service's own answer may use this much of the time that was reserved for the return trip.
+   */
   private static final long MAX_GRACE_MILLIS = 100;
 
   private final long issuedNanos = System.nanoTime();
@@ -43,13 +45,19 @@ public final class PendingCall {
     return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - issuedNanos);
   }
 
-  /** On the service's thread. If false, the client was told that the call had no effect. */
+  /**
+   * Claims the call, on the service's thread. If this returns false, the client was told that the
+   * call had no effect.
+   */
   public boolean take() {
     return !claimed.getAndSet(true);
   }
 
-  /** On the loop. If false, the client has had its answer. */
-  public boolean redeem() {
+  /**
+   * Claims the right to answer, on the event loop. If this returns false, the client already has an
+   * answer.
+   */
+  public boolean claimAnswer() {
     deadline.cancel();
     boolean first = !answered;
     answered = true;

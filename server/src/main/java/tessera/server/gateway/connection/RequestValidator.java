@@ -25,9 +25,9 @@ import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Makes {@link Request}s of one bearer's {@link ClientRequest}s, or throws a {@link
- * RequestDeniedException}. HTTP and WebSocket both come through here, so they can't differ on form
- * or on rights.
+ * Validates and authorizes the {@link ClientRequest}s of one token's bearer, and converts them to
+ * {@link Request}s or throws a {@link RequestDeniedException}. HTTP and WebSocket both use it, so
+ * their checks cannot differ.
  */
 public record RequestValidator(Rights rights) {
   /** What {@link #timeoutMillis} gives for a request that names no timeout. */
@@ -61,7 +61,10 @@ public record RequestValidator(Rights rights) {
     }
   }
 
-  /** How long the service may take: some of the client's time is kept for the way back. */
+  /**
+   * Returns how long the service may take. Some of the client's timeout is reserved for the return
+   * trip.
+   */
   public static long timeoutMillis(ClientRequest message) {
     long asked = message.timeoutMillis == ABSENT ? DEFAULT_TIMEOUT_MILLIS : message.timeoutMillis;
     require(asked > 0, "\"timeoutMs\" must be 1 or more");
@@ -132,7 +135,7 @@ public record RequestValidator(Rights rights) {
         board, Math.max(0, message.after), (int) Math.min(limit, MAX_HISTORY_EVENTS));
   }
 
-  /** Whoever may watch a board may be seen on it. */
+  /** Validates a presence update. Any client that may watch a board may announce presence on it. */
   public Presence presence(ClientRequest message) {
     String board = readable(message.board);
     String client = message.client;
@@ -203,7 +206,10 @@ public record RequestValidator(Rights rights) {
     return id;
   }
 
-  /** Half a surrogate pair has no UTF-8, so two clients that differed there would become one. */
+  /**
+   * A lone surrogate has no UTF-8 encoding, so two client names that differed only there would
+   * collide.
+   */
   private static boolean isText(String text, int maxChars) {
     int chars = 0;
     for (int i = 0; i < text.length(); chars++) {

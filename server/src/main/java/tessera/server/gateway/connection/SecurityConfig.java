@@ -7,13 +7,15 @@ import tessera.base.Address;
 import tessera.server.auth.Tokens;
 
 /**
- * What a client must get past to reach a gateway.
+ * A gateway's settings for authentication, TLS and cross-origin requests.
  *
- * @param tls null if clients speak plain HTTP
- * @param origins globs of the origins, beside the cluster's own, whose pages may call it
+ * @param tls null if clients use plain HTTP
+ * @param origins globs of the origins, besides the cluster's own, whose pages may call the gateway
  */
 public record SecurityConfig(Tokens tokens, @Nullable Tls tls, List<String> origins) {
-  /** Takes it that all of a cluster's servers have TLS, or none. */
+  /**
+   * Returns a server's URL, assuming that either all of a cluster's servers use TLS or none does.
+   */
   public String urlOf(Address server) {
     return (tls == null ? "http://" : "https://")
         + NetUtil.toSocketAddressString(server.host(), server.port());

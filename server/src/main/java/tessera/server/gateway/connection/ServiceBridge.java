@@ -19,9 +19,9 @@ import tessera.server.gateway.json.ResponseJson;
 import tessera.server.runtime.ServiceThread;
 
 /**
- * Where one event loop meets the service's thread. Calls go over one by one, through a bounded
- * queue. What comes back is gathered during a turn and crosses as one task, so the service's thread
- * wakes each loop at most once a turn, and never encodes JSON or writes to a client.
+ * Passes work between one event loop and the service's thread. Calls cross one at a time, through a
+ * bounded queue. Results are batched during a turn and cross back as one task, so the service's
+ * thread wakes each loop at most once per turn, and never encodes JSON or writes to a client.
  */
 public final class ServiceBridge {
   private static final Reply NO_OUTCOME =
@@ -40,7 +40,8 @@ public final class ServiceBridge {
   private List<Runnable> batch = new ArrayList<>();
 
   /**
-   * Owned by the loop, for the length of a batch. An event's watchers are told one after another.
+   * The last encoded event, which the loop keeps for the length of a batch. All watchers of an
+   * event receive it consecutively.
    */
   private @Nullable Encoded latest;
 
@@ -48,7 +49,7 @@ public final class ServiceBridge {
 
   private record Encoded(Event event, byte[] json) {}
 
-  /** Has the service call one of the two, now or later. */
+  /** A query to the service, which calls one of the two callbacks now or later. */
   public interface Question<T> {
     void put(Service service, Consumer<T> found, Consumer<Answer> failed);
   }
@@ -81,7 +82,10 @@ public final class ServiceBridge {
     }
   }
 
-  /** The same for the call that submits a request. Edits wait apart, and are the first to go. */
+  /**
+   * Like the other overload, for a call that submits a request. Edits wait in a separate queue, and
+   * are shed first.
+   */
   public void call(Request request, Consumer<Service> call, Consumer<Reply> refused) {
     if (!(request instanceof Request.Edit edit) || !thread.hasStarted()) {
       call(call, refused);
@@ -90,18 +94,24 @@ public final class ServiceBridge {
     }
   }
 
-  /** To be asked first: under overload most edits end here, and should cost nothing more. */
+  /**
+   * Returns whether the request must be shed. Call this first: under overload most edits end here,
+   * and should cost nothing more.
+   */
   public boolean turnsAway(Request request) {
     return request instanceof Request.Edit edit && thread.admissionQueue().turnsAway(edit);
   }
 
-  /** For a call that changes nothing, and so may be refused even while the service has it. */
-  public PendingCall ticket(Consumer<Reply> expired) {
+  /**
+   * Starts the deadline of a read-only call, which may be refused even while the service is working
+   * on it.
+   */
+  public PendingCall pendingCall(Consumer<Reply> expired) {
     return new PendingCall(
         timeouts, RequestValidator.USUAL_MILLIS, wasTaken -> expired.accept(behind()));
   }
 
-  public PendingCall ticket(Request request, long timeoutMillis, Consumer<Reply> expired) {
+  public PendingCall pendingCall(Request request, long timeoutMillis, Consumer<Reply> expired) {
     boolean onlyReads = onlyReads(request);
     return new PendingCall(
         timeouts,
@@ -118,27 +128,36 @@ public final class ServiceBridge {
         || request instanceof Command.Describe;
   }
 
-  /** Tells {@code reply} exactly once, on the loop. For HTTP, which has one answer at a time. */
+  /**
+   * Submits a request, and calls {@code reply} exactly once on the loop. It is for HTTP, which has
+   * one answer outstanding at a time.
+   */
   public void submit(Request request, long timeoutMillis, Consumer<Reply> reply) {
     if (turnsAway(request)) {
       reply.accept(shed());
       return;
     }
-    PendingCall ticket = ticket(request, timeoutMillis, reply);
-    Consumer<Reply> once = unlessAnswered(ticket, reply);
+    PendingCall pendingCall = pendingCall(request, timeoutMillis, reply);
+    Consumer<Reply> once = unlessAnswered(pendingCall, reply);
     Consumer<Reply> answer = given -> postCharged(ifAffordable(given), once);
-    call(request, service -> submitInTime(service, request, timeoutMillis, ticket, answer), once);
+    call(
+        request,
+        service -> submitInTime(service, request, timeoutMillis, pendingCall, answer),
+        once);
   }
 
-  public static <T> Consumer<T> unlessAnswered(PendingCall ticket, Consumer<T> answer) {
+  public static <T> Consumer<T> unlessAnswered(PendingCall pendingCall, Consumer<T> answer) {
     return given -> {
-      if (ticket.redeem()) {
+      if (pendingCall.claimAnswer()) {
         answer.accept(given);
       }
     };
   }
 
-  /** One turn may answer thousands of reads, so they count before the loop has seen any. */
+  /**
+   * Charges an answer's memory before posting it, since one turn may answer thousands of reads
+   * before the loop sees any.
+   */
   private void postCharged(Reply reply, Consumer<Reply> recipient) {
     long bytes = ResponseJson.bytes(reply.answer());
     inTransit.charge(bytes);
@@ -149,7 +168,10 @@ public final class ServiceBridge {
         });
   }
 
-  /** Only reads have large answers, and a read may be refused even after it was done. */
+  /**
+   * Replaces an answer with a refusal if there is no memory for it. Only reads have large answers,
+   * and a read may be refused even after it was done.
+   */
   private Reply ifAffordable(Reply reply) {
     return resources.unsent.hasRoomFor(ResponseJson.bytes(reply.answer()))
         ? reply
@@ -161,16 +183,16 @@ public final class ServiceBridge {
     inquire((service, found, unused) -> found.accept(question.apply(service)), answer, refused);
   }
 
-  /** As {@link #ask}, where the service may take its time. */
+  /** Like {@link #ask}, but the service may answer later. */
   public <T> void inquire(Question<T> question, Consumer<T> answer, Consumer<Reply> refused) {
-    PendingCall ticket = ticket(refused);
-    Consumer<Reply> failed = unlessAnswered(ticket, refused);
+    PendingCall pendingCall = pendingCall(refused);
+    Consumer<Reply> failed = unlessAnswered(pendingCall, refused);
     call(
         service -> {
-          if (ticket.take()) {
+          if (pendingCall.take()) {
             question.put(
                 service,
-                value -> post(() -> unlessAnswered(ticket, answer).accept(value)),
+                value -> post(() -> unlessAnswered(pendingCall, answer).accept(value)),
                 failure -> post(() -> failed.accept(new Reply(failure, null))));
           }
         },
@@ -195,7 +217,10 @@ public final class ServiceBridge {
         });
   }
 
-  /** Netty would log a bug and carry on, and clients would miss answers or see gaps. */
+  /**
+   * Runs a task, and crashes the server if it throws. Netty would log the bug and continue, and
+   * clients would miss answers or see gaps.
+   */
   static void orCrash(Runnable task) {
     try {
       task.run();
@@ -205,12 +230,12 @@ public final class ServiceBridge {
     }
   }
 
-  /** On the loop. */
+  /** Encodes an object. It must be called on the loop. */
   public byte[] encode(Consumer<JsonWriter> fields) {
     return writer.object(fields);
   }
 
-  /** On the loop. An event is encoded once for all of this loop's watchers. */
+  /** Encodes an event once for all of this loop's watchers. It must be called on the loop. */
   @SuppressWarnings("ReferenceEquality")
   public byte[] encode(Event event) {
     if (latest == null || latest.event() != event) {
@@ -225,17 +250,18 @@ public final class ServiceBridge {
   }
 
   /**
-   * On the service's thread. Time in the queue is the client's too, and a request that has used up
-   * half of it there is refused: the client can safely go elsewhere, and the queue drains.
+   * Submits a request, on the service's thread. Time in the queue counts against the client's
+   * timeout, and a request that has spent half of it there is refused: the client can safely retry
+   * elsewhere, and the queue drains.
    */
   public void submitInTime(
       Service service,
       Request request,
       long timeoutMillis,
-      PendingCall ticket,
+      PendingCall pendingCall,
       Consumer<Reply> reply) {
-    long waitedMillis = ticket.waitedMillis();
-    if (waitedMillis > timeoutMillis / 2 || !ticket.take()) {
+    long waitedMillis = pendingCall.waitedMillis();
+    if (waitedMillis > timeoutMillis / 2 || !pendingCall.take()) {
       reply.accept(behind());
     } else if (!(request instanceof Request.Edit edit)) {
       service.submit(request, timeoutMillis - waitedMillis, reply);

@@ -6,16 +6,20 @@ import io.netty.channel.WriteBufferWaterMark;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Takes memory back from a client that has stopped reading, when others need it. Nothing else
- * would: a connection is found too slow only as more is sent to it, and its board may be quiet.
+ * Closes the connection of a client that has stopped reading, when others need its memory. Nothing
+ * else would do so: a connection is otherwise found too slow only when more is sent to it, and its
+ * board may be idle.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 public // Nothing is to be done about a failed close.
 final class SlowReaderGuard extends ChannelInboundHandlerAdapter {
-  /** Asks a connection to say why it closes. If the client does not read that either, it is cut. */
+  /**
+   * Asks a connection to close and tell the client why. If the client does not read that either,
+   * the socket is closed.
+   */
   public static final Object STALLED = new Object();
 
-  /** Low, since what a writable channel holds is charged to nobody. */
+  /** The marks are low, because the bytes in a writable channel are not charged to any budget. */
   public static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(4 << 10, 8 << 10);
 
   static final int PATIENCE_SECONDS = 3;

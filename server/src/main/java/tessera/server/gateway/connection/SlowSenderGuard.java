@@ -9,10 +9,11 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds what one event loop holds of requests that have yet to arrive whole, which takes no token.
+ * Bounds the memory that one event loop spends on partly received requests, which even
+ * unauthenticated clients can send.
  *
- * <p>When that is too much, the connection that has gone longest without finishing a request is
- * closed. Refusing the newest would let a few hundred slow senders keep everybody out.
+ * <p>Over the bound, the connection that has gone longest without finishing a request is closed.
+ * Refusing the newest instead would let a few hundred slow senders lock everybody out.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 public // Nothing is to be done about a failed close.
@@ -39,7 +40,7 @@ final class SlowSenderGuard {
     return intake;
   }
 
-  /** What one connection is sending. Owned by the loop. */
+  /** Tracks the partly received input of one connection. The loop owns it. */
   public final class Intake {
     private final Channel channel;
     private long heldBytes;
@@ -56,7 +57,9 @@ final class SlowSenderGuard {
       account(0);
     }
 
-    /** Says how much memory the connection's input takes now, and whether more of it is owed. */
+    /**
+     * Records how much memory the connection's input now takes, and whether more input is expected.
+     */
     public void hold(long bytes, boolean isAwaited) {
       if (!channel.isOpen()) {
         return;
@@ -85,7 +88,7 @@ final class SlowSenderGuard {
       resources.slowSenders.increment();
       account(0);
       channel.close();
-      // Netty would let go only when the loop has read from every other socket that is ready.
+      // Netty would free the buffers only after the loop has read from every other ready socket.
       while (channel.pipeline().get(Holder.class) != null) {
         channel.pipeline().remove(Holder.class);
       }

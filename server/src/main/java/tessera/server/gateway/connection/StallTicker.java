@@ -40,7 +40,7 @@ final class StallTicker extends ChannelInboundHandlerAdapter {
     visit(0);
   }
 
-  /** Only that loop may use it. */
+  /** Returns a loop's detector, which only that loop may use. */
   public StallDetector detectorOf(EventExecutor executor) {
     return loops.stream()
         .filter(loop -> loop.executor().equals(executor))

@@ -21,7 +21,7 @@ import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 
-/** Encrypts clients' connections, under a certificate that can be replaced while they last. */
+/** Encrypts clients' connections. The certificate can be replaced without closing them. */
 public final class Tls {
   private static final String INSIDE = "inside-tls";
 
@@ -38,13 +38,18 @@ public final class Tls {
 
   private static final int HANDSHAKE_THREADS = 2;
 
-  /** One more is closed at once: it would wait for longer than its client does. */
+  /**
+   * Beyond this a connection is closed at once, since its client would time out while it waited.
+   */
   private static final int MAX_WAITING_HANDSHAKES = 4096;
 
-  private static final int REHEARSAL_BYTES = 128 << 10;
-  private static final int REHEARSAL_STEPS = 32;
+  private static final int TEST_HANDSHAKE_BYTES = 128 << 10;
+  private static final int TEST_HANDSHAKE_STEPS = 32;
 
-  /** A handshake's signatures take milliseconds, for which no edit on the same loop should wait. */
+  /**
+   * A handshake's signatures take milliseconds, so they run off the event loop, where they would
+   * delay edits.
+   */
   private final Executor handshakes =
       new ThreadPoolExecutor(
           HANDSHAKE_THREADS,
@@ -61,7 +66,10 @@ public final class Tls {
     context = contextOf(chain, key);
   }
 
-  /** For later connections. If it throws, the present certificate stays. */
+  /**
+   * Replaces the certificate for new connections. If this throws, the current certificate stays in
+   * use.
+   */
   public void renew(String chain, String key) throws SSLException {
     context = contextOf(chain, key);
   }
@@ -88,7 +96,7 @@ public final class Tls {
               .protocols("TLSv1.3", "TLSv1.2")
               .ciphers(CIPHERS)
               .build();
-      rehearse(context);
+      testHandshake(context);
       return context;
     } catch (IllegalArgumentException e) {
       throw new SSLException(e.getMessage());
@@ -96,10 +104,10 @@ public final class Tls {
   }
 
   /**
-   * Shakes hands with itself, in memory. Nothing else tells that a key is not the certificate's, as
-   * it is not between the two writes of a renewal.
+   * Performs a handshake in memory. This is the only way to detect that the key does not match the
+   * certificate, as happens between the two file writes of a renewal.
    */
-  private static void rehearse(SslContext context) throws SSLException {
+  private static void testHandshake(SslContext context) throws SSLException {
     SSLEngine server = context.newEngine(ByteBufAllocator.DEFAULT);
     SSLEngine client =
         SslContextBuilder.forClient()
@@ -107,12 +115,12 @@ public final class Tls {
             .endpointIdentificationAlgorithm(null)
             .build()
             .newEngine(ByteBufAllocator.DEFAULT);
-    var toServer = ByteBuffer.allocate(REHEARSAL_BYTES);
-    var toClient = ByteBuffer.allocate(REHEARSAL_BYTES);
+    var toServer = ByteBuffer.allocate(TEST_HANDSHAKE_BYTES);
+    var toClient = ByteBuffer.allocate(TEST_HANDSHAKE_BYTES);
     client.beginHandshake();
     server.beginHandshake();
     try {
-      for (int step = 0; step < REHEARSAL_STEPS; step++) {
+      for (int step = 0; step < TEST_HANDSHAKE_STEPS; step++) {
         step(client, toClient, toServer);
         step(server, toServer, toClient);
       }
@@ -126,7 +134,7 @@ public final class Tls {
       case NEED_TASK -> engine.getDelegatedTask().run();
       case NEED_WRAP -> engine.wrap(ByteBuffer.allocate(0), out);
       case NEED_UNWRAP -> {
-        engine.unwrap(in.flip(), ByteBuffer.allocate(REHEARSAL_BYTES));
+        engine.unwrap(in.flip(), ByteBuffer.allocate(TEST_HANDSHAKE_BYTES));
         in.compact();
       }
       default -> {}

@@ -12,9 +12,10 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 
 /**
- * What a WebSocket has yet to send. Messages that are added together leave as one frame and one
- * system call, which costs far more than everything else that is done for them. They are copied
- * only when the socket has room, so a slow watcher's backlog shares its events with the others'.
+ * Buffers a WebSocket's outgoing messages. Messages that are added together are sent as one frame
+ * with one system call, since that call costs far more than all other work on them. They are copied
+ * only when the socket has room, so a slow watcher's backlog shares its event bytes with other
+ * watchers.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 public // A failed write closes the channel.
@@ -25,18 +26,18 @@ final class WebSocketWriteBuffer {
   private static final int FINAL_TEXT_FRAME = 0x81;
   private static final int MAX_HEADER_BYTES = 10;
 
-  /** How long a client has to come back and read why it was closed. */
+  /** How long a client has to read the reason why its connection was closed. */
   private static final int LINGER_SECONDS = 120;
 
-  private record Letter(long charge, byte[] json) {}
+  private record Message(long charge, byte[] json) {}
 
   private final Channel channel;
   private final ChannelHandlerContext nearestToSocket;
   private final ConnectionMemoryBudget.Account account;
   private final WriteFlusher flusher;
-  private final Queue<Letter> letters = new ArrayDeque<>();
+  private final Queue<Message> messages = new ArrayDeque<>();
 
-  /** For what the channel has taken, and may still hold. */
+  /** The charge for the bytes that were written to the channel, which it may still be holding. */
   private long writtenCharge;
 
   private boolean flushingSoon;
@@ -60,11 +61,11 @@ final class WebSocketWriteBuffer {
     if (closed) {
       account.release(charge);
     } else {
-      letters.add(new Letter(charge, json));
+      messages.add(new Message(charge, json));
     }
   }
 
-  /** After the task in hand, which may have more to add. */
+  /** Flushes after the current task, which may add more messages. */
   public void flushSoon() {
     if (!flushingSoon) {
       flushingSoon = true;
@@ -72,7 +73,7 @@ final class WebSocketWriteBuffer {
     }
   }
 
-  /** Within a few milliseconds, or with whatever is flushed before then. */
+  /** Flushes within a few milliseconds, or with any earlier flush. */
   public void flushLater() {
     if (!flushingSoon && !flushingLater) {
       flushingLater = true;
@@ -80,17 +81,18 @@ final class WebSocketWriteBuffer {
     }
   }
 
-  void onPatienceEnded() {
+  void onDelayElapsed() {
     flushingLater = false;
     flush();
   }
 
   void flush() {
     flushingSoon = false;
-    while (!letters.isEmpty() && channel.isWritable()) {
+    while (!messages.isEmpty() && channel.isWritable()) {
       nearestToSocket.writeAndFlush(nextFrame(), channel.voidPromise());
     }
-    // A channel that is writable holds next to nothing. When it becomes so, we are flushed again.
+    // A writable channel holds almost nothing. When it becomes writable, this method is called
+    // again.
     if (writtenCharge > 0 && channel.isWritable()) {
       account.release(writtenCharge);
       writtenCharge = 0;
@@ -100,12 +102,12 @@ final class WebSocketWriteBuffer {
   private ByteBuf nextFrame() {
     int count = 0;
     int bytes = 0;
-    for (Letter letter : letters) {
-      if (count > 0 && bytes + letter.json().length > FRAME_BYTES) {
+    for (Message message : messages) {
+      if (count > 0 && bytes + message.json().length > FRAME_BYTES) {
         break;
       }
       count++;
-      bytes += letter.json().length;
+      bytes += message.json().length;
     }
     boolean isArray = count > 1;
     ByteBuf frame = emptyFrame(isArray ? bytes + count + 1 : bytes);
@@ -113,9 +115,9 @@ final class WebSocketWriteBuffer {
       if (isArray) {
         frame.writeByte(i == 0 ? '[' : ',');
       }
-      Letter letter = letters.remove();
-      frame.writeBytes(letter.json());
-      writtenCharge += letter.charge();
+      Message message = messages.remove();
+      frame.writeBytes(message.json());
+      writtenCharge += message.charge();
     }
     return isArray ? frame.writeByte(']') : frame;
   }
@@ -137,9 +139,9 @@ final class WebSocketWriteBuffer {
       return;
     }
     flush();
-    dropLetters();
-    // Only our half: closing both with requests unread would reset the connection, and could take
-    // the reason with it.
+    dropMessages();
+    // Only the output is shut down. A full close with requests unread would reset the connection,
+    // and the client could lose the reason.
     channel
         .writeAndFlush(new CloseWebSocketFrame(status, reason))
         .addListener(written -> ((DuplexChannel) channel).shutdownOutput());
@@ -148,16 +150,16 @@ final class WebSocketWriteBuffer {
     channel.closeFuture().addListener(done -> linger.cancel(false));
   }
 
-  /** The channel has closed. */
+  /** Drops everything, because the channel has closed. */
   public void discard() {
-    dropLetters();
+    dropMessages();
     account.release(writtenCharge);
     writtenCharge = 0;
   }
 
-  private void dropLetters() {
+  private void dropMessages() {
     closed = true;
-    letters.forEach(letter -> account.release(letter.charge()));
-    letters.clear();
+    messages.forEach(message -> account.release(message.charge()));
+    messages.clear();
   }
 }

@@ -6,22 +6,22 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Flushes one event loop's {@link WebSocketWriteBuffer}es, with one task for all that are due.
- * Owned by the loop.
+ * Flushes the {@link WebSocketWriteBuffer}s of one event loop, with one task for all that are due.
+ * That loop owns it.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The timer is never cancelled.
 final class WriteFlusher {
-  /** On a busy server an event waits for company for one or two of these. */
+  /** On a busy server an event waits one or two of these periods, to be batched with others. */
   private static final long ROUND_MICROS = 3_000;
 
   private final ScheduledExecutorService loop;
 
-  // An outbox is at most once among the soon, and once among the others.
+  // A buffer is in each of these queues at most once.
   private final Queue<WebSocketWriteBuffer> soon = new ArrayDeque<>();
   private final Queue<WebSocketWriteBuffer> later = new ArrayDeque<>();
 
   /** How many of {@link #later} have waited for a whole round by the end of this one. */
-  private int ripe;
+  private int due;
 
   private boolean isRoundUnderWay;
 
@@ -29,7 +29,7 @@ final class WriteFlusher {
     this.loop = loop;
   }
 
-  /** After the task in hand, which may have more to add. */
+  /** Flushes the buffer after the current task, which may add more messages. */
   void flushSoon(WebSocketWriteBuffer writeBuffer) {
     if (soon.isEmpty()) {
       loop.execute(this::flushAllSoon);
@@ -51,14 +51,14 @@ final class WriteFlusher {
   private void beginRound() {
     if (!isRoundUnderWay && !later.isEmpty()) {
       isRoundUnderWay = true;
-      ripe = later.size();
+      due = later.size();
       loop.schedule(this::endRound, ROUND_MICROS, TimeUnit.MICROSECONDS);
     }
   }
 
   private void endRound() {
-    for (; ripe > 0; ripe--) {
-      later.remove().onPatienceEnded();
+    for (; due > 0; due--) {
+      later.remove().onDelayElapsed();
     }
     isRoundUnderWay = false;
     beginRound();

@@ -14,7 +14,7 @@ import tessera.server.gateway.json.ClientRequest;
 import tessera.server.gateway.json.NameSyntax;
 
 /**
- * Makes {@link Command}s of an admin's requests, or throws a {@link
+ * Converts an admin's requests to {@link Command}s, or throws a {@link
  * tessera.server.gateway.json.RequestDeniedException}.
  */
 public final class CommandParser {

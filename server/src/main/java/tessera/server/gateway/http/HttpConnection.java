@@ -65,7 +65,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   /** Longer than any request may take. */
   private static final int MAX_IDLE_SECONDS = 600;
 
-  /** An oversize body is read on to this much: a client that is cut off never sees the 413. */
+  /**
+   * An oversize body is read and discarded up to this size, because a client that is disconnected
+   * never sees the 413.
+   */
   private static final long MAX_DISCARDED_BYTES = 128 << 20;
 
   /** A request, as far as it has arrived. */
@@ -100,7 +103,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   private @Nullable Incoming arriving;
   private boolean serving;
 
-  /** What the requests that wait or are being served hold. */
+  /** The memory held by the requests that are waiting or being served. */
   private long arrivedBytes;
 
   /** When reading was last turned off, because pipelined requests were waiting. */
@@ -190,7 +193,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
             : "this is not HTTP/1.1; check the request's first line, its headers and its length");
   }
 
-  /** Answers, and closes: there is no telling where the next request would begin. */
+  /** Answers with an error and closes, since the start of the next request cannot be found. */
   private void giveUp(
       ChannelHandlerContext context, Incoming request, RequestDeniedException denial) {
     request.denial = denial;
@@ -249,7 +252,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   private void respond(ChannelHandlerContext context, Incoming request, FullHttpResponse response) {
     origins.share(request.head, response);
     if ((leaving || stamper.hasRefused()) && waiting.isEmpty()) {
-      // The client's next connection may be balanced to another server, and holds no old bytes.
+      // The client's next connection may be balanced to another server, and will hold no stale
+      // bytes.
       request.keepAlive = false;
       inputEnded = true;
     }
@@ -276,7 +280,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     } else if (waiting.isEmpty()) {
       resume(context);
     } else {
-      // Later, or a long pipeline of requests that are answered at once would overflow the stack.
+      // This is deferred, or many pipelined requests that are answered at once would overflow the
+      // stack.
       context.executor().execute(() -> resume(context));
     }
   }
@@ -329,7 +334,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    // What TLS could not decode is the client's mistake, and quoting it could log a token.
+    // Input that TLS could not decode is the client's mistake, and logging it could leak a token.
     if (!(cause instanceof IOException || cause instanceof DecoderException)) {
       LOG.error("Closing the connection from {}", context.channel().remoteAddress(), cause);
     }

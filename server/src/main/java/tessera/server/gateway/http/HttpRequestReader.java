@@ -9,21 +9,23 @@ import io.netty.handler.codec.http.HttpRequestDecoder;
 import java.util.List;
 import tessera.server.gateway.connection.SlowSenderGuard;
 
-/** Netty's decoder of HTTP, which also tells how much memory it holds. */
+/** Netty's HTTP request decoder, extended to report how much memory it holds. */
 public final class HttpRequestReader extends HttpRequestDecoder implements SlowSenderGuard.Holder {
-  // What the objects take, beside their text.
+  // These estimate the overhead of the objects, excluding their text.
   private static final int HEAD_BYTES = 512;
   private static final int HEADER_BYTES = 128;
 
-  /** At worst: a header may be four bytes long. */
+  /** This is the worst case, in which each header is four bytes long. */
   private static final int BYTES_PER_HEADER_BYTE = HEADER_BYTES / 4;
 
   private static final int MAX_HEADER_BYTES = 32 << 10;
 
-  /** Netty keeps a buffer as long as the longest line. Up to this, any connection may have one. */
+  /**
+   * Netty keeps a buffer as long as the longest line. Up to this size, that buffer is not charged.
+   */
   private static final int USUAL_LINE_BYTES = 2 << 10;
 
-  /** Of a head, or of trailers, that is not yet passed on. */
+  /** The bytes parsed of a request head, or of trailers, that has not yet been passed on. */
   private long parsedBytes;
 
   private long longestStepBytes;
@@ -45,7 +47,7 @@ public final class HttpRequestReader extends HttpRequestDecoder implements SlowS
     longestStepBytes = Math.max(longestStepBytes, consumed);
   }
 
-  /** About what a head takes once it is passed on. */
+  /** Estimates the memory of a request head once it has been passed on. */
   static long heldBytes(HttpRequest head) {
     long bytes = (long) HEAD_BYTES + head.uri().length();
     for (var headers = head.headers().iteratorCharSequence(); headers.hasNext(); ) {

@@ -18,7 +18,7 @@ import tessera.server.gateway.json.JsonWriter;
 import tessera.server.gateway.json.RequestDeniedException;
 import tessera.server.gateway.json.ResponseJson;
 
-/** Makes HTTP responses. */
+/** Builds HTTP responses. */
 public final class HttpResponses {
   private HttpResponses() {}
 
@@ -34,7 +34,7 @@ public final class HttpResponses {
     return response;
   }
 
-  /** An error that only HTTP knows. */
+  /** Builds an error that exists only in the HTTP API. */
   static FullHttpResponse invalid(HttpResponseStatus status, String reason, String message) {
     return json(status, json -> ResponseJson.error(json, "invalid", reason, message));
   }
@@ -48,7 +48,7 @@ public final class HttpResponses {
         HttpResponseStatus.OK, contentType, ByteBufUtil.writeUtf8(ByteBufAllocator.DEFAULT, text));
   }
 
-  /** Any answer, as it would travel between servers. */
+  /** Builds a response with an answer in the binary encoding that servers use among themselves. */
   static FullHttpResponse encoded(Answer answer) {
     var out = new Encoder();
     AnswerCodec.write(answer, out);

@@ -40,7 +40,7 @@ import tessera.server.gateway.json.RequestDeniedException;
 import tessera.server.gateway.json.RequestJsonReader;
 import tessera.server.gateway.json.ResponseJson;
 
-/** The HTTP API. */
+/** Routes each request of the HTTP API to its handler. */
 public final class HttpRoutes {
   private static final String READINESS_PATH = "/readyz";
   static final String WEBSOCKET_PATH = "/v1/ws";
@@ -130,7 +130,7 @@ public final class HttpRoutes {
     return new Route(method, path, exchange -> exchange.command(reader));
   }
 
-  /** Tells {@code respond} exactly once, perhaps before it returns. */
+  /** Calls {@code respond} exactly once, possibly before returning. */
   void serve(
       HttpRequest head,
       byte[] body,
@@ -407,7 +407,7 @@ public final class HttpRoutes {
           reply -> respond.accept(HttpResponses.of(reply)));
     }
 
-    /** Goes back to the service for each slice, so that it serves edits in between. */
+    /** Makes a separate call to the service for each slice, so that edits are served in between. */
     private <T> void gather(
         Function<Service, Iterator<T>> slices,
         Consumer<T> collect,

@@ -8,7 +8,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 
-/** The description of {@link HttpRoutes}. It is written by hand, and tests keep it true. */
+/**
+ * Serves the OpenAPI description of {@link HttpRoutes}. It is written by hand, and tests check it
+ * against the routes.
+ */
 public final class OpenApi {
   public static final String TEXT = read();
 

@@ -26,11 +26,12 @@ import tessera.server.auth.Globs;
 import tessera.server.gateway.json.RequestDeniedException;
 
 /**
- * Which sites' pages may call this server: the cluster's own, and those that the operator names.
+ * The CORS policy. Pages may call this server if they come from the cluster itself, or from an
+ * origin that the operator names.
  *
- * <p>This is a second line. A request's only authority is its bearer token, which a browser never
- * adds by itself as it would a cookie. But a foreign page must not be able to use a visitor's
- * browser to probe a private network, or to try a stolen token from inside it.
+ * <p>This is defence in depth. A request's only authority is its bearer token, which a browser
+ * never adds automatically as it does a cookie. But a foreign page must not be able to use a
+ * visitor's browser to probe a private network, or to try a stolen token from inside it.
  */
 public final class OriginPolicy {
   private static final int REMEMBER_SECONDS = 7200;
@@ -43,26 +44,37 @@ public final class OriginPolicy {
   private final List<String> named;
   private final boolean isLocal;
   private volatile Set<String> servers = Set.of();
-  private volatile boolean hasMetStranger;
+  private volatile boolean hasRefusedOrigin;
 
-  /** A server that {@code isLocal} listens on loopback, and takes pages from there on any port. */
+  /**
+   * If {@code isLocal}, the server listens on loopback, and accepts pages from any loopback port.
+   */
   public OriginPolicy(List<String> named, boolean isLocal) {
     this.named = named.stream().map(OriginPolicy::normal).toList();
     this.isLocal = isLocal;
   }
 
-  /** A large fleet's list is fetched again only once a page has been turned away. */
+  /**
+   * Returns whether to refresh the list of servers. A large fleet's list is refreshed only after an
+   * origin has been refused.
+   */
   public boolean wantsServers() {
-    return servers.size() <= FEW_SERVERS || hasMetStranger;
+    return servers.size() <= FEW_SERVERS || hasRefusedOrigin;
   }
 
-  /** A page that came from one server turns to another when that one fails. */
+  /**
+   * Permits the origins of all the cluster's servers, since a page that came from one fails over to
+   * another.
+   */
   public void onServers(Stream<String> urls) {
-    hasMetStranger = false;
+    hasRefusedOrigin = false;
     servers = urls.map(OriginPolicy::normal).collect(Collectors.toSet());
   }
 
-  /** Only browsers send an origin, and a page cannot make them leave it out or change it. */
+  /**
+   * Returns whether the request's origin is allowed. Only browsers send an origin, and a page
+   * cannot make them omit or change it.
+   */
   boolean permit(HttpRequest request) {
     String origin = request.headers().get(ORIGIN);
     boolean isPermitted =
@@ -72,7 +84,7 @@ public final class OriginPolicy {
             || (isLocal && LOOPBACK.matcher(origin).matches())
             || Globs.anyMatches(named, origin);
     if (!isPermitted) {
-      hasMetStranger = true;
+      hasRefusedOrigin = true;
     }
     return isPermitted;
   }
@@ -99,7 +111,7 @@ public final class OriginPolicy {
     return response;
   }
 
-  /** Lets the page that asked read the response, if it may. */
+  /** Adds the CORS headers that let a permitted page read the response. */
   void share(HttpRequest request, FullHttpResponse response) {
     String origin = request.headers().get(ORIGIN);
     if (origin != null && permit(request)) {
@@ -107,7 +119,7 @@ public final class OriginPolicy {
     }
   }
 
-  /** As a browser spells it. */
+  /** Normalises a URL to the form in which a browser sends an origin. */
   private static String normal(String url) {
     return url.toLowerCase(Locale.ROOT).replaceFirst("^(http://.*):80$|^(https://.*):443$", "$1$2");
   }

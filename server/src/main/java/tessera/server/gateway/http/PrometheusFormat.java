@@ -13,13 +13,13 @@ import java.util.Comparator;
 import java.util.Objects;
 import tessera.base.Metrics;
 
-/** Prometheus's text format, for the core's figures and for the JVM's. */
+/** Writes the service's and the JVM's metrics in Prometheus's text format. */
 final class PrometheusFormat {
   static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
 
   private PrometheusFormat() {}
 
-  /** On the service's thread. */
+  /** Must be called on the service's thread. */
   static String service(Metrics metrics) {
     var text = new StringBuilder();
     for (Metrics.Metric metric : metrics.all()) {
@@ -28,7 +28,10 @@ final class PrometheusFormat {
     return text.toString();
   }
 
-  /** On any other: the first call loads the JVM's management classes, which takes a while. */
+  /**
+   * Must not be called on the service's thread: the first call loads the JVM's management classes,
+   * which is slow.
+   */
   static String process() {
     var text = new StringBuilder();
     append(
@@ -59,7 +62,7 @@ final class PrometheusFormat {
     return ManagementFactory.getPlatformMXBeans(GarbageCollectorMXBean.class).stream()
         .map(GarbageCollectorMXBean::getLastGcInfo)
         .filter(Objects::nonNull)
-        .filter(collection -> heapAfter(collection) > 0) // ZGC's pauses measure nothing.
+        .filter(collection -> heapAfter(collection) > 0) // ZGC's pauses report no usage.
         .max(Comparator.comparingLong(GcInfo::getEndTime))
         .map(PrometheusFormat::heapAfter)
         .orElseGet(() -> ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed());

@@ -26,9 +26,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The planners' page, as {@code web/board} builds it.
+ * Serves the planners' page, as {@code web/board} builds it.
  *
- * <p>Its files are read once, at the start. A request only looks its path up in that table, so no
+ * <p>Its files are read once, at startup. A request only looks up its path in that table, so no
  * path can reach any other file, and no gateway thread waits for a disk.
  */
 public final class StaticFiles {
@@ -58,10 +58,10 @@ public final class StaticFiles {
   }
 
   /**
-   * Reads the page, and writes into it what it must know of this cluster.
+   * Reads the page, and inserts this cluster's settings into it.
    *
-   * @param fallbacks the servers that the page turns to when this one fails
-   * @param devControls where {@code tessera dev} takes orders, if it started this server
+   * @param fallbacks the servers that the page fails over to
+   * @param devControls the URL of the controls of {@code tessera dev}, if it started this server
    */
   public static StaticFiles read(Path folder, List<String> fallbacks, @Nullable String devControls)
       throws IOException {
@@ -91,7 +91,10 @@ public final class StaticFiles {
         assets, policy(Stream.concat(fallbacks.stream(), Stream.ofNullable(devControls))));
   }
 
-  /** Even a script that got in could load nothing, and send the token only to the cluster. */
+  /**
+   * Builds the content security policy. Even an injected script could load nothing, and could send
+   * the token only to the cluster.
+   */
   private static String policy(Stream<String> urls) {
     String others =
         urls.map(url -> url.replaceFirst("\\[.*]", "*")) // A policy cannot name an IPv6 address.

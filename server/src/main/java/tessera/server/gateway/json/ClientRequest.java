@@ -6,13 +6,13 @@ import tessera.api.Request;
 
 /**
  * The fields of one request as a client sent them, by HTTP or WebSocket, with only their types
- * checked. JSON's fields come in any order, so what they mean is left to {@link
+ * checked. JSON fields come in any order, so their meaning is checked afterwards by {@link
  * tessera.server.gateway.connection.RequestValidator}.
  */
 public final class ClientRequest {
   public static final int MAX_BYTES = 256 << 10;
 
-  /** For numbers, none of which may be negative. */
+  /** Marks a numeric field that was omitted. No valid value is negative. */
   public static final long ABSENT = -1;
 
   public int bytes;
@@ -49,7 +49,10 @@ public final class ClientRequest {
 
   private @Nullable RequestDeniedException flaw;
 
-  /** Keeps the first flaw and lets reading go on: the {@code ref} to answer may be yet to come. */
+  /**
+   * Records the first error and lets parsing continue, since the {@code ref} for the answer may
+   * come later.
+   */
   void flaw(RequestDeniedException denial) {
     if (flaw == null) {
       flaw = denial;

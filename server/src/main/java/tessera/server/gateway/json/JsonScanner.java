@@ -9,15 +9,15 @@ import java.util.BitSet;
 import java.util.HexFormat;
 
 /**
- * JSON's syntax (RFC 8259), checked in place on UTF-8. Most of a request is an application's
- * operations, which need only be checked and copied, and a general parser spends most of its time
- * on what we would then throw away. Broken syntax is a {@link RequestDeniedException}, and ends the
- * scan.
+ * Checks JSON syntax (RFC 8259) in place on UTF-8 bytes. Most of a request is an application's
+ * operations, which need only be checked and copied, and a general parser would spend most of its
+ * time building values that are then discarded. A syntax error throws a {@link
+ * RequestDeniedException}, and ends the scan.
  */
 final class JsonScanner {
   static final int END = -1;
 
-  // Jackson's limits, so that an application that uses it can read whatever we let through.
+  // These are Jackson's limits, so that an application that uses it can read whatever is accepted.
   private static final int MAX_NUMBER_BYTES = 1_000;
   private static final int MAX_NAME_BYTES = 50_000;
 
@@ -56,7 +56,7 @@ final class JsonScanner {
     return !take(in[at++] == '{' ? '}' : ']');
   }
 
-  /** After an element: whether another follows, and not {@code closer}. */
+  /** After an element, returns true if a comma follows and false if {@code closer} does. */
   boolean hasMore(char closer) {
     if (take(',')) {
       return true;
@@ -87,7 +87,7 @@ final class JsonScanner {
     return new String(in, start, at - start, UTF_8);
   }
 
-  /** Reads a number, and gives -1 unless it is whole, 0 or more, and fits. */
+  /** Reads a number, and returns -1 unless it is a non-negative integer that fits in a long. */
   long count() {
     boolean signed = peek() == '-';
     int start = signed ? at + 1 : at;
@@ -103,7 +103,7 @@ final class JsonScanner {
     return signed && count > 0 ? -1 : count;
   }
 
-  /** Steps over a value. Without recursion, so that it can go on past {@code maxDepth}. */
+  /** Skips a value. It uses no recursion, so that it can continue past {@code maxDepth}. */
   void skipValue(int maxDepth, Runnable onTooDeep) {
     var isObject = new BitSet();
     int depth = 0;
@@ -194,14 +194,14 @@ final class JsonScanner {
     }
   }
 
-  /** Gives where the name ended. */
+  /** Skips a name and its colon, and returns the offset at which the name ended. */
   private int skipName() {
     require(peek() == '"', "a name in double quotes");
     int start = at;
     skipString();
     int end = at;
     require(end - start <= MAX_NAME_BYTES, "a shorter name");
-    // Jackson fails on half a pair in a name, and a watcher would lose the whole frame with it.
+    // Jackson fails on a lone surrogate in a name, and a watcher would then lose the whole frame.
     require(
         latestEscape < start || UTF_8.newEncoder().canEncode(text(start, end)),
         "whole surrogate pairs in a name");
@@ -245,7 +245,10 @@ final class JsonScanner {
     }
   }
 
-  /** Operations go on to watchers in text frames, where one bad byte makes a browser hang up. */
+  /**
+   * Operations are forwarded to watchers in text frames, where one invalid byte makes a browser
+   * disconnect.
+   */
   private void requireUtf8(int start) {
     try {
       UTF_8.newDecoder().decode(ByteBuffer.wrap(in, start, at - start));

@@ -10,7 +10,7 @@ import tessera.base.ServerId;
 import tools.jackson.core.io.JsonStringEncoder;
 
 /**
- * Writes JSON as UTF-8. Unlike Jackson's generator it takes a board's state and an edit's
+ * Writes JSON as UTF-8. Unlike Jackson's generator, it copies a board's state and an edit's
  * operations as the bytes that they already are.
  */
 public final class JsonWriter {
@@ -77,7 +77,7 @@ public final class JsonWriter {
     return this;
   }
 
-  /** Adds the fields of an object that is already compact JSON, and has some. */
+  /** Adds the fields of a non-empty object that is already compact JSON. */
   JsonWriter fieldsOf(byte[] object) {
     beforeValue();
     put(Arrays.copyOfRange(object, 1, object.length - 1));

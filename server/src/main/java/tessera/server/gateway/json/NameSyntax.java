@@ -2,7 +2,10 @@ package tessera.server.gateway.json;
 
 import java.util.regex.Pattern;
 
-/** The form of boards' ids and servers' names: safe in a URL, a file name and a log line. */
+/**
+ * The syntax of board ids and server names, which makes them safe in a URL, a file name and a log
+ * line.
+ */
 public final class NameSyntax {
   public static final Pattern PATTERN = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
 
@@ -10,7 +13,10 @@ public final class NameSyntax {
 
   private NameSyntax() {}
 
-  /** As {@link #PATTERN} says, which would be too slow for every edit. */
+  /**
+   * Checks what {@link #PATTERN} describes. The regex itself would be too slow to run for every
+   * edit.
+   */
   public static boolean isValid(String name) {
     for (int i = 0; i < name.length(); i++) {
       char c = name.charAt(i);

@@ -3,7 +3,10 @@ package tessera.server.gateway.json;
 import tessera.api.Answer;
 import tessera.api.StallDetector;
 
-/** A request that the gateway turns down by itself. The message says what to change. */
+/**
+ * Thrown when the gateway refuses a request without asking the service. The message says what to
+ * change.
+ */
 public final class RequestDeniedException extends RuntimeException {
   /** The gateway advises this pause in the refusals that it makes itself. */
   public static final int RETRY_AFTER_MILLIS = 100;
@@ -19,7 +22,7 @@ public final class RequestDeniedException extends RuntimeException {
     this.answer = answer;
   }
 
-  /** For a request that may be sound, but that this server can't judge yet. */
+  /** For a request that may be valid, but that this server cannot check yet. */
   public static RequestDeniedException forNow(String message) {
     return new RequestDeniedException(
         new Answer.Refused(Answer.Refused.Reason.CATCHING_UP, message, RETRY_AFTER_MILLIS),
@@ -44,7 +47,7 @@ public final class RequestDeniedException extends RuntimeException {
         "a request is at most 256 KiB; split it into smaller ones");
   }
 
-  /** Quotes a client's own words back to it, but not at any length. */
+  /** Quotes a client's input for an error message, truncating it if it is long. */
   public static String quote(String text) {
     return '"' + (text.length() <= 80 ? text : text.substring(0, 80) + "...") + '"';
   }

@@ -30,7 +30,10 @@ public final class RequestJsonReader {
     return messages.get(0);
   }
 
-  /** Reads a frame: an object, or an array of them. Broken syntax ends it with a flawed message. */
+  /**
+   * Reads a frame, which is an object or an array of them. A syntax error ends it with a message
+   * that carries the error.
+   */
   public static void readFrame(byte[] utf8, Consumer<ClientRequest> messages) {
     new RequestJsonReader(utf8).readAll(true, messages);
   }
@@ -75,7 +78,7 @@ public final class RequestJsonReader {
     messageStart = json.offset();
     for (boolean more = json.enter(); more; more = json.hasMore('}')) {
       String name = json.name();
-      // Elsewhere null means "left out", but it is a document like any other.
+      // In other fields null means "omitted", but for "init" it is a valid document.
       if (json.peek() == 'n' && !name.equals("init")) {
         skip();
       } else {
@@ -135,7 +138,10 @@ public final class RequestJsonReader {
     return parts;
   }
 
-  /** A frame's worth of tiny items would take twenty times its size, only to be turned down. */
+  /**
+   * Stops collecting once the request is too large. A frame full of tiny items would take twenty
+   * times its size in memory, only to be refused.
+   */
   private <T> void collect(List<T> items, T item) {
     if (json.offset() - messageStart <= ClientRequest.MAX_BYTES) {
       items.add(item);

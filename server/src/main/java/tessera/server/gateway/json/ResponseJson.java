@@ -14,9 +14,14 @@ import tessera.api.Service;
 import tessera.base.Address;
 import tessera.base.ServerId;
 
-/** How answers and events look to a client. Each method writes fields into an open object. */
+/**
+ * Writes answers and events in the JSON form that clients see. Each method writes fields into an
+ * open object.
+ */
 public final class ResponseJson {
-  /** About what a message takes beside its state or operations, as JSON or as objects. */
+  /**
+   * The approximate size of a message, as JSON or as objects, excluding its state or operations.
+   */
   public static final int ENVELOPE_BYTES = 256;
 
   private ResponseJson() {}
@@ -73,7 +78,10 @@ public final class ResponseJson {
     }
   }
 
-  /** A hold lasts a few milliseconds; whatever caused an abort, about as long as a failover. */
+  /**
+   * A hold lasts a few milliseconds, whereas the cause of an abort lasts about as long as a
+   * failover.
+   */
   private static int retryAfterMillis(Answer.Rejected rejected) {
     return rejected.reason().equals(Answer.Rejected.ABORTED) ? 100 : 5;
   }

@@ -17,11 +17,11 @@ import tessera.server.gateway.connection.PendingCall;
 import tessera.server.gateway.connection.ServiceBridge;
 
 /**
- * One WebSocket's watches, at most one a board. Owned by the connection's loop.
+ * One WebSocket's watches, at most one per board. The connection's event loop owns it.
  *
- * <p>A watch is cancelled here first, and events that are still on their way from the service's
- * thread are dropped as they arrive. That is why none follows the answer to an unwatch, and why a
- * second watch of a board never mixes with the first.
+ * <p>A watch is cancelled here first, and events that are still in transit from the service's
+ * thread are dropped as they arrive. So no event follows the answer to an unwatch, and the events
+ * of a second watch of a board never mix with those of the first.
  */
 public final class ConnectionWatches {
 
@@ -57,7 +57,7 @@ public final class ConnectionWatches {
     byBoard.put(board, subscription);
     bridge.call(
         service -> subscription.start(service, after, local),
-        ServiceBridge.unlessAnswered(subscription.ticket, subscription::refuse));
+        ServiceBridge.unlessAnswered(subscription.pendingCall, subscription::refuse));
   }
 
   void cancel(String board) {
@@ -77,7 +77,7 @@ public final class ConnectionWatches {
   private final class Subscription {
     private final String ref;
     private final String board;
-    private final PendingCall ticket = bridge.ticket(this::onExpired);
+    private final PendingCall pendingCall = bridge.pendingCall(this::onExpired);
     private volatile boolean cancelled;
 
     // Owned by the service's thread.
@@ -90,7 +90,7 @@ public final class ConnectionWatches {
     }
 
     void start(Service service, OptionalLong after, boolean local) {
-      if (!ticket.take()) {
+      if (!pendingCall.take()) {
         return;
       }
       if (!sender.hasRoomForBoard()) {
@@ -105,7 +105,7 @@ public final class ConnectionWatches {
 
     private void answer(Reply reply) {
       answered = true;
-      sender.postAnswer(ref, ticket, reply);
+      sender.postAnswer(ref, pendingCall, reply);
       if (!(reply.answer() instanceof Answer.Watching)) {
         bridge.post(this::forget);
       } else if (cancelled) {
@@ -134,7 +134,10 @@ public final class ConnectionWatches {
       bridge.thread().execute(this::stop);
     }
 
-    /** Not before the answer, which the client is owed even for a watch that it has given up. */
+    /**
+     * Cancels the watch, but not before it is answered: the client must get an answer even for a
+     * watch that it has cancelled.
+     */
     private void stop() {
       if (answered && watch != null) {
         watch.cancel();

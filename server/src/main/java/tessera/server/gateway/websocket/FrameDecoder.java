@@ -16,9 +16,9 @@ import org.jspecify.annotations.Nullable;
 import tessera.server.gateway.connection.SlowSenderGuard;
 
 /**
- * Netty's decoder of WebSocket frames, which also joins the fragments of a text and accounts for
- * what it holds. Fragments are copied: Netty's aggregator keeps the buffers that they came in, so
- * that a fragment of one byte could pin 64 KiB.
+ * Netty's WebSocket frame decoder, extended to reassemble fragmented text messages and to account
+ * for the memory that it holds. Fragments are copied, because Netty's aggregator retains the
+ * buffers that they arrived in, so that a one-byte fragment could pin 64 KiB.
  */
 public final class FrameDecoder extends WebSocket13FrameDecoder implements SlowSenderGuard.Holder {
 
@@ -64,7 +64,7 @@ public final class FrameDecoder extends WebSocket13FrameDecoder implements SlowS
     ByteBuf text = fragment instanceof TextWebSocketFrame ? Unpooled.buffer() : fragments;
     fragments = null;
     if (text == null) {
-      return; // Of a message that was binary or too long, for which the connection is closing.
+      return; // Its message was binary or too long, so the connection is closing.
     } else if (text.readableBytes() + fragment.content().readableBytes() > MAX_FRAME_BYTES) {
       throw new TooLongFrameException();
     }

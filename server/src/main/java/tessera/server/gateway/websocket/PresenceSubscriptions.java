@@ -13,16 +13,16 @@ import tessera.server.gateway.json.RequestDeniedException;
 import tessera.server.gateway.json.ResponseJson;
 
 /**
- * The boards whose presence one WebSocket takes part in: from its first {@code presence} request
- * there, until it unwatches the board. Owned by the connection's loop.
+ * The boards in whose presence one WebSocket participates. It joins with its first {@code presence}
+ * request for a board, and leaves when it unwatches the board. The connection's event loop owns it.
  */
 final class PresenceSubscriptions {
-  static final int MAX_SEATS = 256;
+  static final int MAX_BOARDS = 256;
 
   private final Channel channel;
   private final ServiceBridge bridge;
   private final WebSocketSender sender;
-  private final Map<String, Place> byBoard = new HashMap<>();
+  private final Map<String, Subscription> byBoard = new HashMap<>();
 
   PresenceSubscriptions(Channel channel, ServiceBridge bridge, WebSocketSender sender) {
     this.channel = channel;
@@ -34,31 +34,31 @@ final class PresenceSubscriptions {
     return byBoard.keySet();
   }
 
-  /** The answer says only that the request was sound: presence may be dropped at any step. */
+  /** The answer says only that the request was valid, since presence may be dropped at any step. */
   void announce(String ref, Presence presence, Set<String> watched) {
     String board = presence.board();
     if (!watched.contains(board)) {
       throw RequestDeniedException.malformed("presence is for watchers; first watch " + board);
     }
-    if (byBoard.size() >= MAX_SEATS && !byBoard.containsKey(board)) {
+    if (byBoard.size() >= MAX_BOARDS && !byBoard.containsKey(board)) {
       sender.answer(
-          ref, bridge.overloaded("a connection has presence on " + MAX_SEATS + " boards"));
+          ref, bridge.overloaded("a connection has presence on " + MAX_BOARDS + " boards"));
       return;
     }
-    Place place = byBoard.computeIfAbsent(board, unused -> new Place());
-    bridge.call(service -> place.announce(service, presence), refusal -> {});
+    Subscription subscription = byBoard.computeIfAbsent(board, unused -> new Subscription());
+    bridge.call(service -> subscription.announce(service, presence), refusal -> {});
     sender.ok(ref, json -> {});
   }
 
   void leave(String board) {
-    Place place = byBoard.remove(board);
-    if (place != null) {
-      place.leave();
+    Subscription subscription = byBoard.remove(board);
+    if (subscription != null) {
+      subscription.leave();
     }
   }
 
   void leaveAll() {
-    byBoard.values().forEach(Place::leave);
+    byBoard.values().forEach(Subscription::leave);
     byBoard.clear();
   }
 
@@ -73,14 +73,14 @@ final class PresenceSubscriptions {
     }
   }
 
-  private final class Place {
+  private final class Subscription {
     private volatile boolean left;
 
     /** Owned by the service's thread. */
     private Presence.@Nullable Participant participant;
 
     void announce(Service service, Presence presence) {
-      // Leaving overtakes the calls that wait in the queue.
+      // A leave can overtake announcements that are still in the queue.
       if (!left) {
         if (participant == null) {
           participant = service.join(presence.board(), this::onPresence);
@@ -89,7 +89,10 @@ final class PresenceSubscriptions {
       }
     }
 
-    /** A client that is behind gets no cursors, so that they never make it too slow for edits. */
+    /**
+     * Drops presence for a client that is behind, so that presence never makes it too slow for
+     * edits.
+     */
     private void onPresence(Presence presence) {
       if (channel.isWritable() && sender.hasRoomForBoard()) {
         byte[] data = presence.dataJson();

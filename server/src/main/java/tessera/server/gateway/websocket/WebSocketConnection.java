@@ -43,8 +43,9 @@ import tessera.server.gateway.json.RequestJsonReader;
 import tessera.server.gateway.json.ResponseJson;
 
 /**
- * One WebSocket: who is on it, and what it asks. It never stops reading, so that a ping is answered
- * at once; a request that there is no room for is refused instead.
+ * One WebSocket connection. It authenticates the client and dispatches its requests. It never stops
+ * reading, so that a ping is answered at once; a request for which there is no room is refused
+ * instead.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 public // A failed write closes the channel.
@@ -55,10 +56,10 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
   private static final Logger LOG = LoggerFactory.getLogger(WebSocketConnection.class);
   private static final long HELLO_WITHIN_MILLIS = 30_000;
 
-  /** One frame holds thousands of hellos, and each may cost the loop a signature's check. */
+  /** One frame can hold thousands of hellos, and each may cost the loop a signature check. */
   private static final int MAX_FAILED_HELLOS = 16;
 
-  /** What a request costs the service to remember, beside its own text. */
+  /** The memory that the service uses to track a request, excluding its text. */
   private static final int REQUEST_OVERHEAD_BYTES = 512;
 
   private final Channel channel;
@@ -186,7 +187,10 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
                 .field("expiresAt", rights.expiresAtMillis()));
   }
 
-  /** Withdrawing a key is the way to revoke its tokens, and must end their watches too. */
+  /**
+   * Verifies the token again. Withdrawing a key is the way to revoke its tokens, and must end their
+   * watches too.
+   */
   private void onKeysChanged() {
     try {
       if (bearer != null) {
@@ -225,11 +229,12 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
       return;
     }
     inFlight.charge(bytes);
-    PendingCall ticket = bridge.ticket(request, timeoutMillis, late -> sender.answer(ref, late));
+    PendingCall pendingCall =
+        bridge.pendingCall(request, timeoutMillis, late -> sender.answer(ref, late));
     Consumer<Reply> postAnswer =
         reply -> {
           inFlight.release(bytes);
-          sender.postAnswer(ref, ticket, reply);
+          sender.postAnswer(ref, pendingCall, reply);
         };
     bridge.call(
         request,
@@ -237,17 +242,20 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
           if (!(request instanceof Request.Edit) && !sender.hasRoomForBoard()) {
             postAnswer.accept(sender.backlogged());
           } else {
-            bridge.submitInTime(service, request, timeoutMillis, ticket, postAnswer);
+            bridge.submitInTime(service, request, timeoutMillis, pendingCall, postAnswer);
           }
         },
         refusal -> {
-          ticket.redeem();
+          pendingCall.claimAnswer();
           inFlight.release(bytes);
           sender.answer(ref, refusal);
         });
   }
 
-  /** Names this server too, since a client may know it by another URL than it advertises. */
+  /**
+   * The answer names this server too, since a client may know it by a different URL than the one it
+   * advertises.
+   */
   private void listServers(String ref) {
     bridge.<Map.Entry<ServerId, List<Service.ServerInfo>>>inquire(
         (service, found, failed) ->

@@ -19,8 +19,8 @@ import tessera.server.gateway.json.JsonWriter;
 import tessera.server.gateway.json.ResponseJson;
 
 /**
- * Answers and events on their way to one WebSocket. Each is charged to the connection where it is
- * made, on either thread, so memory is bounded even when the event loop itself is behind.
+ * Sends answers and events to one WebSocket. Each is charged to the connection's memory budget by
+ * the thread that produces it, so memory is bounded even when the event loop itself is behind.
  *
  * <p>Methods named {@code post...} are for the service's thread, and the rest for the loop.
  */
@@ -55,7 +55,10 @@ final class WebSocketSender {
     return writeBuffer.isClosed();
   }
 
-  /** From any thread. A client that asks for more than it reads is refused before it is closed. */
+  /**
+   * May be called from any thread. A client that requests more than it reads gets refusals before
+   * its connection is closed.
+   */
   boolean hasRoomForBoard() {
     return unsent.isHalfEmpty(0);
   }
@@ -87,7 +90,7 @@ final class WebSocketSender {
     }
   }
 
-  void postAnswer(String ref, PendingCall ticket, Reply reply) {
+  void postAnswer(String ref, PendingCall pendingCall, Reply reply) {
     Reply sent =
         reply.answer() instanceof Answer.Found found
                 && !unsent.isHalfEmpty(ResponseJson.bytes(found))
@@ -97,7 +100,7 @@ final class WebSocketSender {
     if (tryCharge(charge)) {
       bridge.post(
           () -> {
-            if (ticket.redeem()) {
+            if (pendingCall.claimAnswer()) {
               writeBuffer.add(
                   charge, bridge.encode(json -> ResponseJson.reply(head(json, ref), sent)));
               writeBuffer.flushSoon();
@@ -112,7 +115,9 @@ final class WebSocketSender {
     post(ResponseJson.bytes(event), wanted, () -> bridge.encode(event));
   }
 
-  /** For what nobody is waiting for. The loop asks {@code wanted} when it gets there. */
+  /**
+   * Posts a message that is not an answer. The loop checks {@code wanted} just before sending it.
+   */
   void post(long charge, BooleanSupplier wanted, Supplier<byte[]> json) {
     if (tryCharge(charge)) {
       bridge.post(() -> deliver(charge, wanted, json));
@@ -125,7 +130,7 @@ final class WebSocketSender {
       return;
     }
     writeBuffer.add(charge, json.get());
-    if (bridge.thread().beatNanos() > 0) {
+    if (bridge.thread().pacingNanos() > 0) {
       writeBuffer.flushLater();
     } else {
       writeBuffer.flushSoon();

@@ -123,7 +123,7 @@ final class FuzzedConnection {
     }
 
     @Override
-    public long beatNanos() {
+    public long pacingNanos() {
       return 0;
     }
 

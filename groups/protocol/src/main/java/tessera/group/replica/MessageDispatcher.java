@@ -1,0 +1,58 @@
+package tessera.group.replica;
+
+import tessera.base.ServerId;
+import tessera.group.membership.MembershipProtocol;
+import tessera.group.membership.ReplicaComponents;
+import tessera.group.message.GroupMessage;
+import tessera.group.message.MemberStatus;
+import tessera.group.message.StateTransferMessage;
+import tessera.group.message.ViewChangeMessage;
+import tessera.group.peer.GroupPeer;
+import tessera.group.schedule.GroupCounters;
+import tessera.group.state.StateTransferDonor;
+
+/** Passes a replica's membership and state-transfer messages to the components that handle them. */
+record MessageDispatcher(
+    ReplicaComponents components,
+    MembershipProtocol membership,
+    StateTransferDonor donor,
+    ReplicaHost owner,
+    GroupCounters counters) {
+  void onMessage(ServerId sender, GroupMessage message) {
+    boolean isUnaware =
+        message instanceof MemberStatus.Query || message instanceof MemberStatus.Update;
+    if (message instanceof MemberStatus memberStatus) {
+      components.reconfiguration().learn(memberStatus.roster());
+      isUnaware = memberStatus.roster().epoch() < components.peers().roster().epoch();
+    }
+    GroupPeer from = components.peers().find(sender);
+    if (from == null && isUnaware) {
+      owner.sendNotice(sender, components.id());
+    }
+    if (from == null || components.hardState().isDeclaredLost()) {
+      counters.staleMessages.increment();
+    } else {
+      dispatch(from, message);
+    }
+  }
+
+  private void dispatch(GroupPeer from, GroupMessage message) {
+    if (message instanceof MemberStatus memberStatus) {
+      components.reconfiguration().onMemberStatus(from, memberStatus);
+    } else if (message instanceof MemberStatus.Update update) {
+      // An update needs a full status to apply to. A new replica has already asked for one.
+      if (from.isHeard()) {
+        components.reconfiguration().onMemberStatus(from, update.appliedTo(from.memberStatus()));
+      }
+    } else if (message instanceof MemberStatus.Query) {
+      from.queueFullStatus();
+    } else if (message instanceof ViewChangeMessage change) {
+      membership.onChangeMessage(from, change);
+    } else if (message instanceof StateTransferMessage.Fetch fetch) {
+      donor.onFetch(from, fetch);
+    } else if (message instanceof StateTransferMessage answer) {
+      components.transferReceiver().onAnswer(from, answer);
+      components.trigger().nudge(); // It holds a catch-up permit, or its group may need it.
+    }
+  }
+}
