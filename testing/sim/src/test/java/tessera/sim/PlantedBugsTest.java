@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
  */
 final class PlantedBugsTest {
   @Test
-  void eachStillApplies() throws IOException, InterruptedException {
+  void eachStillAppliesAndCompiles() throws IOException, InterruptedException {
     Process check =
         new ProcessBuilder("bash", "bugs/run", "--check").redirectErrorStream(true).start();
 
