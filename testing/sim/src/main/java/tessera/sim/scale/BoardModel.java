@@ -11,29 +11,30 @@ import java.util.stream.IntStream;
 import tessera.api.Request;
 
 /**
- * One board as its planners know it. Every call has days of its own, and is cancelled only once its
- * booking is confirmed. So each edit must apply, in any order, and a rejection is a wrong answer.
+ * The clients' model of one board, which generates its edits. Every port call occupies its own
+ * range of days and is cancelled only after its booking is confirmed. Each edit must therefore
+ * apply, in any order, and a rejection is a wrong answer.
  */
 final class BoardModel {
   static final byte[] INIT = "{\"berths\":[\"B1\"],\"cranes\":[\"C1\",\"C2\"]}".getBytes(UTF_8);
 
-  /** Calls that are only ever amended. As many again start out free to go. */
-  private static final int STANDING = 5;
+  /** The number of calls that are only ever amended. The same number start out cancellable. */
+  private static final int PERMANENT_CALLS = 5;
 
   private static final long EPOCH_SECONDS = 1_800_000_000;
   private static final int SLOT_SECONDS = 48 * 3_600;
 
-  /** It makes an operation about 200 bytes. */
+  /** Padding that brings an operation to about 200 bytes. */
   private static final String NOTE = "n".repeat(96);
 
   final String name;
   final int port;
   final int replicas;
 
-  /** The likely sequencer first. */
+  /** The board's servers, with the likely sequencer first. */
   List<SimulatedMachine> roster = List.of();
 
-  private final ArrayDeque<Integer> freeToGo = new ArrayDeque<>();
+  private final ArrayDeque<Integer> cancellable = new ArrayDeque<>();
   private final BitSet confirmed = new BitSet();
   private int preferredRank;
   private int calls;
@@ -45,7 +46,7 @@ final class BoardModel {
     this.replicas = replicas;
   }
 
-  /** What an edit adds to a digest of which edit has which {@code seq}. */
+  /** Returns an edit's contribution to a digest of the mapping from {@code seq} to edit. */
   static long digestOf(long seq, long n) {
     return Long.rotateLeft(seq * 0x9E3779B97F4A7C15L, 31) * (2 * n + 1);
   }
@@ -58,7 +59,7 @@ final class BoardModel {
     preferredRank = roster.contains(server) ? roster.indexOf(server) : preferredRank;
   }
 
-  /** Many edits fail together, and the board moves on only once for all of them. */
+  /** Switches to the next server. When many edits fail at one server, it switches only once. */
   void moveOnFrom(SimulatedMachine failed) {
     if (preferred().equals(failed)) {
       preferredRank = (preferredRank + 1) % roster.size();
@@ -66,14 +67,14 @@ final class BoardModel {
   }
 
   Request.Part firstCalls() {
-    calls = 2 * STANDING;
-    IntStream.range(STANDING, calls).forEach(freeToGo::add);
+    calls = 2 * PERMANENT_CALLS;
+    IntStream.range(PERMANENT_CALLS, calls).forEach(cancellable::add);
     return part(
         IntStream.range(0, calls).mapToObj(BoardModel::booking).collect(Collectors.joining(",")));
   }
 
   Request.Part amend(int draw) {
-    int call = draw % STANDING;
+    int call = draw % PERMANENT_CALLS;
     return part("{\"op\":\"amend\",\"id\":\"c" + call + "\",\"set\":{" + stay(call, draw) + "}}");
   }
 
@@ -86,20 +87,20 @@ final class BoardModel {
   }
 
   void onBooked(int call) {
-    freeToGo.add(call);
+    cancellable.add(call);
   }
 
-  /** Positive if it has more calls than it started with. */
+  /** Returns how many more calls the board has than it started with. */
   int surplus() {
-    return freeToGo.size() - STANDING;
+    return cancellable.size() - PERMANENT_CALLS;
   }
 
   boolean canCancel() {
-    return !freeToGo.isEmpty();
+    return !cancellable.isEmpty();
   }
 
   Request.Part cancel() {
-    return part("{\"op\":\"cancel\",\"id\":\"c" + freeToGo.remove() + "\"}");
+    return part("{\"op\":\"cancel\",\"id\":\"c" + cancellable.remove() + "\"}");
   }
 
   void onConfirmed(long seq, long n) {
@@ -108,12 +109,15 @@ final class BoardModel {
     digest += digestOf(seq, n);
   }
 
-  /** A second attempt's answer can only repeat the first. */
+  /** Checks that a retry was confirmed at a {@code seq} that had already been confirmed. */
   void onConfirmedAgain(long seq) {
     require(confirmed.get((int) seq), "exactly once", name + " confirmed an edit at two seqs");
   }
 
-  /** Where every copy must end. A gap would be an edit that was applied twice, or never sent. */
+  /**
+   * Returns the {@code seq} that every replica must reach. A gap in the confirmed numbers would
+   * mean that an edit was applied twice, or was applied without being sent.
+   */
   long finalSeq() {
     int last = confirmed.length() - 1;
     require(confirmed.cardinality() == last, "exactly once", name + " has an edit of nobody's");

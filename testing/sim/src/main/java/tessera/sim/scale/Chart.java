@@ -4,9 +4,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
 
-/**
- * Draws figures against the size of the fleet, in small panels. Every vertical axis starts at 0.
- */
+/** Plots measurements against the fleet's size in small panels. Every vertical axis starts at 0. */
 final class Chart {
   private static final int COLUMNS = 4;
   private static final int WIDTH = 290;
@@ -18,7 +16,7 @@ final class Chart {
   private static final List<String> COLOURS = List.of("#1f6fb2", "#c8452c", "#3b8a3e", "#7a52a8");
   private static final List<String> PHASES = List.of("calm", "pause", "death", "zone");
 
-  /** A line's figure is named by putting its label in place of the pattern's {@code *}. */
+  /** One panel. Each line plots the figure named by the pattern, with its label for {@code *}. */
   private record Panel(String title, String pattern, List<String> labels) {
     static Panel perServer(String title, String figure) {
       return new Panel(title, figure + ".*", List.of("mean", "worst"));
@@ -59,7 +57,7 @@ final class Chart {
     this.trials = trials;
   }
 
-  /** The trials come smallest first. */
+  /** Renders the trials, which must be ordered from smallest to largest. */
   static String svgOf(List<Figures> trials) {
     var chart = new Chart(trials);
     chart.add(
@@ -110,7 +108,7 @@ final class Chart {
     add("<text x='%d' y='40' fill='%s'>%s</text>", LEFT + 48 * index, colour, label);
   }
 
-  /** On a logarithmic scale. */
+  /** Returns the trial's horizontal position, on a logarithmic scale. */
   private double x(Figures trial) {
     double least = trials.get(0).get("servers");
     double span = Math.log(trials.get(trials.size() - 1).get("servers") / least);

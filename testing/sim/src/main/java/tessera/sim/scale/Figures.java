@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 
-/** What one trial measured, by name: a line of text for each, such as {@code calm.syncs.mean}. */
+/** The named measurements of one trial, such as {@code calm.syncs.mean}, one per line of text. */
 final class Figures {
   private final Map<String, Double> values = new LinkedHashMap<>();
 
@@ -27,7 +27,7 @@ final class Figures {
     values.put(name, value);
   }
 
-  /** One value for each server. */
+  /** Records the mean and the worst of a stream that has one value for each server. */
   void putMeanAndWorst(String name, DoubleStream perServer) {
     DoubleSummaryStatistics statistics = perServer.summaryStatistics();
     put(name + ".mean", statistics.getAverage());

@@ -23,7 +23,7 @@ import tessera.node.NodeConfig;
         "Runs a large fleet at Harborline's load per server, through calm, a pause, a death and"
             + " the loss of a zone. It checks every answer, and prints what a server spent.")
 public final class FleetCommand implements Callable<Integer> {
-  /** A board of nine needs as many, and a move needs two ports. */
+  /** A board with nine replicas needs nine servers, and a move needs two ports. */
   private static final int MIN_SERVERS = 9;
 
   @Option(names = "--servers", paramLabel = "N", split = ",", description = "Sizes to run (50).")

@@ -10,7 +10,9 @@ import tessera.api.Request;
 import tessera.base.ServerId;
 import tessera.sim.check.Violation;
 
-/** Founds the cluster and makes its boards, by the same requests as an operator would. */
+/**
+ * Founds the cluster and creates its boards, with the same requests that an operator would send.
+ */
 final class FleetSetup {
   private static final long TIMEOUT_MILLIS = 10_000;
   private static final int BOARDS_AT_ONCE = 2_000;
@@ -27,12 +29,17 @@ final class FleetSetup {
     awaitReady();
   }
 
-  void makeBoards(List<BoardModel> quays) {
-    for (int i = 0; i < quays.size(); i++) {
-      BoardModel quay = quays.get(i);
+  void makeBoards(List<BoardModel> boards) {
+    for (int i = 0; i < boards.size(); i++) {
+      BoardModel board = boards.get(i);
       create(
           new Request.CreateBoard(
-              quay.name, "berth-plan", quay.replicas, "p" + quay.port, List.of(), BoardModel.INIT),
+              board.name,
+              "berth-plan",
+              board.replicas,
+              "p" + board.port,
+              List.of(),
+              BoardModel.INIT),
           fleet.machines().get(0));
       if (open == BOARDS_AT_ONCE) {
         fleet.runUntil("new boards", () -> open == 0);
@@ -46,8 +53,8 @@ final class FleetSetup {
         .node()
         .service()
         .placement(slices -> slices.forEachRemaining(rosters::putAll), unused -> {});
-    for (BoardModel quay : quays) {
-      quay.roster = requireNonNull(rosters.get(quay.name)).stream().map(fleet::machine).toList();
+    for (BoardModel board : boards) {
+      board.roster = requireNonNull(rosters.get(board.name)).stream().map(fleet::machine).toList();
     }
   }
 

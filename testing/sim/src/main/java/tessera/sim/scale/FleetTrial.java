@@ -16,23 +16,27 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import tessera.api.Service;
 
-/** One fleet under its share of the peak, through calm, a pause, a death and the loss of a zone. */
+/**
+ * Runs one fleet at its share of the peak load through four phases: no faults, a paused server, a
+ * crashed server and the loss of a zone.
+ */
 final class FleetTrial {
   private static final long WARM_UP_NANOS = SECONDS;
   private static final long PAUSE_NANOS = 3 * SECONDS;
-  private static final long ONLOOKERS_PATIENCE_NANOS = 500 * MILLIS;
+  private static final long WATCHER_RETRY_NANOS = 500 * MILLIS;
   private static final double WATCHES_PER_BOARD = 0.9;
 
-  /** One board in so many is among the busiest, and has as many more watchers as that. */
+  /** One in this many boards counts as hot, and gets {@link #HOTTEST_WATCHERS} extra watchers. */
   private static final int BOARDS_PER_HOTTEST = 2_000;
 
   private static final int HOTTEST_WATCHERS = 10;
   private static final double MIB = 1 << 20;
 
   /**
-   * What to run.
+   * The parameters of a trial.
    *
-   * @param phaseNanos how long the calm lasts, and the time after a death and a zone's loss
+   * @param phaseNanos the length of the fault-free phase, and of the phases after the crash and
+   *     after the loss of the zone
    */
   record Plan(
       int servers,
@@ -48,9 +52,9 @@ final class FleetTrial {
   private final LockstepCluster fleet;
   private final Consumer<String> progress;
   private final SplittableRandom random;
-  private final PeakWorkload harbour;
-  private final OpenLoopClients planners;
-  private final List<WatchChecker> onlookers = new ArrayList<>();
+  private final PeakWorkload workload;
+  private final OpenLoopClients clients;
+  private final List<WatchChecker> watchers = new ArrayList<>();
   private final List<TrialPhase> phases = new ArrayList<>();
   private final Figures figures = new Figures();
 
@@ -60,18 +64,20 @@ final class FleetTrial {
     this.fleet = fleet;
     this.progress = progress;
     this.random = random;
-    this.harbour =
+    this.workload =
         new PeakWorkload(plan.servers, plan.boardsPerServer, plan.busiestReplicas, random.split());
-    this.planners = new OpenLoopClients(fleet, harbour, random.split());
+    this.clients = new OpenLoopClients(fleet, workload, random.split());
   }
 
-  /** Throws at a wrong answer, at replicas that disagree, and at an edit that waits for ever. */
+  /**
+   * Runs a trial. It throws if an answer is wrong, replicas disagree or an edit never completes.
+   */
   static Figures run(Plan plan, Consumer<String> progress) {
     var random = new SplittableRandom(plan.seed);
     try (var fleet = new LockstepCluster(plan, random.split())) {
       var trial = new FleetTrial(plan, fleet, random, progress);
       trial.open();
-      trial.disturb();
+      trial.runPhases();
       trial.check();
       return trial.figures;
     }
@@ -79,28 +85,28 @@ final class FleetTrial {
 
   private void open() {
     figures.put("servers", plan.servers);
-    figures.put("boards", harbour.quays().size());
-    figures.put("edits_per_second", harbour.rate());
-    figures.put("edits_per_second.busiest", harbour.busiestRate());
-    var opening = new FleetSetup(fleet);
-    opening.foundCluster();
+    figures.put("boards", workload.boards().size());
+    figures.put("edits_per_second", workload.rate());
+    figures.put("edits_per_second.busiest", workload.busiestRate());
+    var setup = new FleetSetup(fleet);
+    setup.foundCluster();
     figures.put("seconds_to_join", fleet.timeline().nanos() / 1e9);
     progress.accept("all servers have joined");
-    opening.makeBoards(harbour.quays());
+    setup.makeBoards(workload.boards());
     progress.accept("all boards are made");
     countNeighbours();
-    startOnlookers();
-    planners.bookFirstCalls();
-    fleet.runUntil("the first calls", planners::areAnswered);
-    planners.start();
+    startWatchers();
+    clients.bookFirstCalls();
+    fleet.runUntil("the first calls", clients::areAnswered);
+    clients.start();
     fleet.runFor(WARM_UP_NANOS);
   }
 
-  private void disturb() {
+  private void runPhases() {
     during("calm", List.of(), () -> fleet.runFor(plan.phaseNanos));
-    weigh();
+    measureHeap();
 
-    SimulatedMachine busiest = harbour.quays().get(0).preferred();
+    SimulatedMachine busiest = workload.boards().get(0).preferred();
     during(
         "pause",
         List.of(busiest),
@@ -111,8 +117,9 @@ final class FleetTrial {
           fleet.runFor(plan.phaseNanos / 2);
         });
 
-    // The zone is the dead server's own: with one more gone elsewhere, some boards must stop.
-    SimulatedMachine dead = harbour.quays().get(1).preferred();
+    // The failed zone is the crashed server's own. Losing any other zone as well as that server
+    // would leave some boards without a majority.
+    SimulatedMachine dead = workload.boards().get(1).preferred();
     kill("death", List.of(dead));
     kill("zone", fleet.machines().stream().filter(one -> one.zone().equals(dead.zone())).toList());
   }
@@ -128,21 +135,21 @@ final class FleetTrial {
   }
 
   private void during(String name, List<SimulatedMachine> victims, Runnable events) {
-    var phase = new TrialPhase(name, victims, fleet, planners, figures);
+    var phase = new TrialPhase(name, victims, fleet, clients, figures);
     events.run();
-    phase.end(harbour.quays());
+    phase.end(workload.boards());
     phases.add(phase);
     progress.accept(name + " is over");
   }
 
   private void check() {
-    planners.stop();
-    fleet.runUntil("an answer to every edit", planners::areAnswered);
+    clients.stop();
+    fleet.runUntil("an answer to every edit", clients::areAnswered);
     fleet.runUntil(
         "every watcher seeing every edit",
-        () -> onlookers.stream().allMatch(WatchChecker::hasSeenAll));
+        () -> watchers.stream().allMatch(WatchChecker::hasSeenAll));
     fleet.runUntil("every replica applying every edit", this::areReplicasLevel);
-    phases.forEach(TrialPhase::countWaits);
+    phases.forEach(TrialPhase::recordLatencies);
   }
 
   private boolean areReplicasLevel() {
@@ -150,47 +157,48 @@ final class FleetTrial {
         fleet.running().stream()
             .flatMap(machine -> machine.replicas().stream())
             .collect(Collectors.groupingBy(Service.ReplicaInfo::board));
-    for (BoardModel quay : harbour.quays()) {
-      List<Service.ReplicaInfo> replicas = byBoard.getOrDefault(quay.name, List.of());
-      require(2 * replicas.size() > quay.replicas, "zones", quay.name + " has lost its majority");
-      long seq = quay.finalSeq();
+    for (BoardModel board : workload.boards()) {
+      List<Service.ReplicaInfo> replicas = byBoard.getOrDefault(board.name, List.of());
+      require(2 * replicas.size() > board.replicas, "zones", board.name + " has lost its majority");
+      long seq = board.finalSeq();
       if (replicas.stream().anyMatch(replica -> replica.seq() != seq)) {
         return false;
       }
       long states = replicas.stream().map(Service.ReplicaInfo::hash).distinct().count();
-      require(states == 1, "one order", "the replicas of " + quay.name + " differ");
+      require(states == 1, "one order", "the replicas of " + board.name + " differ");
     }
     return true;
   }
 
-  private void startOnlookers() {
-    List<BoardModel> quays = harbour.quays();
-    for (int i = 0; i < quays.size() * WATCHES_PER_BOARD; i++) {
-      onlookers.add(new WatchChecker(quays.get(random.nextInt(quays.size()))));
+  private void startWatchers() {
+    List<BoardModel> boards = workload.boards();
+    for (int i = 0; i < boards.size() * WATCHES_PER_BOARD; i++) {
+      watchers.add(new WatchChecker(boards.get(random.nextInt(boards.size()))));
     }
-    for (int i = 0; i < quays.size() * HOTTEST_WATCHERS / BOARDS_PER_HOTTEST; i++) {
-      onlookers.add(new WatchChecker(quays.get(i / HOTTEST_WATCHERS)));
+    for (int i = 0; i < boards.size() * HOTTEST_WATCHERS / BOARDS_PER_HOTTEST; i++) {
+      watchers.add(new WatchChecker(boards.get(i / HOTTEST_WATCHERS)));
     }
-    onlookers.forEach(WatchChecker::watch);
-    tendOnlookers();
+    watchers.forEach(WatchChecker::watch);
+    reconnectWatchers();
   }
 
-  private void tendOnlookers() {
-    onlookers.forEach(WatchChecker::moveIfNeglected);
-    fleet.timeline().after(ONLOOKERS_PATIENCE_NANOS, this::tendOnlookers);
+  private void reconnectWatchers() {
+    watchers.forEach(WatchChecker::reconnectIfNeeded);
+    fleet.timeline().after(WATCHER_RETRY_NANOS, this::reconnectWatchers);
   }
 
   private void countNeighbours() {
     var company = new HashMap<SimulatedMachine, Set<SimulatedMachine>>();
-    for (BoardModel quay : harbour.quays()) {
-      quay.roster.forEach(
-          member -> company.computeIfAbsent(member, unused -> new HashSet<>()).addAll(quay.roster));
+    for (BoardModel board : workload.boards()) {
+      board.roster.forEach(
+          member ->
+              company.computeIfAbsent(member, unused -> new HashSet<>()).addAll(board.roster));
     }
     figures.putMeanAndWorst(
         "neighbours", company.values().stream().mapToDouble(others -> others.size() - 1));
   }
 
-  private void weigh() {
+  private void measureHeap() {
     record Weight(double ownMib, double directoryMib, boolean isKeeper) {}
     var byMachine = new ConcurrentHashMap<SimulatedMachine, Weight>();
     fleet.forEachRunning(

@@ -16,8 +16,8 @@ import tessera.directory.Directory;
 import tessera.node.Node;
 
 /**
- * The heap that one node keeps alive, found by walking it. Sizes are those of a JVM with 12-byte
- * headers and 4-byte references, whichever runs the simulation.
+ * Measures the heap that one node retains by walking its object graph. Sizes assume 12-byte headers
+ * and 4-byte references, regardless of the JVM that runs the simulation.
  */
 final class HeapFootprint {
   private static final int HEADER_BYTES = 12;
@@ -43,17 +43,17 @@ final class HeapFootprint {
     ownBytes = walk(node);
   }
 
-  /** All but its copies of the directory. */
+  /** Returns the node's bytes, excluding its copies of the directory. */
   long ownBytes() {
     return ownBytes;
   }
 
-  /** Whether it keeps the whole directory. */
+  /** Returns whether the node keeps the whole directory. */
   boolean isKeeper() {
     return directories.stream().anyMatch(Directory::isWhole);
   }
 
-  /** Its mirror, and its replica of the directory if it has one. */
+  /** Returns the bytes of the node's mirror, and of its directory replica if it has one. */
   long directoryBytes() {
     return List.copyOf(directories).stream().mapToLong(this::walk).sum();
   }
@@ -94,7 +94,10 @@ final class HeapFootprint {
     }
   }
 
-  /** The simulator's objects, and those of the JVM that lead to everything. */
+  /**
+   * Returns whether the walk stops here: at simulator objects, and JVM objects that reach
+   * everything.
+   */
   private static boolean isOutside(Object object) {
     return object instanceof Class
         || object instanceof ClassLoader

@@ -26,8 +26,8 @@ import tessera.sim.check.Violation;
 import tessera.sim.world.EventQueue;
 
 /**
- * Machines in three zones, whose time goes in ticks. What one sends in a tick arrives in the next,
- * so within a tick none depends on another, and they can take their turns in parallel.
+ * A cluster of machines in three zones, whose time advances in ticks. A message sent in one tick
+ * arrives in the next, so the machines are independent within a tick and can run in parallel.
  */
 final class LockstepCluster implements AutoCloseable {
   private static final long TICK_NANOS = 250 * MICROS;
@@ -37,7 +37,7 @@ final class LockstepCluster implements AutoCloseable {
   private static final int ZONES = 3;
   private static final int PORT = 7400;
 
-  /** Shorter than in production, since every disk is kept in memory. */
+  /** Segments are smaller than in production, because every disk is kept in memory. */
   private static final int SEGMENT_BYTES = 256 << 10;
 
   private final EventQueue timeline = new EventQueue();
@@ -57,7 +57,7 @@ final class LockstepCluster implements AutoCloseable {
     }
   }
 
-  /** The clients' time. What is due on it happens between ticks. */
+  /** Returns the clients' event queue, whose events run between ticks. */
   EventQueue timeline() {
     return timeline;
   }
@@ -85,7 +85,7 @@ final class LockstepCluster implements AutoCloseable {
     }
   }
 
-  /** Does something to each running machine, on all threads. */
+  /** Applies an action to each running machine, in parallel. */
   void forEachRunning(Consumer<SimulatedMachine> action) {
     pool.submit(() -> running().parallelStream().forEach(action)).join();
   }

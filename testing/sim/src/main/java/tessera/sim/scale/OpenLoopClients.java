@@ -20,8 +20,9 @@ import tessera.sim.check.Violation;
 import tessera.sim.world.EventQueue;
 
 /**
- * Edits the boards in an open loop, and sends each edit until it is confirmed. Like the real
- * client, it follows the servers' advice, and tries the next of the roster after a silence.
+ * Open-loop clients that edit the boards and retry each edit until it is confirmed. Like the real
+ * client, they follow the servers' routing advice, and try the next server in the roster after a
+ * timeout.
  */
 final class OpenLoopClients {
   private static final long SILENCE_NANOS = 300 * MILLIS;
@@ -31,15 +32,15 @@ final class OpenLoopClients {
   private static final int BOOKINGS_AND_CANCELLATIONS_PERCENT = 15;
   private static final int CREW = 5;
 
-  /** What an edit is, for its wait. A far move is to another port. */
+  /** The categories for which latency is reported. A far move goes to another port. */
   enum Kind {
     SINGLE,
     NEAR_MOVE,
     FAR_MOVE
   }
 
-  /** The waits of the edits that were confirmed in one stretch of time. */
-  static final class Waits {
+  /** The latencies of the edits that were confirmed during one interval. */
+  static final class Latencies {
     private final Map<Kind, LongArrayList> nanos = new TreeMap<>();
 
     long[] ascending(Predicate<Kind> wanted) {
@@ -55,27 +56,27 @@ final class OpenLoopClients {
     }
   }
 
-  private record Share(BoardModel quay, Request.Part part) {}
+  private record Share(BoardModel board, Request.Part part) {}
 
   private final LockstepCluster fleet;
   private final EventQueue timeline;
-  private final PeakWorkload harbour;
+  private final PeakWorkload workload;
   private final RandomGenerator random;
   private final TreeSet<Long> openNumbers = new TreeSet<>();
-  private Waits waits = new Waits();
+  private Latencies latencies = new Latencies();
   private long lastNumber;
   private long open;
   private boolean isOffering;
 
-  OpenLoopClients(LockstepCluster fleet, PeakWorkload harbour, RandomGenerator random) {
+  OpenLoopClients(LockstepCluster fleet, PeakWorkload workload, RandomGenerator random) {
     this.fleet = fleet;
     this.timeline = fleet.timeline();
-    this.harbour = harbour;
+    this.workload = workload;
     this.random = random;
   }
 
   void bookFirstCalls() {
-    harbour.quays().forEach(quay -> submit(quay, quay.firstCalls(), () -> {}));
+    workload.boards().forEach(board -> submit(board, board.firstCalls(), () -> {}));
   }
 
   void start() {
@@ -91,35 +92,37 @@ final class OpenLoopClients {
     return open == 0;
   }
 
-  /** Collects the waits of the edits that are confirmed from now until the next call. */
-  Waits newWaits() {
-    waits = new Waits();
-    return waits;
+  /** Starts collecting the latencies of edits that are confirmed between now and the next call. */
+  Latencies newLatencies() {
+    latencies = new Latencies();
+    return latencies;
   }
 
   private void offer() {
     if (isOffering) {
-      edit(harbour.nextEdited());
-      timeline.after(Math.round(random.nextExponential() * 1e9 / harbour.rate()), this::offer);
+      edit(workload.nextEdited());
+      timeline.after(Math.round(random.nextExponential() * 1e9 / workload.rate()), this::offer);
     }
   }
 
-  private void edit(BoardModel quay) {
+  private void edit(BoardModel board) {
     int kind = random.nextInt(100);
-    if (kind < MOVES_PERCENT && move(quay, harbour.partnerOf(quay))) {
+    if (kind < MOVES_PERCENT && move(board, workload.partnerOf(board))) {
       return;
     }
     if (kind < 100 - BOOKINGS_AND_CANCELLATIONS_PERCENT) {
-      submit(quay, quay.amend(random.nextInt(Integer.MAX_VALUE)), () -> {});
-    } else if (quay.surplus() > 0) {
-      submit(quay, quay.cancel(), () -> {});
+      submit(board, board.amend(random.nextInt(Integer.MAX_VALUE)), () -> {});
+    } else if (board.surplus() > 0) {
+      submit(board, board.cancel(), () -> {});
     } else {
-      int call = quay.newCall();
-      submit(quay, quay.book(call), () -> quay.onBooked(call));
+      int call = board.newCall();
+      submit(board, board.book(call), () -> board.onBooked(call));
     }
   }
 
-  /** From the fuller board to the emptier, or busy boards would soon have no calls left. */
+  /**
+   * Moves a call from the fuller board to the emptier, so that busy boards never run out of calls.
+   */
   private boolean move(BoardModel one, BoardModel other) {
     BoardModel from = one.surplus() >= other.surplus() ? one : other;
     BoardModel to = from.equals(one) ? other : one;
@@ -129,14 +132,14 @@ final class OpenLoopClients {
     int call = to.newCall();
     List<Share> shares =
         Stream.of(new Share(from, from.cancel()), new Share(to, to.book(call)))
-            .sorted(Comparator.comparing(share -> share.quay.name))
+            .sorted(Comparator.comparing(share -> share.board.name))
             .toList();
     new Edit(shares, () -> to.onBooked(call)).begin();
     return true;
   }
 
-  private void submit(BoardModel quay, Request.Part part, Runnable onConfirmed) {
-    new Edit(List.of(new Share(quay, part)), onConfirmed).begin();
+  private void submit(BoardModel board, Request.Part part, Runnable onConfirmed) {
+    new Edit(List.of(new Share(board, part)), onConfirmed).begin();
   }
 
   private final class Edit {
@@ -146,14 +149,16 @@ final class OpenLoopClients {
     private final long dueNanos = timeline.nanos();
     private final String client;
 
-    /** 0 between a rejection that is worth retrying and the next try, and after the end. */
+    /**
+     * This is 0 between a retryable rejection and the next attempt, and after the edit completes.
+     */
     private long n;
 
     private int attempts;
 
     Edit(List<Share> shares, Runnable onConfirmed) {
       this.shares = shares;
-      this.decider = shares.get(0).quay;
+      this.decider = shares.get(0).board;
       this.onConfirmed = onConfirmed;
       this.client = decider.name + "-" + random.nextInt(CREW);
     }
@@ -186,7 +191,7 @@ final class OpenLoopClients {
                   request,
                   ATTEMPT_MILLIS,
                   server.toClient(reply -> onReply(server, request.n(), attempt, reply))));
-      // A server that runs would answer the client's pings, and so be waited for.
+      // A running server would answer the client's pings, so the client keeps waiting.
       awaitSilence(server, attempt);
     }
 
@@ -219,7 +224,7 @@ final class OpenLoopClients {
         if (answered == n) {
           confirm(confirmed, reply);
         } else {
-          shares.forEach(share -> share.quay.onConfirmedAgain(seqOn(share, confirmed)));
+          shares.forEach(share -> share.board.onConfirmedAgain(seqOn(share, confirmed)));
         }
       } else if (answer instanceof Answer.Rejected rejected && rejected.isWorthRetrying()) {
         if (answered == n) {
@@ -234,13 +239,13 @@ final class OpenLoopClients {
     }
 
     private void confirm(Answer.Confirmed confirmed, Reply reply) {
-      shares.forEach(share -> share.quay.onConfirmed(seqOn(share, confirmed), n));
+      shares.forEach(share -> share.board.onConfirmed(seqOn(share, confirmed), n));
       if (reply.sooner() != null && fleet.machine(reply.sooner()).isRunning()) {
         decider.prefer(fleet.machine(reply.sooner()));
       }
       settle();
       open--;
-      waits.add(kind(), timeline.nanos() - dueNanos);
+      latencies.add(kind(), timeline.nanos() - dueNanos);
       onConfirmed.run();
     }
 
@@ -248,7 +253,7 @@ final class OpenLoopClients {
       if (shares.size() == 1) {
         return Kind.SINGLE;
       }
-      return shares.get(1).quay.port == decider.port ? Kind.NEAR_MOVE : Kind.FAR_MOVE;
+      return shares.get(1).board.port == decider.port ? Kind.NEAR_MOVE : Kind.FAR_MOVE;
     }
 
     private void settle() {
@@ -258,10 +263,13 @@ final class OpenLoopClients {
   }
 
   private static long seqOn(Share share, Answer.Confirmed confirmed) {
-    return requireNonNull(confirmed.seqs().get(share.quay.name));
+    return requireNonNull(confirmed.seqs().get(share.board.name));
   }
 
-  /** What an attempt that lay in a paused server is told, long after another was answered. */
+  /**
+   * Recognises the answer that an attempt gets if it waited in a paused server until long after
+   * another attempt was answered.
+   */
   private static boolean isSettled(Answer answer) {
     return answer instanceof Answer.Invalid invalid
         && invalid.reason() == Answer.Invalid.Reason.SETTLED;

@@ -7,10 +7,11 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
- * The boards of Harborline's peak, cut to a fleet of any size at the same load per server.
+ * Harborline's peak workload, scaled to a fleet of any size at the same load per server.
  *
- * <p>A Zipf curve drawn anew for fewer boards would have another shape. So the rates are those of
- * the reference's 20,000, averaged over runs of ranks or repeated.
+ * <p>A Zipf distribution computed for fewer boards would have a different shape. The rates are
+ * therefore those of the reference workload's 20,000 boards, averaged over ranges of ranks or
+ * repeated.
  */
 final class PeakWorkload {
   static final int BOARDS_PER_SERVER = 25;
@@ -23,17 +24,19 @@ final class PeakWorkload {
   private static final double ZIPF = 0.99;
   private static final int FAR_MOVES_PERCENT = 20;
 
-  /** 3, 5, 7 and 9 in the ratio 50:35:10:5. */
+  /** The replica counts 3, 5, 7 and 9, in the ratio 50:35:10:5. */
   private static final int[] REPLICAS = {
     3, 5, 3, 5, 3, 7, 3, 5, 3, 5, 3, 9, 3, 5, 3, 5, 3, 7, 3, 5
   };
 
-  private final List<BoardModel> quays = new ArrayList<>();
+  private final List<BoardModel> boards = new ArrayList<>();
   private final double[] cumulativeRates;
   private final int ports;
   private final RandomGenerator random;
 
-  /** With fewer than {@link #BOARDS_PER_SERVER}, the quietest are left out, edits and all. */
+  /**
+   * With fewer than {@link #BOARDS_PER_SERVER}, the quietest boards and their edits are omitted.
+   */
   PeakWorkload(int servers, int boardsPerServer, int busiestReplicas, RandomGenerator random) {
     this.random = random;
     this.ports = servers / SERVERS_PER_PORT;
@@ -45,8 +48,9 @@ final class PeakWorkload {
           interpolate(reference, (rank + 1.0) / (servers * BOARDS_PER_SERVER))
               * servers
               / REFERENCE_SERVERS;
-      // Not by rank: the first name decides a move, and would always be the busier board.
-      quays.add(
+      // Names do not follow rank. The first board by name decides a move, and that would otherwise
+      // always be the busier board.
+      boards.add(
           new BoardModel(
               "p" + rank % ports + "-" + random.nextInt(100, 1_000) + "." + rank / ports,
               rank % ports,
@@ -54,13 +58,13 @@ final class PeakWorkload {
     }
   }
 
-  /** The busiest first. */
-  List<BoardModel> quays() {
-    return quays;
+  /** Returns the boards, busiest first. */
+  List<BoardModel> boards() {
+    return boards;
   }
 
   double rate() {
-    return cumulativeRates[quays.size() - 1];
+    return cumulativeRates[boards.size() - 1];
   }
 
   double busiestRate() {
@@ -69,17 +73,17 @@ final class PeakWorkload {
 
   BoardModel nextEdited() {
     int found = Arrays.binarySearch(cumulativeRates, random.nextDouble(rate()));
-    return quays.get(found >= 0 ? found : -found - 1);
+    return boards.get(found >= 0 ? found : -found - 1);
   }
 
-  /** Where a call might move to: mostly in the same port. It may be the board itself. */
-  BoardModel partnerOf(BoardModel quay) {
+  /** Picks the destination of a move, usually in the same port. It may return the same board. */
+  BoardModel partnerOf(BoardModel board) {
     boolean isFar = random.nextInt(100) < FAR_MOVES_PERCENT;
-    int port = isFar ? (quay.port + random.nextInt(1, ports)) % ports : quay.port;
-    return quays.get(port + ports * random.nextInt(quays.size() / ports));
+    int port = isFar ? (board.port + random.nextInt(1, ports)) % ports : board.port;
+    return boards.get(port + ports * random.nextInt(boards.size() / ports));
   }
 
-  /** What the cap takes off the busiest goes to the others. */
+  /** The load that the rate cap removes from the busiest boards is spread over the others. */
   private static double[] cumulativeReferenceRates() {
     double[] weights =
         IntStream.rangeClosed(1, REFERENCE_BOARDS).mapToDouble(k -> Math.pow(k, -ZIPF)).toArray();

@@ -19,9 +19,9 @@ import tessera.sim.check.Violation;
 import tessera.sim.world.EventQueue;
 import tessera.sim.world.SimulatedDisk;
 
-/** A production {@link Node} and its disk. It takes a turn in each tick in which it has work. */
+/** A production {@link Node} and its disk. It runs one turn in each tick in which it has work. */
 final class SimulatedMachine {
-  /** A socket's buffer, which drops what comes when it is full. */
+  /** Models a socket buffer, which drops datagrams when it is full. */
   private static final int MAX_WAITING_DATAGRAMS = 4_096;
 
   enum State {
@@ -42,7 +42,7 @@ final class SimulatedMachine {
   private long timerNanos;
   private long received;
 
-  @SuppressWarnings("NullAway") // The callbacks are first used in a turn.
+  @SuppressWarnings("NullAway") // The callbacks are not called until the first turn.
   SimulatedMachine(
       NodeConfig config, Function<Address, SimulatedMachine> peers, SplittableRandom random) {
     this.config = config;
@@ -69,7 +69,7 @@ final class SimulatedMachine {
     return config.zone();
   }
 
-  /** For looking at it between ticks. */
+  /** Returns the node, which may be inspected only between ticks. */
   Node node() {
     return node;
   }
@@ -84,12 +84,14 @@ final class SimulatedMachine {
     return state == State.RUNNING;
   }
 
-  /** Death is silent, as when the power fails: neither peers nor clients are told. */
+  /**
+   * Changes the machine's state. As in a power failure, peers and clients are not told of a crash.
+   */
   void become(State next) {
     state = next;
   }
 
-  /** Has a client's request served in the next turn. */
+  /** Queues a client's request for the next turn. */
   void post(Consumer<Service> request) {
     if (state != State.DEAD) {
       requests.add(request);
@@ -108,7 +110,7 @@ final class SimulatedMachine {
             || Math.min(timerNanos, diskWork.nextNanos()) <= nanos);
   }
 
-  /** Touches no other machine. */
+  /** Runs one turn, without touching any other machine. */
   void turn(long nanos) {
     node.stack().advance(nanos, HonestErrors.EPOCH_MILLIS + nanos / MILLIS);
     while (diskWork.step(nanos)) {
@@ -122,7 +124,7 @@ final class SimulatedMachine {
     timerNanos = node.stack().endTurn();
   }
 
-  /** Hands the last turn's datagrams and answers to those that they are for. */
+  /** Delivers the last turn's datagrams and answers to their recipients. */
   void deliver() {
     output.forEach(Runnable::run);
     output.clear();

@@ -11,7 +11,10 @@ import java.util.Locale;
 import java.util.Map;
 import tessera.api.Service;
 
-/** One stretch of a trial, in which these victims fail: what it cost those that ran at its end. */
+/**
+ * One phase of a trial, in which the given servers fail. It measures the cost to the servers that
+ * are still running at its end.
+ */
 final class TrialPhase {
   private static final String DATAGRAMS = "datagrams_sent_total";
   private static final String SYNCS = "log_syncs_total";
@@ -42,7 +45,7 @@ final class TrialPhase {
   private final List<SimulatedMachine> victims;
   private final LockstepCluster fleet;
   private final Figures figures;
-  private final OpenLoopClients.Waits waits;
+  private final OpenLoopClients.Latencies latencies;
   private final long startNanos;
   private final Map<SimulatedMachine, Counts> before = new LinkedHashMap<>();
   private final Map<String, Long> viewsBefore;
@@ -51,19 +54,19 @@ final class TrialPhase {
       String name,
       List<SimulatedMachine> victims,
       LockstepCluster fleet,
-      OpenLoopClients planners,
+      OpenLoopClients clients,
       Figures figures) {
     this.name = name;
     this.victims = victims;
     this.fleet = fleet;
     this.figures = figures;
-    this.waits = planners.newWaits();
+    this.latencies = clients.newLatencies();
     this.startNanos = fleet.timeline().nanos();
     this.viewsBefore = views(fleet);
     fleet.running().forEach(machine -> before.put(machine, new Counts(machine)));
   }
 
-  void end(List<BoardModel> quays) {
+  void end(List<BoardModel> boards) {
     double seconds = (fleet.timeline().nanos() - startNanos) / 1e9;
     List<SimulatedMachine> running = fleet.running();
     List<Counts> spent = running.stream().map(this::spentBy).toList();
@@ -89,28 +92,28 @@ final class TrialPhase {
 
     Map<String, Long> views = views(fleet);
     List<BoardModel> changed =
-        quays.stream()
+        boards.stream()
             .filter(
-                quay -> !requireNonNull(views.get(quay.name)).equals(viewsBefore.get(quay.name)))
+                board -> !requireNonNull(views.get(board.name)).equals(viewsBefore.get(board.name)))
             .toList();
     figures.put(name + ".new_views", changed.size());
     figures.put(
         name + ".new_views_elsewhere",
         (double)
-            changed.stream().filter(quay -> Collections.disjoint(victims, quay.roster)).count());
+            changed.stream().filter(board -> Collections.disjoint(victims, board.roster)).count());
   }
 
-  /** Once every edit is confirmed. */
-  void countWaits() {
+  /** Records the latencies. It must be called after every edit has been confirmed. */
+  void recordLatencies() {
     for (OpenLoopClients.Kind kind : OpenLoopClients.Kind.values()) {
-      long[] nanos = waits.ascending(kind::equals);
+      long[] nanos = latencies.ascending(kind::equals);
       if (nanos.length > 0) {
         figures.put(
             name + ".wait_ms.p99." + kind.name().toLowerCase(Locale.ROOT),
             (double) nanos[nanos.length * 99 / 100] / MILLIS);
       }
     }
-    long[] nanos = waits.ascending(kind -> true);
+    long[] nanos = latencies.ascending(kind -> true);
     figures.put(name + ".edits", nanos.length);
     figures.put(name + ".wait_ms.p99", (double) nanos[nanos.length * 99 / 100] / MILLIS);
     figures.put(name + ".wait_ms.longest", (double) nanos[nanos.length - 1] / MILLIS);

@@ -7,59 +7,61 @@ import tessera.api.Answer;
 import tessera.api.Event;
 import tessera.api.Reply;
 
-/** Watches one board from its first edit on. It must be shown each confirmed edit, in order. */
+/** Watches one board from its first edit, and checks that it sees every confirmed edit in order. */
 final class WatchChecker {
-  private final BoardModel quay;
+  private final BoardModel board;
   private SimulatedMachine server;
   private int watches;
   private long seq;
   private long digest;
-  private boolean isTurnedAway;
+  private boolean isRefused;
 
-  WatchChecker(BoardModel quay) {
-    this.quay = quay;
-    this.server = quay.preferred();
+  WatchChecker(BoardModel board) {
+    this.board = board;
+    this.server = board.preferred();
   }
 
   void watch() {
     int watch = ++watches;
     SimulatedMachine at = server;
     OptionalLong after = OptionalLong.of(seq);
-    isTurnedAway = false;
+    isRefused = false;
     at.post(
         service ->
             service.watch(
-                quay.name,
+                board.name,
                 after,
                 false,
                 at.toClient(reply -> onReply(watch, reply)),
                 at.toClient(event -> onEvent(watch, event))));
   }
 
-  /** Goes on from where it is at another member, if its own has fallen silent. */
-  void moveIfNeglected() {
-    if (isTurnedAway || !server.isRunning()) {
-      server = quay.roster.get((quay.roster.indexOf(server) + 1) % quay.roster.size());
+  /** Resumes the watch at another member if its server refused the watch or is not running. */
+  void reconnectIfNeeded() {
+    if (isRefused || !server.isRunning()) {
+      server = board.roster.get((board.roster.indexOf(server) + 1) % board.roster.size());
       watch();
     }
   }
 
   boolean hasSeenAll() {
-    if (seq < quay.finalSeq()) {
+    if (seq < board.finalSeq()) {
       return false;
     }
     require(
-        digest == quay.digest(), "one order", quay.name + " showed other edits than it confirmed");
+        digest == board.digest(),
+        "one order",
+        board.name + " showed other edits than it confirmed");
     return true;
   }
 
   private void onReply(int watch, Reply reply) {
-    isTurnedAway |= watch == watches && !(reply.answer() instanceof Answer.Watching);
+    isRefused |= watch == watches && !(reply.answer() instanceof Answer.Watching);
   }
 
   private void onEvent(int watch, Event event) {
     if (watch == watches && event instanceof Event.Edit edit) {
-      require(edit.seq() == ++seq, "gapless watches", quay.name + " skipped or repeated an edit");
+      require(edit.seq() == ++seq, "gapless watches", board.name + " skipped or repeated an edit");
       digest += BoardModel.digestOf(seq, edit.n());
     }
   }
