@@ -13,7 +13,7 @@ export default defineConfig({
   globalSetup: "./e2e/start.ts",
   workers: 1, // The tests share one cluster, and some of them break it.
   reporter: "list",
-  // Bounds on patience, for a slow machine. No test judges a speed.
+  // Generous timeouts, for a slow machine. No test asserts on speed.
   timeout: 120_000,
   expect: { timeout: 30_000 },
   use: {

@@ -27,7 +27,7 @@ function send(url: string, method: string, body?: object, user: User = "admin"):
   });
 }
 
-/** Goes round the servers, from the last, until one has an outcome. */
+/** Tries the servers in turn, starting from the last, until one returns an outcome. */
 export async function api<T>(method: string, path: string, body?: object, user?: User): Promise<T> {
   for (let attempt = 0; ; attempt++) {
     const url = urlOf(SERVERS.at(-1 - (attempt % SERVERS.length)) as string) + path;
@@ -81,7 +81,7 @@ export async function disturb(fault: Fault, ...servers: string[]): Promise<void>
 }
 
 /** Undoes every fault, and waits until all servers have caught up. */
-export async function mend(): Promise<void> {
+export async function healAll(): Promise<void> {
   const { servers }: { servers: DevServer[] } = await (await send(`${CONTROLS}/dev`, "GET")).json();
   for (const { name, process, cutOff } of servers) {
     if (cutOff) await disturb("heal", name);
@@ -97,7 +97,7 @@ export async function mend(): Promise<void> {
   }
 }
 
-/** Two ships with open water around them. The board is at `seq` 1. */
+/** Creates a board with two ships and free space around them. The board is at `seq` 1. */
 export function createQuay(id: string, settings?: object): Promise<string> {
   const aurora = {
     id: "a",

@@ -1,7 +1,7 @@
 import { expect, type Page } from "@playwright/test";
 import { api, createQuay, disturb, edit, expectCall, hour, SERVERS } from "./cluster.ts";
 import { test } from "./planner.ts";
-import { Wiretap } from "./wiretap.ts";
+import { SocketProxy } from "./socket-proxy.ts";
 
 /** Edits that have reached the browser's disk, which takes a moment after they show. */
 function stored(page: Page): Promise<number> {
@@ -18,7 +18,7 @@ function stored(page: Page): Promise<number> {
 
 test("a reload keeps unanswered edits, and each is applied once", async ({ open }) => {
   const board = await createQuay("reload");
-  const tap = new Wiretap();
+  const tap = new SocketProxy();
   const ada = await open("ada", [board], { prepare: tap.prepare });
   tap.deafTo = SERVERS;
 
@@ -32,7 +32,7 @@ test("a reload keeps unanswered edits, and each is applied once", async ({ open 
 
   tap.deafTo = [];
   await ada.page.reload();
-  await ada.expectLevel(board, 3);
+  await ada.expectCaughtUp(board, 3);
   await expectCall(board, "p", { start: hour(15) });
   await expect(ada.alert).toHaveCount(0);
   await expect.poll(() => stored(ada.page)).toBe(0);
@@ -42,7 +42,7 @@ test("on a minority side the page says so and is read-only, until the cut heals"
   open,
 }) => {
   const board = await createQuay("minority");
-  const tap = new Wiretap();
+  const tap = new SocketProxy();
   tap.reachable = ["s1", "s2"];
   const ada = await open("ada", [board], { prepare: tap.prepare });
   const ben = await open("ben", [board]);
@@ -58,14 +58,14 @@ test("on a minority side the page says so and is read-only, until the cut heals"
   await expect(ben.pane().getByTestId("server")).toHaveText(/s[345]/);
   await expect(ben.pane().getByLabel("Connection")).toHaveText("Live");
   await ben.shift("Petrel", 4);
-  await ben.expectLevel(board, 2);
+  await ben.expectCaughtUp(board, 2);
   await expect(ada.pane().getByTestId("seq")).toHaveText("1");
   await expect(ada.pane().getByLabel("Connection")).toHaveText("Read-only");
 
   await disturb("heal", "s1", "s2");
 
   await expect(ada.pane().getByLabel("Connection")).toHaveText("Live");
-  await ada.expectLevel(board, 2);
+  await ada.expectCaughtUp(board, 2);
   await ada.shift("Aurora", 1);
   await expectCall(board, "a", { start: hour(5) });
 });
@@ -74,13 +74,14 @@ test("moves that wait for another board show which ships they hold, and who made
   open,
 }) => {
   const board = await createQuay("holding");
-  const tap = new Wiretap();
+  const tap = new SocketProxy();
   const ada = await open("ada", [board], { prepare: tap.prepare });
   const tern = { id: "t", vessel: "Tern", berth: "B3", start: hour(4), end: hour(20) };
   const move = (n: number, op: object) => ({ client: "other", n, subject: "Ben", ops: [op] });
   const awaited = ada.page.locator(".awaited");
 
-  // A real hold lasts only if its decider fails within a few milliseconds, which no test can aim at.
+  // A real hold lasts only if its decider fails within a few milliseconds, which a test cannot
+  // time.
   const pending = [move(1, { op: "book", call: tern }), move(2, { op: "cancel", id: "a" })];
   tap.tell({ type: "pending", board, pending });
   await expect(awaited).toHaveText([/Tern\s*Moving in\W+Ben/, /Aurora\s*Moving out\W+Ben/]);
@@ -110,7 +111,7 @@ test("a server that freezes with its sockets open is left for another", async ({
   await disturb("pause", await ada.server());
   await ada.shift("Aurora", 2);
 
-  await ada.expectLevel(board, 2);
+  await ada.expectCaughtUp(board, 2);
   await expect(ada.alert).toHaveCount(0);
 });
 
@@ -118,15 +119,16 @@ test("a server is killed in mid-edit: nothing is lost or doubled, and even a rel
   open,
 }) => {
   const board = await createQuay("killed", { servers: SERVERS });
-  const tap = new Wiretap();
-  // Or the edit would go to whichever server has the token, and s1 would die with nothing in hand.
+  const tap = new SocketProxy();
+  // Otherwise the edit would go to the sequencer, and s1 would die with no edit in progress.
   tap.reachable = ["s1"];
   const ada = await open("ada", [board], { prepare: tap.prepare });
   expect(await ada.server()).toBe("s1");
   await ada.page.evaluate(() => navigator.serviceWorker.ready);
   tap.deafTo = ["s1"];
 
-  // s1 takes one edit through, and dies with the answer. Another is behind it, and a third in hand.
+  // s1 commits one edit and dies before answering. A second is queued, and a third is being
+  // dragged.
   await ada.shift("Aurora", 2);
   await expectCall(board, "a", { start: hour(6) });
   await expect(ada.ship("Aurora")).toHaveAttribute("aria-busy", "true");
@@ -137,7 +139,7 @@ test("a server is killed in mid-edit: nothing is lost or doubled, and even a rel
   await disturb("kill", "s1");
   await ada.drop();
 
-  await ada.expectLevel(board, 4);
+  await ada.expectCaughtUp(board, 4);
   await expectCall(board, "a", { start: hour(7) });
   await expectCall(board, "p", { berth: "B3" });
   await expect(ada.ship("Aurora")).toHaveAttribute("aria-busy", "false");
@@ -146,5 +148,5 @@ test("a server is killed in mid-edit: nothing is lost or doubled, and even a rel
 
   await ada.page.reload();
   await edit(board, [{ op: "cancel", id: "p" }]);
-  await ada.expectLevel(board, 5);
+  await ada.expectCaughtUp(board, 5);
 });

@@ -6,7 +6,9 @@ const DOWN = [211, 212, 213, 214, 655];
 const DRAINING = [40, 41];
 const SLOW = 517;
 
-/** Made up: 800 servers, of which a rack is down, two are draining and one is slow. */
+/**
+ * A synthetic report of 800 servers, of which one rack is down, two are draining and one is slow.
+ */
 function report(poll: number): FleetStatus {
   const noise = (seed: number) => Math.abs(Math.sin(seed * 12.9898) * 43_758.5453) % 1;
   const servers = Array.from({ length: 800 }, (_, i): ServerStatus => {

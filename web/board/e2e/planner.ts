@@ -1,4 +1,7 @@
-/** A planner at a browser window. Every test also proves that the page stays within its cluster. */
+/**
+ * A page object for one browser window. Every test also checks that the page contacts only its own
+ * cluster.
+ */
 
 import {
   type BrowserContext,
@@ -7,7 +10,7 @@ import {
   type Locator,
   type Page,
 } from "@playwright/test";
-import { CONTROLS, mend, read, SERVERS, tokenOf, type User, urlOf } from "./cluster.ts";
+import { CONTROLS, healAll, read, SERVERS, tokenOf, type User, urlOf } from "./cluster.ts";
 
 export class Planner {
   readonly page: Page;
@@ -54,7 +57,7 @@ export class Planner {
     await expect(this.form).toBeVisible();
   }
 
-  /** Presses and moves, and leaves the letting go to `drop`. */
+  /** Presses the mouse button and moves the pointer. `drop` releases the button. */
   async carry(from: { x: number; y: number }, to: { x: number; y: number }): Promise<void> {
     await this.page.mouse.move(from.x, from.y);
     await this.page.mouse.down();
@@ -71,8 +74,8 @@ export class Planner {
     await this.drop();
   }
 
-  /** Nothing is pending, and the page's copy is the servers', which are at this `seq`. */
-  async expectLevel(board: string, seq: number, place = 0): Promise<void> {
+  /** Waits until nothing is pending and the page's copy equals the servers' at this `seq`. */
+  async expectCaughtUp(board: string, seq: number, place = 0): Promise<void> {
     await expect(this.pane(place).getByTestId("seq")).toHaveText(String(seq));
     await expect(this.saving).toHaveText("Nothing pending");
     const truth = await read(board);
@@ -80,7 +83,7 @@ export class Planner {
     await expect(this.pane(place).getByTestId("hash")).toHaveText(truth.hash.slice(0, 8));
   }
 
-  /** The one that feeds the first board. */
+  /** Returns the server that feeds the first board. */
   async server(): Promise<string> {
     const name = this.pane().getByTestId("server");
     await expect(name).toHaveText(/^s\d$/);
@@ -88,7 +91,7 @@ export class Planner {
   }
 }
 
-/** As the page opens. */
+/** The zoom level when the page opens. */
 export const PX_PER_HOUR = 11;
 
 interface Options {
@@ -101,7 +104,7 @@ export type Open = (user: User, boards: readonly string[], options?: Options) =>
 
 export const test = base.extend<{ open: Open }>({
   async open({ browser }, use) {
-    await mend();
+    await healAll();
     const ours = [...SERVERS.map(urlOf), CONTROLS].map((url) => new URL(url).host);
     const contexts: BrowserContext[] = [];
     const offences: string[] = [];

@@ -24,7 +24,7 @@ test("two planners race for one crane, and one wins", async ({ open }) => {
     if (racer === winners[0]) await expect(alert).toHaveCount(0);
     else await expect(alert).toContainText(`Crane QC2 is taken${winners[0]?.vessel} has it`);
   }
-  for (const { planner } of racers) await planner.expectLevel(board, 2);
+  for (const { planner } of racers) await planner.expectCaughtUp(board, 2);
 });
 
 test("a ship is moved, resized and given another crane by hand", async ({ open }) => {
@@ -35,7 +35,7 @@ test("a ship is moved, resized and given another crane by hand", async ({ open }
   await ada.carry(middle, { x: middle.x + 20 * PX_PER_HOUR, y: await ada.lane("B3") });
   await ada.drop();
   await expectCall(board, "a", { berth: "B3", start: hour(24), end: hour(36), cranes: ["QC5"] });
-  await ada.expectLevel(board, 2);
+  await ada.expectCaughtUp(board, 2);
 
   const hull = await ada.hull("Aurora");
   const bow = { x: hull.x + hull.width - 4, y: hull.middle.y };
@@ -56,7 +56,7 @@ test("a ship is moved, resized and given another crane by hand", async ({ open }
   await ada.form.getByLabel("Note").fill("Dredging");
   await ada.form.getByRole("button", { name: "Book" }).click();
   await expect(ada.ship("Closed: Dredging")).toHaveAccessibleName(/berth B1/);
-  await ada.expectLevel(board, 6);
+  await ada.expectCaughtUp(board, 6);
 });
 
 test("a rejected ship slides back, and the page points at what it hit", async ({ open }) => {
@@ -77,7 +77,7 @@ test("a rejected ship slides back, and the page points at what it hit", async ({
   await expect(ada.alert).toContainText("Berth B2 is takenPetrel has it");
   await expect(ada.ship("Petrel")).toHaveClass(/\bhit\b/);
   await expect.poll(() => ada.hull("Aurora")).toEqual(before);
-  await ada.expectLevel(board, 1);
+  await ada.expectCaughtUp(board, 1);
 });
 
 test("a crowded plan can be scrolled, zoomed out, and still edited", async ({ open }) => {
@@ -104,7 +104,7 @@ test("a crowded plan can be scrolled, zoomed out, and still edited", async ({ op
   // Zooming kept the ship that was under the pointer there.
   await ada.carry(middle, { ...middle, x: middle.x - 200 });
   await ada.drop();
-  await ada.expectLevel(board, 2);
+  await ada.expectCaughtUp(board, 2);
   expect((await read(board)).state.calls.c12?.end).toBeLessThan(hour(0));
 });
 
@@ -120,13 +120,13 @@ test("dragging a ship across is one edit: both boards change, or neither", async
   await ada.drop();
   await expect(ada.alert).toContainText("Tern has it");
   await expect.poll(() => ada.hull("Aurora")).toEqual(aurora);
-  await ada.expectLevel(east, 1);
-  await ada.expectLevel(west, 1, 1);
+  await ada.expectCaughtUp(east, 1);
+  await ada.expectCaughtUp(west, 1, 1);
 
   await ada.carry(aurora.middle, { x: tern.middle.x, y: await ada.lane("B2", 1) });
   await ada.drop();
-  await ada.expectLevel(east, 2);
-  await ada.expectLevel(west, 2, 1);
+  await ada.expectCaughtUp(east, 2);
+  await ada.expectCaughtUp(west, 2, 1);
   await expect(ada.ship("Aurora")).toHaveCount(0);
   await expectCall(west, "a", { vessel: "Aurora", berth: "B2", start: hour(4) });
   expect(await api("GET", `/v1/boards/${east}/history?after=1`)).toMatchObject({
@@ -183,7 +183,7 @@ test("everything can be done by keyboard", async ({ open }) => {
   await expectCall(other, id, { vessel: "Skua" });
 
   await press("Delete");
-  await ada.expectLevel(other, 2, 1);
+  await ada.expectCaughtUp(other, 2, 1);
   expect((await read(other)).state.calls).toEqual({});
   expect((await read(board)).state.calls).toEqual({});
 });
@@ -192,9 +192,9 @@ test("undo takes back one's own edits, and never a colleague's", async ({ open }
   const board = await createQuay("undo");
   const ada = await open("ada", [board]);
   await ada.shift("Aurora", 2);
-  await ada.expectLevel(board, 2);
+  await ada.expectCaughtUp(board, 2);
   await ada.shift("Aurora", 3);
-  await ada.expectLevel(board, 3);
+  await ada.expectCaughtUp(board, 3);
   await edit(board, [{ op: "amend", id: "p", set: { note: "Two tugs" } }], "ben");
 
   await ada.page.keyboard.press("Control+z");
@@ -205,10 +205,10 @@ test("undo takes back one's own edits, and never a colleague's", async ({ open }
   await expectCall(board, "a", { start: hour(6) });
 
   await edit(board, [{ op: "amend", id: "a", set: { start: hour(7) } }], "ben");
-  await ada.expectLevel(board, 8);
+  await ada.expectCaughtUp(board, 8);
   await ada.page.keyboard.press("Control+z");
   await expect(ada.alert).toContainText("Aurora has been changed meanwhile");
-  await ada.expectLevel(board, 8);
+  await ada.expectCaughtUp(board, 8);
   await expect(ada.history.getByRole("listitem").filter({ hasText: "Ben" })).toHaveText([
     /Ben amended Aurora.*arrives/,
     /Ben amended Petrel.*Two tugs/,
@@ -238,7 +238,7 @@ test("a colleague's cursor and drag show through another server, and are not log
   await expect(ben.page.locator(".peer-drag")).toHaveCount(0);
   await ada.page.close();
   await expect(ben.pane().getByRole("img", { name: "Ada" })).toHaveCount(0);
-  await ben.expectLevel(board, 1);
+  await ben.expectCaughtUp(board, 1);
 });
 
 test("markup is shown as text, and a reader can change nothing", async ({ open }) => {

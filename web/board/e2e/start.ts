@@ -12,10 +12,10 @@ const run = promisify(execFile);
 export default async function start(): Promise<() => Promise<void>> {
   await run(TESSERA, ["build"]);
   const dir = mkdtempSync(join(tmpdir(), "tessera-page-"));
-  // Below the ports that the kernel hands out, so that a killed server finds its own still free.
+  // Stay below the ephemeral ports, so that a killed server's port is free when it restarts.
   const port = process.env.TESSERA_PORT ?? String(20_000 + Math.floor(Math.random() * 10_000));
   const dev = spawn(TESSERA, ["dev", "--dir", dir, "--port", port, "--no-colleagues"], {
-    // Short-lived servers on few cores never repay the optimising compiler.
+    // Short-lived servers on few cores do not benefit from the optimising compiler.
     env: { TESSERA_JAVA_OPTS: "-XX:TieredStopAtLevel=1 -Xmx512m", ...process.env },
     stdio: ["ignore", "pipe", "inherit"],
   });

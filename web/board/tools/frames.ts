@@ -1,4 +1,6 @@
-/** Measures frame times with 2,000 calls and 2,000 edits a second. It prints them and judges none. */
+/**
+ * Measures and prints frame times with 2,000 calls and 2,000 edits a second. It asserts nothing.
+ */
 
 import { randomUUID } from "node:crypto";
 import { once } from "node:events";
@@ -36,7 +38,7 @@ function createBusyBoard(): Promise<string> {
   return createBoard("busy", calls, { replicas: 3, init: { berths, cranes } });
 }
 
-/** Open loop: it keeps its rate whatever becomes of the edits. Returns the way to stop it. */
+/** Starts an open-loop stream of edits, and returns a function that stops it. */
 async function startEdits(board: string): Promise<() => void> {
   const socket = new WebSocket(`${urlOf("s2").replace("http", "ws")}/v1/ws`);
   await once(socket, "open");

@@ -1,4 +1,4 @@
-/** Every state of the page, light and dark, into `screenshots/`: for looking at, not for comparing. */
+/** Saves every state of the page, light and dark, in `screenshots/` for manual review. */
 
 import { expect, type Page } from "@playwright/test";
 import { control, disturb, read, SERVERS, urlOf } from "../e2e/cluster.ts";

@@ -41,7 +41,7 @@ const step = fc.oneof(
   },
 );
 
-/** Appends rising numbers to lists, so that a loss, a double or a swap shows. */
+/** Appends increasing numbers to lists, so that lost, duplicated or reordered edits are visible. */
 class User {
   readonly name: string;
   readonly made: { value: number; boards: string[]; edit: Edit; by: Client }[] = [];

@@ -79,7 +79,7 @@ test("a JSON document's copy gives the server's verdict on each edit, and its ha
 
 test("a token is renewed without a break in the watch", async () => {
   await cluster.create("brief", "json", {});
-  // A quarter of its life is left for the renewal, which must do on a busy machine.
+  // The renewal has a quarter of the token's lifetime, which must be enough on a busy machine.
   const brief = await cluster.token("ines", "--write=*", "--ttl=12");
   const expiry = Date.now() + 12_000;
   const token = vi.fn(() => tokens.ines).mockReturnValueOnce(brief);

@@ -53,7 +53,7 @@ export const Axis = memo(function Axis({ view, width, now }: Props) {
   return (
     <svg className="axis" width={width} height={AXIS_HEIGHT} aria-hidden="true">
       {major.map(({ time, label }, index) => {
-        // The first label in sight waits at the edge until the next one pushes it out.
+        // The first visible label sticks to the edge until the next one pushes it out.
         const next = x(major[index + 1]?.time ?? Infinity);
         const left = Math.max(x(time), Math.min(0, next - label.length * 7 - 16));
         return (
@@ -156,7 +156,7 @@ export const Gutter = memo(function Gutter({ lanes, hitBerth, hitCrane }: Gutter
   );
 });
 
-/** What closures are filled with. One serves every chart on the page. */
+/** The fill pattern of closures. One definition serves every chart on the page. */
 export function Hatch() {
   return (
     <svg className="hatch" aria-hidden="true">

@@ -1,6 +1,6 @@
 import type { Call, Plan } from "@tessera/client/berth-plan";
 import { memo, type ReactNode, useLayoutEffect, useMemo, useRef, useState } from "react";
-import { craneList, summaryOf } from "../plan/words.ts";
+import { craneList, summaryOf } from "../plan/describe.ts";
 import {
   type Box,
   craneBox,
@@ -15,7 +15,7 @@ import { hueOf } from "./hues.ts";
 import { fit, fitName, fitParts } from "./text.ts";
 import { HOUR, hours } from "./time.ts";
 
-/** With more in sight, nobody could read them, and they are drawn as a few paths instead. */
+/** If more calls are visible, they are too small to read and are drawn as a few paths instead. */
 const MAX_DETAILED_CALLS = 240;
 
 /** The ships are laid out afresh only when the chart has scrolled this far. */
@@ -23,7 +23,7 @@ const SHEET_PX = 8192;
 
 export type Mark = "selected" | "lifted" | "hit" | "confirmed";
 
-/** A rejected call's way home, in pixels. */
+/** The offset, in pixels, over which a rejected call is animated back to its place. */
 export interface Rebound {
   readonly id: string;
   readonly dx: number;
@@ -42,7 +42,7 @@ interface Props {
 }
 
 export function Calls({ board, plan, view, lanes, width, marks, rebound }: Props) {
-  // Scrolling slides a sheet on which the ships lie still, so that it need not draw them again.
+  // Scrolling only translates the layer that holds the ships, so they need not be redrawn.
   const { pxPerHour } = view;
   const sheetSeconds = (SHEET_PX * HOUR) / pxPerHour;
   const start = Math.floor(view.start / sheetSeconds) * sheetSeconds;
@@ -54,7 +54,7 @@ export function Calls({ board, plan, view, lanes, width, marks, rebound }: Props
   for (const call of plan.calls.values()) {
     if (call.end > view.start && call.start < until) inSight.push(call);
   }
-  // With some slack, or a chart near the limit would flicker between its two looks.
+  // The limit has hysteresis, or a chart near it would flicker between the two renderings.
   const [crowded, setCrowded] = useState(false);
   const limit = crowded ? 0.85 * MAX_DETAILED_CALLS : MAX_DETAILED_CALLS;
   if (crowded !== inSight.length > limit) setCrowded(!crowded);
@@ -113,7 +113,7 @@ interface ShipProps {
   readonly rebound: Rebound | undefined;
 }
 
-/** A call that no edit has touched is the same object, so it is not drawn again. */
+/** An unchanged call is the same object, so it is not rendered again. */
 const Ship = memo(function Ship({ board, call, view, lanes, mark = "", edge, rebound }: ShipProps) {
   const body = useRef<SVGGElement>(null);
   const [dx, dy] = [rebound?.dx, rebound?.dy];

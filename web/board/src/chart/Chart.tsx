@@ -3,7 +3,7 @@ import { useView } from "@tessera/client/react";
 import { CircleAlert } from "lucide-react";
 import { useEffect, useLayoutEffect, useMemo, useRef } from "react";
 import { awaited } from "../plan/awaited.ts";
-import type { Desk } from "../plan/desk.ts";
+import type { Editor } from "../plan/editor.ts";
 import { onChartKey } from "../plan/keys.ts";
 import type { PlanBoard } from "../plan/moves.ts";
 import type { Rejection } from "../plan/outcomes.ts";
@@ -20,10 +20,10 @@ import { duration, moment } from "./time.ts";
 const GUTTER_WIDTH = 76;
 
 /** One board's berths and cranes against time. */
-export function Chart({ board, desk }: { board: PlanBoard; desk: Desk }) {
+export function Chart({ board, editor }: { board: PlanBoard; editor: Editor }) {
   const shown = useView(board);
   const plan = shown.state;
-  const { view, selection, sketch, rejection, surfaces } = desk;
+  const { view, selection, preview, rejection, surfaces } = editor;
   const frame = useRef<HTMLDivElement>(null);
   const water = useRef<HTMLDivElement>(null);
   const size = useSize(frame);
@@ -43,11 +43,11 @@ export function Chart({ board, desk }: { board: PlanBoard; desk: Desk }) {
   useEffect(() => {
     if (document.activeElement === document.body) frame.current?.focus();
   }, []);
-  const gestures = useGestures(board, desk, water);
+  const gestures = useGestures(board, editor, water);
 
   const selected = selection?.board === board.id ? selection.id : undefined;
   const rejected = rejection?.board === board.id ? rejection : undefined;
-  const own = sketch?.board === board.id ? sketch : undefined;
+  const own = preview?.board === board.id ? preview : undefined;
   return (
     <>
       <div
@@ -59,7 +59,7 @@ export function Chart({ board, desk }: { board: PlanBoard; desk: Desk }) {
         aria-label={`Berth chart of ${titleOf(board.id)}`}
         aria-activedescendant={selected && elementIdOf(board.id, selected)}
         style={{ gridTemplateColumns: `${GUTTER_WIDTH}px 1fr` }}
-        onKeyDown={(event) => onChartKey(event, board, desk) && event.preventDefault()}
+        onKeyDown={(event) => onChartKey(event, board, editor) && event.preventDefault()}
       >
         <div className="corner">Berths</div>
         <Axis view={view} width={width} now={now} />
@@ -82,8 +82,8 @@ export function Chart({ board, desk }: { board: PlanBoard; desk: Desk }) {
             <Calls
               {...{ plan, view, lanes, width }}
               board={board.id}
-              marks={marksOf(board.id, desk)}
-              rebound={reboundOf(board, lanes, desk)}
+              marks={marksOf(board.id, editor)}
+              rebound={reboundOf(board, lanes, editor)}
             />
             <rect className="past" width={clamp(xOf(view, now), 0, width)} height={lanes.height} />
             {awaited(shown).map(({ call, caption }) => (
@@ -109,21 +109,21 @@ export function Chart({ board, desk }: { board: PlanBoard; desk: Desk }) {
       </div>
       <div className="overview-row" style={{ gridTemplateColumns: `${GUTTER_WIDTH}px 1fr` }}>
         <span>Quay use</span>
-        <Overview plan={overviewed} view={view} width={width} now={now} onView={desk.setView} />
+        <Overview plan={overviewed} view={view} width={width} now={now} onView={editor.setView} />
       </div>
     </>
   );
 }
 
-function marksOf(board: string, desk: Desk): ReadonlyMap<string, string> {
+function marksOf(board: string, editor: Editor): ReadonlyMap<string, string> {
   const marks = new Map<string, string>();
   const mark = (id: string | undefined, name: Mark) => {
     if (id !== undefined) marks.set(id, `${marks.get(id) ?? ""} ${name}`);
   };
-  const { selection, sketch, rejection, confirmed } = desk;
+  const { selection, preview, rejection, confirmed } = editor;
   if (selection?.board === board) mark(selection.id, "selected");
-  if (sketch?.from === board) mark(sketch.call.id, "lifted");
-  if (sketch?.board === board) mark(sketch.collides?.call, "hit");
+  if (preview?.from === board) mark(preview.call.id, "lifted");
+  if (preview?.board === board) mark(preview.collides?.call, "hit");
   if (rejection?.board === board) mark(rejection.hit?.id, "hit");
   for (const each of confirmed) if (each.board === board) mark(each.id, "confirmed");
   return marks;
@@ -132,7 +132,7 @@ function marksOf(board: string, desk: Desk): ReadonlyMap<string, string> {
 function reboundOf(
   board: PlanBoard,
   lanes: Lanes,
-  { rejection, view, surfaces }: Desk,
+  { rejection, view, surfaces }: Editor,
 ): Rebound | undefined {
   if (rejection?.home?.board !== board.id || rejection.wanted === undefined) return undefined;
   const { home, wanted } = rejection;
@@ -155,7 +155,7 @@ interface Placed {
   readonly lanes: Lanes;
 }
 
-/** A call where it would be. */
+/** A preview of a call at its proposed position. */
 function Ghost({
   call,
   kind,
@@ -184,7 +184,7 @@ function Readout({ call, view, lanes, width }: Placed & { call: Call; width: num
 
 const CALLOUT_WIDTH = 300;
 
-/** Points at what a rejected edit hit: the other ship, or the crane that it has. */
+/** Points at the conflict of a rejected edit: the other ship, or the crane that it uses. */
 function Callout({
   rejection,
   view,

@@ -3,15 +3,15 @@ import type { PlanBoard } from "../plan/moves.ts";
 import { hullBox, hullPath, type Lanes, type Stay, type Viewport, xOf } from "./geometry.ts";
 import { hueOf } from "./hues.ts";
 
-/** What a page tells the other planners. The pretend colleagues of `./tessera dev` say the same. */
-export interface Whereabouts {
+/** The presence data of a page. The simulated users of `./tessera dev` send the same format. */
+export interface PresenceData {
   /** `row` counts lanes, berths first. */
   readonly cursor?: { readonly time: number; readonly row: number } | undefined;
   readonly drag?: Stay | undefined;
 }
 
-/** Another client may have sent anything. */
-function believable(data: Whereabouts | null, lanes: Lanes): Whereabouts {
+/** Validates presence data, since another client may have sent anything. */
+function validated(data: PresenceData | null, lanes: Lanes): PresenceData {
   const { cursor, drag } = data ?? {};
   const numbers = (...values: unknown[]) => values.every(Number.isFinite);
   return {
@@ -25,8 +25,8 @@ function believable(data: Whereabouts | null, lanes: Lanes): Whereabouts {
 export function Peers({ board, view, lanes }: { board: PlanBoard; view: Viewport; lanes: Lanes }) {
   return (
     <div className="peers" aria-hidden="true">
-      {usePeers<Whereabouts | null>(board).map(({ id, subject, data }) => {
-        const { cursor, drag } = believable(data, lanes);
+      {usePeers<PresenceData | null>(board).map(({ id, subject, data }) => {
+        const { cursor, drag } = validated(data, lanes);
         const at = cursor && `${xOf(view, cursor.time)}px ${lanes.yOfRow(cursor.row)}px`;
         return (
           <div key={id} className={hueOf(subject)}>

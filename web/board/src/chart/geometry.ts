@@ -1,9 +1,9 @@
-/** Where things are on a chart. Drawing and pointing both ask here, and never the DOM. */
+/** The layout of a chart. Both drawing and hit testing use it, and neither measures the DOM. */
 
 import type { Call, Plan } from "@tessera/client/berth-plan";
 import { HOUR } from "./time.ts";
 
-/** Which times are in sight. */
+/** The visible time range. */
 export interface Viewport {
   /** At the left edge. */
   readonly start: number;
@@ -24,7 +24,7 @@ export function zoomed(view: Viewport, factor: number, x: number): Viewport {
   return { pxPerHour, start: timeAt(view, x) - (x * HOUR) / pxPerHour };
 }
 
-/** The step of a drag: as fine as a hand can aim at this zoom. */
+/** Returns the time step that a drag snaps to, which depends on the zoom. */
 export function snapOf(view: Viewport): number {
   return view.pxPerHour >= 24 ? HOUR / 4 : view.pxPerHour >= 8 ? HOUR / 2 : HOUR;
 }
@@ -83,7 +83,9 @@ export class Lanes {
     return this.cranes[Math.floor((y - this.cranesTop) / CRANE_HEIGHT)];
   }
 
-  /** A height in lanes, berths first, which means the same in a window of any size. */
+  /**
+   * Converts `y` to a position in lanes, berths first, which is independent of the window's size.
+   */
   rowAt(y: number): number {
     return y < this.cranesTop
       ? Math.min(y / this.berthHeight, this.berths.length)
@@ -96,7 +98,7 @@ export class Lanes {
   }
 }
 
-/** Far beyond any screen. A call of many years is cut to it, as browsers draw huge shapes badly. */
+/** Shapes are clipped to this size, far beyond any screen, as browsers draw huge shapes badly. */
 const FAR_PX = 20_000;
 
 function span(view: Viewport, stay: Stay): { x: number; width: number } {
@@ -132,14 +134,14 @@ export function hullPath({ x, y, width, height }: Box): string {
   );
 }
 
-/** A point of a chart, in its own terms. */
+/** A point of a chart, as a time and a lane. */
 export interface Spot {
   readonly time: number;
   readonly berth: string | undefined;
   readonly crane: string | undefined;
 }
 
-/** What a hand has taken hold of. */
+/** The part of a call that is being dragged. */
 export type Grip =
   | { readonly part: "hull" | "start" | "end"; readonly call: Call }
   | { readonly part: "crane"; readonly call: Call; readonly crane: string };

@@ -6,7 +6,7 @@ import {
   type RefObject,
   useEffect,
 } from "react";
-import type { Desk, Surface } from "../plan/desk.ts";
+import type { Editor, Surface } from "../plan/editor.ts";
 import { dragged, newCall, type PlanBoard, type Proposal, withCrane } from "../plan/moves.ts";
 import { useLatest } from "../shell/hooks.ts";
 import {
@@ -19,14 +19,14 @@ import {
   type Viewport,
   zoomed,
 } from "./geometry.ts";
-import type { Whereabouts } from "./Peers.tsx";
+import type { PresenceData } from "./Peers.tsx";
 
 interface Point {
   readonly clientX: number;
   readonly clientY: number;
 }
 
-/** Less is a click by an unsteady hand. */
+/** A shorter movement counts as a click. */
 const DRAG_PX = 4;
 
 const CURSORS = { hull: "grab", start: "ew-resize", end: "ew-resize", crane: "ns-resize" };
@@ -43,10 +43,10 @@ function announce(board: PlanBoard, spot?: { time: number; row: number }, propos
   board.announce({
     cursor: spot && { time: Math.round(spot.time), row: spot.row },
     drag: call && { berth: call.berth, start: call.start, end: call.end },
-  } satisfies Whereabouts);
+  } satisfies PresenceData);
 }
 
-/** Follows the pointer until it is released. Escape gives up. */
+/** Follows the pointer until it is released. Escape cancels. */
 function follow(
   from: Point,
   on: { move(to: Point): void; end(how: "click" | "drop" | "abort"): void },
@@ -68,13 +68,13 @@ function follow(
   addEventListener("keydown", ({ key }) => key === "Escape" && end("abort"), options);
 }
 
-function drag(desk: RefObject<Desk>, home: Surface, grip: Grip, from: Point) {
-  const takenAt = spotOf(home, desk.current.view, from).time;
+function drag(editor: RefObject<Editor>, home: Surface, grip: Grip, from: Point) {
+  const takenAt = spotOf(home, editor.current.view, from).time;
   let proposal: Proposal | undefined;
   let over = home;
   follow(from, {
     move(to) {
-      const { surfaces, view, canEdit, setSketch } = desk.current;
+      const { surfaces, view, canEdit, setPreview } = editor.current;
       const under = [...surfaces.values()].find(({ frame, board }) => {
         const { left, right } = frame.getBoundingClientRect();
         return to.clientX >= left && to.clientX < right && canEdit(board);
@@ -85,20 +85,20 @@ function drag(desk: RefObject<Desk>, home: Surface, grip: Grip, from: Point) {
       const spot = spotOf(over, view, to);
       const shift = Math.round((spot.time - takenAt) / snapOf(view)) * snapOf(view);
       proposal = dragged(home.board, grip, over.board, spot, shift) ?? proposal;
-      setSketch(proposal, true);
+      setPreview(proposal, true);
       announce(over.board, spot, proposal?.to === over.board ? proposal : undefined);
     },
     end(how) {
-      desk.current.setSketch(undefined);
+      editor.current.setPreview(undefined);
       if (proposal) announce(over.board);
-      if (how === "click") desk.current.select(home.board, grip.call.id);
-      else if (how === "drop" && proposal) desk.current.submit(proposal);
+      if (how === "click") editor.current.select(home.board, grip.call.id);
+      else if (how === "drop" && proposal) editor.current.submit(proposal);
     },
   });
 }
 
-function pan(desk: RefObject<Desk>, { frame }: Surface, from: Point, onClick: () => void) {
-  const { view, setView } = desk.current;
+function pan(editor: RefObject<Editor>, { frame }: Surface, from: Point, onClick: () => void) {
+  const { view, setView } = editor.current;
   const top = frame.scrollTop;
   follow(from, {
     move(to) {
@@ -109,8 +109,12 @@ function pan(desk: RefObject<Desk>, { frame }: Surface, from: Point, onClick: ()
   });
 }
 
-export function useGestures(board: PlanBoard, current: Desk, water: RefObject<HTMLElement | null>) {
-  const desk = useLatest(current);
+export function useGestures(
+  board: PlanBoard,
+  current: Editor,
+  water: RefObject<HTMLElement | null>,
+) {
+  const editor = useLatest(current);
   useEffect(() => announce(board), [board]);
 
   // React's own wheel listener is passive, and so could not keep the browser from zooming too.
@@ -119,7 +123,7 @@ export function useGestures(board: PlanBoard, current: Desk, water: RefObject<HT
     const onWheel = (event: WheelEvent) => {
       const { deltaX, deltaY, clientX } = event;
       const x = clientX - (element?.getBoundingClientRect().left ?? 0);
-      const { setView } = desk.current;
+      const { setView } = editor.current;
       if (event.ctrlKey || event.metaKey) setView((view) => zoomed(view, 0.997 ** deltaY, x));
       else if (event.shiftKey) setView((view) => panned(view, deltaX + deltaY));
       else if (Math.abs(deltaX) > Math.abs(deltaY)) setView((view) => panned(view, deltaX));
@@ -128,7 +132,7 @@ export function useGestures(board: PlanBoard, current: Desk, water: RefObject<HT
     };
     element?.addEventListener("wheel", onWheel, { passive: false });
     return () => element?.removeEventListener("wheel", onWheel);
-  }, [water, desk]);
+  }, [water, editor]);
 
   function pointedAt(point: Point) {
     const surface = current.surfaces.get(board.id) as Surface;
@@ -148,8 +152,8 @@ export function useGestures(board: PlanBoard, current: Desk, water: RefObject<HT
       if (event.button !== 0) return;
       const { surface, spot, grip } = pointedAt(event);
       current.dismissRejection();
-      if (grip && current.canEdit(board)) return drag(desk, surface, grip, event);
-      pan(desk, surface, event, () => {
+      if (grip && current.canEdit(board)) return drag(editor, surface, grip, event);
+      pan(editor, surface, event, () => {
         const proposal = assignment(spot);
         if (proposal) current.submit(proposal);
         else current.select(board, grip?.call.id);

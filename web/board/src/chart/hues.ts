@@ -1,6 +1,9 @@
 const HUES = 8;
 
-/** A class that gives a name its colour. The first word decides, so a line's ships share one. */
+/**
+ * Returns the CSS colour class for a name. It depends on the first word only, so the ships of one
+ * shipping line share a colour.
+ */
 export function hueOf(name: string): string {
   let hash = 0;
   for (let i = 0; i < name.length && name[i] !== " "; i++) {

@@ -30,7 +30,7 @@ export function fit(text: string, px: number, fontPx: number): string {
   return text;
 }
 
-/** Initials tell ships apart better than their first few letters, which a whole line shares. */
+/** Falls back to initials, since the ships of one shipping line share their first letters. */
 export function fitName(name: string, px: number, fontPx: number): string {
   const cut = fit(name, px, fontPx);
   if (cut === name || cut.length > 9) return cut;

@@ -3,13 +3,13 @@ import { useMemo } from "react";
 import { titleOf } from "../shell/directory.ts";
 import { usePolled } from "../shell/hooks.ts";
 import { hrefOf, type Route } from "../shell/route.ts";
-import { type BoardReport, DIRECTORY, type Vantage } from "./reports.ts";
+import { type BoardReport, DIRECTORY, type ReportSource } from "./reports.ts";
 import { whole } from "./trend.ts";
 
 interface Props {
   readonly id: string | undefined;
   readonly route: Route;
-  readonly vantage: Vantage;
+  readonly source: ReportSource;
   readonly pollMs: number;
   onSearch(): void;
 }
@@ -22,12 +22,9 @@ const STATUSES: Record<string, [label: string, tone: string]> = {
   diverged: ["Diverged", "bad"],
 };
 
-/** One board's group, as its replicas tell of it. */
-export function BoardCard({ id, route, vantage, pollMs, onSearch }: Props) {
-  const ask = useMemo(
-    () => (id === undefined ? undefined : () => vantage.board(id)),
-    [vantage, id],
-  );
+/** Shows one board's group, as its replicas report it. */
+export function BoardCard({ id, route, source, pollMs, onSearch }: Props) {
+  const ask = useMemo(() => (id === undefined ? undefined : () => source.board(id)), [source, id]);
   const { value: report, problem } = usePolled(ask, pollMs);
   return (
     <section className="card group" aria-label="Board">

@@ -9,7 +9,7 @@ import {
   RotateCw,
   Unplug,
 } from "lucide-react";
-import { useFleeting } from "../shell/hooks.ts";
+import { useExpiring } from "../shell/hooks.ts";
 import type { DevCluster, DevServer, Fault } from "./dev.ts";
 
 const BUTTONS: Record<Fault, [label: string, icon: LucideIcon]> = {
@@ -25,7 +25,7 @@ const BUTTONS: Record<Fault, [label: string, icon: LucideIcon]> = {
 const REMEDIES: readonly Fault[] = ["restart", "resume", "heal"];
 
 export function DevButtons({ dev, server }: { dev: DevCluster; server: DevServer }) {
-  const [refusal, setRefusal] = useFleeting<string>(8000);
+  const [refusal, setRefusal] = useExpiring<string>(8000);
   const { name, process, cutOff } = server;
   const faults: Fault[] = [
     process === "killed" ? "restart" : "kill",

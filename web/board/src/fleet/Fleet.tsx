@@ -3,10 +3,10 @@ import { type ReactNode, useEffect, useState } from "react";
 import { usePolled } from "../shell/hooks.ts";
 import type { Route } from "../shell/route.ts";
 import { type Session, servers } from "../shell/session.ts";
-import { Blank, count } from "../shell/widgets.tsx";
+import { count, EmptyState } from "../shell/widgets.tsx";
 import { BoardCard } from "./BoardCard.tsx";
 import type { DevCluster } from "./dev.ts";
-import { answering, DIRECTORY, type FleetStatus, isMinority, Vantage } from "./reports.ts";
+import { answering, DIRECTORY, type FleetStatus, isMinority, ReportSource } from "./reports.ts";
 import { Servers } from "./Servers.tsx";
 import { Changes, Troubles } from "./Troubles.tsx";
 import {
@@ -30,10 +30,10 @@ interface Props {
 
 /** The admins' page. */
 export function Fleet({ route, session, dev, onSearch }: Props) {
-  const [vantage] = useState(() => new Vantage(servers, session.token));
-  // Each report has every server look over all its replicas, so a real fleet is asked less often.
+  const [source] = useState(() => new ReportSource(servers, session.token));
+  // Each report makes every server scan all its replicas, so a real fleet is polled less often.
   const pollMs = dev ? 500 : 3000;
-  const { value: status, problem } = usePolled(vantage.status, pollMs);
+  const { value: status, problem } = usePolled(source.status, pollMs);
   const [trend, setTrend] = useState<readonly Sample[]>([]);
   useEffect(() => {
     if (status) setTrend((before) => extended(before, status, Date.now()));
@@ -48,9 +48,9 @@ export function Fleet({ route, session, dev, onSearch }: Props) {
       </main>
     ) : (
       <main>
-        <Blank icon={Server} title="Asking the fleet…">
+        <EmptyState icon={Server} title="Asking the fleet…">
           <p>{problem}</p>
-        </Blank>
+        </EmptyState>
       </main>
     );
   }
@@ -67,7 +67,7 @@ export function Fleet({ route, session, dev, onSearch }: Props) {
             can’t reach may be well.
           </Caveat>
         )}
-        <BoardCard id={route.boards[0]} {...{ route, vantage, pollMs, onSearch }} />
+        <BoardCard id={route.boards[0]} {...{ route, source, pollMs, onSearch }} />
         <Troubles troubles={status.troubles} route={route} />
         <Changes status={status} />
       </div>
@@ -155,7 +155,7 @@ function Figure(props: {
   );
 }
 
-/** From zero, so that its height can be believed. */
+/** A small chart whose axis starts at zero, so that heights are proportional. */
 function Sparkline({ series }: { series: readonly number[] }) {
   const top = Math.max(1, ...series);
   const line = series

@@ -6,7 +6,7 @@ import type { DevCluster, DevServer } from "./dev.ts";
 import { ServerMap } from "./ServerMap.tsx";
 import { METRICS, type Metric, millis, type Row, rate, whole } from "./trend.ts";
 
-/** A larger fleet gets a map, and its table shows only those that most need a look. */
+/** A larger fleet gets a map, and its table shows only the servers that most need attention. */
 const MAX_ROWS = 12;
 
 const { compare } = new Intl.Collator("en", { numeric: true });
@@ -137,7 +137,7 @@ export function Servers({ rows, dev }: { rows: readonly Row[]; dev: DevCluster |
   );
 }
 
-/** What was done to it, if that is known, says more than what the others hear of it. */
+/** A fault injected by the dev controls takes precedence over what the other servers observe. */
 function stateOf({ health, state }: Row, dev: DevServer | undefined): [string, tone: string] {
   if (dev?.process === "killed") return ["Killed", "bad"];
   if (dev?.process === "paused") return ["Paused", "warn"];

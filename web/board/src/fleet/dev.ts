@@ -20,7 +20,9 @@ export interface DevCluster {
   setColleagues(on: boolean): Promise<unknown>;
 }
 
-/** Undefined on a real cluster. Asking also tells the pretend colleagues that a page is open. */
+/**
+ * Returns undefined on a real cluster. Polling also tells the simulated users that a page is open.
+ */
 export function useDevCluster({ admin, token }: Session): DevCluster | undefined {
   const ask = useMemo(() => {
     if (!admin || devControls === undefined) return undefined;

@@ -1,4 +1,4 @@
-/** What the servers report of the fleet, as docs/api.md has it, and how to get a fair report. */
+/** The fleet reports of docs/api.md, and the choice of the server to ask for them. */
 
 import { jsonOf } from "../shell/http.ts";
 
@@ -54,10 +54,11 @@ const SURVEY_MS = 2000;
 const GRACE_MS = 1500;
 
 /**
- * The server that the page looks at the fleet through. From a minority side the healthy majority
- * looks dead, so a server that hears too few is traded for one that hears more, if there is one.
+ * Chooses the server that the page asks for reports. From a minority partition the healthy
+ * majority looks dead, so a server that reaches too few others is replaced by one that reaches
+ * more, if there is one.
  */
-export class Vantage {
+export class ReportSource {
   readonly #urls: readonly string[];
   readonly #token: string;
   #url: string;

@@ -1,4 +1,4 @@
-/** The servers report the present. The page keeps the last minutes itself. */
+/** The servers report only current values, so the page keeps the last few minutes itself. */
 
 import type { FleetStatus, ServerStatus } from "./reports.ts";
 
@@ -75,7 +75,7 @@ export function unheardOf(name: string): Row {
 
 export const whole = (n: number) => n.toLocaleString("en");
 
-/** The servers round the rate, but a wait shows that there were edits. */
+/** The servers round the rate, but a non-zero latency shows that there were edits. */
 export const rate = (perSecond: number, p99Micros = 0) =>
   perSecond === 0 && p99Micros > 0 ? "< 1" : whole(perSecond);
 

@@ -4,8 +4,9 @@ import { ArrowRightLeft, SearchX, Trash2, X } from "lucide-react";
 import { type FormEvent, useEffect, useMemo, useRef, useState } from "react";
 import { duration, timeOf, toField } from "../chart/time.ts";
 import { titleOf } from "../shell/directory.ts";
-import { Blank, IconButton } from "../shell/widgets.tsx";
-import type { Desk, Selection } from "./desk.ts";
+import { EmptyState, IconButton } from "../shell/widgets.tsx";
+import { nameOf } from "./describe.ts";
+import type { Editor, Selection } from "./editor.ts";
 import {
   amended,
   callsDuring,
@@ -15,12 +16,11 @@ import {
   type Proposal,
 } from "./moves.ts";
 import { explain } from "./outcomes.ts";
-import { nameOf } from "./words.ts";
 
 interface Props {
   readonly board: PlanBoard;
   readonly selection: Selection;
-  readonly desk: Desk;
+  readonly editor: Editor;
 }
 
 /** What has been typed, and the call as it was then: saving must not undo a colleague's change. */
@@ -30,14 +30,14 @@ interface Typed {
 }
 
 /** Books a call, or amends one. What is typed shows on the chart before it is saved. */
-export function CallForm({ board, selection, desk }: Props) {
+export function CallForm({ board, selection, editor }: Props) {
   const plan = useView(board).state;
   const { draft } = selection;
   const stored = plan.calls.get(selection.id);
   const [typed, setTyped] = useState<Typed>();
   const [saving, setSaving] = useState(false);
   const form = useRef<HTMLFormElement>(null);
-  const { setSketch } = desk;
+  const { setPreview } = editor;
 
   const proposal = useMemo((): Proposal | undefined => {
     if (draft) return { to: board, call: { ...draft, ...typed?.set } };
@@ -46,18 +46,18 @@ export function CallForm({ board, selection, desk }: Props) {
   const unsent = saving ? undefined : proposal;
 
   useEffect(() => {
-    setSketch(unsent);
-    return () => setSketch(undefined);
-  }, [unsent, setSketch]);
+    setPreview(unsent);
+    return () => setPreview(undefined);
+  }, [unsent, setPreview]);
 
   useEffect(() => {
     if (selection.focus)
       form.current?.querySelector<HTMLElement>(`[name=${selection.focus}]`)?.focus();
   }, [selection]);
 
-  const toChart = () => desk.surfaces.get(board.id)?.frame.focus();
+  const toChart = () => editor.surfaces.get(board.id)?.frame.focus();
   function close() {
-    desk.select(board, undefined);
+    editor.select(board, undefined);
     toChart();
   }
 
@@ -65,12 +65,12 @@ export function CallForm({ board, selection, desk }: Props) {
   if (call === undefined) {
     return (
       <aside className="panel">
-        <Blank icon={SearchX} title="This call is gone">
+        <EmptyState icon={SearchX} title="This call is gone">
           <p>It has been cancelled, or moved to another board.</p>
           <button type="button" className="button" onClick={close}>
             Close
           </button>
-        </Blank>
+        </EmptyState>
       </aside>
     );
   }
@@ -80,7 +80,7 @@ export function CallForm({ board, selection, desk }: Props) {
 
   async function save(event: FormEvent) {
     event.preventDefault();
-    const edit = unsent && desk.submit(unsent);
+    const edit = unsent && editor.submit(unsent);
     toChart();
     if (!edit) return;
     setSaving(true);
@@ -91,7 +91,7 @@ export function CallForm({ board, selection, desk }: Props) {
     setTyped((kept) =>
       status === "confirmed" ? undefined : kept && { ...kept, base: base ?? kept.base },
     );
-    if (status === "confirmed" && draft && form.current) desk.select(board, draft.id);
+    if (status === "confirmed" && draft && form.current) editor.select(board, draft.id);
   }
 
   const op = unsent && opsOf(unsent)[0]?.op;
@@ -103,8 +103,8 @@ export function CallForm({ board, selection, desk }: Props) {
       other.cranes.map((crane) => [crane, other]),
     ),
   );
-  const editable = desk.canEdit(board);
-  const other = desk.otherThan(board);
+  const editable = editor.canEdit(board);
+  const other = editor.otherThan(board);
   const title = draft ? "Book a call" : nameOf(stored ?? call);
   return (
     <form
@@ -201,8 +201,8 @@ export function CallForm({ board, selection, desk }: Props) {
           <button
             type="button"
             className="button"
-            disabled={!desk.canEdit(other)}
-            onClick={() => desk.submit(movedAcross(board, stored, other))}
+            disabled={!editor.canEdit(other)}
+            onClick={() => editor.submit(movedAcross(board, stored, other))}
           >
             <ArrowRightLeft size={14} /> Move to {titleOf(other.id)}
           </button>
@@ -217,7 +217,7 @@ export function CallForm({ board, selection, desk }: Props) {
             type="button"
             className="button danger"
             disabled={!editable}
-            onClick={() => desk.cancel(board, stored)}
+            onClick={() => editor.cancel(board, stored)}
           >
             <Trash2 size={14} /> Cancel call
           </button>

@@ -5,10 +5,10 @@ import { History as HistoryIcon, X } from "lucide-react";
 import { memo, useCallback, useState } from "react";
 import { titleOf } from "../shell/directory.ts";
 import { useLatest, useThrottled } from "../shell/hooks.ts";
-import { Avatar, Blank, IconButton } from "../shell/widgets.tsx";
-import type { Desk } from "./desk.ts";
+import { Avatar, EmptyState, IconButton } from "../shell/widgets.tsx";
+import { describeEdit, nameOf } from "./describe.ts";
+import type { Editor } from "./editor.ts";
 import { callsNamedBy, type PlanBoard } from "./moves.ts";
-import { deedOf, nameOf } from "./words.ts";
 
 const USUAL_EDITS = 25;
 const MAX_EDITS = 200;
@@ -17,17 +17,17 @@ const MAX_NAMES = 20_000;
 /** Who did what, newest first. */
 export function History({
   board,
-  desk,
+  editor,
   onClose,
 }: {
   board: PlanBoard;
-  desk: Desk;
+  editor: Editor;
   onClose(): void;
 }) {
   const [count, setCount] = useState(USUAL_EDITS);
   // Nobody reads a list that changes sixty times a second.
   const edits = useThrottled(useHistory(board, count), 250);
-  const latest = useLatest(desk);
+  const latest = useLatest(editor);
   const show = useCallback(
     (id: string) => {
       const call = board.current().state.calls.get(id);
@@ -47,7 +47,7 @@ export function History({
         <IconButton icon={X} label="Close the history" onClick={onClose} />
       </header>
       {edits.length === 0 ? (
-        <Blank icon={HistoryIcon} title="No edits to show" />
+        <EmptyState icon={HistoryIcon} title="No edits to show" />
       ) : (
         <div className="history">
           <Entries board={board} edits={edits} onShow={show} />
@@ -90,7 +90,11 @@ const Entries = memo(function Entries({ board, edits, onShow }: EntriesProps) {
   return (
     <ol>
       {edits.map(({ seq, subject, ops, with: others }) => {
-        const { verb, what, detail } = deedOf(ops, others, (id) => names.get(id) ?? `call ${id}`);
+        const { verb, what, detail } = describeEdit(
+          ops,
+          others,
+          (id) => names.get(id) ?? `call ${id}`,
+        );
         return (
           <li key={seq}>
             <button type="button" onClick={() => onShow(callsNamedBy(ops)[0] ?? "")}>

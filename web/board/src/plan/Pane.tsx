@@ -3,13 +3,13 @@ import { usePeers, useView } from "@tessera/client/react";
 import { Anchor, ChevronsUpDown, Lock, SearchX, ShieldCheck, Unplug, X } from "lucide-react";
 import { Chart } from "../chart/Chart.tsx";
 import { titleOf } from "../shell/directory.ts";
-import { Avatar, Blank, count, IconButton } from "../shell/widgets.tsx";
-import type { Desk } from "./desk.ts";
+import { Avatar, count, EmptyState, IconButton } from "../shell/widgets.tsx";
+import type { Editor } from "./editor.ts";
 import type { PlanBoard, PlanView } from "./moves.ts";
 
 interface Props {
   readonly board: PlanBoard;
-  readonly desk: Desk;
+  readonly editor: Editor;
   readonly mayWrite: boolean;
   readonly active: boolean;
   onActivate(): void;
@@ -18,7 +18,7 @@ interface Props {
 }
 
 /** One board: who is here, how it is connected, and its chart. */
-export function Pane({ board, desk, mayWrite, active, onActivate, onSwitch, onClose }: Props) {
+export function Pane({ board, editor, mayWrite, active, onActivate, onSwitch, onClose }: Props) {
   const shown = useView(board);
   const { status, state: plan, seq } = shown;
   const title = titleOf(board.id);
@@ -65,7 +65,10 @@ export function Pane({ board, desk, mayWrite, active, onActivate, onSwitch, onCl
         <Stalled reason={status.reason} waiting={shown.pending.length} />
       )}
       {status.kind === "failed" ? (
-        <Blank icon={SearchX} title={seq < 0 ? "This board can’t be opened" : "This board is gone"}>
+        <EmptyState
+          icon={SearchX}
+          title={seq < 0 ? "This board can’t be opened" : "This board is gone"}
+        >
           <p>
             {status.reason === "wrong_model"
               ? "It is not a berth plan."
@@ -74,19 +77,19 @@ export function Pane({ board, desk, mayWrite, active, onActivate, onSwitch, onCl
           <button type="button" className="button" onClick={onSwitch}>
             Find another
           </button>
-        </Blank>
+        </EmptyState>
       ) : seq < 0 ? (
-        <Blank icon={Anchor} title="Opening the plan…" />
+        <EmptyState icon={Anchor} title="Opening the plan…" />
       ) : plan.berths.length === 0 ? (
-        <Blank icon={Anchor} title="This board has no berths yet">
+        <EmptyState icon={Anchor} title="This board has no berths yet">
           <p>
             An <code>equip</code> edit gives it berths and cranes.
           </p>
-        </Blank>
+        </EmptyState>
       ) : (
-        <Chart board={board} desk={desk} />
+        <Chart board={board} editor={editor} />
       )}
-      {seq >= 0 && status.kind !== "failed" && <Provenance shown={shown} />}
+      {seq >= 0 && status.kind !== "failed" && <CopyStatus shown={shown} />}
     </section>
   );
 }
@@ -137,8 +140,8 @@ function Stalled({ reason, waiting }: { reason: string; waiting: number }) {
   );
 }
 
-/** Which copy this is, and the proof that it is the servers'. */
-function Provenance({ shown: { server, seq, view, hash, status } }: { shown: PlanView }) {
+/** Shows the copy's server, `seq` and view, and whether its hash matches the servers'. */
+function CopyStatus({ shown: { server, seq, view, hash, status } }: { shown: PlanView }) {
   return (
     <footer>
       <span>

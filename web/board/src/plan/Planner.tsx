@@ -20,7 +20,7 @@ import type { Session } from "../shell/session.ts";
 import { count, IconButton } from "../shell/widgets.tsx";
 import { useOpenBoards, useReadOnly } from "./boards.ts";
 import { CallForm } from "./CallForm.tsx";
-import { useDesk } from "./desk.ts";
+import { useEditor } from "./editor.ts";
 import { History } from "./History.tsx";
 import { newCall } from "./moves.ts";
 import { Pane } from "./Pane.tsx";
@@ -37,38 +37,38 @@ const ZOOM_STEP = 1.5;
 /** One or two boards, their tools, and the side panel. */
 export function Planner({ route, session, onSearch }: Props) {
   const boards = useOpenBoards(route.boards);
-  const desk = useDesk(boards, session);
+  const editor = useEditor(boards, session);
   const unanswered = useUnanswered();
   const [activeId, setActiveId] = useState<string>();
   const [historyWanted, setHistoryWanted] = useState<boolean>();
   const active = boards.find((board) => board.id === activeId) ?? boards[0];
-  const selected = boards.find((board) => board.id === desk.selection?.board);
+  const selected = boards.find((board) => board.id === editor.selection?.board);
   const showsHistory = historyWanted ?? (route.boards.length === 1 && innerWidth >= 1280);
   const readOnly = useReadOnly(active) || !session.mayWrite(active?.id ?? "");
 
-  const width = () => desk.surfaces.get(active?.id ?? "")?.width ?? 0;
-  const zoom = (factor: number) => desk.setView((view) => zoomed(view, factor, width() / 3));
+  const width = () => editor.surfaces.get(active?.id ?? "")?.width ?? 0;
+  const zoom = (factor: number) => editor.setView((view) => zoomed(view, factor, width() / 3));
   const page = (direction: number) =>
-    desk.setView((view) => panned(view, direction * width() * 0.8));
+    editor.setView((view) => panned(view, direction * width() * 0.8));
 
   function startBooking() {
     const plan = active?.current().state;
     if (!active || !plan?.berths.length) return;
     const soon = Date.now() / 1000 + HOUR;
-    const inSight = soon > desk.view.start && soon < timeAt(desk.view, width());
-    desk.startBooking(active, newCall(plan, inSight ? soon : desk.view.start + HOUR));
+    const inSight = soon > editor.view.start && soon < timeAt(editor.view, width());
+    editor.startBooking(active, newCall(plan, inSight ? soon : editor.view.start + HOUR));
   }
 
   function toggleHistory() {
     setHistoryWanted(selected !== undefined || !showsHistory);
-    if (selected) desk.select(selected, undefined);
+    if (selected) editor.select(selected, undefined);
   }
 
-  const [undo, redo] = readOnly ? [] : [desk.undo, desk.redo];
+  const [undo, redo] = readOnly ? [] : [editor.undo, editor.redo];
   useShortcuts(({ key, ctrlKey, metaKey, shiftKey }) => {
     const plain: Record<string, () => void> = {
       n: startBooking,
-      t: desk.goToNow,
+      t: editor.goToNow,
       h: toggleHistory,
       s: () => onSearch(1),
       "+": () => zoom(ZOOM_STEP),
@@ -96,7 +96,7 @@ export function Planner({ route, session, onSearch }: Props) {
         <div className="group">
           <IconButton icon={ZoomOut} label="Zoom out" onClick={() => zoom(1 / ZOOM_STEP)} />
           <IconButton icon={ZoomIn} label="Zoom in" onClick={() => zoom(ZOOM_STEP)} />
-          <button type="button" className="icon-button wide" onClick={desk.goToNow}>
+          <button type="button" className="icon-button wide" onClick={editor.goToNow}>
             Now
           </button>
         </div>
@@ -126,7 +126,7 @@ export function Planner({ route, session, onSearch }: Props) {
           <Pane
             key={board.id}
             board={board}
-            desk={desk}
+            editor={editor}
             mayWrite={session.mayWrite(board.id)}
             active={boards.length > 1 && board === active}
             onActivate={() => setActiveId(board.id)}
@@ -138,27 +138,29 @@ export function Planner({ route, session, onSearch }: Props) {
             }
           />
         ))}
-        {selected && desk.selection ? (
+        {selected && editor.selection ? (
           <CallForm
-            key={`${selected.id}/${desk.selection.id}`}
+            key={`${selected.id}/${editor.selection.id}`}
             board={selected}
-            selection={desk.selection}
-            desk={desk}
+            selection={editor.selection}
+            editor={editor}
           />
         ) : (
           showsHistory &&
-          active && <History key={active.id} board={active} desk={desk} onClose={toggleHistory} />
+          active && (
+            <History key={active.id} board={active} editor={editor} onClose={toggleHistory} />
+          )
         )}
       </div>
 
-      {desk.notice && (
+      {editor.notice && (
         <div className="callout toast" role="alert">
           <CircleAlert size={16} />
           <div>
-            <b>{desk.notice.title}</b>
-            <p>{desk.notice.detail}</p>
+            <b>{editor.notice.title}</b>
+            <p>{editor.notice.detail}</p>
           </div>
-          <IconButton icon={X} label="Dismiss" onClick={desk.dismissNotice} />
+          <IconButton icon={X} label="Dismiss" onClick={editor.dismissNotice} />
         </div>
       )}
     </main>

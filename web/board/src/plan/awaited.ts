@@ -6,7 +6,7 @@ export interface Awaited {
   readonly caption?: readonly string[];
 }
 
-/** Edits under way that the plan does not show: one's own that no longer fit, and others' moves. */
+/** Pending edits that the plan does not show: local ones that now conflict, and others' moves. */
 export function awaited({ state, pending, held }: PlanView): Awaited[] {
   const byId = new Map<string, Awaited>();
   for (const { ops, subject } of held) {

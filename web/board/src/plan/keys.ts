@@ -4,7 +4,7 @@ import type { Call, Plan } from "@tessera/client/berth-plan";
 import type { KeyboardEvent } from "react";
 import { timeAt } from "../chart/geometry.ts";
 import { HOUR } from "../chart/time.ts";
-import type { Desk } from "./desk.ts";
+import type { Editor } from "./editor.ts";
 import { moved, movedAcross, type PlanBoard, type Proposal, resized } from "./moves.ts";
 
 const STEP = HOUR / 2;
@@ -16,44 +16,49 @@ const ARROWS: Record<string, readonly [dx: number, dy: number]> = {
   ArrowDown: [0, 1],
 };
 
-/** Says whether it took the key. */
-export function onChartKey(event: KeyboardEvent, board: PlanBoard, desk: Desk): boolean {
+/** Returns whether it handled the key. */
+export function onChartKey(event: KeyboardEvent, board: PlanBoard, editor: Editor): boolean {
   // AltGr, which many keyboards need for brackets, looks like Ctrl and Alt together.
   if (event.metaKey || (event.ctrlKey && !event.altKey)) return false;
   const plan = board.current().state;
-  const call = desk.selectedOn(board);
+  const call = editor.selectedOn(board);
   const arrow = ARROWS[event.key];
   if (arrow && !event.shiftKey) {
     const next = call
       ? neighbour(plan, call, ...arrow)
-      : nearest(plan.calls.values(), timeAt(desk.view, 240));
+      : nearest(plan.calls.values(), timeAt(editor.view, 240));
     if (next) {
-      desk.select(board, next.id);
-      desk.reveal(board.id, next);
+      editor.select(board, next.id);
+      editor.reveal(board.id, next);
     }
     return true;
   }
   if (event.key === "Escape") {
-    desk.dismissRejection();
-    desk.select(board, undefined);
+    editor.dismissRejection();
+    editor.select(board, undefined);
     return true;
   }
-  if (call === undefined || !desk.canEdit(board)) return false;
+  if (call === undefined || !editor.canEdit(board)) return false;
 
-  if (event.key === "Enter") desk.select(board, call.id, "vessel");
-  else if (event.key === "c") desk.select(board, call.id, "cranes");
-  else if (event.key === "Delete" || event.key === "Backspace") desk.cancel(board, call);
+  if (event.key === "Enter") editor.select(board, call.id, "vessel");
+  else if (event.key === "c") editor.select(board, call.id, "cranes");
+  else if (event.key === "Delete" || event.key === "Backspace") editor.cancel(board, call);
   else {
-    const proposal = proposalFor(event.key, board, call, desk);
+    const proposal = proposalFor(event.key, board, call, editor);
     if (proposal === undefined) return false;
-    desk.submit(proposal);
-    desk.reveal(proposal.to.id, proposal.call);
-    desk.surfaces.get(proposal.to.id)?.frame.focus();
+    editor.submit(proposal);
+    editor.reveal(proposal.to.id, proposal.call);
+    editor.surfaces.get(proposal.to.id)?.frame.focus();
   }
   return true;
 }
 
-function proposalFor(key: string, board: PlanBoard, call: Call, desk: Desk): Proposal | undefined {
+function proposalFor(
+  key: string,
+  board: PlanBoard,
+  call: Call,
+  editor: Editor,
+): Proposal | undefined {
   const arrow = ARROWS[key];
   if (arrow) {
     const { berths } = board.current().state;
@@ -62,8 +67,10 @@ function proposalFor(key: string, board: PlanBoard, call: Call, desk: Desk): Pro
   }
   if (key === "[" || key === "]") return resized(board, call, "end", key === "[" ? -STEP : STEP);
   if (key === "{" || key === "}") return resized(board, call, "start", key === "{" ? -STEP : STEP);
-  const other = desk.otherThan(board);
-  return key === "m" && other && desk.canEdit(other) ? movedAcross(board, call, other) : undefined;
+  const other = editor.otherThan(board);
+  return key === "m" && other && editor.canEdit(other)
+    ? movedAcross(board, call, other)
+    : undefined;
 }
 
 const middleOf = (call: Call) => (call.start + call.end) / 2;

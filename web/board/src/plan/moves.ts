@@ -1,4 +1,4 @@
-/** Turns what a planner does into a call as it would be, and that into an edit. Nothing is sent. */
+/** Turns a user's gesture into a proposed call, and the proposal into an edit. It sends nothing. */
 
 import type { Board, BoardView, Part } from "@tessera/client";
 import {
@@ -70,7 +70,7 @@ export function resized(board: PlanBoard, call: Call, edge: "start" | "end", by:
   );
 }
 
-/** A ship that changes berth can't take its cranes along, and gets as many from nearby. */
+/** A ship that changes berth loses its cranes, and gets the same number near the new berth. */
 export function moved(
   from: PlanBoard,
   call: Call,
@@ -83,7 +83,7 @@ export function moved(
   const stays = to === from && berth === call.berth;
   const own = to === from ? call.id : undefined;
   const cranes = stays ? call.cranes : nearestCranes(plan, stay, call.cranes.length, own);
-  // Ids are a board's own, so the other board may have this one already.
+  // Call ids are unique only within a board, so the other board may already use this one.
   const id =
     to !== from && plan.calls.has(call.id) ? `${call.id.slice(0, 12)}-${freshId()}` : call.id;
   return { to, call: { ...call, ...stay, cranes, id }, was: { board: from, call } };
@@ -97,7 +97,7 @@ export function movedAcross(from: PlanBoard, call: Call, to: PlanBoard): Proposa
   return moved(from, call, to, berth, 0);
 }
 
-/** Undefined while the pointer is over no lane that the thing in hand could go to. */
+/** Returns undefined while the pointer is not over a valid lane for the dragged item. */
 export function dragged(
   from: PlanBoard,
   grip: Grip,

@@ -3,8 +3,8 @@
 import type { Conflict, Edit, Outcome } from "@tessera/client";
 import type { Call, Plan, PlanOp } from "@tessera/client/berth-plan";
 import { moment } from "../chart/time.ts";
+import { nameOf } from "./describe.ts";
 import { callsNamedBy, type PlanBoard, wantedBy } from "./moves.ts";
-import { nameOf } from "./words.ts";
 
 export interface Notice {
   readonly title: string;
@@ -20,7 +20,7 @@ interface OnBoard {
 export interface Rejection extends Notice {
   readonly edit: number;
   readonly board: string;
-  /** The call that it hit, or else the edit's own. */
+  /** The conflicting call, or else the edit's own call. */
   readonly anchor: Call;
   readonly hit: Call | undefined;
   readonly berth: string | undefined;
@@ -31,14 +31,14 @@ export interface Rejection extends Notice {
 }
 
 /** What a conflict names, leaving out the edit's own call. */
-export function culpritsOf({ hit }: Conflict, own: string | undefined) {
+export function conflictTargetsOf({ hit }: Conflict, own: string | undefined) {
   const named = (kind: string) =>
     hit.find((thing) => thing.kind === kind && (kind !== "call" || thing.id !== own))?.id;
   return { call: named("call"), berth: named("berth"), crane: named("crane") };
 }
 
 export function explain(conflict: Conflict, plan: Plan | undefined, own: Call | undefined): Notice {
-  const { call, berth, crane } = culpritsOf(conflict, own?.id);
+  const { call, berth, crane } = conflictTargetsOf(conflict, own?.id);
   const other = call === undefined ? undefined : plan?.calls.get(call);
   const name = nameOf(own ?? other ?? { vessel: "That call" });
   switch (conflict.reason) {
@@ -104,7 +104,7 @@ export function troubleOf(
   const plan = planOf(outcome.board);
   const own = [home, wanted].find((each) => each?.board === outcome.board)?.call;
   const notice = explain(outcome, plan, own);
-  const { call, berth, crane } = culpritsOf(outcome, own?.id);
+  const { call, berth, crane } = conflictTargetsOf(outcome, own?.id);
   const hit = call === undefined ? undefined : plan?.calls.get(call);
   const anchor = hit ?? own;
   if (anchor === undefined) return notice;

@@ -15,7 +15,7 @@ export interface Undo {
   readonly redo: (() => void) | undefined;
 }
 
-/** This planner's own edits, to take back one by one. An undo is an edit like any other. */
+/** The undo and redo stacks of this user's edits. An undo is an ordinary edit. */
 export function useUndo(client: Client, open: readonly string[]): Undo {
   const [stacks, setStacks] = useState<Stacks>({ done: [], undone: [] });
   const stands = ({ state, parts }: Edit) =>

@@ -13,7 +13,7 @@ import { go, hrefOf, type Route, useRoute } from "./route.ts";
 import { SignIn } from "./SignIn.tsx";
 import { type Session, signOut } from "./session.ts";
 import { toggleTheme } from "./theme.ts";
-import { Avatar, Blank, IconButton } from "./widgets.tsx";
+import { Avatar, EmptyState, IconButton } from "./widgets.tsx";
 
 const LAST_BOARD = "tessera.board";
 
@@ -105,9 +105,9 @@ function FirstBoard({ route }: { route: Route }) {
   }, [ids, route]);
   return (
     <main>
-      <Blank icon={Anchor} title={ids?.length === 0 ? "No boards yet" : "Looking for boards…"}>
+      <EmptyState icon={Anchor} title={ids?.length === 0 ? "No boards yet" : "Looking for boards…"}>
         <p>{ids?.length === 0 ? "Boards that you may read will appear here." : problem}</p>
-      </Blank>
+      </EmptyState>
     </main>
   );
 }

@@ -26,7 +26,7 @@ export function useThrottled<T>(value: T, ms: number): T {
 }
 
 /** A value that clears itself `ms` after it was set. */
-export function useFleeting<T>(ms: number): [T | undefined, (value: T | undefined) => void] {
+export function useExpiring<T>(ms: number): [T | undefined, (value: T | undefined) => void] {
   const [value, setValue] = useState<T>();
   useEffect(() => {
     if (value === undefined) return;

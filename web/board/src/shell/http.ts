@@ -1,4 +1,4 @@
-/** The body of a success. Anything else throws the server's own words. */
+/** Returns the body of a successful response, or else throws the server's error message. */
 export async function jsonOf<T>(pending: Promise<Response>): Promise<T> {
   const response = await pending;
   const body = await response.json();

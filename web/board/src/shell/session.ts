@@ -1,10 +1,10 @@
-/** Who is here, and what the server told the page about its cluster. */
+/** The signed-in user, and what the server told the page about its cluster. */
 
 export interface Session {
   readonly token: string;
   readonly subject: string;
   readonly admin: boolean;
-  /** Only to grey out what would be turned down. The servers decide. */
+  /** Used only to disable controls. The servers enforce the permissions. */
   mayWrite(board: string): boolean;
 }
 
@@ -49,7 +49,10 @@ export function signOut(): void {
   location.reload();
 }
 
-/** For an identity provider's token. Only the servers know which claim counts, so any does here. */
+/**
+ * Reads the roles in an identity provider's token. Only the servers know which claim holds them,
+ * so every claim is considered here.
+ */
 function rightsByRoles(claims: unknown): { admin: boolean; write: string[] } {
   const words = JSON.stringify(claims).split(/[" ]/);
   const write = words.flatMap((word) => /^tessera:write:(.*)/.exec(word)?.[1] ?? []);

@@ -39,8 +39,8 @@ export function Dialog(props: { label: string; onClose(): void; children: ReactN
   );
 }
 
-/** Stands where there is nothing to show, and says why. */
-export function Blank(props: { icon: LucideIcon; title: string; children?: ReactNode }) {
+/** A placeholder that explains why there is nothing to show. */
+export function EmptyState(props: { icon: LucideIcon; title: string; children?: ReactNode }) {
   return (
     <div className="blank">
       <props.icon size={28} strokeWidth={1.5} />

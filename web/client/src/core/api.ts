@@ -1,11 +1,11 @@
-/** What an application sees of the client. */
+/** The public types of the client. */
 
 import type { Conflict, Model } from "./model.ts";
 
 /**
- * A value that changes, in the shape that React's `useSyncExternalStore` wants. `current` is always
- * up to date, and returns the same immutable object until something changes. Listeners hear of a
- * burst of changes once: in a browser, at most once a frame.
+ * A value that changes, in the shape that React's `useSyncExternalStore` expects. `current` is
+ * always up to date, and returns the same immutable object until something changes. Listeners are
+ * called once for a burst of changes: in a browser, at most once per frame.
  */
 export interface Observable<T> {
   readonly current: () => T;
@@ -13,10 +13,10 @@ export interface Observable<T> {
 }
 
 export interface Client {
-  /** Whom the token names. */
+  /** The subject of the token. */
   readonly subject: string;
   readonly connection: Observable<Connection>;
-  /** The edits that have no outcome yet, oldest first, with those kept from before a reload. */
+  /** The edits that have no outcome yet, oldest first, including those stored before a reload. */
   readonly unanswered: Observable<readonly Edit[]>;
 
   /** Starts a live copy. Callers share one copy of a board, until each of them has closed it. */
@@ -26,15 +26,16 @@ export interface Client {
   edit(...parts: readonly Part[]): Edit;
 
   /**
-   * A new edit that puts back what this one changed; undoing that one redoes it. It is rejected as
-   * `changed` if someone has changed the same things since. The edit's boards must still be open.
+   * Submits a new edit that reverts this one; undoing the new edit redoes the original. It is
+   * rejected as `changed` if someone has changed the same things since. The edit's boards must
+   * still be open.
    */
   undo(edit: Edit): Edit;
 
-  /** Hears of each edit's outcome. Returns the function that stops it. */
+  /** Calls the listener with each edit's outcome. Returns a function that unsubscribes. */
   onOutcome(listener: (edit: Edit, outcome: Outcome) => void): () => void;
 
-  /** A GET or PUT of the HTTP API, with the token, from whichever server answers. */
+  /** Sends an authenticated GET or PUT of the HTTP API to whichever server answers. */
   fetch(path: string, init?: RequestInit): Promise<Response>;
 
   /** Edits without an outcome end as `unknown`, and stay in the store for the next client. */
@@ -44,31 +45,35 @@ export interface Client {
 export interface Connection {
   /** The servers that are connected now. */
   readonly servers: readonly Server[];
-  /** Why the last token was not accepted, or could not be had, until one is accepted. */
+  /** Why the last token was rejected or could not be fetched. Cleared when one is accepted. */
   readonly unauthorized: string | undefined;
 }
 
 export interface Server {
-  /** Its URL, until the cluster has told its name. */
+  /** The server's name, or its URL until the name is known. */
   readonly name: string;
   readonly url: string;
 }
 
 export interface Board<State, Op> extends Observable<BoardView<State, Op>> {
   readonly id: string;
-  /** The others who are here. Apart from the view, so that a cursor does not redraw the board. */
+  /**
+   * The other users on this board. They are separate from the view, so that a moving cursor does
+   * not redraw the board.
+   */
   readonly peers: Observable<readonly Peer[]>;
 
   /** Shows the edit at once, and sends it after this client's earlier edits of the board. */
   edit(...ops: readonly Op[]): Edit;
   part(...ops: readonly Op[]): Part;
 
-  /** What these operations would hit on the board as it is shown. The server has the last word. */
+  /** Checks these operations against the displayed state. The server may still decide otherwise. */
   check(...ops: readonly Op[]): Conflict | undefined;
 
   /**
-   * Tells the others where this user is: any JSON of up to 1 KiB, or `null` to leave. Call it as
-   * often as you like; the latest value is sent up to 20 times a second, and kept alive.
+   * Publishes this user's presence: any JSON of up to 1 KiB, or `null` to leave. Call it as often
+   * as you like; the latest value is sent up to 20 times a second, and is repeated so that it does
+   * not expire.
    */
   announce(data: unknown): void;
 
@@ -90,7 +95,9 @@ export interface BoardView<State, Op> {
   readonly agreed: State;
   /** -1 until the first snapshot. */
   readonly seq: number;
-  /** Of `agreed`: computed here, and equal to the server's unless the status is `diverged`. */
+  /**
+   * The locally computed hash of `agreed`. It equals the server's unless the status is `diverged`.
+   */
   readonly hash: string;
   /** How often this copy has disagreed with the server's hash, and been replaced. */
   readonly mismatches: number;
@@ -101,7 +108,7 @@ export interface BoardView<State, Op> {
   readonly server: Server | undefined;
   /** This client's edits that are not in `agreed` yet, oldest first. */
   readonly pending: readonly PendingPart<Op>[];
-  /** Anyone's multi-board edits that have held something here for long enough to notice. */
+  /** Multi-board edits, from any user, whose holds on this board have lasted noticeably long. */
   readonly held: readonly Held<Op>[];
   /** The latest edits since the last snapshot, up to 200, oldest first. */
   readonly recent: readonly Applied<Op>[];
@@ -112,15 +119,15 @@ export type BoardStatus =
   | { readonly kind: "live" }
   /** No server within reach has the board's majority. `reason` is `unreachable` if none answers. */
   | { readonly kind: "stalled"; readonly reason: string }
-  /** The copy's hash was not the server's, and a fresh snapshot is on its way. */
+  /** The copy's hash differed from the server's, and a new snapshot has been requested. */
   | { readonly kind: "diverged"; readonly seq: number; readonly expected: string }
-  /** For good: no such board, no right to read it, or closed. */
+  /** A permanent failure: the board does not exist, the user may not read it, or it was closed. */
   | { readonly kind: "failed"; readonly reason: string; readonly message: string };
 
 export interface PendingPart<Op> {
   readonly edit: Edit;
   readonly ops: readonly Op[];
-  /** Set while it does not fit the state under it. It is then left out of `state`. */
+  /** Set while the edit conflicts with the state below it. It is then left out of `state`. */
   readonly conflict: Conflict | undefined;
 }
 
@@ -137,26 +144,26 @@ export interface Applied<Op> extends Held<Op> {
   readonly seq: number;
   readonly hash: string;
   readonly view: number;
-  /** Its other boards. */
+  /** The other boards of a multi-board edit. */
   readonly with: readonly string[];
 }
 
 export interface Peer<Data = unknown> {
-  /** One for each client, so a user with two windows is two peers. */
+  /** Identifies a client, so a user with two windows appears as two peers. */
   readonly id: string;
-  /** From the sender's token. `data` is only the sender's word. */
+  /** Taken from the sender's token. In contrast, nobody verifies `data`. */
   readonly subject: string;
   readonly data: Data;
 }
 
-/** One board's share of an edit. */
+/** The operations of an edit that apply to one board. */
 export interface Part {
   readonly board: string;
   readonly ops: readonly unknown[];
 }
 
 export interface Edit {
-  /** Counts this client's edits. What a pending edit writes has the version `-id`. */
+  /** A sequence number within this client. What a pending edit writes has the version `-id`. */
   readonly id: number;
   readonly parts: readonly Part[];
   readonly state: { readonly status: "pending" } | Outcome;
@@ -167,9 +174,12 @@ export interface Edit {
 export type Outcome =
   /** Durable, and applied once on each of its boards. */
   | { readonly status: "confirmed"; readonly seqs: Readonly<Record<string, number>> }
-  /** Applied nowhere, because of what it hit on that board. */
+  /** The edit was not applied anywhere, because of a conflict on `board`. */
   | ({ readonly status: "rejected"; readonly board: string } & Conflict)
-  /** Not applied, and never will be: invalid, `read_only`, or refused until patience ran out. */
+  /** The edit will never be applied: it was invalid, `read_only`, or refused for `patienceMs`. */
   | { readonly status: "failed"; readonly reason: string; readonly message: string }
-  /** The client was closed, lost its rights or found history gone, while the edit was in doubt. */
+  /**
+   * The outcome was still unknown when the client was closed, lost its permissions, or found that
+   * the servers no longer keep the history that would show it.
+   */
   | { readonly status: "unknown"; readonly reason: string; readonly message: string };

@@ -2,19 +2,19 @@ import type { Environment } from "./environment.ts";
 
 export type TokenSource = string | (() => string | Promise<string>);
 
-/** A token is renewed when this much of the life that it had at first sight is left. */
+/** A token is renewed when this fraction remains of the lifetime that it had when first seen. */
 const RENEW_AT_SHARE_LEFT = 0.25;
-/** Between two calls of the source. It doubles until a server has accepted a new token. */
+/** The delay between calls of the token source. It doubles until a server accepts a new token. */
 const MIN_GAP_MILLIS = 500;
 const MAX_GAP_MILLIS = 16_000;
 const MAX_TIMER_MILLIS = 2 ** 31 - 1;
 
-/** The current token, and its renewal: before it expires, and whenever a server turns it down. */
+/** Holds the current token, and renews it before it expires or when a server rejects it. */
 export class Credentials {
   readonly subject: string;
   token: string;
-  /** Why there is no good token, if there is none. */
-  trouble: string | undefined;
+  /** Why there is no valid token, or undefined if there is one. */
+  problem: string | undefined;
   onChange = () => {};
 
   readonly #environment: Environment;
@@ -36,18 +36,18 @@ export class Credentials {
     this.subject = claimsOf(token).sub;
   }
 
-  /** The token's life is measured by the server's clock, since the user's may be hours off. */
+  /** Schedules the renewal by the server's clock, since the user's clock may be hours off. */
   onAccepted(token: string, serverMillis: number): void {
     if (token !== this.token) return;
     if (token !== this.#accepted) this.#gapMillis = MIN_GAP_MILLIS;
     this.#accepted = token;
-    this.#setTrouble(undefined);
+    this.#setProblem(undefined);
     this.#renewWithin((claimsOf(token).exp * 1_000 - serverMillis) * (1 - RENEW_AT_SHARE_LEFT));
   }
 
   onTurnedDown(token: string, message: string): void {
     if (token !== this.token) return;
-    this.#setTrouble(message);
+    this.#setProblem(message);
     this.#renewWithin(0);
   }
 
@@ -65,18 +65,19 @@ export class Credentials {
     this.#timer = { due, cancel: this.#environment.after(due - now, () => void this.#renew()) };
   }
 
-  /** Its timer stays in place until it ends, so that there is one renewal at a time. */
+  /** The timer stays set until the renewal ends, so that only one renewal runs at a time. */
   async #renew(): Promise<void> {
     const before = this.token;
     try {
       const token = await obtain(this.#source);
-      // An edit's name is private to a subject: resent by another, it would be applied again.
+      // Edit IDs are scoped to a subject, so an edit resent by another subject would be applied
+      // twice.
       if (claimsOf(token).sub !== this.subject) {
         throw new Error(`the new token is not ${this.subject}'s; another user needs a new client`);
       }
       this.token = token;
     } catch (error) {
-      this.#setTrouble(error instanceof Error ? error.message : String(error));
+      this.#setProblem(error instanceof Error ? error.message : String(error));
     }
     this.#timer = undefined;
     this.#gapMillis = Math.min(2 * this.#gapMillis, MAX_GAP_MILLIS);
@@ -85,9 +86,9 @@ export class Credentials {
     else this.onChange();
   }
 
-  #setTrouble(trouble: string | undefined): void {
-    if (trouble !== this.trouble) {
-      this.trouble = trouble;
+  #setProblem(problem: string | undefined): void {
+    if (problem !== this.problem) {
+      this.problem = problem;
       this.onChange();
     }
   }
@@ -104,7 +105,7 @@ function claimsOf(token: string): { sub: string; exp: number } {
     const { sub, exp } = JSON.parse(new TextDecoder().decode(bytes));
     if (typeof sub === "string" && typeof exp === "number") return { sub, exp };
   } catch {
-    // Told below.
+    // The error is reported below.
   }
   throw new Error("this is not a Tessera token; get one from `tessera token`");
 }

@@ -1,18 +1,23 @@
-/** The core's whole world. `platform/` has the real one, and the tests a simulated one. */
+/**
+ * The network, clock and randomness that the core uses. `platform/` has the real implementation,
+ * and the tests have a simulated one.
+ */
 export interface Environment {
-  /** Calls the listener only later, and `onClosed` at most once. */
+  /**
+   * Opens a WebSocket. Never calls the listener synchronously, and calls `onClosed` at most once.
+   */
   dial(url: string, listener: SocketListener): Socket;
   fetch(url: string, init: RequestInit): Promise<Response>;
-  /** Milliseconds that never go back, from any origin. */
+  /** Monotonic time in milliseconds, from an arbitrary origin. */
   now(): number;
-  /** Returns the function that cancels it. */
+  /** Starts a timer, and returns a function that cancels it. */
   after(millis: number, action: () => void): () => void;
   /** Runs the action when the screen is next drawn, or about as soon. */
   nextFrame(action: () => void): void;
   /** In `[0, 1)`. */
   random(): number;
   uniqueId(): string;
-  /** Takes what a listener threw, which must not stop the others. */
+  /** Reports an exception from a listener, which must not prevent calls to the other listeners. */
   report(error: unknown): void;
 }
 
@@ -30,25 +35,25 @@ export interface SocketListener {
 const MIN_BACKOFF_MILLIS = 10;
 const MAX_BACKOFF_MILLIS = 500;
 
-/** A first setback is most likely a failover, which waiting would only prolong. */
+/** The first retries are prompt: the likely cause is a failover, which waiting would prolong. */
 const PROMPT_ATTEMPTS = 2;
 
 export function sleep(environment: Environment, millis: number): Promise<void> {
   return new Promise((wake) => environment.after(millis, wake));
 }
 
-/** Pauses that grow, with jitter, so that those who failed together do not return together. */
+/** Exponential backoff with jitter, so that clients that failed together do not retry together. */
 export class Backoff {
   readonly #environment: Environment;
-  #setbacks = 0;
+  #failures = 0;
 
   constructor(environment: Environment) {
     this.#environment = environment;
   }
 
   async pause(atLeastMillis = 0): Promise<void> {
-    const spread = Math.min(MAX_BACKOFF_MILLIS, MIN_BACKOFF_MILLIS * 2 ** this.#setbacks);
-    if (this.#setbacks++ >= PROMPT_ATTEMPTS || atLeastMillis > 0) {
+    const spread = Math.min(MAX_BACKOFF_MILLIS, MIN_BACKOFF_MILLIS * 2 ** this.#failures);
+    if (this.#failures++ >= PROMPT_ATTEMPTS || atLeastMillis > 0) {
       await sleep(this.#environment, atLeastMillis + spread * this.#environment.random());
     }
   }

@@ -1,15 +1,15 @@
 import { Backoff, sleep } from "./environment.ts";
 import { type Fleet, waitBefore } from "./fleet.ts";
 import type { Link } from "./link.ts";
-import { type Denial, type Event, isSetback, type Ok, type Snapshot } from "./wire.ts";
+import { type Denial, type Event, isRetryable, type Ok, type Snapshot } from "./wire.ts";
 
-/** A shorter outage is a failover, which is no news to a user. */
+/** A shorter outage is probably a failover, which is not worth showing to the user. */
 const STALL_AFTER_MILLIS = 2_000;
 const PROBE_GAP_MILLIS = 500;
 const MAX_RELOAD_GAP_MILLIS = 30_000;
 
 export interface FeedOwner {
-  /** Where a watch may go on from, or else the least `seq` that a snapshot must have. */
+  /** The `seq` to resume the watch after, or else the minimum `seq` of the snapshot to load. */
   position(): { readonly after: number } | { readonly atLeast: number };
   onEvent(event: Event): void;
   /** The feed's link, or whether it is stalled, has changed. */
@@ -18,10 +18,9 @@ export interface FeedOwner {
 }
 
 /**
- * One board's watch, carried from server to server.
- *
- * It listens to one link at a time, and always asks for what follows the copy's `seq`. So a change
- * of server leaves no gap and no repeat, whatever the old one goes on sending.
+ * Keeps a watch of one board open across server failures. It listens to one link at a time, and
+ * always asks for the events after the local copy's `seq`. A change of server therefore leaves no
+ * gap and no duplicate, even if the old server keeps sending.
  */
 export class Feed {
   link: Link | undefined;
@@ -30,7 +29,7 @@ export class Feed {
   readonly #fleet: Fleet;
   readonly #board: string;
   readonly #owner: FeedOwner;
-  /** Ends the present watch, so that the next begins. */
+  /** Ends the current watch, so that the next one starts. */
   #interrupt = () => {};
   #probing = false;
   #closed = false;
@@ -58,13 +57,13 @@ export class Feed {
         if (Number.isNaN(lostAt)) lostAt = environment.now();
       } else {
         why = await this.#load(position.atLeast);
-        // If even a snapshot does not have its hash, asking again at once would only flood.
+        // If even a snapshot fails its hash check, an immediate retry would only flood the server.
         if (why === undefined && "atLeast" in this.#owner.position()) {
           await sleep(environment, Math.min(100 * 2 ** reloads++, MAX_RELOAD_GAP_MILLIS));
         }
       }
       if (why === undefined || this.#closed) continue;
-      if (!isSetback(why)) return this.#owner.onFailed(why);
+      if (!isRetryable(why)) return this.#owner.onFailed(why);
       if (environment.now() - lostAt >= STALL_AFTER_MILLIS) this.#stall(why.reason);
       await backoff.pause(waitBefore(why));
     }
@@ -80,7 +79,9 @@ export class Feed {
     this.#interrupt();
   }
 
-  /** A read and not a watch's own snapshot, which could be older than what the user has seen. */
+  /**
+   * Uses a default read, since a watch's own snapshot could be older than what the user has seen.
+   */
   async #load(atLeast: number): Promise<Denial | undefined> {
     const board = this.#board;
     const answer = await this.#fleet.ask<Ok<Snapshot>>(board, { type: "read", board, atLeast });
@@ -107,7 +108,7 @@ export class Feed {
         if (answer.status !== "ok") return end(answer);
         this.link = link;
         onAccepted();
-        // This server tells of holds that linger, but not of the end of one that it never told of.
+        // Clear the holds: the new server reports the end of a hold only if it reported its start.
         this.#owner.onEvent({ type: "pending", board, pending: [] });
         this.#owner.onChange();
       });
@@ -133,7 +134,7 @@ export class Feed {
     this.#owner.onChange();
   }
 
-  /** Only the majority's side answers a default read, and the read leaves the route there. */
+  /** Routes the board to the majority partition, which alone can answer a default read. */
   async #probe(): Promise<void> {
     const board = this.#board;
     this.#probing = true;

@@ -3,10 +3,10 @@ import type { Credentials } from "./credentials.ts";
 import { Backoff, type Environment } from "./environment.ts";
 import { Link, type LinkOwner } from "./link.ts";
 import { Signal } from "./signal.ts";
-import { type Answer, type Denial, isSetback, type Ok, type Request } from "./wire.ts";
+import { type Answer, type Denial, isRetryable, type Ok, type Request } from "./wire.ts";
 
-/** How long a server that failed is passed over, while there is any other. */
-const SHUN_MILLIS = 5_000;
+/** How long a failed server is avoided, as long as there is an alternative. */
+const AVOID_MILLIS = 5_000;
 const REDISCOVER_MILLIS = 60_000;
 /** Beyond this many links, a hint to open another is ignored. */
 const MAX_HINTED_LINKS = 16;
@@ -29,10 +29,10 @@ export interface FleetSettings {
 interface Known {
   server: Server;
   link?: Link;
-  shunnedUntil: number;
+  avoidedUntil: number;
 }
 
-/** The servers, the links to them, and which of them each board's requests go to. */
+/** Tracks the servers and the links to them, and routes each board's requests to one of them. */
 export class Fleet implements LinkOwner {
   readonly environment: Environment;
   readonly settings: FleetSettings;
@@ -41,11 +41,14 @@ export class Fleet implements LinkOwner {
 
   readonly #credentials: Credentials;
   readonly #byUrl = new Map<string, Known>();
-  /** Where a board went when its last server let it down. */
+  /** For each board, the server that it failed over to. */
   readonly #routes = new Map<string, Known>();
-  /** Who would answer sooner. Used only once connected, since a browser may not reach it. */
+  /**
+   * For each board, a server that should answer faster. It is used only once connected, since a
+   * browser may be unable to reach it.
+   */
   readonly #hints = new Map<string, Known>();
-  /** Links that only await their last answers. Even the same URL gets a new one meanwhile. */
+  /** Links that are waiting for their last answers. New requests to the same URL get a new link. */
   readonly #leaving = new Set<Link>();
   #serverMinusLocalMillis: number | undefined;
   #discoveredAt = Number.NEGATIVE_INFINITY;
@@ -58,7 +61,7 @@ export class Fleet implements LinkOwner {
     for (const url of settings.servers) this.#add(url, url.replace(/\/+$/, ""));
     this.connection = new Signal(environment, () => ({
       servers: this.#known().flatMap((it) => (it.link?.health === "ready" ? [it.server] : [])),
-      unauthorized: credentials.trouble,
+      unauthorized: credentials.problem,
     }));
     credentials.onChange = () => {
       for (const { link } of this.#known()) link?.renew(credentials.token);
@@ -66,7 +69,7 @@ export class Fleet implements LinkOwner {
     };
   }
 
-  /** Unix milliseconds by the servers' clock, once any of them has been heard. */
+  /** Unix milliseconds by the servers' clock, once any server has answered. */
   time(): number | undefined {
     const offset = this.#serverMinusLocalMillis;
     return offset === undefined ? undefined : Math.floor(this.environment.now() + offset);
@@ -81,10 +84,10 @@ export class Fleet implements LinkOwner {
     const hinted = this.#hints.get(board)?.link;
     if (hinted?.health === "ready") return hinted;
     const route = this.#routes.get(board);
-    return this.#linkTo(route && !this.#isShunned(route) ? route : this.#best(this.#known()));
+    return this.#linkTo(route && !this.#isAvoided(route) ? route : this.#best(this.#known()));
   }
 
-  /** One attempt. Its answer steers the board's next one. */
+  /** Makes one attempt, and uses the answer to route the board's next request. */
   async ask<Success extends { status: string }>(
     board: string,
     request: Request,
@@ -96,37 +99,38 @@ export class Fleet implements LinkOwner {
     return answer;
   }
 
-  /** Attempts until one has an answer worth keeping, or patience runs out. For reads only. */
-  async insist<Fields>(board: string, request: Request): Promise<Answer<Ok<Fields>>> {
+  /** Retries until an answer is final or `patienceMs` has passed. Use it for reads only. */
+  async askWithRetries<Fields>(board: string, request: Request): Promise<Answer<Ok<Fields>>> {
     const deadline = this.environment.now() + this.settings.patienceMs;
     const backoff = new Backoff(this.environment);
     for (;;) {
       const answer = await this.ask<Ok<Fields>>(board, request);
-      if (!isSetback(answer) || this.closed || this.environment.now() > deadline) return answer;
+      if (!isRetryable(answer) || this.closed || this.environment.now() > deadline) return answer;
       await backoff.pause(waitBefore(answer));
     }
   }
 
   heed(board: string, link: Link, answer: Answer<{ status: string }>): void {
     if (this.closed) return;
-    if (isSetback(answer)) {
-      // No hint is taken here: two servers on a minority side would name each other for ever.
-      if (!isBoardsTrouble(answer)) this.moveOn(board, link);
+    if (isRetryable(answer)) {
+      // Ignore hints here: two servers in a minority partition would redirect to each other
+      // forever.
+      if (!isBoardProblem(answer)) this.moveOn(board, link);
     } else if (answer.try !== undefined) {
       const sooner = this.#known().find((it) => it.server.name === answer.try);
-      if (sooner === undefined || this.#isShunned(sooner)) return;
+      if (sooner === undefined || this.#isAvoided(sooner)) return;
       this.#hints.set(board, sooner);
       if (this.#known().filter((it) => it.link).length < MAX_HINTED_LINKS) this.#linkTo(sooner);
     }
   }
 
-  /** Goes round the ring, so that every server gets its turn. */
+  /** Routes the board to the next server, round-robin, so that every server is tried. */
   moveOn(board: string, from: Link): void {
     const known = this.#known();
     const next = known.findIndex((it) => it.server.url === from.server.url) + 1;
     const ring = [...known.slice(next), ...known.slice(0, next)];
     this.#hints.delete(board);
-    this.#routes.set(board, ring.find((it) => !this.#isShunned(it)) ?? this.#best(ring));
+    this.#routes.set(board, ring.find((it) => !this.#isAvoided(it)) ?? this.#best(ring));
   }
 
   async fetch(path: string, init: RequestInit = {}): Promise<Response> {
@@ -173,7 +177,7 @@ export class Fleet implements LinkOwner {
     if (link.health === "closed") this.#leaving.delete(link);
     const known = this.#byUrl.get(link.server.url);
     if (known?.link !== link) return;
-    known.shunnedUntil = this.environment.now() + (link.health === "ready" ? 0 : SHUN_MILLIS);
+    known.avoidedUntil = this.environment.now() + (link.health === "ready" ? 0 : AVOID_MILLIS);
     if (link.health === "closed" || link.health === "leaving") known.link = undefined;
     this.connection.invalidate();
   }
@@ -186,12 +190,12 @@ export class Fleet implements LinkOwner {
     if (answer.status !== "ok") return;
     this.#discoveredAt = this.environment.now();
     this.#add(answer.server, url);
-    // Each client has its own order, so that a dead server's clients spread over the others.
+    // Each client shuffles the list, so that a dead server's clients spread over the others.
     const { servers } = answer;
     const start = Math.floor(this.environment.random() * servers.length);
     const names = new Set(this.#known().map((it) => it.server.name));
     for (const other of [...servers.slice(start), ...servers.slice(0, start)]) {
-      // What was learnt by TLS is used by TLS: a token must not be talked out into the open.
+      // An address learned over TLS is used with TLS, so that a token is never sent in plain text.
       const safeUrl = url.startsWith("https:") ? other.url.replace(/^http:/, "https:") : other.url;
       const isWanted = this.settings.discover && !names.has(other.name);
       if (isWanted || this.#byUrl.has(safeUrl)) this.#add(other.name, safeUrl);
@@ -201,7 +205,7 @@ export class Fleet implements LinkOwner {
 
   #add(name: string, url: string): void {
     const known = this.#byUrl.get(url);
-    if (known === undefined) this.#byUrl.set(url, { server: { name, url }, shunnedUntil: -1 });
+    if (known === undefined) this.#byUrl.set(url, { server: { name, url }, avoidedUntil: -1 });
     else if (known.server.name !== name) known.server = { name, url };
   }
 
@@ -209,15 +213,17 @@ export class Fleet implements LinkOwner {
     return [...this.#byUrl.values()];
   }
 
-  #isShunned(known: Known): boolean {
-    return known.link?.health === "silent" || known.shunnedUntil > this.environment.now();
+  #isAvoided(known: Known): boolean {
+    return known.link?.health === "silent" || known.avoidedUntil > this.environment.now();
   }
 
-  /** One that is connected, or else one in good standing, or else the one that failed first. */
+  /**
+   * Prefers a connected server, then one with no recent failure, then the one that failed first.
+   */
   #best(candidates: readonly Known[]): Known {
-    const rank = ({ link, shunnedUntil }: Known) => {
+    const rank = ({ link, avoidedUntil }: Known) => {
       if (link?.health === "ready") return Number.NEGATIVE_INFINITY;
-      return link?.health === "silent" ? Number.POSITIVE_INFINITY : shunnedUntil;
+      return link?.health === "silent" ? Number.POSITIVE_INFINITY : avoidedUntil;
     };
     return candidates.reduce((best, it) => (rank(it) < rank(best) ? it : best));
   }
@@ -229,12 +235,12 @@ export class Fleet implements LinkOwner {
   }
 }
 
-/** Asking around would only add to these. */
-function isBoardsTrouble(setback: Denial): boolean {
-  return setback.reason === "overloaded" || setback.reason === "in_doubt";
+/** Whether the problem is the board's own, so that trying other servers would only add load. */
+function isBoardProblem(denial: Denial): boolean {
+  return denial.reason === "overloaded" || denial.reason === "in_doubt";
 }
 
-/** A server's `retryAfterMs` does not bind a request that goes to another. */
-export function waitBefore(setback: Denial): number {
-  return isBoardsTrouble(setback) ? (setback.retryAfterMs ?? 0) : 0;
+/** Returns the retry delay. `retryAfterMs` does not apply if the retry goes to another server. */
+export function waitBefore(denial: Denial): number {
+  return isBoardProblem(denial) ? (denial.retryAfterMs ?? 0) : 0;
 }

@@ -3,18 +3,18 @@ import type { Environment, Socket } from "./environment.ts";
 import type { Answer, Denial, Event, Message, Request } from "./wire.ts";
 
 const TICK_MILLIS = 100;
-/** A link that only feeds watches is pinged after this long; one that owes answers, sooner. */
-const QUIET_TICKS = { watching: 10, owing: 2 };
-/** Servers answer within 5 s. One that does not, and yet answers pings, is stuck. */
+/** Idle ticks before a ping, for a link with only watches and for one with pending requests. */
+const QUIET_TICKS = { watching: 10, awaitingAnswer: 2 };
+/** Servers answer within 5 s. A server that does not, but still answers pings, is stuck. */
 const OVERDUE_TICKS = 100;
-/** For this long a silent link, or an unused one, stays open. */
+/** How long a silent or unused link stays open. */
 const LINGER_TICKS = 300;
 const UNHEEDED_REF = 0;
 
 export interface LinkOwner {
   onHello(link: Link, token: string, answer: Answer): void;
   onTime(serverMillis: number): void;
-  /** It has fallen silent, been heard again, begun to leave, or closed. */
+  /** Called when the link becomes silent, recovers, starts to leave, or closes. */
   onHealth(link: Link): void;
 }
 
@@ -31,15 +31,16 @@ interface Call {
 }
 
 /**
- * One connection, the requests and watches on it, and the question of whether its server is there.
+ * One WebSocket connection, with its requests, its watches and a failure detector for its server.
  *
- * Silence is counted in ticks that this client has lived through, and not by the clock, so a tab
- * that was itself frozen blames nobody. A silent link gives up its work but stays open. If it is
- * heard again it was only slow, perhaps with a large snapshot, and gets twice as long from then on.
+ * Silence is measured in timer ticks and not by the clock, so a tab that was itself frozen does
+ * not suspect the server. A silent link fails its requests and watches but stays open. If the
+ * server answers later, it was only slow, perhaps with a large snapshot, and the link's timeout is
+ * doubled.
  */
 export class Link {
   readonly server: Server;
-  /** One that is `leaving` takes no new work, and closes when it has its answers. */
+  /** A `leaving` link takes no new requests, and closes when the pending ones are answered. */
   health: "greeting" | "ready" | "silent" | "leaving" | "closed" = "greeting";
 
   readonly #environment: Environment;
@@ -57,7 +58,7 @@ export class Link {
   #ticks = 0;
   #heardTick = 0;
   #usedTick = 0;
-  /** When the ping, or the first hello, that is still unanswered was sent. */
+  /** The tick at which the unanswered ping, or the first hello, was sent. */
   #pingedTick: number | undefined = 0;
   #toleranceTicks: number;
 
@@ -89,7 +90,7 @@ export class Link {
     return new Promise((resolve) => this.#call(request, resolve as Call["settle"]));
   }
 
-  /** Events reach the watcher from the answer on, which may be in the same frame as they are. */
+  /** Starts a watch. Events are delivered from the answer on, even those in the answer's frame. */
   watch(board: string, after: number | undefined, watcher: Watcher, onAnswer: Call["settle"]) {
     this.#call({ type: "watch", board, after }, (answer) => {
       if (answer.status === "ok") this.#watchers.set(board, watcher);
@@ -97,7 +98,7 @@ export class Link {
     });
   }
 
-  /** Ends a watch, answered or not. Its watcher hears nothing more. */
+  /** Ends a watch, whether or not it was accepted yet. Its watcher gets no more calls. */
   unwatch(board: string): void {
     this.#watchers.delete(board);
     for (const [ref, { request }] of this.#calls) {
@@ -219,19 +220,19 @@ export class Link {
     if (now - this.#usedTick > LINGER_TICKS || now - (oldest?.sinceTick ?? now) > OVERDUE_TICKS) {
       this.close();
     } else if (this.#pingedTick === undefined) {
-      if (now - this.#heardTick >= QUIET_TICKS[oldest ? "owing" : "watching"]) {
+      if (now - this.#heardTick >= QUIET_TICKS[oldest ? "awaitingAnswer" : "watching"]) {
         this.#pingedTick = now;
         this.tell({ type: "ping" });
       }
     } else if (now - this.#pingedTick >= this.#toleranceTicks && this.health !== "silent") {
-      // One that never connected is dialled afresh: the network would retry ever more slowly.
+      // Redial a link that never connected, since TCP would retry at ever longer intervals.
       if (this.#opened) this.#giveUp("silent", "unreachable", `${this.server.name} is silent`);
       else this.close();
     }
   };
 
   #giveUp(health: "silent" | "closed", reason: string, message: string): void {
-    // What was held back until the hello's answer has certainly had no effect.
+    // Requests that were queued until the hello's answer were never sent, so they had no effect.
     const why: Denial = { status: this.#greeted ? "unknown" : "refused", reason, message };
     const calls = [...this.#calls.values()];
     const watchers = [...this.#watchers.values()];

@@ -13,7 +13,7 @@ const MAX_RECENT = 200;
 const CONNECTING: BoardStatus = { kind: "connecting" };
 const LIVE: BoardStatus = { kind: "live" };
 
-/** Joins one board's feed, replica and presence, and shows them as a view. */
+/** Combines one board's feed, replica and presence into a `BoardView`. */
 export class LiveBoard<State, Op> implements FeedOwner {
   readonly model: Model<State, Op>;
   readonly replica: Replica<State, Op>;
@@ -45,7 +45,7 @@ export class LiveBoard<State, Op> implements FeedOwner {
     this.#settled = new Promise((resolve) => {
       this.#settle = resolve;
     });
-    // The view names its server, and a seed's name is learnt late.
+    // The view includes its server's name, and a seed's name is learned only after connecting.
     this.#unsubscribe = fleet.connection.subscribe(() => this.signal.invalidate());
     this.#feed = new Feed(fleet, id, this);
     for (const edit of outbox.openOn(id)) this.replica.onLocalChange(edit);

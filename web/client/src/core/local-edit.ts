@@ -5,9 +5,10 @@ import type { Name, StoredEdit } from "./store.ts";
 /**
  * One of this client's edits.
  *
- * A user who drags a ship twice guards the second drag with the version that the first one wrote,
- * which no one knows yet. So what a pending edit writes has the *provisional* version `-id`, and an
- * operation with such an `ifVersion` is given the real one as soon as that edit has its `seq`.
+ * If a user drags a ship twice, the second edit must be conditional on the version that the first
+ * one writes, which is not known yet. A pending edit therefore writes the *provisional* version
+ * `-id`. An `ifVersion` with that value is replaced by the real version as soon as the first edit
+ * has its `seq`.
  */
 export class LocalEdit implements Edit {
   readonly id: number;
@@ -16,9 +17,9 @@ export class LocalEdit implements Edit {
   readonly outcome: Promise<Outcome>;
 
   name: Name | undefined;
-  /** Where it is known to have been applied. */
+  /** The edit's `seq` on each board where it is known to have been applied. */
   readonly seqs = new Map<string, number>();
-  /** Later edits that name its provisional version. */
+  /** Later edits that refer to this edit's provisional version. */
   readonly dependents = new Set<LocalEdit>();
   readonly inverses = new Map<string, Inverse<never, unknown>>();
 
@@ -45,7 +46,7 @@ export class LocalEdit implements Edit {
     return this.parts.find((part) => part.board === board)?.ops ?? [];
   }
 
-  /** The ids of the edits whose provisional versions it still names. */
+  /** Returns the ids of the edits whose provisional versions this edit still refers to. */
   awaited(): number[] {
     return this.parts.flatMap((part) => part.ops.flatMap((op) => awaitedBy(op) ?? []));
   }

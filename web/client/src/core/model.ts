@@ -4,19 +4,20 @@ export interface Model<State, Op> {
   readonly empty: unknown;
 
   /**
-   * Whether an edit that is laid over a state that has it already does no harm. If not, an edit in
-   * doubt is hidden after a snapshot, which may or may not hold it, until its outcome is known.
+   * Whether applying an edit to a state that already contains it is harmless. If it is not, an
+   * edit with an unknown outcome is hidden after a snapshot, which may or may not contain it,
+   * until the outcome is known.
    */
   readonly idempotent: boolean;
 
-  /** From the `state` of a snapshot, which the copy then owns. */
+  /** Builds a copy from the `state` of a snapshot. The copy takes ownership of `json`. */
   load(json: unknown): Copy<State, Op>;
 
-  /** Finds in a server's rejection what the edit hit. */
+  /** Extracts the conflicting objects from a server's rejection. */
   explain?(reason: string, message: string): Conflict;
 }
 
-/** A mutable copy of a board. An edit costs what it touches, not what the board holds. */
+/** A mutable copy of a board. The cost of an edit depends on its size, not on the board's. */
 export interface Copy<State, Op> {
   /** Why the server would reject these operations, as far as the copy can tell. */
   check(ops: readonly Op[]): Conflict | undefined;
@@ -24,13 +25,13 @@ export interface Copy<State, Op> {
   /** For operations that the server has applied, or that passed `check`. */
   apply(ops: readonly Op[], seq: number): void;
 
-  /** Called before `apply`, and far more often than its result is. */
+  /** Called before each `apply`. It should be cheap, since its result is rarely used. */
   inverse(ops: readonly Op[]): Inverse<State, Op>;
 
-  /** As docs/hashes.md defines it. */
+  /** Returns the state hash that docs/hashes.md defines. */
   hash(): string;
 
-  /** A value that later edits leave untouched. It may cost a shallow copy, as may `fork`. */
+  /** Returns an immutable value. Like `fork`, it may cost a shallow copy. */
   state(): State;
   fork(): Copy<State, Op>;
 }
@@ -42,7 +43,7 @@ export type Inverse<State, Op> = (now: State) => Op[] | Conflict;
 export interface Conflict {
   readonly reason: string;
   readonly message: string;
-  /** What to point at: for an `overlap`, the other call, and the berth or crane that both want. */
+  /** The conflicting objects: for an `overlap`, the other call and the shared berth or crane. */
   readonly hit: readonly Thing[];
 }
 

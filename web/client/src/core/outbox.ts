@@ -6,23 +6,24 @@ import type { Name, Store, StoredEdit } from "./store.ts";
 import { type Names, submit } from "./submission.ts";
 
 const MAX_UNANSWERED = 10_000;
-/** For so many edits after its own, an edit's provisional version is still understood. */
+/** An edit's provisional version can still be resolved for this many later edits. */
 const MAX_REMEMBERED = 1_000;
 
 export interface OutboxOwner {
-  /** May add to a rejection what the edit hit. */
+  /** May add the conflicting objects to a rejection. */
   explain(outcome: Outcome): Outcome;
-  /** The edit is new, or has learnt a `seq`. */
+  /** Called when an edit is added, and when one of its `seq`s becomes known. */
   onChange(edit: LocalEdit): void;
   onOutcome(edit: LocalEdit, outcome: Outcome): void;
 }
 
 /**
- * Names one user's edits, stores them, and keeps those that share a board in order.
+ * Assigns IDs to one user's edits, stores them, and sends those that share a board in order.
  *
- * An edit is sent only when every earlier one on any of its boards has its outcome. Sending in order
- * down one connection would not do: the first may be refused or `held` while the second goes
- * through, and after a failover a copy of the first may still be on its way through the old server.
+ * An edit is sent only when every earlier edit on any of its boards has an outcome. Sending them
+ * in order on one connection would not be enough: the first may be refused or `held` while the
+ * second succeeds, and after a failover a copy of the first may still be in transit through the
+ * old server.
  */
 export class Outbox implements Names {
   readonly client: string;
@@ -59,14 +60,14 @@ export class Outbox implements Names {
     }
   }
 
-  /** With `outcome`, the edit is never sent, and ends so. */
+  /** Queues an edit. If `outcome` is given, the edit ends with it and is never sent. */
   add(parts: readonly Part[], outcome?: Outcome): Edit {
-    // A copy, and exactly what the server will see: the caller may go on to change its objects.
+    // Copy through JSON: that is what the server will see, and the caller may change its objects.
     const edit = new LocalEdit({ id: ++this.#lastId, parts: JSON.parse(JSON.stringify(parts)) });
     const early = outcome ?? this.#objection();
     if (early === undefined) {
       this.#enqueue(edit);
-      // A failure here is met again when the edit is named.
+      // Errors can be ignored here, because the edit is written again before it is sent.
       this.#store.write([edit.toStored()], []).catch(() => {});
     } else {
       edit.end(early);
@@ -75,7 +76,7 @@ export class Outbox implements Names {
     return edit;
   }
 
-  /** For operations that were made from a view which is a moment old. */
+  /** Resolves provisional versions in operations that were built from a slightly stale view. */
   withVersions<Op>(board: string, ops: readonly Op[]): Op[] {
     return withVersions(ops, (id) =>
       (this.#open.get(id)?.seqs ?? this.#seqsById.get(id))?.get(board),
@@ -95,18 +96,18 @@ export class Outbox implements Names {
     if (seq > this.seen(board)) this.#seen.set(board, seq);
   }
 
-  /** The board is deleted, and another of its name would start from 0. */
+  /** Forgets a deleted board, since a new board with its name would start from `seq` 0. */
   forget(board: string): void {
     this.#seen.delete(board);
   }
 
-  /** The unanswered edit of ours that this event shows, if it is one. */
+  /** Returns this client's unanswered edit that the event reports, if there is one. */
   find(event: Applied<unknown>): LocalEdit | undefined {
     const mayBeOurs = this.#named.size > 0 && event.subject === this.subject;
     return mayBeOurs ? this.#named.get(keyOf(event)) : undefined;
   }
 
-  /** A watch shows only what can't be lost, so its event is as good as an answer. */
+  /** A watch reports only durable edits, so an event counts as a confirmation. */
   onApplied(edit: LocalEdit, board: string, seq: number): void {
     edit.onApplied(board, seq);
     if (edit.seqs.size < edit.parts.length) this.#owner.onChange(edit);
@@ -119,7 +120,7 @@ export class Outbox implements Names {
     const name = { client: this.client, n: ++this.#lastN, at, after };
     edit.name = name;
     this.#named.set(keyOf(name), edit);
-    // Before it is sent. Were it sent first, a reload would send it again under another name.
+    // Store the name before sending. Otherwise a reload could resend the edit under another name.
     await this.#store.write([edit.toStored()], []);
     return name;
   }
@@ -173,8 +174,8 @@ export class Outbox implements Names {
       () => outcome,
       (error): Outcome => ({ status: "unknown", reason: "store", message: String(error) }),
     );
-    // A resend would get a server's verdict again. But an edit that was only given up might yet
-    // be applied, for as long as the store has it.
+    // Resending a decided edit returns the same outcome. But an edit that the client gave up on
+    // might still be applied, as long as it remains in the store.
     const isVerdict = outcome.status === "confirmed" || outcome.status === "rejected";
     this.#end(edit, isVerdict ? this.#owner.explain(outcome) : await forgotten);
   }
@@ -202,7 +203,7 @@ export class Outbox implements Names {
   }
 }
 
-/** When its turn has come, a provisional version that is left belongs to an edit that failed. */
+/** Fails an edit that is due to be sent but still depends on an edit that was not applied. */
 function orphaned(edit: LocalEdit): Outcome | undefined {
   if (edit.awaited().length === 0) return undefined;
   const message = "it builds on an earlier edit that was not applied";

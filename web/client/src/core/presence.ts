@@ -8,7 +8,7 @@ const MAX_DATA_BYTES = 1_024;
 const MAX_PEERS = 1_000;
 const MIN_GAP_MILLIS = 50;
 const REPEAT_MILLIS = 2_000;
-/** Any word may be dropped, that of leaving too. */
+/** Peers expire because any presence message may be lost, including the one for leaving. */
 const EXPIRY_MILLIS = 3 * REPEAT_MILLIS;
 
 /** One board's presence. It sends nothing, and has no timer, until it is first used. */
@@ -51,7 +51,7 @@ export class Presence {
     this.#sendWithin(0);
   }
 
-  /** Presence goes where the watch is. */
+  /** Sends presence over the link that carries the watch. */
   follow(link: Link | undefined): void {
     if (link === this.#link) return;
     this.#link = link;
@@ -59,7 +59,7 @@ export class Presence {
   }
 
   onEvent({ subject, client, data }: PresenceEvent): void {
-    // After a failover, this client's own last words may come back to it through the old server.
+    // After a failover, this client's own messages may come back through the old server.
     if (client === this.#client) return;
     const id = `${client} ${subject}`;
     const known = this.#heard.get(id);
@@ -72,7 +72,7 @@ export class Presence {
     } else if (known !== undefined || this.#heard.size < MAX_PEERS) {
       this.#heard.set(id, { peer: { id, subject, data }, json, at });
       this.#signal.invalidate();
-      // Servers keep nothing, so a newcomer sees only those who speak after it has come.
+      // Servers do not store presence, so announce this user again for the new peer.
       if (known === undefined && this.#data !== null) this.#sendWithin(0);
     }
   }

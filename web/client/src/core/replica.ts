@@ -4,15 +4,16 @@ import type { Copy, Model } from "./model.ts";
 import type { Snapshot } from "./wire.ts";
 
 /**
- * One board's agreed state, and this client's edits on top of it.
+ * One board's agreed state, with this client's pending edits on top of it.
  *
- * The agreed copy takes only what the servers have ordered, so nothing is ever rolled back. What the
- * user sees is made when somebody looks, by laying the pending edits over a fork of it. A thousand
- * events between two frames therefore cost one rebase, and a board that nobody looks at none.
+ * Only edits that the servers have ordered are applied to the agreed copy, so it is never rolled
+ * back. The displayed state is computed lazily, by applying the pending edits to a fork of that
+ * copy. A thousand events between two frames therefore cost one rebase, and a board that is not
+ * displayed costs none.
  */
 export class Replica<State, Op> {
   seq = -1;
-  /** The server's hash, if the copy's is another. */
+  /** The server's hash, if the copy's hash differs from it. */
   expected: string | undefined;
   mismatches = 0;
 
@@ -20,7 +21,7 @@ export class Replica<State, Op> {
   readonly #model: Model<State, Op>;
   #agreed: Copy<State, Op>;
   readonly #overlay = new Set<LocalEdit>();
-  /** Edits that had been sent when a snapshot came, and so may be in it. */
+  /** Edits that had already been sent when a snapshot arrived, and so may be included in it. */
   readonly #unsure = new WeakSet<LocalEdit>();
   #rebased: { shown: Copy<State, Op>; pending: PendingPart<Op>[] } | undefined;
 
@@ -52,7 +53,7 @@ export class Replica<State, Op> {
       mine?.inverses.set(this.#board, this.#agreed.inverse(event.ops));
       this.#agreed.apply(event.ops, event.seq);
     } catch {
-      // The servers applied it, so this copy is not theirs.
+      // The servers could apply this edit, so the local copy has diverged.
       applied = false;
     }
     this.#arriveAt(event, applied && this.#agreed.hash() === event.hash);
@@ -81,7 +82,7 @@ export class Replica<State, Op> {
         shown.apply(ops, seq ?? -edit.id);
         return { edit, ops, conflict: undefined };
       } catch (error) {
-        // The server will say what is wrong with it. Until then it must not take the view down.
+        // The server will reject the edit with a reason. Until then it must not break the view.
         return { edit, ops, conflict: { reason: "malformed", message: String(error), hit: [] } };
       }
     });
@@ -94,14 +95,16 @@ export class Replica<State, Op> {
     this.expected = agrees ? undefined : hash;
     if (!agrees) this.mismatches++;
     this.#rebased = undefined;
-    // A board's edits land in the order in which they were made.
+    // A board's edits are applied in the order in which they were made.
     for (const edit of this.#overlay) {
       if (!this.#isOver(edit)) break;
       this.#overlay.delete(edit);
     }
   }
 
-  /** An answer may come before its event. The edit stays until then, or the user would lose it. */
+  /**
+   * A confirmed edit stays in the overlay until its event arrives, or it would briefly disappear.
+   */
   #isOver(edit: LocalEdit): boolean {
     const seq = edit.seqs.get(this.#board);
     return seq === undefined ? !edit.isPending() : seq <= this.seq;

@@ -11,7 +11,7 @@ import { NO_STORE, type Store } from "./store.ts";
 import { TesseraError } from "./wire.ts";
 
 export interface Options {
-  /** Such as `http://localhost:7400`. One that is up is enough. */
+  /** Seed URLs, such as `http://localhost:7400`. One running server is enough. */
   readonly servers: readonly string[];
   /** A function is called again before the token expires, and when a server turns it down. */
   readonly token: TokenSource;
@@ -21,7 +21,7 @@ export interface Options {
   readonly discover?: boolean;
   /** How long a ping may go unanswered before the server's work goes to another. Default 700. */
   readonly silenceMs?: number;
-  /** How long to go on with a read, or with an edit that has surely had no effect. Default 30 s. */
+  /** How long to retry a read, or an edit that is known to have had no effect. Default 30 s. */
   readonly patienceMs?: number;
 }
 
@@ -152,7 +152,7 @@ export class Session implements Client {
 
   async #history<Op>(board: string, after: number, limit?: number): Promise<Applied<Op>[]> {
     const request = { type: "history", board, after, limit } as const;
-    const answer = await this.#fleet.insist<{ events: Applied<Op>[] }>(board, request);
+    const answer = await this.#fleet.askWithRetries<{ events: Applied<Op>[] }>(board, request);
     if (answer.status !== "ok") throw new TesseraError(answer);
     return answer.events;
   }

@@ -1,7 +1,7 @@
 import type { Observable } from "./api.ts";
 import type { Environment } from "./environment.ts";
 
-/** A value that is computed only when somebody looks, and announced at most once a frame. */
+/** A lazily computed value whose listeners are notified at most once per frame. */
 export class Signal<T> implements Observable<T> {
   readonly #environment: Environment;
   readonly #compute: () => T;

@@ -6,13 +6,14 @@ export interface Store {
   load(subject: string): Promise<StoredEdit[]>;
 
   /**
-   * Puts and removes, all or nothing, and after every earlier write. It must fail if another client
-   * has since taken over one of these edits: two that named the same edit would apply it twice.
+   * Writes and removes edits atomically, after every earlier write. It must fail if another client
+   * has since taken over one of these edits, because two clients would give the edit two names and
+   * it would be applied twice.
    */
   write(put: readonly StoredEdit[], remove: readonly number[]): Promise<void>;
 }
 
-/** Plain JSON. */
+/** An edit in the store, as plain JSON. */
 export interface StoredEdit {
   readonly id: number;
   readonly parts: readonly Part[];
@@ -20,7 +21,7 @@ export interface StoredEdit {
   readonly name?: Name | undefined;
 }
 
-/** What makes a resend the same edit. */
+/** The idempotency key of an edit, which lets the servers recognise a resend. */
 export interface Name {
   readonly client: string;
   readonly n: number;

@@ -3,26 +3,26 @@ import { Backoff } from "./environment.ts";
 import { type Fleet, waitBefore } from "./fleet.ts";
 import type { LocalEdit } from "./local-edit.ts";
 import type { Name } from "./store.ts";
-import { type Denial, isSetback, type Snapshot, type Verdict } from "./wire.ts";
+import { type Denial, isRetryable, type Snapshot, type Verdict } from "./wire.ts";
 
-/** How long a server may work on one attempt, before another server gets the chance. */
+/** How long a server may work on one attempt before the client tries another server. */
 const ATTEMPT_MILLIS = 2_000;
 /** How far ahead of a server's clock the API lets `at` be. */
 const MAX_AHEAD_MILLIS = 60_000;
 
 export interface Names {
-  /** Gives the edit a name that no edit has had, and stores that. Rejects if it could not. */
+  /** Gives the edit a new, unique name and stores it. Rejects if the store fails. */
   rename(edit: LocalEdit, at: number): Promise<Name>;
-  /** What a request under this name may say is `settled`. */
+  /** Returns the `settled` value to send with a request under this name. */
   settledFor(name: Name): number | undefined;
 }
 
 /**
- * Sends one edit until it has an outcome. Returns nothing if it got one elsewhere meanwhile.
+ * Sends one edit until it has an outcome. Returns undefined if the outcome arrived by other means.
  *
- * Patience limits only an edit that is known to have had no effect. Once an attempt has gone
- * unanswered it is resent, under the same name, for as long as it takes: giving up would leave the
- * user in doubt, and let the next edit overtake it.
+ * `patienceMs` limits only an edit that is known to have had no effect. Once an attempt has gone
+ * unanswered, the edit is resent under the same name for as long as it takes. Giving up would
+ * leave the outcome unknown, and would let the next edit overtake this one.
  */
 export async function submit(
   fleet: Fleet,
@@ -36,7 +36,7 @@ export async function submit(
   const decider = edit.boards.toSorted()[0] ?? "";
   const boards = Object.fromEntries(edit.parts.map((part) => [part.board, part.ops]));
 
-  // One that comes named from the store may have been sent by the client before this one.
+  // A stored edit that already has a name may have been sent by the previous client.
   let name = edit.name;
   let inDoubt = name !== undefined;
 
@@ -45,7 +45,7 @@ export async function submit(
       const at = fleet.time();
       if (at === undefined) {
         const answer = await fleet.ask(decider, { type: "ping" });
-        if (!isSetback(answer)) continue;
+        if (!isRetryable(answer)) continue;
         if (!hasPatience()) return ended("failed", answer);
         await backoff.pause();
         continue;
@@ -68,19 +68,19 @@ export async function submit(
       if (reason !== "held" && reason !== "aborted") {
         return { status: "rejected", board, reason, message, hit: [] };
       }
-      // Final for this name, and so the end of all doubt, but worth a try under another.
+      // This outcome is final for this name, so it is safe to retry under a new one.
       if (!hasPatience()) return ended("failed", answer);
       name = undefined;
       inDoubt = false;
       await backoff.pause(answer.retryAfterMs);
-    } else if (isSetback(answer)) {
-      // A refusal says nothing of earlier attempts, so doubt is never lifted by one.
+    } else if (isRetryable(answer)) {
+      // A refusal says nothing about earlier attempts, so it never clears `inDoubt`.
       inDoubt ||= answer.status === "unknown";
       if (!inDoubt && !hasPatience()) return ended("failed", answer);
       await backoff.pause(waitBefore(answer));
     } else if (!inDoubt) {
-      // The stamp is wrong if this laptop has slept, or the servers' clocks have been set, since it
-      // last heard their time.
+      // The timestamp is wrong if this machine has slept, or the servers' clocks have been set,
+      // since the client last received the servers' time.
       const isExpired = answer.reason === "expired";
       const mayBeAhead = answer.reason === "malformed";
       if (!(isExpired || mayBeAhead) || !hasPatience()) return ended("failed", answer);
@@ -104,10 +104,12 @@ export async function submit(
 }
 
 /**
- * Finds out what became of an edit that is too old to resend, or nothing if no server can say now.
+ * Looks up the outcome of an edit that is too old to resend. Returns undefined if no server can
+ * tell now.
  *
- * No copy of it is applied afresh, so history has the last word. But a replica that is cut off
- * serves what history it has, so a default read says first how far the search must go.
+ * No copy of such an edit can still be applied, so the history is conclusive. A partitioned
+ * replica may serve an incomplete history, so a default read first establishes how far the search
+ * must go.
  */
 async function searchHistory(
   fleet: Fleet,
@@ -115,15 +117,15 @@ async function searchHistory(
   name: Name,
   why: Denial,
 ): Promise<Outcome | undefined> {
-  const cannotTell = (no: Denial) => (isSetback(no) ? undefined : ended("unknown", no));
+  const cannotTell = (no: Denial) => (isRetryable(no) ? undefined : ended("unknown", no));
   const seqs: Record<string, number> = {};
   for (const [index, board] of edit.boards.entries()) {
-    const head = await fleet.insist<Snapshot>(board, { type: "read", board });
+    const head = await fleet.askWithRetries<Snapshot>(board, { type: "read", board });
     if (head.status !== "ok") return cannotTell(head);
     let found: Applied<unknown> | undefined;
     for (let after = name.after[index] ?? 0; found === undefined && after < head.seq; ) {
       const request = { type: "history", board, after } as const;
-      const page = await fleet.insist<{ events: Applied<unknown>[] }>(board, request);
+      const page = await fleet.askWithRetries<{ events: Applied<unknown>[] }>(board, request);
       if (page.status !== "ok") return cannotTell(page);
       const last = page.events.at(-1);
       if (last === undefined) {

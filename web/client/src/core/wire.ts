@@ -58,14 +58,14 @@ export type Message =
   | { readonly type: "leaving" }
   | ({ readonly type: "answer"; readonly ref: number; readonly time?: number } & Answer);
 
-/** Whether another attempt, or another server, may do better. */
-export function isSetback(answer: { readonly status: string }): answer is Denial & {
+/** Whether the failure is transient, so that a retry or another server may succeed. */
+export function isRetryable(answer: { readonly status: string }): answer is Denial & {
   readonly status: "refused" | "unknown";
 } {
   return answer.status === "refused" || answer.status === "unknown";
 }
 
-/** A request that failed for good. */
+/** A request that failed permanently. */
 export class TesseraError extends Error {
   override readonly name = "TesseraError";
   readonly reason: string;

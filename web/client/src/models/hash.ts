@@ -3,7 +3,7 @@ import { createXXHash128 } from "hash-wasm";
 const hasher = await createXXHash128();
 const encoder = new TextEncoder();
 
-/** A state's hash is the sum of its parts', so an edit pays only for the parts that it changes. */
+/** A state's hash as the sum of its parts' hashes, so an edit rehashes only what it changes. */
 export class Sum {
   static readonly ZERO = new Sum(0n, 0n);
 

@@ -2,10 +2,10 @@ import { WebSocket } from "#websocket";
 import type { Environment, Socket, SocketListener } from "../core/environment.ts";
 
 const FRAME_MILLIS = 16;
-/** A hidden tab draws no frames, but its listeners must still hear. */
+/** A hidden tab draws no frames, but its listeners must still be notified. */
 const HIDDEN_FRAME_MILLIS = 250;
 
-/** A browser's, or Node's. */
+/** The real environment, for a browser or Node. */
 export const environment: Environment = {
   dial,
   fetch: (url, init) => fetch(url, init),
@@ -48,7 +48,7 @@ function dial(url: string, listener: SocketListener): Socket {
     socket.onerror = () => {};
     return { send: (text) => socket.send(text), close: () => socket.close() };
   } catch {
-    // Such as a ws: URL on an https: page.
+    // This happens, for example, with a ws: URL on an https: page.
     setTimeout(() => listener.onClosed());
     return { send() {}, close() {} };
   }

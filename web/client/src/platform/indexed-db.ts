@@ -2,7 +2,7 @@ import { type DBSchema, type IDBPDatabase, openDB } from "idb";
 import type { Store, StoredEdit } from "../core/store.ts";
 import { randomId } from "./environment.ts";
 
-/** What a tab left when it was closed for good is thrown away after this long. */
+/** Edits that a closed tab left behind are deleted after this long. */
 const KEEP_MILLIS = 7 * 24 * 3_600_000;
 
 interface Schema extends DBSchema {
@@ -16,9 +16,10 @@ interface Schema extends DBSchema {
 /**
  * Keeps a tab's unanswered edits across a reload.
  *
- * All tabs share the database, so each client has a *shelf* of its own, whose name the tab keeps in
- * its session storage. The next client moves the edits to a new shelf. If that one is in a
- * duplicate of the tab, the first is still alive; it finds its edits gone, and leaves them alone.
+ * All tabs share the database, so each client has its own key prefix (`shelf`), which the tab keeps in
+ * session storage. The next client moves the edits to a new prefix. If the next client runs in
+ * a duplicate of the tab, the first client is still alive; it finds that its edits are gone, and
+ * does not send them.
  */
 export function indexedDbStore(
   name = "tessera",
@@ -36,7 +37,7 @@ export function indexedDbStore(
           edits.createIndex("savedAt", "savedAt");
         },
       });
-      // The tab names both shelves during the move, in case it is reloaded in the middle.
+      // The tab records both prefixes during the move, in case it is reloaded in the middle.
       const key = `${name} ${subject}`;
       const earlier: string[] = JSON.parse(tab.getItem(key) ?? "[]");
       tab.setItem(key, JSON.stringify([shelf, ...earlier]));
@@ -59,7 +60,8 @@ export function indexedDbStore(
     },
 
     async write(put, remove) {
-      // A name that a power cut could take back would let the edit be sent under a second one.
+      // The write must be durable. If a power cut lost the name, the edit could be sent under
+      // another.
       const { store, done } = database.transaction("edits", "readwrite", { durability: "strict" });
       const touched = [...put.map((edit) => edit.id), ...remove];
       const found = await Promise.all(touched.map((id) => store.getKey([shelf, id])));

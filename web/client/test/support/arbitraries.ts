@@ -1,4 +1,4 @@
-/** Few names, so that operations often meet. */
+/** Generators for property tests. They use few names, so that operations often conflict. */
 
 import fc from "fast-check";
 import type { PlanOp } from "../../src/models/berth-plan/index.ts";

@@ -11,7 +11,7 @@ import { promisify } from "node:util";
 import { expect, vi } from "vitest";
 
 const LAUNCHER = fileURLToPath(new URL("../../../../tessera", import.meta.url));
-/** Short-lived servers on few cores never repay the optimising compiler. */
+/** Short-lived servers on few cores do not benefit from the optimising compiler. */
 const env = { ...process.env, TESSERA_JAVA_OPTS: "-XX:TieredStopAtLevel=1 -Xmx512m" };
 
 export function eventually<T>(check: () => T | Promise<T>): Promise<T> {
@@ -102,7 +102,7 @@ export class Cluster {
   }
 }
 
-/** Below the ports that the kernel hands out, so that a dead server's is free when it returns. */
+/** Stay below the ephemeral ports, so that a killed server's port is free when it restarts. */
 let nextPort = randomInt(10_000, 30_000);
 
 async function freePort(): Promise<number> {

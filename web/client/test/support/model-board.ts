@@ -33,7 +33,7 @@ export class ModelBoard {
     return { seq, view: 1, pending: [], ...this.#states[seq] };
   }
 
-  /** The hash is computed from nothing, where the client's is kept up edit by edit. */
+  /** The hash is computed from scratch, whereas the client updates its hash incrementally. */
   #record(): string {
     const now = this.#copy.state() as Plan;
     const plain = now.calls instanceof Map ? { ...now, calls: Object.fromEntries(now.calls) } : now;

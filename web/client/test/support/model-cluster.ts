@@ -10,7 +10,7 @@ export const urlOf = (name: string) => `http://${name}`;
 const EPOCH_MILLIS = 1_800_000_000_000;
 const REMEMBER_MILLIS = 300_000;
 
-/** A request with every field that any has. */
+/** A request, with the union of the fields of all request types. */
 export interface Received {
   server: ServerName;
   type: string;
@@ -51,7 +51,7 @@ interface Connection {
   open: boolean;
 }
 
-/** docs/api.md as a client sees it, with all the liberties that the page allows a server. */
+/** A model of the servers of docs/api.md, which shows every behaviour that the contract allows. */
 export class ModelCluster {
   readonly received: Received[] = [];
   readonly health: Record<ServerName, "up" | "dead" | "paused" | "cut off"> = {

@@ -3,7 +3,7 @@ import { type Options, Session } from "../../src/core/session.ts";
 import type { Store, StoredEdit } from "../../src/core/store.ts";
 import { ModelCluster, SERVERS, urlOf } from "./model-cluster.ts";
 
-/** Simulated time, seeded chance, and a model of a cluster, for the client's real core to run in. */
+/** A simulated clock, seeded randomness and a model cluster, in which the real client core runs. */
 export class World {
   now = 0;
   readonly cluster: ModelCluster;

@@ -1,4 +1,4 @@
-/** Why an edit of a plan is rejected, in the server's words, and what it hit. */
+/** Builds and parses the server's rejection messages for berth plan edits. */
 
 import type { Conflict, Thing } from "../../core/model.ts";
 import type { Call } from "./plan.ts";
@@ -40,8 +40,8 @@ export function overlap(mine: Call, kind: Kind, name: string, other: Call): Conf
 }
 
 /**
- * Read from the message, since this copy may not have the edit that won yet, or may have moved on.
- * A test against real servers holds the two sets of words together.
+ * Parses the conflict from the server's message, since the local copy may be behind or ahead of
+ * the state that caused it. A test against real servers checks that both use the same wording.
  */
 export function explain(reason: string, message: string): Conflict {
   const pair =

@@ -5,15 +5,15 @@ import type { Call, Equip, NewCall, Plan, PlanOp } from "./plan.ts";
 const KINDS = ["berth", "crane"] as const;
 
 /**
- * What an edit would make of a plan, laid over the plan and leaving it untouched. It follows the
- * server's `Draft` step by step, so as to give the same reason. It does not know the limits on
- * size, nor what multi-board edits hold.
+ * The tentative result of an edit, kept as an overlay that leaves the plan unchanged. It mirrors
+ * the server's `Draft` step by step, so that both give the same reason for a rejection. It does
+ * not check size limits or the holds of multi-board edits.
  */
 export class Draft {
   /** The calls that the edit names, as it leaves them; undefined if absent. */
   readonly calls = new Map<string, Call | undefined>();
   readonly equipment: Record<conflicts.Kind, readonly string[]>;
-  /** From the first operation that failed. */
+  /** The conflict of the first operation that failed. */
   readonly failure: Conflict | undefined;
 
   readonly #plan: Plan;
@@ -24,7 +24,7 @@ export class Draft {
     this.failure = firstOf(ops, (op) => this.#run(op, seq));
   }
 
-  /** Judges the result. It looks at every call of the plan, so it is for a user's own edits only. */
+  /** Validates the result. It scans every call of the plan, so use it only for local edits. */
   check(): Conflict | undefined {
     const written = [...this.calls.values()].filter((call) => call !== undefined);
     return (

@@ -6,9 +6,10 @@ import { amend, book, type Call, cancel, type Equip, type Plan, type PlanOp } fr
 const FIELDS = ["vessel", "berth", "cranes", "start", "end", "note"] as const;
 
 /**
- * Undoes by value, not by version: the fields that the edit changed are put back if they are still
- * as it left them. So undoing several edits of one call in a row works, and another planner's note
- * survives the undoing of a drag. Equipment that is put back goes last in its list.
+ * Builds the inverse of an edit. The inverse compares values, not versions: it restores the fields
+ * that the edit changed if they still have the values that it wrote. Several edits of one call can
+ * therefore be undone in a row, and undoing a drag keeps another planner's note. Restored
+ * equipment goes at the end of its list.
  */
 export function inverseOf(plan: Plan, draft: Draft): Inverse<Plan, PlanOp> {
   const changes = [...draft.calls].map(([id, after]) => ({ before: plan.calls.get(id), after }));
@@ -22,7 +23,7 @@ export function inverseOf(plan: Plan, draft: Draft): Inverse<Plan, PlanOp> {
   return undoing(changes, equipment);
 }
 
-/** Apart, so that an undo stack holds on to the calls that were changed and not to whole plans. */
+/** A separate function, so that the closure retains only the changed calls and not whole plans. */
 function undoing(
   changes: readonly { before: Call | undefined; after: Call | undefined }[],
   equipment: Record<Exclude<keyof Equip, "op">, string[]>,

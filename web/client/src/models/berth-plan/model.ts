@@ -22,7 +22,7 @@ export const berthPlan: Model<Plan, PlanOp> = {
   },
 };
 
-/** Edits its map in place, and copies it only for the first edit after it has been handed out. */
+/** A copy-on-write plan: the map is copied only on the first edit after it has been handed out. */
 class PlanCopy implements Copy<Plan, PlanOp> {
   #plan: Plan;
   #sum: Sum;

@@ -7,7 +7,7 @@ const WIDE = 128;
 const P = 2n ** 61n - 1n;
 const B = 0x13c6ef372fe94f82n;
 
-/** What is remembered of each container, so that a change need not visit its other children. */
+/** Each container's cached digest, so that a change need not rehash its other children. */
 const digests = new WeakMap<JsonArray | JsonObject, ArrayDigest | ObjectDigest>();
 const double = new DataView(new ArrayBuffer(8));
 
@@ -83,7 +83,7 @@ class ObjectDigest {
   }
 }
 
-/** Appending and replacing are cheap. To insert or remove is to add up the elements' hashes anew. */
+/** Appending and replacing are cheap. Inserting or removing sums all the elements' hashes again. */
 class ArrayDigest {
   readonly #elements: Sum[];
   #polynomial: Sum | undefined;

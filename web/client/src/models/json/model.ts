@@ -14,7 +14,7 @@ export const json: Model<Json, PatchOp> = {
 
 class Document implements Copy<Json, PatchOp> {
   #tree: Tree;
-  /** A check has already done the work of applying what passed it. */
+  /** The result of the last check, which `apply` reuses for the same operations. */
   #checked: { readonly ops: readonly PatchOp[]; readonly result: Tree } | undefined;
 
   constructor(root: Json) {

@@ -28,9 +28,10 @@ export class Tree {
   }
 
   /**
-   * Stops at the first operation that fails, with the earlier ones done.
+   * Applies operations up to the first that fails. The earlier ones are not rolled back.
    *
-   * @param undo gets, in front, the operations that undo each step if nothing has changed since
+   * @param undo the operations that undo each step, if nothing has changed since, are prepended to
+   * it
    */
   patch(ops: readonly PatchOp[], undo?: PatchOp[]): Conflict | undefined {
     for (const [index, op] of ops.entries()) {
@@ -71,7 +72,7 @@ export class Tree {
         const value = this.#find(stepsOf(op.from));
         if (value === undefined) return missing(op.from);
         if (op.op === "move" && op.from === op.path) return undefined;
-        // A container that is in two places must be changed in neither.
+        // A container that is now in two places must be copied before either is changed.
         if (op.op === "copy" && typeof value === "object") this.share();
         const failure = op.op === "move" ? change(op.from, { op: "remove" }) : undefined;
         return failure ?? change(op.path, { op: "add", value });

@@ -1,18 +1,19 @@
 import type { Page, WebSocketRoute } from "@playwright/test";
 import { SERVERS, urlOf } from "./cluster.ts";
 
-/** Stands between a page and the real servers, to hold a race still at its worst moment. */
-export class Wiretap {
+/** A WebSocket proxy between a page and the real servers, which makes races reproducible. */
+export class SocketProxy {
   /** The servers that the page can connect to. */
   reachable: readonly string[] = SERVERS;
-  /** Edits reach these servers, but the page hears nothing of them: no answer and no event. */
+  /** Edits reach these servers, but their answers and events are dropped. */
   deafTo: readonly string[] = [];
   readonly #sockets: WebSocketRoute[] = [];
   #told: object | undefined;
 
   /**
-   * Passes an event off as the servers'. As they do with a hold, it tells every later watch too: a
-   * page is live from its first read, before it watches, and it may change servers at any time.
+   * Injects an event as if the servers had sent it. As the servers do with a hold, it repeats the
+   * event to every later watch, because a page is live before it watches and may change servers at
+   * any time.
    */
   tell(event: object): void {
     this.#told = event;

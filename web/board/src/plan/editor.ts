@@ -1,14 +1,14 @@
-/** What a planner has in hand, across the one or two boards that are open. */
+/** The user's selection, viewport and unsent proposal, shared by the one or two open boards. */
 
 import type { Edit } from "@tessera/client";
 import { type Call, cancel, type PlanOp } from "@tessera/client/berth-plan";
 import { useClient, useOutcomes } from "@tessera/client/react";
 import { useCallback, useState } from "react";
 import { type Lanes, timeAt, type Viewport, xOf } from "../chart/geometry.ts";
-import { useFleeting } from "../shell/hooks.ts";
+import { useExpiring } from "../shell/hooks.ts";
 import type { Session } from "../shell/session.ts";
 import { callsNamedBy, opsOf, type PlanBoard, type Proposal, partsOf } from "./moves.ts";
-import { culpritsOf, type Notice, type Rejection, troubleOf } from "./outcomes.ts";
+import { conflictTargetsOf, type Notice, type Rejection, troubleOf } from "./outcomes.ts";
 import { useUndo } from "./undo.ts";
 
 /** A chart on the screen. */
@@ -31,7 +31,7 @@ export interface Selection {
 }
 
 /** A proposal that is drawn on a chart, but not yet sent. */
-interface Sketch {
+interface Preview {
   readonly board: string;
   readonly from: string | undefined;
   readonly call: Call;
@@ -39,25 +39,25 @@ interface Sketch {
   readonly collides: { readonly call: string | undefined } | undefined;
 }
 
-export type Desk = ReturnType<typeof useDesk>;
+export type Editor = ReturnType<typeof useEditor>;
 
-/** Now stands this far from the left edge. */
+/** The distance of the current time from the left edge. */
 const NOW_PX = 140;
 
 function aroundNow(pxPerHour: number): Viewport {
   return { pxPerHour, start: timeAt({ pxPerHour, start: Date.now() / 1000 }, -NOW_PX) };
 }
 
-export function useDesk(boards: readonly PlanBoard[], session: Session) {
+export function useEditor(boards: readonly PlanBoard[], session: Session) {
   const client = useClient();
   // Both boards show the same times, so that a ship's place reads straight across.
   const [view, setView] = useState(() => aroundNow(11));
   const [surfaces] = useState(() => new Map<string, Surface>());
   const [selection, setSelection] = useState<Selection>();
-  const [sketch, setShownSketch] = useState<Sketch>();
-  const [rejection, setRejection] = useFleeting<Rejection>(9000);
-  const [notice, setNotice] = useFleeting<Notice>(9000);
-  const [confirmed = [], setConfirmed] = useFleeting<readonly Selection[]>(1600);
+  const [preview, setShownPreview] = useState<Preview>();
+  const [rejection, setRejection] = useExpiring<Rejection>(9000);
+  const [notice, setNotice] = useExpiring<Notice>(9000);
+  const [confirmed = [], setConfirmed] = useExpiring<readonly Selection[]>(1600);
   const undo = useUndo(
     client,
     boards.map((board) => board.id),
@@ -104,13 +104,13 @@ export function useDesk(boards: readonly PlanBoard[], session: Session) {
     }
   });
 
-  const setSketch = useCallback((proposal: Proposal | undefined, dragged = false) => {
-    if (proposal === undefined) return setShownSketch(undefined);
+  const setPreview = useCallback((proposal: Proposal | undefined, dragged = false) => {
+    if (proposal === undefined) return setShownPreview(undefined);
     const { to, call, was } = proposal;
     const op = opsOf(proposal).at(-1)?.op;
     const conflict = op && to.check(op);
-    const collides = conflict && culpritsOf(conflict, call.id);
-    setShownSketch({ board: to.id, from: was?.board.id, call, dragged, collides });
+    const collides = conflict && conflictTargetsOf(conflict, call.id);
+    setShownPreview({ board: to.id, from: was?.board.id, call, dragged, collides });
   }, []);
 
   function sent(edit: Edit): Edit {
@@ -125,8 +125,8 @@ export function useDesk(boards: readonly PlanBoard[], session: Session) {
     view,
     setView,
     selection,
-    sketch,
-    setSketch,
+    preview,
+    setPreview,
     rejection,
     notice,
     confirmed,

@@ -1,4 +1,4 @@
-/** Calls and edits in a planner's words. */
+/** Describes calls and edits in text for the user. */
 
 import type { Call, PlanOp } from "@tessera/client/berth-plan";
 import { moment } from "../chart/time.ts";
@@ -23,18 +23,18 @@ export function summaryOf(call: Call): string {
   return `${nameOf(call)}, berth ${call.berth}, ${moment(call.start)} to ${moment(call.end)}, ${cranes}`;
 }
 
-export interface Deed {
+export interface EditDescription {
   readonly verb: string;
   readonly what: string;
   readonly detail: string;
 }
 
 /** @param others the edit's other boards */
-export function deedOf(
+export function describeEdit(
   ops: readonly PlanOp[],
   others: readonly string[],
   nameById: (id: string) => string,
-): Deed {
+): EditDescription {
   const [op] = ops;
   if (op === undefined || ops.length > 1) {
     const booked = ops.every((each) => each.op === "book");
