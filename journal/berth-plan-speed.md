@@ -35,7 +35,7 @@ is about 150 of its 240 bytes; the rest is its hash, indexes and room to spare.
 
 ## What a plan is now
 
-- **One idea for storage.** A `TextTable` is named values in one `Arena`, which compacts in place. Calls
+- **One idea for storage.** A `PackedHashTable` is named values in one `Arena`, which compacts in place. Calls
   are one table; berths and cranes are one each, and a piece's value is its timeline.
 - **A timeline is 16-bit slots**, sorted by time, and searched through one dense array of windows.
   We considered a B-tree keyed by piece and time, and did not build it: on paper it has as many
@@ -43,9 +43,9 @@ is about 150 of its 240 bytes; the rest is its hash, indexes and room to spare.
   up to 20 kB. That is linear, but the board of 9,000 calls (900 a berth) does not show it.
 - **Ids are hashed**, and sorted only by `toJson`. The hash has no secret, so ids chosen to collide can
   make a lookup walk 10,000 cells.
-- **Strings stay UTF-8** where they lie (`Text`), from the request to the hash.
+- **Strings stay UTF-8** where they lie (`Utf8Text`), from the request to the hash.
 - **Two quick paths never say no.** `PlainInput` gives up on whatever is wrong or odd, and Jackson
-  starts again; `SingleCallFastPath` gives up on any obstacle, and a `RosterBuilder` finds the reason. So errors and
+  starts again; `SingleCallFastPath` gives up on any obstacle, and a `Draft` finds the reason. So errors and
   rejections have one source each, and a quick path need only be right when it says yes.
 
 ## The steps
@@ -54,7 +54,7 @@ Each row is a comparison within one run, in µs an edit.
 
 | step | without | with | kept |
 | --- | ---: | ---: | --- |
-| tables, `Text` and `PlainInput` (means) | 10.3 | 3.5 | yes |
+| tables, `Utf8Text` and `PlainInput` (means) | 10.3 | 3.5 | yes |
 | a call whose new window meets its old one keeps its place on timelines (means) | 3.0 | 2.8 | yes |
 | `SingleCallFastPath`, which also saves 800 bytes | 3.4 | 2.6 | yes |
 | reading ahead only the arrays' headers (means) | 2.8 | 3.0 | no |

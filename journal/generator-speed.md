@@ -13,7 +13,7 @@ differed by a third in CPU, so later comparisons ran their sides at the same tim
 
 **What changed.**
 
-- The client reads JSON in place (`RequestJsonReader`) and frames WebSockets itself (`WebSocketFrames`), instead of making a
+- The client reads JSON in place (`JsonReader`) and frames WebSockets itself (`WebSocketFrames`), instead of making a
   string and a Jackson parser for each message and passing it down five handlers. Jackson and Netty's codec
   now judge both in tests.
 - Timers that fall in one millisecond share a task. 6,000 links tick 120,000 times a second.

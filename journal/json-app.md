@@ -20,7 +20,7 @@ different digits would have let two servers disagree.
 | A polynomial modulo 2^64 | Thue–Morse sequences collide for every base. |
 
 Only the first was measured. We chose a Merkle hash whose objects sum their members, and whose arrays
-are polynomials modulo 2^61 − 1. Both can be joined from halves, so one immutable balanced tree (`Run`)
+are polynomials modulo 2^61 − 1. Both can be joined from halves, so one immutable balanced tree (`EntryTree`)
 keeps either, whatever its shape. A library's patch would have given neither sums, sizes nor locks.
 
 CPU time of an edit, parsing included, in two runs on a busy shared machine (Java 17):

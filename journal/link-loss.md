@@ -20,7 +20,7 @@ Without loss a link carries 486,000 bytes a round trip, so light loss still cost
 nine tenths of its rate. What is left, 40 MB/s to each peer at this round trip, is far more than
 edits need, but state transfer over a lossy path is slow.
 
-**Two wrong guesses**, each found by a test in `RepairTest` on its first run.
+**Two wrong guesses**, each found by a test in `RetransmissionTest` on its first run.
 
 1. *Slow start back up to the floor once loss is light again.* On the narrow path 35% was resent.
    Growing by one datagram a round trip brought that to 16%.

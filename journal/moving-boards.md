@@ -7,7 +7,7 @@ deleted name is never reused. Since [excerpts](excerpts.md), most servers no lon
 
 **The problem.** Boards must move when a server dies, is drained or is added. They must also be deleted safely, and
 every server must learn where they are. The choices below were made by reasoning, and checked by the scenario tests in
-`testing/sim/src/test/java/tessera/fleet`. No alternative was built.
+`testing/sim/src/test/java/tessera/control`. No alternative was built.
 
 **The reviewer names boards, and the directory chooses.** A planner that picked servers from its mirror would send
 every board of a dead server to the same idle one, and two planners would double the pace. So the choice and the

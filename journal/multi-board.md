@@ -27,7 +27,7 @@ or release. The decider only answers. One message, `MultiBoardStep.Remind`, thus
 commit, a lost receipt and a late duplicate. The timer runs only while a board has claims, and dates
 them all from eleven samples of the logical clock, with nothing kept per claim.
 
-**A vote names its hold.** A board's clock never gives a timestamp twice, so `Commit` and `ReleaseInfo`
+**A vote names its hold.** A board's clock never gives a timestamp twice, so `Commit` and `Release`
 carry just that number, and can't touch a later hold for the same edit.
 
 **A release pins the outcome.** A voter lets go because the decider says that the edit can't commit. That

@@ -17,7 +17,7 @@ application and release. Parsing the board's messages would have shared the core
 idea of whose turn it is.
 
 **Holds have no `seq`,** so `TrueHolds` accepts an answer that was true at any moment of the `seq`
-that it names. `held` must collide with one of those holds in a model of its own, `QuorumReachability`.
+that it names. `held` must collide with one of those holds in a model of its own, `EditFootprint`.
 `aborted` is checked only loosely: never for one board, and never in a fleet at rest.
 
 **Odd seeds have no moves,** so that they stay as dense with other faults. Even ones have 2 to 8 boards,

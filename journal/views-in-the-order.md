@@ -41,7 +41,7 @@ best placed candidate goes first.
 - *Acknowledgements from all to all.* They cost n² messages. Acknowledging to the sequencer and to
   the message's sender gives the waiting client the same three hops.
 - *A table of duplicates at the sequencer*, which would have to travel with the token and with
-  snapshots. Instead each offer names the turn with the token that may order it (see `Sender`).
+  snapshots. Instead each offer names the turn with the token that may order it (see `MulticastSender`).
 - *Damping the admission of a member that flaps.* A restarted member is unproven until it is in a
   view, so keeping it out leaves a group of three one failure from waiting on an operator. Only the
   token is withheld.
