@@ -186,6 +186,7 @@ system as it is now, and explains its terms.
 
 - [The deterministic simulator](simulator.md). Its design, and the bugs that it found first.
 - [Every scenario must hold on any seed](scenarios-on-any-seed.md). What running them on 200 seeds found.
+- [Reorganising the code without changing its behaviour](reorganisation.md). A compiler-based rename, proved by the digest of the simulator.
 - [Simulating multi-board edits](simulating-moves.md). Its checkers, and what they found.
 - [Testing the simulator with planted bugs](planted-bugs.md). How soon each bug is caught, and which were missed at
   first.
