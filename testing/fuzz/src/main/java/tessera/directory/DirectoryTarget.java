@@ -15,7 +15,7 @@ import tessera.fuzz.Target;
 import tessera.group.api.GroupId;
 import tessera.group.api.Roster;
 
-/** The directory's JSON: a snapshot, an excerpt or a change, as the input's tag says. */
+/** Fuzzes the directory's JSON. The input's tag selects a snapshot, an excerpt or a change. */
 public final class DirectoryTarget implements Target {
   private static final byte SNAPSHOT = 's';
   private static final byte EXCERPT = 'x';

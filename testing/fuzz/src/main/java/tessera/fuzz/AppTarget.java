@@ -12,10 +12,11 @@ import tessera.app.State;
 import tessera.app.StateHash;
 
 /**
- * An application's JSON: a state, as a snapshot or as a client's {@code init}, and then edits. Only
- * {@link BadInputException} may turn input down, and an edit that was validated may not throw.
+ * Fuzzes an application's JSON: a state, as a snapshot or as a client's {@code init}, followed by
+ * edits. Input may be rejected only with {@link BadInputException}, and an edit that passed
+ * validation must not throw.
  *
- * <p>The tag of each piece says what to do with the rest.
+ * <p>The tag of each piece says how to use the rest of it.
  */
 record AppTarget(App app, List<byte[]> seeds) implements Target {
   private static final int INIT = 'i';

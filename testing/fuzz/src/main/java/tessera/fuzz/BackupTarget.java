@@ -9,8 +9,8 @@ import tessera.backup.BackupManifest;
 import tessera.base.ServerId;
 
 /**
- * A backup's manifest, and the image that a board is restored from: every input is read as both.
- * Its other records are answers, as routing carries them.
+ * Fuzzes a backup's manifest and the image that a board is restored from. Every input is decoded as
+ * both. A backup's other records are routing answers, which are fuzzed with routing.
  */
 final class BackupTarget implements Target {
   private final Codec<BackupManifest> manifests =

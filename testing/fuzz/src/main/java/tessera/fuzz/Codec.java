@@ -8,8 +8,8 @@ import tessera.base.Encoder;
 import tessera.base.MalformedException;
 
 /**
- * A binary format. Any bytes must be read as a value or called malformed, and a value that was read
- * must be written as bytes that stand for the same value again.
+ * A binary format. Any input must either decode to a value or be reported as malformed, and a
+ * decoded value must survive a round trip through the encoder.
  */
 public record Codec<T>(Function<byte[], T> reader, Function<T, byte[]> writer) {
   public static <T> Codec<T> of(Function<Decoder, T> reader, BiConsumer<T, Encoder> writer) {
@@ -22,7 +22,7 @@ public record Codec<T>(Function<byte[], T> reader, Function<T, byte[]> writer) {
         });
   }
 
-  /** Reads one input in several formats, and says whether any took it. */
+  /** Decodes one input in several formats, and returns whether any of them accepted it. */
   public static boolean feedAll(byte[] input, Codec<?>... codecs) {
     boolean taken = false;
     for (Codec<?> codec : codecs) {

@@ -7,7 +7,7 @@ import ch.qos.logback.classic.Logger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
-/** What Jazzer calls, by these names, in the JVM of one {@link JazzerRun}. */
+/** The entry points that Jazzer calls by name, in the JVM of one {@link JazzerRun}. */
 public final class Driver {
   static final String TAKEN = "stat::taken:";
 

@@ -14,7 +14,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** {@code ./tessera fuzz}. */
+/** The {@code ./tessera fuzz} command. */
 @Command(
     name = "tessera fuzz",
     mixinStandardHelpOptions = true,

@@ -9,15 +9,15 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * One input as a sequence of messages. They are kept apart by a separator and not by lengths, so
- * that a mutation which grows one message leaves the others whole.
+ * Splits one input into a sequence of messages. It uses a separator and not length prefixes, so
+ * that a mutation that grows one message leaves the others intact.
  */
 public final class InputSplitter {
   private static final byte[] SEPARATOR = "\n--\n".getBytes(UTF_8);
 
   private InputSplitter() {}
 
-  /** Never empty. */
+  /** Splits the input. The result is never empty. */
   public static List<byte[]> of(byte[] input) {
     var pieces = new ArrayList<byte[]>();
     int start = 0;

@@ -11,17 +11,19 @@ import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 
 /**
- * Jazzer on one target, in a JVM of its own. The corpus stays in {@code work}, so a later run goes
- * on where this one ended.
+ * Runs Jazzer on one target, in a separate JVM. The corpus stays in {@code work}, so a later run
+ * continues where this one ended.
  */
 record JazzerRun(Targets target, long inputs, Path work, Path findings) {
-  /** One input in so many is run with every comparison traced, which is slow but opens doors. */
+  /**
+   * One input in this many runs with comparisons traced, which is slow but gets past magic values.
+   */
   private static final int TRACED_SHARE = 10;
 
   /**
-   * What came of it.
+   * The result of a run.
    *
-   * @param taken how many inputs the decoder took
+   * @param taken how many inputs the decoder accepted
    * @param edges the branches, of Tessera and of the target, that the corpus reaches
    */
   record Result(boolean isClean, long inputs, long taken, long edges, Duration time) {}
@@ -49,7 +51,7 @@ record JazzerRun(Targets target, long inputs, Path work, Path findings) {
         Duration.ofNanos(System.nanoTime() - startNanos));
   }
 
-  /** Whether it found nothing. */
+  /** Runs Jazzer, and returns true if it found no failure. */
   private boolean jazzer(Path corpus, String trace, long runs)
       throws IOException, InterruptedException {
     Process jazzer =

@@ -2,15 +2,15 @@ package tessera.fuzz;
 
 import java.util.List;
 
-/** One way in for bytes that nobody has vouched for. */
+/** A fuzz target: one entry point for untrusted bytes. */
 public interface Target {
-  /** Sound inputs to start from. Every one must be taken, which shows the way in to be open. */
+  /** Returns valid inputs to start from. Each must be accepted, to show that the target works. */
   List<byte[]> seeds();
 
   /**
-   * Feeds one input. Whatever is thrown is a finding, and so is running out of time or of memory.
+   * Feeds one input. Any exception is a finding, and so is running out of time or memory.
    *
-   * @return whether the decoder took it, and did not merely turn it down
+   * @return true if the decoder accepted the input, and false if it rejected it
    */
   boolean feed(byte[] input);
 

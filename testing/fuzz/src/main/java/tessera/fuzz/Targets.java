@@ -18,7 +18,7 @@ import tessera.server.gateway.HttpTarget;
 import tessera.server.gateway.RequestJsonTarget;
 import tessera.server.gateway.WebSocketTarget;
 
-/** Every target, the slowest first, so that a campaign's cores finish together. */
+/** All fuzz targets, the slowest first, so that the parallel jobs finish at about the same time. */
 @SuppressWarnings("ImmutableEnumChecker") // The suppliers hold no state.
 enum Targets {
   WEBSOCKET(WebSocketTarget::new, 512),

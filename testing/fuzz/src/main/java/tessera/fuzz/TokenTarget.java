@@ -15,8 +15,9 @@ import tessera.server.auth.Secret;
 import tessera.server.auth.Tokens;
 
 /**
- * Tokens. An input of one piece is taken as it is, and may grant no more than the token that its
- * sender already has. Two pieces are a header and claims, which are encoded and properly signed.
+ * Fuzzes token verification. An input of one piece is used as it is, and must grant no more than
+ * the token that its sender already has. An input of two pieces is a header and claims, which are
+ * encoded and correctly signed.
  */
 final class TokenTarget implements Target {
   private static final String HMAC = "HmacSHA256";

@@ -17,8 +17,8 @@ import tessera.runtime.Clock;
 import tessera.runtime.Network;
 
 /**
- * A server's links and failure detector, and the keys of a peer that the fuzzer plays. The server's
- * randomness is fixed, so a hello that met its challenge once meets it in every run.
+ * A server's links and failure detector, and the keys of a peer that the fuzzer controls. The
+ * server's randomness is fixed, so a hello that answers its challenge once does so in every run.
  */
 final class FuzzedLink implements Links.Receiver, DiskHealth {
   static final Member SERVER = new Member(new ServerId("server"), 1);

@@ -5,7 +5,7 @@ import java.util.List;
 import tessera.fuzz.InputSplitter;
 import tessera.fuzz.Target;
 
-/** Hellos after authentication: each piece of the input is padded and signed with the secret. */
+/** Fuzzes authenticated hellos: each piece of the input is padded and signed with the secret. */
 public final class HandshakeTarget implements Target {
   private static final int MAX_HELLOS = 6;
 

@@ -8,8 +8,8 @@ import tessera.fuzz.Target;
 import tessera.runtime.Network;
 
 /**
- * Datagrams after decryption: acks, frames and heartbeats. Each piece of the input is sealed with
- * the session's key, and given to a server that has messages of its own in flight.
+ * Fuzzes decrypted datagrams: acks, frames and heartbeats. Each piece of the input is encrypted
+ * with the session's key, and given to a server that has messages of its own in flight.
  */
 public final class SessionTarget implements Target {
   private static final int MAX_DATAGRAMS = 8;

@@ -7,8 +7,8 @@ import java.util.List;
 import tessera.fuzz.Target;
 
 /**
- * Datagrams before decryption, from a stranger who has recorded a session but lacks the secret.
- * None may be delivered, disturb the session or get an answer larger than itself.
+ * Fuzzes datagrams from an unauthenticated sender that has recorded a session but lacks the secret.
+ * No such datagram may be delivered, disturb the session or get a reply larger than itself.
  */
 public final class UnauthenticatedDatagramTarget implements Target {
   private final FuzzedLink pair = new FuzzedLink();

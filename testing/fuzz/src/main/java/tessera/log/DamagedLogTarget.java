@@ -10,15 +10,16 @@ import java.util.function.Consumer;
 import tessera.fuzz.Target;
 
 /**
- * Recovery from a real log, after the harm that the input describes. Each ledger must come back as
- * it was at some time, with no byte wrong, and the log must then take a change and keep it.
+ * Fuzzes recovery from a real log, after the damage that the input describes. Each ledger must be
+ * recovered exactly as it was at some earlier time, and the log must then accept and keep a new
+ * change.
  */
 public final class DamagedLogTarget implements Target {
   private static final int LEDGERS = 2;
-  private static final int HARM_BYTES = 6;
-  private static final int MAX_HARMS = 6;
+  private static final int DAMAGE_BYTES = 6;
+  private static final int MAX_DAMAGES = 6;
 
-  private enum Harm {
+  private enum Damage {
     FLIP,
     ZERO,
     MISDIRECT,
@@ -26,14 +27,14 @@ public final class DamagedLogTarget implements Target {
     DELETE
   }
 
-  private final MemoryDisk sound = new MemoryDisk();
+  private final MemoryDisk intact = new MemoryDisk();
   private final List<ByteBuffer> past = new ArrayList<>();
 
   public DamagedLogTarget() {
     past.add(ByteBuffer.allocate(0));
     for (Consumer<Log> change : changes()) {
-      sound.open(change);
-      sound.copy().open(log -> past.addAll(contentsOf(log)));
+      intact.open(change);
+      intact.copy().open(log -> past.addAll(contentsOf(log)));
     }
   }
 
@@ -50,18 +51,19 @@ public final class DamagedLogTarget implements Target {
 
   @Override
   public List<byte[]> seeds() {
-    return Arrays.stream(Harm.values())
-        .map(harm -> new byte[] {(byte) harm.ordinal(), 0, 100, 9, 1, 0})
+    return Arrays.stream(Damage.values())
+        .map(damage -> new byte[] {(byte) damage.ordinal(), 0, 100, 9, 1, 0})
         .toList();
   }
 
   @Override
   public boolean feed(byte[] input) {
-    MemoryDisk disk = sound.copy();
-    var harms = ByteBuffer.wrap(input, 0, Math.min(input.length, MAX_HARMS * HARM_BYTES));
-    while (harms.remaining() >= HARM_BYTES) {
-      Harm harm = Harm.values()[Byte.toUnsignedInt(harms.get()) % Harm.values().length];
-      inflict(disk, harm, harms.getChar(), Byte.toUnsignedInt(harms.get()), harms.getChar());
+    MemoryDisk disk = intact.copy();
+    var damages = ByteBuffer.wrap(input, 0, Math.min(input.length, MAX_DAMAGES * DAMAGE_BYTES));
+    while (damages.remaining() >= DAMAGE_BYTES) {
+      Damage damage = Damage.values()[Byte.toUnsignedInt(damages.get()) % Damage.values().length];
+      applyDamage(
+          disk, damage, damages.getChar(), Byte.toUnsignedInt(damages.get()), damages.getChar());
     }
     byte[] state = filled(9, 4);
     disk.open(
@@ -73,7 +75,7 @@ public final class DamagedLogTarget implements Target {
     return true;
   }
 
-  private void inflict(MemoryDisk disk, Harm harm, int place, int amount, int source) {
+  private void applyDamage(MemoryDisk disk, Damage damage, int place, int amount, int source) {
     long segment = segmentOf(place);
     byte[] file = disk.files.get(segment);
     int from = place % MemoryDisk.SEGMENT_BYTES;
@@ -81,11 +83,11 @@ public final class DamagedLogTarget implements Target {
       return;
     }
     int length = Math.min(amount, file.length - from);
-    switch (harm) {
+    switch (damage) {
       case FLIP -> file[from] ^= (byte) amount;
       case ZERO -> Arrays.fill(file, from, from + length, (byte) 0);
       case MISDIRECT -> {
-        byte[] stray = sound.readNow(segmentOf(source), source % MemoryDisk.SEGMENT_BYTES, length);
+        byte[] stray = intact.readNow(segmentOf(source), source % MemoryDisk.SEGMENT_BYTES, length);
         System.arraycopy(stray, 0, file, from, length);
       }
       case TRUNCATE -> disk.files.put(segment, Arrays.copyOf(file, from));
@@ -94,7 +96,7 @@ public final class DamagedLogTarget implements Target {
   }
 
   private long segmentOf(int place) {
-    return place / MemoryDisk.SEGMENT_BYTES % sound.files.size();
+    return place / MemoryDisk.SEGMENT_BYTES % intact.files.size();
   }
 
   /** Each ledger's state, checkpoint and records, end to end. */

@@ -9,10 +9,10 @@ import java.util.function.Consumer;
 import tessera.fuzz.Target;
 
 /**
- * Recovery from any bytes at all, with their checksums made right, as a bug in a writer would leave
- * them. The log must open and be read, or be called unreadable.
+ * Fuzzes recovery from arbitrary bytes with correct checksums, as a bug in a writer would leave
+ * them. The log must either open and be readable, or be reported as unreadable.
  *
- * <p>A checksum of zero is left wrong, so that recovery also meets damage among the forgeries.
+ * <p>A checksum of zero is not corrected, so that recovery also sees damaged batches.
  */
 public final class ForgedLogTarget implements Target {
   private static final int MAX_SEGMENTS = 4;
@@ -82,7 +82,7 @@ public final class ForgedLogTarget implements Target {
   private void signBatch(byte[] file, long segment, int start) {
     var bytes = ByteBuffer.wrap(file);
     long position = LogOffset.of(segment, start);
-    // Or else a new format would turn every finding away at the door.
+    // Otherwise, after a change of format, the version check would reject every saved finding.
     bytes.putInt(start + CHECKED, version);
     int manifestStart = start + BatchHeader.BYTES;
     int manifestBytes = bytes.getInt(start + MANIFEST_BYTES);

@@ -14,7 +14,7 @@ import tessera.base.Metrics;
 import tessera.runtime.Clock;
 import tessera.runtime.Disk;
 
-/** A disk with a log of tiny segments on it, all of whose bytes a target may change. */
+/** An in-memory disk that holds a log of tiny segments. A target may change any of its bytes. */
 final class MemoryDisk implements Disk {
   static final int SEGMENT_BYTES = 512;
   static final long SALT = new SplittableRandom(0).nextLong();

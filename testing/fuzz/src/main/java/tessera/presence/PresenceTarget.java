@@ -5,7 +5,7 @@ import tessera.api.Presence;
 import tessera.fuzz.Codec;
 import tessera.fuzz.Target;
 
-/** The cursors that servers relay. */
+/** Fuzzes the presence messages, such as cursors, that servers relay. */
 public final class PresenceTarget implements Target {
   private final Codec<PresenceMessage> codec =
       new Codec<>(PresenceMessage::read, PresenceMessage::toBytes);

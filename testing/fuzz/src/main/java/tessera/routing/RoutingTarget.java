@@ -27,7 +27,9 @@ import tessera.fuzz.Target;
 import tessera.group.api.GroupId;
 import tessera.link.Links;
 
-/** A lane's frames, and in them every request, answer, event, command and report. */
+/**
+ * Fuzzes an RPC stream's frames, and the requests, answers, events, commands and reports in them.
+ */
 public final class RoutingTarget implements Target {
   private static final ServerId PEER = new ServerId("a");
 
@@ -73,14 +75,14 @@ public final class RoutingTarget implements Target {
   }
 
   private byte[] asFrame(RpcMessage message) {
-    RpcStream rpcStream = newLane();
+    RpcStream rpcStream = newStream();
     rpcStream.send(codec.write(message), false, new Counter());
     return Objects.requireNonNull(rpcStream.poll(new Member(PEER, 1)));
   }
 
   @Override
   public boolean feed(byte[] input) {
-    RpcStream rpcStream = newLane();
+    RpcStream rpcStream = newStream();
     boolean taken = false;
     for (byte[] frame : InputSplitter.of(input)) {
       RpcMessage message = read(rpcStream, frame);
@@ -101,7 +103,7 @@ public final class RoutingTarget implements Target {
     }
   }
 
-  private static RpcStream newLane() {
+  private static RpcStream newStream() {
     return new RpcStream(new NoLinks(), PEER, 0);
   }
 

@@ -15,14 +15,14 @@ import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** What remains of a campaign in every build. */
+/** Replays the seeds and the saved fuzzing findings in every build. */
 final class FindingsTest {
   @BeforeAll
   static void silenceLogs() {
     Driver.silenceLogs();
   }
 
-  /** Otherwise a change of format would leave the fuzzer knocking at the outer door. */
+  /** Otherwise, after a change of format, the fuzzer would only exercise the first checks. */
   @ParameterizedTest
   @EnumSource
   void aTargetTakesItsSeedsAndSurvivesEveryPrefixOfThem(Targets entry) {

@@ -12,7 +12,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tessera.torture.record.RecordFolder;
 
-/** {@code tessera torture check}. */
+/** The {@code tessera torture check} command, which checks an existing record. */
 @Command(name = "check", description = "Checks a record, wherever it was made.")
 final class CheckCommand implements Callable<Integer> {
   @Parameters(paramLabel = "DIR", description = "The record's folder.")

@@ -19,7 +19,7 @@ import tessera.torture.load.Target;
 import tessera.torture.record.Json;
 import tessera.torture.record.Recorder;
 
-/** {@code tessera torture load}. */
+/** The {@code tessera torture load} command, which loads a running cluster and records it. */
 @Command(
     name = "load",
     sortOptions = false,

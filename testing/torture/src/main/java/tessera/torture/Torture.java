@@ -17,7 +17,7 @@ import tessera.torture.record.RecordFolder;
 import tessera.torture.record.Recorder;
 import tessera.torture.record.Time;
 
-/** {@code tessera torture}: a whole run on this machine. */
+/** The {@code tessera torture} command, which runs servers, load and faults on this machine. */
 @Command(
     name = "tessera torture",
     description = {
@@ -113,7 +113,7 @@ public final class Torture implements Callable<Integer> {
             options.seconds, episodes, only, episode -> showProgress(recorder, load, episode));
         showProgress(recorder, load, "settling and reading back");
         load.finish();
-        nemesis.lastLook();
+        nemesis.checkForCrashes();
       }
     }
   }

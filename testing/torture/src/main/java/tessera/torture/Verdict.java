@@ -6,7 +6,7 @@ import picocli.CommandLine.Option;
 import tessera.torture.check.Checker;
 import tessera.torture.record.RecordFolder;
 
-/** Checks a record, and leaves the report and the timeline beside it. */
+/** Checks a record, and writes the report and the timeline into its folder. */
 final class Verdict {
   @Option(
       names = "--report-timing",
@@ -15,7 +15,7 @@ final class Verdict {
               + " faults are not listed.")
   boolean reportTiming;
 
-  /** Gives the exit code. */
+  /** Returns the exit code. */
   int on(RecordFolder folder) throws IOException {
     var checker = new Checker(folder, !reportTiming);
     String report = checker.report();

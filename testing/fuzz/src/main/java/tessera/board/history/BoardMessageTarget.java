@@ -15,14 +15,20 @@ import tessera.board.machine.Vote;
 import tessera.fuzz.Codec;
 import tessera.fuzz.Target;
 
-/** What a board's replicas multicast, and the notes of its history: every input is read as both. */
+/**
+ * Fuzzes the messages that a board's replicas multicast, and the records of its history. Every
+ * input is decoded as both.
+ */
 public final class BoardMessageTarget implements Target {
   private final Codec<BoardMessage> messages =
       new Codec<>(BoardMessage::read, BoardMessage::toBytes);
-  private final Codec<List<HistoryRecord>> sheets =
-      new Codec<>(HistoryRecord::readAll, BoardMessageTarget::sheet);
+  private final Codec<List<HistoryRecord>> historyRecords =
+      new Codec<>(HistoryRecord::readAll, BoardMessageTarget::encodeHistory);
 
-  /** They leave a board with outcomes of both kinds, a hold, a fence and a commitment. */
+  /**
+   * Returns messages that leave a board with both kinds of outcome, a hold, a fence and a committed
+   * edit.
+   */
   public static List<BoardMessage> history() {
     var rejected = new Answer.Rejected("o", 1, "held", "");
     return List.of(
@@ -46,7 +52,7 @@ public final class BoardMessageTarget implements Target {
     return ("[{\"op\":\"equip\",\"addBerths\":[\"" + berth + "\"]}]").getBytes(UTF_8);
   }
 
-  private static byte[] sheet(List<HistoryRecord> notes) {
+  private static byte[] encodeHistory(List<HistoryRecord> notes) {
     var out = new Encoder();
     notes.forEach(note -> note.write(out));
     return out.toBytes();
@@ -58,12 +64,12 @@ public final class BoardMessageTarget implements Target {
             history().stream().map(messages::write),
             Stream.of(
                 messages.write(new BoardMessage.Create("n", "json", new byte[2])),
-                sheet(List.of(new HistoryRecord(1, 2, 3, StateHash.ZERO)))))
+                encodeHistory(List.of(new HistoryRecord(1, 2, 3, StateHash.ZERO)))))
         .toList();
   }
 
   @Override
   public boolean feed(byte[] input) {
-    return Codec.feedAll(input, messages, sheets);
+    return Codec.feedAll(input, messages, historyRecords);
   }
 }

@@ -14,8 +14,8 @@ import tessera.fuzz.Target;
 import tessera.guard.GuardedApp;
 
 /**
- * A board's snapshot: its state, outcomes, holds and commitments. The app is the berth plan, built
- * in or guarded as a user's would be.
+ * Fuzzes a board's snapshot: its state, outcomes, holds and committed edits. The app is the berth
+ * plan, either built in or guarded as a user's app would be.
  */
 public final class BoardSnapshotTarget implements Target, BoardContent.Observer {
   private final List<App> kinds =

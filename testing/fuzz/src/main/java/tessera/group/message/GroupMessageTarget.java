@@ -10,7 +10,7 @@ import tessera.group.api.Configuration;
 import tessera.group.api.Roster;
 import tessera.group.api.View;
 
-/** What the replicas of a group say to each other: every input is read as both kinds. */
+/** Fuzzes the messages between a group's replicas. Every input is decoded as both kinds. */
 public final class GroupMessageTarget implements Target {
   public static final Roster ROSTER = new Roster(List.of(new ServerId("a"), new ServerId("b")));
   public static final View VIEW =

@@ -12,7 +12,7 @@ import tessera.group.message.GroupSnapshot;
 import tessera.group.message.LogEntry;
 import tessera.group.message.PrefixSummary;
 
-/** What a group keeps on disk or transfers: every input is read as each kind of record. */
+/** Fuzzes what a group stores or transfers. Every input is decoded as each kind of record. */
 public final class GroupRecordTarget implements Target {
   private final Codec<LogEntry> entry = Codec.of(LogEntry::read, LogEntry::write);
   private final Codec<GroupSnapshot> snapshot =

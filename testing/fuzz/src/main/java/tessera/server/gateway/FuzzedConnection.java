@@ -33,8 +33,8 @@ import tessera.server.runtime.AdmissionQueue;
 import tessera.server.runtime.ServiceThread;
 
 /**
- * One connection through the gateway's real handlers, in memory. The service behind it is still
- * starting, so a request that gets all the way is refused as {@code catching_up}.
+ * One in-memory connection through the gateway's real handlers. The service behind it is still
+ * starting, so a request that reaches it is refused as {@code catching_up}.
  */
 final class FuzzedConnection {
   private static final Tokens TOKENS = new Tokens(new Secret(new byte[Secret.MIN_BYTES]));
@@ -61,7 +61,7 @@ final class FuzzedConnection {
   private boolean isClosing;
 
   FuzzedConnection() {
-    // A socket keeps its handlers until the read in hand is over, and a channel in memory does not.
+    // A real socket keeps its handlers until the current read ends; an embedded channel does not.
     channel
         .pipeline()
         .addLast(
@@ -96,7 +96,7 @@ final class FuzzedConnection {
     }
   }
 
-  /** Hangs up, and says whether a request got as far as the service. */
+  /** Closes the connection, and returns whether any request reached the service. */
   boolean end() {
     channel.unsafe().close(channel.voidPromise());
     channel.finishAndReleaseAll();

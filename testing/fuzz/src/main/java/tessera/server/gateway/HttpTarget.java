@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 import tessera.fuzz.InputSplitter;
 import tessera.fuzz.Target;
 
-/** What arrives on a connection, one read to a piece. A {@code ~} stands for a good token. */
+/** Fuzzes HTTP input. Each piece is one read, and a {@code ~} stands for a valid token. */
 public final class HttpTarget implements Target {
   private static final String HEADERS =
       " HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer ~\r\n";

@@ -25,8 +25,8 @@ import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.json.JsonFactory;
 
 /**
- * A client's JSON, taken for every kind of request. Jackson is the judge of what the gateway's own
- * scanner lets through, of what it passes on to applications, and of what it says back.
+ * Fuzzes a client's JSON, parsed as every kind of request. Jackson is the oracle for what the
+ * gateway's own scanner accepts, for what it passes on to applications, and for its responses.
  */
 public final class RequestJsonTarget implements Target {
   static final List<String> REQUESTS =
@@ -71,7 +71,7 @@ public final class RequestJsonTarget implements Target {
   public boolean feed(byte[] input) {
     var messages = new ArrayList<ClientRequest>();
     RequestJsonReader.readFrame(input, messages::add);
-    boolean allSound = true;
+    boolean allValid = true;
     for (ClientRequest message : messages) {
       if (passes(message, ClientRequest::requireSound)) {
         readings.forEach(reading -> passes(message, reading));
@@ -81,13 +81,13 @@ public final class RequestJsonTarget implements Target {
             .filter(json -> json != null)
             .forEach(RequestJsonTarget::requireJson);
       } else {
-        allSound = false;
+        allValid = false;
       }
     }
-    if (allSound) {
+    if (allValid) {
       requireJson(input);
     }
-    return allSound;
+    return allValid;
   }
 
   private boolean passes(ClientRequest message, Consumer<ClientRequest> reading) {

@@ -9,8 +9,8 @@ import tessera.fuzz.InputSplitter;
 import tessera.fuzz.Target;
 
 /**
- * What arrives on a WebSocket after a good hello. A piece's tag is the first byte of a frame, whose
- * length is filled in; but after the tag {@code r} come raw bytes.
+ * Fuzzes WebSocket input after a valid hello. A piece's tag is the first byte of a frame, whose
+ * length is filled in. The tag {@code r} is followed by raw bytes instead.
  */
 public final class WebSocketTarget implements Target {
   static final String UPGRADE =

@@ -14,9 +14,9 @@ import tessera.torture.record.Exchange;
 import tessera.torture.record.Json;
 import tessera.torture.record.Time;
 
-/** Rules that judge one answer by itself: its form, its promptness, and whether it may be given. */
+/** Rules that check a single answer: its format, its latency, and whether it is permitted. */
 final class AnswerRules {
-  /** Added to the time for an answer, which the server counts without the trip there and back. */
+  /** Added to the deadline of an answer, because the server's timeout excludes the round trip. */
   private static final long ALLOWANCE = 250 * Time.MILLISECOND;
 
   static final long DEFAULT_TIMEOUT_MS = 5_000;
@@ -67,7 +67,7 @@ final class AnswerRules {
     checkValidity(attempt);
   }
 
-  /** The load sends only well-formed edits to boards that exist, so only time can spoil one. */
+  /** The load sends only well-formed edits to existing boards, so only age can make one invalid. */
   private void checkValidity(Entry.Attempt attempt) {
     var exchange = attempt.exchange();
     var name = EditName.of(attempt.subject(), attempt.edit());
@@ -98,7 +98,7 @@ final class AnswerRules {
         && attempt.clockMs() - Json.number(attempt.edit(), "at") > MEMORY_MS + CLOCK_SKEW_MS;
   }
 
-  /** Judges the answer to a read or the like, and says whether it has something to show. */
+  /** Checks the answer to a read or similar query, and returns whether it carries a result. */
   boolean onQuery(Exchange exchange, List<String> boards) {
     checkTime(exchange, DEFAULT_TIMEOUT_MS);
     if (exchange.is("invalid")) {
@@ -114,7 +114,7 @@ final class AnswerRules {
   }
 
   void onWatch(String board, boolean local, Exchange exchange) {
-    // Whether a server may turn down a local watch depends on the roster; Watches judges that.
+    // Whether a server may refuse a local watch depends on the roster; WatchRules checks that.
     if (!(local && exchange.is("invalid"))) {
       onQuery(exchange, List.of(board));
     }

@@ -60,7 +60,7 @@ final class AppendHistory {
       }
     }
     for (String board : made) {
-      var last = lastLooks(steps, board);
+      var last = finalReads(steps, board);
       findings.require(Promise.COMPLETE, !last.isEmpty(), "%s was never read back", board);
       var served = last.stream().filter(read -> read.is("ok")).toList();
       if (!served.isEmpty()) {
@@ -74,8 +74,8 @@ final class AppendHistory {
     history.edits.values().forEach(history::checkEdit);
   }
 
-  /** A board's last reads in the order of time, or else its salvaged copies, the longest last. */
-  private static List<Exchange> lastLooks(List<Step> steps, String board) {
+  /** Returns a board's final reads in time order, or else its salvaged copies, the longest last. */
+  private static List<Exchange> finalReads(List<Step> steps, String board) {
     var own = steps.stream().filter(step -> step.board().equals(board)).toList();
     var reads = own.stream().filter(step -> step.action() == Action.LAST_READ).map(Step::exchange);
     var copies =
@@ -117,7 +117,7 @@ final class AppendHistory {
     }
   }
 
-  /** An accepted loss excuses one unbroken suffix of what was confirmed before it. */
+  /** After accept-loss, one contiguous suffix of the edits confirmed before it may be missing. */
   private void checkSurvival(String board, Exchange lastRead, List<Loss> losses) {
     var seqs = applied.getOrDefault(board, Map.of());
     long lostAt = losses.stream().mapToLong(Loss::at).max().orElse(Long.MIN_VALUE);

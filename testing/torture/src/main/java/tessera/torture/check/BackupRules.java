@@ -10,13 +10,13 @@ import tessera.torture.record.Json;
 import tessera.torture.record.Time;
 
 /**
- * What a backup owes one board. {@link Replay} judges the state, and {@link MultiBoardRules} the
- * cut.
+ * Checks what a backup must contain of one board. {@link Replay} checks the state, and {@link
+ * MultiBoardRules} checks that the cut is consistent.
  */
 final class BackupRules {
   private BackupRules() {}
 
-  /** A backup may fail only for a fault, and one that was taken can be restored. */
+  /** A backup may fail only because of a fault, and a completed backup must be restorable. */
   static void check(RunContext run, Findings findings) {
     for (var failure : run.all(Entry.NoBackup.class)) {
       findings.require(

@@ -16,7 +16,10 @@ import tessera.torture.record.Exchange;
 import tessera.torture.record.Json;
 import tools.jackson.databind.JsonNode;
 
-/** One board's file, boiled down as it is read. Rules that need a single line are applied here. */
+/**
+ * A summary of one board's record file, built while it is read. Rules that need only a single line
+ * are applied here.
+ */
 final class BoardRecord {
   /** A multi-board edit that some answer listed as pending. */
   record Hold(EditName name, long opsDigest) {}
@@ -38,7 +41,7 @@ final class BoardRecord {
   final Map<Hold, String> holds = new LinkedHashMap<>();
   final Map<String, Entry.Replica> lastReports = new HashMap<>();
 
-  /** By when its backup began. */
+  /** The reads of restored clusters, by the start time of the backup. */
   final Map<Long, Exchange> restored = new HashMap<>();
 
   private final AnswerRules answers;
@@ -130,7 +133,7 @@ final class BoardRecord {
     }
     var parts = read.answer().path("boards");
     onShown(Kind.FRESH_READ, read.server(), read.sent(), read.got(), parts.path(id));
-    // Every board's file has the cut; the first board's speaks for it.
+    // The cut is in the file of each of its boards, so count it only in the first board's.
     if (boards.get(0).equals(id)) {
       var seqs = new TreeMap<String, Long>();
       boards.forEach(board -> seqs.put(board, Json.number(parts.path(board), "seq")));

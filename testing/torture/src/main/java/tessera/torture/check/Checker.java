@@ -14,26 +14,26 @@ import tessera.torture.record.Time;
 
 /** Applies every rule to a record, and gives the verdict. */
 public final class Checker {
-  /** Enough for a board of a million edits. */
+  /** The heap needed to check a board of a million edits. */
   private static final long HEAP_PER_BOARD = 2L << 30;
 
   private static final int MAX_THREADS = 4;
 
   final Findings findings = new Findings("run");
   private final RunContext run;
-  private final Waits waits;
+  private final Latencies latencies;
   private final MultiBoardRules moves = new MultiBoardRules();
   private final boolean enforceTiming;
 
   /**
-   * Judges a record.
+   * Checks a record.
    *
-   * @param enforceTiming whether a missed time fails the run, or is only reported
+   * @param enforceTiming whether a missed deadline fails the run, or is only reported
    */
   public Checker(RecordFolder folder, boolean enforceTiming) {
     this.enforceTiming = enforceTiming;
     run = new RunContext(folder.readRun());
-    waits = new Waits(run);
+    latencies = new Latencies(run);
     long threads = Math.min(MAX_THREADS, Runtime.getRuntime().maxMemory() / HEAP_PER_BOARD);
     var pool = Executors.newFixedThreadPool((int) Math.max(1, threads));
     try {
@@ -73,7 +73,7 @@ public final class Checker {
         RecoveryRules.check(board);
       }
       moves.add(board, BackupRules.check(board, rosters));
-      waits.add(board);
+      latencies.add(board);
     }
     return board.findings;
   }
@@ -86,20 +86,20 @@ public final class Checker {
     return findings.violations(promise) > 0 && (enforceTiming || !promise.isTiming());
   }
 
-  /** The run as a picture, in SVG. To be called once. */
+  /** Returns the timeline of the run as SVG. It may be called only once. */
   public String timeline() {
-    return Timeline.draw(run, waits);
+    return Timeline.draw(run, latencies);
   }
 
-  /** What was done, how each promise fared, and the evidence for each violation. */
+  /** Returns a summary of the run, each promise's result, and the evidence for each violation. */
   public String report() {
     var answers = new TreeMap<String, Long>();
-    waits.answersByStatus.forEach(
+    latencies.answersByStatus.forEach(
         (status, counts) -> answers.put(status, Arrays.stream(counts).sum()));
     var faults =
         run.faults.stream().collect(groupingBy(Entry.Fault::kind, TreeMap::new, counting()));
     long longest =
-        waits.longestByBoard.values().stream().flatMapToLong(Arrays::stream).max().orElse(0);
+        latencies.longestByBoard.values().stream().flatMapToLong(Arrays::stream).max().orElse(0);
     var report = new StringBuilder();
     report.append(
         """
@@ -111,8 +111,8 @@ public final class Checker {
             .formatted(
                 run.start.seed(),
                 run.start.servers().size(),
-                waits.longestByBoard.size(),
-                Time.show(waits.duration),
+                latencies.longestByBoard.size(),
+                Time.show(latencies.duration),
                 faults,
                 answers,
                 Time.show(longest),
@@ -134,9 +134,9 @@ public final class Checker {
               promise.words));
     }
     for (var promise : Promise.values()) {
-      for (var breach : findings.breaches(promise)) {
-        report.append("\n%s, %d times:\n".formatted(promise, breach.count));
-        breach.examples.forEach(example -> report.append("  ").append(example).append('\n'));
+      for (var violation : findings.violationsByRule(promise)) {
+        report.append("\n%s, %d times:\n".formatted(promise, violation.count));
+        violation.examples.forEach(example -> report.append("  ").append(example).append('\n'));
       }
     }
     return report.append(passed() ? "\nPASSED\n" : "\nFAILED\n").toString();

@@ -3,7 +3,7 @@ package tessera.torture.check;
 import tessera.torture.record.Exchange;
 import tessera.torture.record.Time;
 
-/** How a deleted board ends, and when a watch may. */
+/** Checks the behaviour of a deleted board, and that a watch ends only when it may. */
 final class DeletionRules {
   private DeletionRules() {}
 

@@ -69,8 +69,8 @@ final class Experiments {
   }
 
   /**
-   * A directory that has lost its record of a board may deny it until it has adopted it again. A
-   * board that had to be salvaged is deleted.
+   * A directory that has lost its entry for a board may report the board as missing until it has
+   * adopted it again. A board that had to be salvaged is deleted.
    */
   private static void checkDenials(List<Step> steps, Promise promise, Findings findings) {
     var deleted =

@@ -8,21 +8,22 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * What the rules found. Passes are counted too, since a promise that was never put to the test has
- * not been kept, only left alone.
+ * The results of the rules. Passes are counted too, so that a promise that was never exercised is
+ * reported as untested and not as kept.
  */
 final class Findings {
   private static final int MAX_EXAMPLES = 4;
 
   /** The violations of one rule. */
-  static final class Breach {
+  static final class Violation {
     long count;
     final List<String> examples = new ArrayList<>();
   }
 
   private final String scope;
   private final long[] tests = new long[Promise.values().length];
-  private final Map<Promise, Map<String, Breach>> breaches = new EnumMap<>(Promise.class);
+  private final Map<Promise, Map<String, Violation>> violationsByRule =
+      new EnumMap<>(Promise.class);
 
   /** Findings about one board, or about the whole run. */
   Findings(String scope) {
@@ -38,9 +39,9 @@ final class Findings {
   boolean require(Promise promise, boolean kept, String complaint, Object... evidence) {
     tests[promise.ordinal()]++;
     if (!kept) {
-      var breach = breach(promise, complaint);
-      if (breach.count++ < MAX_EXAMPLES) {
-        breach.examples.add(scope + ": " + complaint.formatted(evidence));
+      var violation = violation(promise, complaint);
+      if (violation.count++ < MAX_EXAMPLES) {
+        violation.examples.add(scope + ": " + complaint.formatted(evidence));
       }
     }
     return kept;
@@ -50,11 +51,11 @@ final class Findings {
     for (var promise : Promise.values()) {
       tests[promise.ordinal()] += other.tests(promise);
       other
-          .breaches
+          .violationsByRule
           .getOrDefault(promise, Map.of())
           .forEach(
               (complaint, theirs) -> {
-                var ours = breach(promise, complaint);
+                var ours = violation(promise, complaint);
                 ours.count += theirs.count;
                 int room = MAX_EXAMPLES - ours.examples.size();
                 theirs.examples.stream().limit(room).forEach(ours.examples::add);
@@ -66,17 +67,17 @@ final class Findings {
     return tests[promise.ordinal()];
   }
 
-  Collection<Breach> breaches(Promise promise) {
-    return breaches.getOrDefault(promise, Map.of()).values();
+  Collection<Violation> violationsByRule(Promise promise) {
+    return violationsByRule.getOrDefault(promise, Map.of()).values();
   }
 
   long violations(Promise promise) {
-    return breaches(promise).stream().mapToLong(breach -> breach.count).sum();
+    return violationsByRule(promise).stream().mapToLong(violation -> violation.count).sum();
   }
 
-  private Breach breach(Promise promise, String complaint) {
-    return breaches
+  private Violation violation(Promise promise, String complaint) {
+    return violationsByRule
         .computeIfAbsent(promise, unused -> new LinkedHashMap<>())
-        .computeIfAbsent(complaint, unused -> new Breach());
+        .computeIfAbsent(complaint, unused -> new Violation());
   }
 }

@@ -12,7 +12,7 @@ final class FleetRules {
   /** The directory starts on the seeds. */
   private static final int SEEDS = 3;
 
-  /** Its notice, its wait for a majority without it, and the last request's 5 s. */
+  /** The notice period, the wait for a majority without the server, and the last request's 5 s. */
   private static final long LONGEST_STOP = (1 + 20 + 5) * Time.SECOND;
 
   private static final long STATUS_TIMEOUT_MS = 3_000;
@@ -21,10 +21,10 @@ final class FleetRules {
 
   static void check(RunContext run, Findings findings) {
     for (var rest : run.rests) {
-      var seats = rest.boards().get(Rest.DIRECTORY);
-      if (seats != null) {
+      var atRest = rest.boards().get(Rest.DIRECTORY);
+      if (atRest != null) {
         int size = Rosters.size(run.commands, Rest.DIRECTORY, rest.at(), SEEDS);
-        checkRest(run, findings, rest.at(), seats.roster(), size, rest.away());
+        checkRest(run, findings, rest.at(), atRest.roster(), size, rest.away());
       }
     }
     for (var unsafe : run.all(Entry.Unsafe.class)) {
@@ -78,7 +78,7 @@ final class FleetRules {
     }
   }
 
-  /** A roster at rest has its size, and nobody who was drained, removed or to be replaced. */
+  /** A settled roster has its size, and no server that was drained, removed or to be replaced. */
   static void checkRest(
       RunContext run,
       Findings findings,

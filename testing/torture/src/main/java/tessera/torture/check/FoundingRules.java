@@ -12,7 +12,7 @@ import tessera.torture.record.Entry.Creation;
 import tessera.torture.record.Json;
 import tools.jackson.databind.JsonNode;
 
-/** How a board was made and who holds it. Of rival settings, exactly one is ever accepted. */
+/** Checks a board's creation and placement. Of conflicting settings, exactly one is accepted. */
 final class FoundingRules {
   private final Findings findings;
   private final List<Creation> creations = new ArrayList<>();
@@ -56,7 +56,7 @@ final class FoundingRules {
     return (int) Json.number(settings(), "replicas");
   }
 
-  /** Rivals differ only in their {@code init}. */
+  /** Returns the app. Conflicting creation requests differ only in their {@code init}. */
   String app() {
     return creations.isEmpty() ? "" : Json.text(creations.get(0).settings(), "app");
   }

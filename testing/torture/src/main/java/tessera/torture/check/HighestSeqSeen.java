@@ -3,13 +3,13 @@ package tessera.torture.check;
 import java.util.TreeMap;
 import tessera.torture.record.Time;
 
-/** The highest {@code seq} that clients had been told of, as time went by. */
+/** The highest {@code seq} that any client had seen, as a function of time. */
 final class HighestSeqSeen {
-  /** Who knew of a seq, and since when. */
-  record Step(long at, long seq, Object witness) {
+  /** A seq, the time from which it was known, and the evidence for that. */
+  record Step(long at, long seq, Object evidence) {
     @Override
     public String toString() {
-      return "seq %d, known since %s from %s".formatted(seq, Time.show(at), witness);
+      return "seq %d, known since %s from %s".formatted(seq, Time.show(at), evidence);
     }
   }
 
@@ -19,12 +19,12 @@ final class HighestSeqSeen {
     steps.put(Long.MIN_VALUE, new Step(0, 0, "the board's making"));
   }
 
-  /** Notes a piece of knowledge; they may come in any order. */
-  void raise(long at, long seq, Object witness) {
+  /** Records an observation. Observations may be added in any order. */
+  void raise(long at, long seq, Object evidence) {
     if (steps.floorEntry(at).getValue().seq >= seq) {
       return;
     }
-    steps.put(at, new Step(at, seq, witness));
+    steps.put(at, new Step(at, seq, evidence));
     var later = steps.tailMap(at, false).values().iterator();
     while (later.hasNext() && later.next().seq <= seq) {
       later.remove();

@@ -31,7 +31,7 @@ final class LinearizabilityRules {
         findings.require(FRESH_READS, read.seq() >= floor.seq(), "%s lacks %s", read, floor);
       }
     }
-    // For each seq, the edit up to it that was sent last: that seq cannot have existed sooner.
+    // For each seq, the last-sent edit up to it. That seq cannot have existed before it was sent.
     Map<Long, SentEdit> sentLast = new HashMap<>();
     SentEdit latest = null;
     for (var slot : board.order.slots.values()) {

@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import tessera.torture.record.Entry;
 
-/** The rules that span boards. Each board leaves here the little that they need. */
+/** The rules that span boards. They keep only the little that they need from each board. */
 final class MultiBoardRules {
   /** A multi-board edit, and its {@code seq} on each board that applied it. */
   private static final class Move {
@@ -90,7 +90,7 @@ final class MultiBoardRules {
     reads.keySet().forEach(board -> checkLaterReads(board, findings));
   }
 
-  /** Kahn's topological sort. Whatever it leaves over lies on a cycle, or after one. */
+  /** Kahn's topological sort. Any move that remains is on a cycle, or after one. */
   private void checkOrder(Findings findings) {
     var ready = new ArrayDeque<Move>();
     moves.values().stream().filter(move -> move.unorderedBefore == 0).forEach(ready::add);
@@ -137,7 +137,7 @@ final class MultiBoardRules {
 
   /** Once any read has shown a move on another board, this board's default reads must show it. */
   private void checkLaterReads(String board, Findings findings) {
-    var owed = new HighestSeqSeen();
+    var required = new HighestSeqSeen();
     reads.forEach(
         (other, readsThere) -> {
           var moves = shared.getOrDefault(new Pair(other, board), new TreeMap<>());
@@ -145,12 +145,13 @@ final class MultiBoardRules {
             var last = moves.floorEntry(read.seq());
             if (last != null) {
               var move = last.getValue();
-              owed.raise(read.got(), move.seqs.getOrDefault(board, 0L), List.of(other, read, move));
+              required.raise(
+                  read.got(), move.seqs.getOrDefault(board, 0L), List.of(other, read, move));
             }
           }
         });
     for (var read : reads.getOrDefault(board, List.of())) {
-      var floor = owed.before(read.sent());
+      var floor = required.before(read.sent());
       if (read.isFresh() && floor.seq() > 0) {
         findings.require(
             WHOLE_MOVES, read.seq() >= floor.seq(), "on %s, %s lacks %s", board, read, floor);

@@ -12,7 +12,10 @@ import tessera.torture.record.Entry.Fault;
 import tessera.torture.record.Json;
 import tessera.torture.record.Time;
 
-/** What a board owes during upkeep, without the directory, and while it waits for an operator. */
+/**
+ * Checks a board's availability during maintenance, while the directory is down, and while the
+ * board waits for an operator.
+ */
 final class OutageRules {
   /** How long a server that listens again may take to serve. */
   static final long RESTART_DELAY = 8 * SECOND;
@@ -26,7 +29,7 @@ final class OutageRules {
   /** A board that is offered fewer edits than this is not judged. */
   private static final int MIN_OFFERED = 5;
 
-  /** The operations in which no edit may fail, unless something else is amiss. */
+  /** The operations during which no edit may fail, unless there is another fault. */
   private static final Map<String, Promise> CALM =
       Map.of(
           Fault.DRAIN, Promise.CALM_DRAIN,
@@ -49,7 +52,7 @@ final class OutageRules {
     var outages = new OutageRules(board, rosters);
     for (var fault : board.run.faults) {
       var calm = CALM.get(fault.kind());
-      if (calm != null && board.run.struckAlone(fault)) {
+      if (calm != null && board.run.wasOnlyFault(fault)) {
         outages.checkCalm(calm, fault);
       } else if (fault.kind().equals(Fault.NO_DIRECTORY) && rosters.wasKnown(fault.from())) {
         outages.checkWithoutDirectory(fault);
@@ -79,7 +82,7 @@ final class OutageRules {
                   || (attempt.is("unknown") && !edit.impatient && !isOvertaken(edit, attempt));
           findings.require(
               promise,
-              !failed || isSentAway(attempt, work),
+              !failed || isRefusedByStoppingServer(attempt, work),
               "%s got %s during the %s",
               edit.name,
               attempt,
@@ -90,8 +93,9 @@ final class OutageRules {
   }
 
   /**
-   * A copy that was still under way when its client had the outcome, and settled it. That ends it
-   * at once. One that ran out of time was stuck, however well its resend fared.
+   * Whether this copy was still in progress when its client got the outcome and settled the edit,
+   * which ends the copy at once. A copy that timed out does not count: it was stuck, even if its
+   * resend succeeded.
    */
   private static boolean isOvertaken(SentEdit edit, Try copy) {
     return edit.settledBy <= copy.got()
@@ -100,10 +104,10 @@ final class OutageRules {
   }
 
   /**
-   * These clients ignore {@code leaving}, so a server that stops may in the end turn them away. It
-   * must first serve out its notice, and answer what is under way.
+   * These clients ignore {@code leaving}, so a stopping server may eventually refuse them. It must
+   * first keep serving for its notice period, and answer the requests in progress.
    */
-  private static boolean isSentAway(Try attempt, Fault work) {
+  private static boolean isRefusedByStoppingServer(Try attempt, Fault work) {
     return work.kind().equals(Fault.STOP)
         && work.servers().contains(attempt.server())
         && (attempt.is("refused") || attempt.is("lost"))
@@ -111,16 +115,16 @@ final class OutageRules {
   }
 
   private void checkWithoutDirectory(Fault down) {
-    var struck = new TreeSet<>(down.servers());
+    var affected = new TreeSet<>(down.servers());
     long from = down.from();
     for (var other : run.faults) {
       if (down.from() < other.from() && other.from() < down.to()) {
-        struck.addAll(other.servers());
+        affected.addAll(other.servers());
         from = Math.max(from, other.to());
       }
     }
     var span = rosters.during(down.from(), down.to());
-    if (span.size() - count(span, struck) < span.majority()) {
+    if (span.size() - count(span, affected) < span.majority()) {
       return;
     }
     // Resends count too: a board that is stuck has a backlog, which lets no new edits in.

@@ -67,7 +67,7 @@ final class OutcomeRules {
     }
   }
 
-  /** NO_EFFECT would catch it too, but would not tell whether any server was ever overloaded. */
+  /** NO_EFFECT would also catch this, but would not show whether any server was ever overloaded. */
   private void checkShed(SentEdit edit) {
     if (edit.effectiveFrom() == RunContext.NEVER
         && edit.tries.stream().anyMatch(attempt -> attempt.reason().equals("overloaded"))) {
@@ -100,7 +100,7 @@ final class OutcomeRules {
     }
   }
 
-  /** The last default read shows all that was confirmed before it, and Replay vouches for it. */
+  /** The last default read must show every edit confirmed before it. Replay checks its state. */
   private void checkSurvival() {
     var last =
         board.observations.stream()
@@ -123,7 +123,7 @@ final class OutcomeRules {
     }
   }
 
-  /** A late duplicate may hold for a moment at any time, so only a hold's origin can be judged. */
+  /** A late duplicate may take a brief hold at any time, so only a hold's origin can be checked. */
   private void checkHolds() {
     long firstMove =
         board.edits.values().stream()

@@ -14,7 +14,7 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 import tessera.torture.record.Entry.Fault;
 
-/** What each side may and must do while a fault lasts. */
+/** Checks what each side of a partition may and must do while the partition lasts. */
 final class PartitionRules {
   private static final long REFUSAL_DELAY = 2 * SECOND;
   private static final long STALL_DELAY = 5 * SECOND;
@@ -57,7 +57,7 @@ final class PartitionRules {
   }
 
   private void checkSide(Fault partition, List<String> side) {
-    // If the roster moved meanwhile these are too many, which only excuses.
+    // If the roster changed meanwhile this set is too large, which only makes the check lenient.
     var span = rosters.during(partition.from(), partition.to());
     var holders = span.holders();
     int majority = span.majority();
@@ -148,7 +148,7 @@ final class PartitionRules {
 
   private void checkProgress(Fault fault, Collection<String> side) {
     var span = rosters.during(fault.from(), fault.to());
-    if (!span.hasMajorityAmong(side) || !run.struckAlone(fault)) {
+    if (!span.hasMajorityAmong(side) || !run.wasOnlyFault(fault)) {
       return;
     }
     var offered =

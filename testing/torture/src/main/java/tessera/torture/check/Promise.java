@@ -1,6 +1,6 @@
 package tessera.torture.check;
 
-/** The checks, under the names that {@code docs/promises.md} and the report use. */
+/** The checked promises, under the names that {@code docs/promises.md} and the report use. */
 enum Promise {
   DURABLE("a confirmed edit is never lost"),
   ONE_ORDER("everyone sees the same edit and hash at each seq"),
@@ -58,7 +58,7 @@ enum Promise {
     this.words = words;
   }
 
-  /** Whether a starved machine can break it, whatever the servers' code does. */
+  /** Whether an overloaded machine can break this promise even if the servers are correct. */
   boolean isTiming() {
     return compareTo(ANSWER_TIME) >= 0;
   }

@@ -9,7 +9,7 @@ import tessera.torture.record.Entry.Stage;
 import tessera.torture.record.Json;
 import tessera.torture.record.Time;
 
-/** Faults may cost time, and nothing more: once they stop, everything works and is level. */
+/** Checks that, once the faults have stopped, every board works and every replica catches up. */
 final class RecoveryRules {
   private RecoveryRules() {}
 

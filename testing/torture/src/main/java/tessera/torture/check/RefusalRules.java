@@ -11,16 +11,19 @@ import tessera.torture.record.Exchange;
 import tessera.torture.record.Time;
 
 /**
- * For how long a server with no excuse may go on refusing a board's edits. {@link PartitionRules}
- * asks only that some server of the majority decides some edit, and only while the fault lasts.
+ * Limits how long a healthy, connected server may keep refusing a board's edits. In contrast,
+ * {@link PartitionRules} requires only that some server of the majority decides some edit, and only
+ * while the fault lasts.
  */
 final class RefusalRules {
-  private static final long LONGEST_SPELL = 3 * SECOND;
+  private static final long LONGEST_STREAK = 3 * SECOND;
 
-  /** So few refusals in a row may be chance, however far apart they are. */
+  /** Fewer consecutive refusals than this may be chance, however far apart they are. */
   private static final int MIN_REFUSED = 5;
 
-  /** A time in which no fault begins or ends, and a server is well and with the majority. */
+  /**
+   * An interval in which no fault begins or ends, and the server is healthy and in the majority.
+   */
   private record Stretch(long from, long to) {}
 
   private final BoardRecord board;
@@ -55,30 +58,30 @@ final class RefusalRules {
   private void check(List<Try> attempts, List<Stretch> stretches) {
     int next = 0;
     for (var stretch : stretches) {
-      var spell = new ArrayList<Try>();
+      var streak = new ArrayList<Try>();
       for (; next < attempts.size() && attempts.get(next).sent() < stretch.to; next++) {
         var attempt = attempts.get(next);
         if (attempt.isFinal()) {
-          judge(spell);
-          spell.clear();
+          judge(streak);
+          streak.clear();
         } else if (stretch.from < attempt.sent() && attempt.got() < Math.min(stretch.to, end)) {
-          spell.add(attempt);
+          streak.add(attempt);
         }
       }
-      judge(spell);
+      judge(streak);
     }
   }
 
-  private void judge(List<Try> spell) {
-    if (spell.size() >= MIN_REFUSED) {
-      var first = spell.get(0);
-      var last = spell.get(spell.size() - 1);
+  private void judge(List<Try> streak) {
+    if (streak.size() >= MIN_REFUSED) {
+      var first = streak.get(0);
+      var last = streak.get(streak.size() - 1);
       long length = last.sent() - first.sent();
       board.findings.require(
           Promise.REFUSALS_END,
-          length - run.lateness(first.sent(), last.sent()) <= LONGEST_SPELL,
+          length - run.lateness(first.sent(), last.sent()) <= LONGEST_STREAK,
           "refused %s edits in a row for %s, from %s to %s",
-          spell.size(),
+          streak.size(),
           Time.show(length),
           first,
           last);
@@ -86,7 +89,8 @@ final class RefusalRules {
   }
 
   /**
-   * The calms between faults, and the faults that struck alone. A new roster or secret is no fault.
+   * Returns the intervals between faults, and those of faults that overlapped no other. A change of
+   * roster or secret does not count as a fault.
    */
   private List<Stretch> stretchesOf(String server) {
     var stretches = new ArrayList<Stretch>();
@@ -96,7 +100,7 @@ final class RefusalRules {
         if (calmFrom < fault.from()) {
           stretches.add(new Stretch(calmFrom, fault.from()));
         }
-        if (run.struckAlone(fault)
+        if (run.wasOnlyFault(fault)
             && rosters.wasKnown(fault.from())
             && majoritySideOf(fault).contains(server)) {
           stretches.add(new Stretch(fault.from(), fault.to()));
@@ -109,9 +113,9 @@ final class RefusalRules {
   }
 
   /**
-   * A server listens before it has read its log. That excuses itself, and the others only if it
-   * holds the board, which has no majority without those that have started since the cluster was
-   * whole, and so may be unproven.
+   * A server listens before it has read its log, and may refuse edits until it has. Other servers
+   * may do so only if it holds the board, and the board has no majority without the servers that
+   * started since the cluster was last fully recovered, whose disks may be unproven.
    */
   private boolean waitsForStart(String server, Fault fault) {
     if (!endsInAStart(fault)) {
@@ -137,7 +141,7 @@ final class RefusalRules {
     return fault.silencesServers() && !fault.kind().equals(Fault.PAUSE);
   }
 
-  /** A start is over when the cluster is seen whole, or when it should have been. */
+  /** A start ends when the cluster is seen fully recovered, or when it should have been. */
   private long endOf(Fault start) {
     return Math.min(run.nextWhole(start.to()), start.to() + OutageRules.RESTART_DELAY);
   }

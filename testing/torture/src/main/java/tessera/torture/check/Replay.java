@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 import tessera.torture.plan.Model;
 
-/** Runs a board's order through the model, and holds every state and rejection against it. */
+/** Replays a board's edits on the model, and compares every state and rejection with it. */
 final class Replay {
   private record State(long seq, long digest, String hash) {}
 
@@ -71,7 +71,7 @@ final class Replay {
     }
   }
 
-  private void checkState(Model plan, long seq, String hash, Object witness) {
+  private void checkState(Model plan, long seq, String hash, Object evidence) {
     var state = new State(seq, plan.digest(), hash);
     var sameHash = byHash.computeIfAbsent(hash, unused -> state);
     var sameState = byDigest.computeIfAbsent(state.digest, unused -> state);
@@ -94,7 +94,7 @@ final class Replay {
           observation.hash().equals(hash),
           "%s and %s differ in their hashes",
           observation,
-          witness);
+          evidence);
       if (observation.state().isPresent()) {
         findings.require(
             PLAN,

@@ -12,16 +12,17 @@ import tessera.torture.record.Exchange;
 import tessera.torture.record.Time;
 
 /**
- * Who can have held a board when. No client sees a roster change happen, but the record has the
- * moments when the fleet was at rest, and between two of those every newcomer shows in a view.
+ * Infers which servers can have held a board at a given time. No client sees a roster change
+ * directly. But the record has the times when no board was moving, and between two of those every
+ * added server appears in a view.
  */
 final class Rosters {
   /**
-   * What is known of some stretch of time.
+   * What is known about the roster during an interval.
    *
-   * @param holders everyone who can have been on the roster
-   * @param size the least that the roster can have counted
-   * @param fixed the roster, if it is pinned and no command touched it; otherwise empty
+   * @param holders every server that can have been on the roster
+   * @param size the smallest size that the roster can have had
+   * @param fixed the roster, if it is pinned and no command affected it; otherwise empty
    */
   record Span(Set<String> holders, int size, List<String> fixed) {
     int majority() {
@@ -34,7 +35,7 @@ final class Rosters {
           >= majority();
     }
 
-    /** Whether the roster stayed the same, and so is the holders. */
+    /** Whether the roster stayed the same, and so equals {@code holders}. */
     boolean isStill() {
       return holders.size() == size;
     }
@@ -45,7 +46,7 @@ final class Rosters {
   private final BoardRecord board;
   private final List<Moment> moments = new ArrayList<>();
   private final List<Command> commands;
-  private final Moment birth;
+  private final Moment initial;
 
   /** When the board was last ordered deleted, or never. */
   private final long end;
@@ -54,7 +55,7 @@ final class Rosters {
     this.board = board;
     var run = board.run;
     var pinned = board.founding.pinned();
-    birth = new Moment(0, pinned, -1, List.of());
+    initial = new Moment(0, pinned, -1, List.of());
 
     end =
         run.commands.stream()
@@ -64,9 +65,9 @@ final class Rosters {
             .orElse(RunContext.NEVER);
     commands = run.commands.stream().filter(command -> command.exchange().sent() <= end).toList();
     for (var rest : run.rests) {
-      var seats = rest.boards().get(board.id);
-      if (seats != null) {
-        moments.add(new Moment(rest.at(), seats.roster(), seats.view(), rest.away()));
+      var atRest = rest.boards().get(board.id);
+      if (atRest != null) {
+        moments.add(new Moment(rest.at(), atRest.roster(), atRest.view(), rest.away()));
       }
     }
   }
@@ -107,19 +108,20 @@ final class Rosters {
         touched |= touches(command, before.roster);
       }
     }
-    // A server that stands in for a drained one is not pinned, and may be replaced unasked.
+    // A server that replaces a drained one is not pinned, and may be replaced automatically.
     boolean loose = wasTouched(before.at) && holders.size() > size;
     return new Span(
-        holders, size, touched || loose || birth.roster.isEmpty() ? List.of() : before.roster);
+        holders, size, touched || loose || initial.roster.isEmpty() ? List.of() : before.roster);
   }
 
   /** Whether placement may name these servers. A server's copy of it may be of any age. */
   boolean allows(List<String> placed, long at) {
-    return birth.roster.isEmpty() || birth.roster.containsAll(placed) || wasTouched(at);
+    return initial.roster.isEmpty() || initial.roster.containsAll(placed) || wasTouched(at);
   }
 
   private boolean wasTouched(long time) {
-    return commands.stream().anyMatch(c -> c.exchange().sent() < time && touches(c, birth.roster));
+    return commands.stream()
+        .anyMatch(c -> c.exchange().sent() < time && touches(c, initial.roster));
   }
 
   private boolean touches(Command command, List<String> roster) {
@@ -128,7 +130,7 @@ final class Rosters {
 
   /** A board that may be moving as the run ends has its size judged at rest, if it ever was. */
   boolean endsAtItsSize() {
-    boolean mayMove = birth.roster.isEmpty() || wasTouched(end);
+    boolean mayMove = initial.roster.isEmpty() || wasTouched(end);
     return (mayMove && !moments.isEmpty()) || board.founding.lastRoster().size() == sizeAt(end);
   }
 
@@ -147,14 +149,14 @@ final class Rosters {
   }
 
   void check() {
-    var fixed = new ArrayList<>(birth.roster);
-    long since = birth.at;
+    var fixed = new ArrayList<>(initial.roster);
+    long since = initial.at;
     for (var moment : moments) {
       fixed.removeIf(
           server ->
               commands.stream()
                   .anyMatch(c -> c.exchange().sent() < moment.at && c.withdraws(server)));
-      var dead = birth.roster.isEmpty() ? moment.away : List.<String>of();
+      var dead = initial.roster.isEmpty() ? moment.away : List.<String>of();
       FleetRules.checkRest(
           board.run, board.findings, moment.at, moment.roster, sizeAt(moment.at), dead);
       board.findings.require(
@@ -185,7 +187,7 @@ final class Rosters {
   }
 
   private Moment last(Predicate<Moment> test) {
-    return moments.stream().filter(test).reduce(birth, (earlier, later) -> later);
+    return moments.stream().filter(test).reduce(initial, (earlier, later) -> later);
   }
 
   private @Nullable Moment first(Predicate<Moment> test) {

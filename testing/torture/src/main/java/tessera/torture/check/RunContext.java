@@ -9,7 +9,7 @@ import tessera.torture.record.Entry.Rest;
 import tessera.torture.record.Entry.Stage;
 import tessera.torture.record.Exchange;
 
-/** What befell the cluster and the recorder, as the rules ask about it. */
+/** Answers the rules' questions about the run's faults and the recorder's own delays. */
 final class RunContext {
   static final long NEVER = Long.MAX_VALUE;
 
@@ -43,7 +43,7 @@ final class RunContext {
         .orElse(NEVER);
   }
 
-  /** When the cluster was first seen whole after that time, or never. */
+  /** Returns when the cluster was first seen fully recovered after that time, or {@code NEVER}. */
   long nextWhole(long time) {
     return marks.stream()
         .filter(mark -> mark.stage() == Stage.WHOLE && mark.at() > time)
@@ -65,15 +65,15 @@ final class RunContext {
         .anyMatch(c -> c.exchange().sent() < request.got());
   }
 
-  /** For how much of the interval the recorder itself stood still. */
+  /** Returns for how much of the interval the recorder itself was stalled. */
   long lateness(long from, long to) {
     return lates.stream()
         .mapToLong(late -> Math.max(0, Math.min(to, late.to()) - Math.max(from, late.from())))
         .sum();
   }
 
-  /** Whether the fault struck a cluster that was known to be whole, and had no company. */
-  boolean struckAlone(Fault fault) {
+  /** Whether the fault began in a fully recovered cluster, and overlapped no other fault. */
+  boolean wasOnlyFault(Fault fault) {
     return marks.stream()
         .filter(mark -> mark.stage() == Stage.WHOLE && mark.at() <= fault.from())
         .anyMatch(m -> faults.stream().filter(f -> f.overlaps(m.at(), fault.to())).count() == 1);

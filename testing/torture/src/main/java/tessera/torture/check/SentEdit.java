@@ -13,10 +13,10 @@ import tools.jackson.databind.JsonNode;
 /** One edit as a board's clients know it: its part there, and every attempt to send it. */
 final class SentEdit {
   /**
-   * One attempt, boiled down, since a board may have a million.
+   * A compact summary of one attempt, since a board may have a million.
    *
    * @param seq where the answer places the edit on this board, if it does
-   * @param details what else of a final answer must be the same on every resend
+   * @param details the other parts of a final answer that must be the same on every resend
    */
   record Try(
       String server, long sent, long got, String status, String reason, long seq, String details) {

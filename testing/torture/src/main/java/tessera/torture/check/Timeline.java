@@ -1,6 +1,6 @@
 package tessera.torture.check;
 
-import static tessera.torture.check.Waits.SLICES;
+import static tessera.torture.check.Latencies.SLICES;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -10,7 +10,7 @@ import tessera.torture.record.Entry;
 import tessera.torture.record.Entry.Fault;
 import tessera.torture.record.Time;
 
-/** Draws a run as SVG: faults by server, answers, waits, and the longest wait of each board. */
+/** Draws a run as SVG: faults by server, answers, latencies, and each board's highest latency. */
 final class Timeline {
   private static final int LEFT = 130;
   private static final int PLOT_WIDTH = 1200;
@@ -19,7 +19,7 @@ final class Timeline {
   private static final int BOARD_LANE = 11;
   private static final int PLOT_HEIGHT = 150;
 
-  /** Waits are drawn from 1 ms to 100 s. */
+  /** Latencies are drawn from 1 ms to 100 s. */
   private static final int DECADES = 5;
 
   private static final String GREY = "#999999";
@@ -58,20 +58,20 @@ final class Timeline {
           Map.entry("longer", "#7b1410"));
 
   private final RunContext run;
-  private final Waits waits;
+  private final Latencies latencies;
   private final StringBuilder svg = new StringBuilder();
   private int top = 10;
 
-  private Timeline(RunContext run, Waits waits) {
+  private Timeline(RunContext run, Latencies latencies) {
     this.run = run;
-    this.waits = waits;
+    this.latencies = latencies;
   }
 
-  static String draw(RunContext run, Waits waits) {
-    var timeline = new Timeline(run, waits);
+  static String draw(RunContext run, Latencies latencies) {
+    var timeline = new Timeline(run, latencies);
     timeline.drawFaults();
     timeline.drawAnswers();
-    timeline.drawWaits();
+    timeline.drawLatencies();
     timeline.drawBoards();
     return """
         <svg xmlns="http://www.w3.org/2000/svg" width="%d" height="%d" font-family="sans-serif" font-size="11">
@@ -96,13 +96,13 @@ final class Timeline {
               .map(Map.Entry::getValue)
               .findFirst()
               .orElse(GREY);
-      // Network, process and disk each get a third of the lane, since they overlap in time.
+      // Network, process and disk faults each get a third of the row, since they overlap in time.
       int third = fault.swapsDisk() ? 2 : fault.silencesServers() ? 1 : 0;
-      var struck =
+      var affected =
           fault.servers().isEmpty() && !fault.sides().isEmpty()
               ? fault.sides().get(0)
               : fault.servers();
-      for (String server : struck) {
+      for (String server : affected) {
         span(
             fault.from(),
             fault.to(),
@@ -123,12 +123,13 @@ final class Timeline {
     long peak = 1;
     for (int slice = 0; slice < SLICES; slice++) {
       int at = slice;
-      peak = Math.max(peak, waits.answersByStatus.values().stream().mapToLong(n -> n[at]).sum());
+      peak =
+          Math.max(peak, latencies.answersByStatus.values().stream().mapToLong(n -> n[at]).sum());
     }
     // A burst of resends must not flatten the rest, so heights grow with the square root.
     long[] stacked = new long[SLICES];
     for (var status : ANSWER_COLOURS) {
-      long[] counts = waits.answersByStatus.getOrDefault(status.getKey(), new long[SLICES]);
+      long[] counts = latencies.answersByStatus.getOrDefault(status.getKey(), new long[SLICES]);
       for (int slice = 0; slice < SLICES; slice++) {
         double low = PLOT_HEIGHT * Math.sqrt(stacked[slice] / (double) peak);
         stacked[slice] += counts[slice];
@@ -144,21 +145,21 @@ final class Timeline {
         }
       }
     }
-    double peakRate = peak * (double) SLICES * Time.SECOND / waits.duration;
+    double peakRate = peak * (double) SLICES * Time.SECOND / latencies.duration;
     for (int quarter = 0; quarter <= 4; quarter++) {
       gridLine(quarter / 4.0, Long.toString(Math.round(peakRate * quarter * quarter / 16)));
     }
     axis(PLOT_HEIGHT);
   }
 
-  private void drawWaits() {
+  private void drawLatencies() {
     heading("Wait for an outcome, by when first sent", QUANTILE_COLOURS);
     var marks = List.of("1 ms", "10 ms", "100 ms", "1 s", "10 s", "100 s");
     for (int decade = 0; decade <= DECADES; decade++) {
       gridLine(decade / (double) DECADES, marks.get(decade));
     }
     double[] quantiles = {1, 0.99, 0.5};
-    long[][] slices = waits.drainSorted();
+    long[][] slices = latencies.drainSorted();
     for (int q = 0; q < quantiles.length; q++) {
       for (int slice = 0; slice < SLICES; slice++) {
         long[] sorted = slices[slice];
@@ -181,7 +182,7 @@ final class Timeline {
   private void drawBoards() {
     heading("Longest wait on each board", DECADE_COLOURS);
     int y = top;
-    for (var board : waits.longestByBoard.entrySet()) {
+    for (var board : latencies.longestByBoard.entrySet()) {
       label(y + 9, board.getKey());
       for (int slice = 0; slice < SLICES; slice++) {
         long wait = board.getValue()[slice];
@@ -213,10 +214,10 @@ final class Timeline {
   /** Ends a panel of the given height with the time axis. */
   private void axis(int height) {
     long step = Time.SECOND;
-    for (int i = 0; waits.duration / step > 20; i++) {
+    for (int i = 0; latencies.duration / step > 20; i++) {
       step *= i % 2 == 0 ? 5 : 2;
     }
-    for (long time = 0; time <= waits.duration; time += step) {
+    for (long time = 0; time <= latencies.duration; time += step) {
       box(x(time), top, 0.4, height + 3, GREY, "");
       text(x(time), top + height + 14, "text-anchor=\"middle\"", time / Time.SECOND + " s");
     }
@@ -230,7 +231,7 @@ final class Timeline {
   }
 
   private double x(long time) {
-    return LEFT + PLOT_WIDTH * Math.min(1, Math.max(0, time / (double) waits.duration));
+    return LEFT + PLOT_WIDTH * Math.min(1, Math.max(0, time / (double) latencies.duration));
   }
 
   private void span(long from, long to, double y, double height, String colour, String tip) {

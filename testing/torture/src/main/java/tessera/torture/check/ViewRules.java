@@ -10,8 +10,8 @@ import tessera.torture.record.Json;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Virtual synchrony. Given one order and gapless watches, two replicas deliver the same edits in a
- * view exactly if they agree on where each view begins.
+ * Checks virtual synchrony. Given one order and gapless watches, two replicas deliver the same
+ * edits in a view if and only if they agree on where each view begins.
  */
 final class ViewRules {
   private record Claim<T>(T value, String server) {
@@ -52,7 +52,7 @@ final class ViewRules {
         VIEWS, first.value.equals(claim.value), "view %s holds %s, and %s", view, first, claim);
   }
 
-  /** Only a token that has moved puts the rule to the test. */
+  /** The rule is exercised only if the ordering token has moved. */
   void onSequencer(JsonNode report) {
     String sequencer = Json.text(report, "sequencer");
     String before = sequencers.put(Json.number(report, "view"), sequencer);
@@ -65,7 +65,7 @@ final class ViewRules {
     }
   }
 
-  /** Everyone in the views above the one number, and up to the other. */
+  /** Returns the members of all views numbered above {@code after} and up to {@code upTo}. */
   Set<String> membersBetween(long after, long upTo) {
     var all = new TreeSet<String>();
     members

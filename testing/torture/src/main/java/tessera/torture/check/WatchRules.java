@@ -16,7 +16,7 @@ import tessera.torture.record.Time;
 
 /** Follows each watch of a board, event by event. */
 final class WatchRules {
-  /** Where one watch stands. */
+  /** The state of one watch. */
   static final class Stream {
     final Entry.Watch watch;
     long seq;

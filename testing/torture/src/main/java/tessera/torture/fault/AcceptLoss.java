@@ -81,7 +81,7 @@ final class AcceptLoss {
   private void salvage(SideCluster side, String server, String board)
       throws IOException, InterruptedException {
     SideCluster.retry(
-        recorder.now() + SideCluster.PATIENCE,
+        recorder.now() + SideCluster.TIMEOUT,
         () -> side.client.get(server, "/v1/replicas"),
         held -> held.is("ok") && !held.answer().findValuesAsString("board").contains(board));
     side.server(server).kill();
@@ -107,9 +107,9 @@ final class AcceptLoss {
   }
 
   /**
-   * First s3 is killed and then s4, while their boards go on. Then s5, s6 and s7 lose their disks.
-   * The board of three must go on from s4, and so must the board of five, although s3 is back
-   * sooner. One lost server is running with an empty disk by then, and the others are dead.
+   * Kills s3 and then s4, while their boards keep working. Then s5, s6 and s7 lose their disks. The
+   * board of three must continue from s4, and so must the board of five, although s3 restarts
+   * sooner. By then one lost server is running with an empty disk, and the others are dead.
    */
   void loseEdits() throws IOException, InterruptedException {
     try (var side = new SideCluster(main, Kind.BOARD_LOSS, 7, recorder, seed)) {
@@ -142,8 +142,8 @@ final class AcceptLoss {
       Thread.sleep(PHASE_MS);
       command(side, Action.WRONG_COMMAND, "s1", "five", true, "s5", "s6", "s7");
       side.server("s4").start();
-      insist(side, "s1", "five", "s5", "s6", "s7");
-      insist(side, "s2", "three", "s5", "s6");
+      sendWithRetries(side, "s1", "five", "s5", "s6", "s7");
+      sendWithRetries(side, "s2", "three", "s5", "s6");
       side.recordFault("a majority of two boards' disks lost", from);
       side.start("s6");
       side.start("s7");
@@ -169,7 +169,7 @@ final class AcceptLoss {
       long from = recorder.now();
       side.destroy("s1", "s2");
       side.start("s3");
-      insist(side, "s3", Rest.DIRECTORY, "s1", "s2");
+      sendWithRetries(side, "s3", Rest.DIRECTORY, "s1", "s2");
       side.recordFault("two of the directory's three disks lost", from);
       side.server("s1").start();
       side.server("s2").start();
@@ -188,13 +188,13 @@ final class AcceptLoss {
     }
   }
 
-  private static void insist(SideCluster side, String through, String board, String... lost)
-      throws InterruptedException {
+  private static void sendWithRetries(
+      SideCluster side, String through, String board, String... lost) throws InterruptedException {
     side.require(
         "accept-loss on " + board, () -> command(side, Action.COMMAND, through, board, true, lost));
   }
 
-  /** An empty board stands for all that lack a majority. */
+  /** Sends {@code accept-loss}. An empty board name means every board that lacks a majority. */
   private static Exchange command(
       SideCluster side,
       Action action,

@@ -25,29 +25,27 @@ final class BackupTaker {
 
   private final Cluster cluster;
   private final Health health;
-  private final RandomChoices dice;
+  private final RandomChoices choices;
   private final Recorder recorder;
 
-  BackupTaker(Cluster cluster, Health health, RandomChoices dice, Recorder recorder) {
+  BackupTaker(Cluster cluster, Health health, RandomChoices choices, Recorder recorder) {
     this.cluster = cluster;
     this.health = health;
-    this.dice = dice;
+    this.choices = choices;
     this.recorder = recorder;
   }
 
-  /**
-   * Takes one backup after another, and restores the slowest, which the trouble has hit hardest.
-   */
-  void backUpDuring(Script trouble) throws IOException, InterruptedException {
+  /** Takes backups during the faults, and restores the slowest, which the faults affected most. */
+  void backUpDuring(Script fault) throws IOException, InterruptedException {
     health.requireWhole();
     Path folder = Files.createDirectories(cluster.folder.resolve("backups/" + recorder.now()));
-    String url = String.valueOf(cluster.urls().get(dice.some(1).get(0).name));
+    String url = String.valueOf(cluster.urls().get(choices.some(1).get(0).name));
     var over = new AtomicBoolean();
     var backups = new FutureTask<>(() -> takeUntil(over, url, folder));
     new Thread(backups, "backups").start();
     try {
-      dice.sleep(1_500, 2_500);
-      trouble.play();
+      choices.sleep(1_500, 2_500);
+      fault.play();
       health.requireWhole();
     } finally {
       over.set(true);

@@ -137,7 +137,7 @@ final class ClockJumps {
     requests.add(() -> client.make("s4", board, ROSTER));
     var answers = new ArrayList<Exchange>();
     for (var request : requests) {
-      answers.add(SideCluster.retry(since + SideCluster.PATIENCE, request, SideCluster::succeeded));
+      answers.add(SideCluster.retry(since + SideCluster.TIMEOUT, request, SideCluster::succeeded));
     }
     recorder.write(new Entry.Retried(side.experiment, after, since, answers));
     return answers.stream().allMatch(SideCluster::succeeded);

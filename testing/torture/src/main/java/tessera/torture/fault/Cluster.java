@@ -17,16 +17,18 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tessera.torture.load.Target;
 
-/** Server processes on this machine, each with a loopback address of its own. */
+/** A cluster of server processes on this machine, each with its own loopback address. */
 public final class Cluster implements AutoCloseable {
   private static final int SEEDS = 3;
 
-  /** Below the ports that the kernel hands out, which a dead server's could be taken for. */
+  /** Below the ephemeral ports, so that a killed server's port is still free when it restarts. */
   private static final int FIRST_PORT = 20_000;
 
   private static final int PORTS = 10_000;
 
-  /** Servers spread and replace so soon that boards move unasked in the middle of other faults. */
+  /**
+   * The delay before rebalancing and replacement is so short that boards move during other faults.
+   */
   private static final int MOVE_SOON_SECONDS = 3;
 
   private static final int MOVE_NEVER_SECONDS = 86_400;
@@ -40,7 +42,7 @@ public final class Cluster implements AutoCloseable {
   final Path folder;
   private final String subnet;
 
-  /** Lays out servers at {@code subnet}.1 and up, and one more to join later. Port 0 is any. */
+  /** Configures servers at {@code subnet}.1 and up, and one to join later. Port 0 means any. */
   public Cluster(Path script, Path folder, String subnet, int wantedPort, int size)
       throws IOException {
     this(script, folder, subnet, wantedPort, size, MOVE_SOON_SECONDS);
@@ -80,12 +82,12 @@ public final class Cluster implements AutoCloseable {
     return HexFormat.of().formatHex(secret);
   }
 
-  /** Lays out the smallest cluster there is, at these addresses and another port. */
+  /** Configures a cluster of the minimum size, at the same addresses and another port. */
   Cluster another(Path elsewhere) throws IOException {
     return new Cluster(launcher.script(), elsewhere, subnet, 0, SEEDS);
   }
 
-  /** Lays out a cluster at these addresses and another port, in which nothing moves unasked. */
+  /** Configures a cluster at the same addresses and another port, with no automatic moves. */
   Cluster another(Path elsewhere, int size) throws IOException {
     return new Cluster(launcher.script(), elsewhere, subnet, 0, size, MOVE_NEVER_SECONDS);
   }
@@ -111,7 +113,7 @@ public final class Cluster implements AutoCloseable {
     return servers.get(servers.size() - 1);
   }
 
-  /** Starts the servers, but for the newcomer, and founds the cluster. */
+  /** Starts all servers except the one that joins later, and founds the cluster. */
   public Target start() throws IOException, InterruptedException {
     startFounders();
     var target = new Target(urls(), launcher.tokens());
@@ -125,7 +127,7 @@ public final class Cluster implements AutoCloseable {
     }
   }
 
-  /** Frees the space that the servers took, for a run that leaves nothing to look into. */
+  /** Deletes the servers' data, after a run that found nothing to investigate. */
   public void discardDisks() throws IOException, InterruptedException {
     List<Path> disks;
     try (var paths = Files.walk(folder, EXPERIMENT_DEPTH)) {

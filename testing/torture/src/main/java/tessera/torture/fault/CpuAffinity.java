@@ -22,7 +22,7 @@ final class CpuAffinity {
   }
 
   private static String taskset(String... arguments) throws InterruptedException {
-    // It gives up if a thread ends under its hands.
+    // taskset fails if a thread exits while it runs, so retry.
     for (int tries = 0; tries < 3; tries++) {
       try {
         return Shell.run("", List.of(("taskset " + String.join(" ", arguments)).split(" ")));

@@ -12,14 +12,14 @@ import tessera.torture.record.Entry;
 import tessera.torture.record.Entry.Fault;
 import tessera.torture.record.Recorder;
 
-/** The single faults. Each begins at once, and is recorded when it is ended. */
+/** Injects individual faults. Each begins at once, and is recorded when it is ended. */
 final class Faults {
-  /** A fault in force. */
+  /** A fault that is in progress. */
   interface Ongoing {
     void end() throws IOException, InterruptedException;
   }
 
-  private static final int STOP_PATIENCE_SECONDS = 40;
+  private static final int STOP_TIMEOUT_SECONDS = 40;
 
   private final List<Server> all;
   private final @Nullable Firewall firewall;
@@ -34,9 +34,9 @@ final class Faults {
   }
 
   Ongoing kill(List<Server> victims) throws IOException {
-    health.revive();
+    health.restartCrashed();
     long from = recorder.now();
-    victims.forEach(Server::strike);
+    victims.forEach(Server::sendKill);
     victims.forEach(Server::kill);
     return () -> {
       for (var victim : victims) {
@@ -49,14 +49,14 @@ final class Faults {
 
   /** Tells a server to stop, and waits for that while something else happens. */
   Ongoing stop(Server server, Nemesis.Script meanwhile) throws IOException, InterruptedException {
-    health.revive();
+    health.restartCrashed();
     long from = recorder.now();
     var exit =
         server
             .terminate()
             .map(process -> process.onExit().thenApply(ended -> recorder.now()))
             .orElse(CompletableFuture.completedFuture(from))
-            .completeOnTimeout(Long.MAX_VALUE, STOP_PATIENCE_SECONDS, TimeUnit.SECONDS);
+            .completeOnTimeout(Long.MAX_VALUE, STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     meanwhile.play();
     recorder.write(new Entry.Stopped(server.name, from, exit.join()));
     server.kill();
@@ -68,7 +68,7 @@ final class Faults {
   }
 
   /** Makes these servers share one processor. The caller records it. */
-  Ongoing squeeze(List<Server> victims) throws InterruptedException {
+  Ongoing confineToOneCpu(List<Server> victims) throws InterruptedException {
     String ours = CpuAffinity.ours();
     for (var victim : victims) {
       victim.confine(CpuAffinity.firstOf(ours));
@@ -89,10 +89,10 @@ final class Faults {
     };
   }
 
-  /** Records the time of something that is done by other means. */
-  Ongoing note(String kind, List<Server> struck) {
+  /** Records the interval of a fault that the caller injects itself. */
+  Ongoing note(String kind, List<Server> affected) {
     long from = recorder.now();
-    return () -> record(kind, from, struck, List.of());
+    return () -> record(kind, from, affected, List.of());
   }
 
   Ongoing pause(List<Server> victims) throws IOException, InterruptedException {
@@ -109,9 +109,9 @@ final class Faults {
   }
 
   /**
-   * Swaps a dead server's disk for an empty one or its backup. Ending the fault waits until it has
-   * been flushed again: with groups of three, the directory among them, one bad disk at a time is
-   * all that the design allows.
+   * Replaces a dead server's disk with an empty one or with its backup. Ending the fault waits
+   * until the server has been through a flush again, because with groups of three, including the
+   * directory, the design tolerates only one bad disk at a time.
    */
   Ongoing swapDisk(Server victim, boolean old) throws IOException, InterruptedException {
     long from = recorder.now();
@@ -137,8 +137,8 @@ final class Faults {
     return () -> {
       boolean whole = health.awaitWhole();
       record(kind, from, List.of(victim), List.of());
-      // The swap may have cost a tombstone. Another disk from before that roster ended would be
-      // the second bad one in it.
+      // The swap may have lost a tombstone. Restoring another disk from before that roster ended
+      // would put a second bad disk in the roster.
       if (health.takeMoved()) {
         for (var server : all) {
           server.discardBackup();
@@ -164,27 +164,28 @@ final class Faults {
   /** Cuts one server off from some others, while the rest reach both. */
   Ongoing partial(Server one, List<Server> others) throws IOException, InterruptedException {
     var rules = List.of(new Rule(List.of(one), others, 100), new Rule(others, List.of(one), 100));
-    var struck = all.stream().filter(s -> s.equals(one) || others.contains(s)).toList();
-    return drop(Fault.PARTIAL, struck, List.of(List.of(one.name), names(others)), rules);
+    var affected = all.stream().filter(s -> s.equals(one) || others.contains(s)).toList();
+    return drop(Fault.PARTIAL, affected, List.of(List.of(one.name), names(others)), rules);
   }
 
   Ongoing loss(List<Server> receivers, int percent) throws IOException, InterruptedException {
     return drop(Fault.LOSS, receivers, List.of(), List.of(new Rule(all, receivers, percent)));
   }
 
-  private Ongoing drop(String kind, List<Server> struck, List<List<String>> sides, List<Rule> rules)
+  private Ongoing drop(
+      String kind, List<Server> affected, List<List<String>> sides, List<Rule> rules)
       throws IOException, InterruptedException {
     var kernel = Objects.requireNonNull(firewall, "network faults need a firewall");
     kernel.add(rules);
     long from = recorder.now();
     return () -> {
-      record(kind, from, struck, sides);
+      record(kind, from, affected, sides);
       kernel.remove(rules);
     };
   }
 
-  private void record(String kind, long from, List<Server> struck, List<List<String>> sides) {
-    recorder.write(new Fault(kind, from, recorder.now(), names(struck), sides));
+  private void record(String kind, long from, List<Server> affected, List<List<String>> sides) {
+    recorder.write(new Fault(kind, from, recorder.now(), names(affected), sides));
   }
 
   private List<Server> without(List<Server> some) {

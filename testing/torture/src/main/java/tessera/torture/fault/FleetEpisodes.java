@@ -9,8 +9,9 @@ import tessera.torture.record.Entry.Fault;
 import tessera.torture.record.Entry.Rest;
 
 /**
- * The episodes in which an operator acts, or rosters change. Each begins on a whole fleet, and
- * leaves every server active. No board has as many replicas as there are servers, so one can go.
+ * The episodes in which an operator acts or rosters change. Each begins with a fully recovered
+ * fleet, and leaves every server active. No board has as many replicas as there are servers, so one
+ * server can always be taken out.
  */
 final class FleetEpisodes {
   private static final int MIN_REPLICAS = 3;
@@ -21,7 +22,7 @@ final class FleetEpisodes {
   private final Health health;
   private final Operator operator;
   private final Load load;
-  private final RandomChoices dice;
+  private final RandomChoices choices;
 
   FleetEpisodes(
       List<Server> all,
@@ -29,41 +30,41 @@ final class FleetEpisodes {
       Health health,
       Operator operator,
       Load load,
-      RandomChoices dice) {
+      RandomChoices choices) {
     this.all = all;
     this.faults = faults;
     this.health = health;
     this.operator = operator;
     this.load = load;
-    this.dice = dice;
+    this.choices = choices;
   }
 
-  /** With nothing else amiss, so that no edit may fail. */
-  void drainCalmly() throws IOException, InterruptedException {
+  /** Drains a server with no other fault, so no edit may fail. */
+  void drainWithoutFaults() throws IOException, InterruptedException {
     var server = leaver();
-    // What earlier faults left in doubt must be over.
-    dice.sleep(2_500, 3_000);
+    // Wait for the edits that earlier faults left in doubt to be resolved.
+    choices.sleep(2_500, 3_000);
     health.requireWhole();
     var drain = faults.note(Fault.DRAIN, List.of(server));
     operator.order(Command.DRAIN, server);
     health.requireWhole();
     drain.end();
-    var census = health.census();
-    if (census.boards().stream().anyMatch(b -> census.roster(b).size() == all.size() - 1)) {
-      String other = dice.anyBut(List.of(server)).name;
+    var placement = health.placement();
+    if (placement.boards().stream().anyMatch(b -> placement.roster(b).size() == all.size() - 1)) {
+      String other = choices.anyBut(List.of(server)).name;
       operator.unsafe("POST", "/v1/servers/" + other + "/drain", "", 409);
     }
     takeBack(server);
   }
 
-  /** The trouble strikes while the replicas move. Sometimes the drain is called off half way. */
-  void drainDuring(Script trouble) throws IOException, InterruptedException {
+  /** Injects a fault while the replicas move. Sometimes the drain is cancelled halfway. */
+  void drainDuring(Script fault) throws IOException, InterruptedException {
     var server = leaver();
     var drain = faults.note(Fault.DRAIN, List.of(server));
     operator.order(Command.DRAIN, server);
-    dice.sleep(0, 400);
-    trouble.play();
-    if (dice.random.nextInt(4) > 0) {
+    choices.sleep(0, 400);
+    fault.play();
+    if (choices.random.nextInt(4) > 0) {
       health.requireWhole();
     }
     drain.end();
@@ -71,19 +72,20 @@ final class FleetEpisodes {
   }
 
   /** Resizes every board that is not pinned, and the directory. */
-  void resizeDuring(Script trouble) throws IOException, InterruptedException {
+  void resizeDuring(Script fault) throws IOException, InterruptedException {
     health.requireWhole();
-    var census = health.census();
+    var placement = health.placement();
     var change = faults.note(Fault.RESHAPE, List.of());
     int most = Math.min(MAX_REPLICAS, all.size() - 1);
-    for (String board : dice.shuffled(census.boards())) {
-      if (!census.isPinned(board)) {
-        boolean least = dice.random.nextBoolean();
-        operator.resize(board, least ? MIN_REPLICAS : dice.random.nextInt(MIN_REPLICAS, most + 1));
+    for (String board : choices.shuffled(placement.boards())) {
+      if (!placement.isPinned(board)) {
+        boolean least = choices.random.nextBoolean();
+        operator.resize(
+            board, least ? MIN_REPLICAS : choices.random.nextInt(MIN_REPLICAS, most + 1));
       }
     }
-    dice.sleep(0, 300);
-    trouble.play();
+    choices.sleep(0, 300);
+    fault.play();
     health.requireWhole();
     change.end();
   }
@@ -103,10 +105,10 @@ final class FleetEpisodes {
   void remove() throws IOException, InterruptedException {
     var server = leaver();
     var change = faults.note(Fault.RESHAPE, List.of(server));
-    boolean dead = dice.random.nextBoolean();
+    boolean dead = choices.random.nextBoolean();
     if (!dead) {
       operator.order(Command.REMOVE, server);
-      dice.sleep(0, 1_000);
+      choices.sleep(0, 1_000);
     }
     var outage = faults.kill(List.of(server));
     if (dead) {
@@ -121,16 +123,17 @@ final class FleetEpisodes {
 
   /** Deletes a board in use, often while one of its replicas is dead. */
   void delete() throws IOException, InterruptedException {
-    String board = load.doom();
+    String board = load.chooseBoardToDelete();
     health.requireWhole();
-    var dead = dice.named(health.census().roster(board)).subList(0, dice.random.nextInt(2));
+    var dead =
+        choices.named(health.placement().roster(board)).subList(0, choices.random.nextInt(2));
     var change = faults.note(Fault.RESHAPE, List.of());
     var outage = faults.kill(dead);
-    dice.sleep(0, 1_000);
+    choices.sleep(0, 1_000);
     operator.delete(board);
-    dice.sleep(1_000, 1_500);
+    choices.sleep(1_000, 1_500);
     operator.awaitErased(board, all.stream().filter(server -> !dead.contains(server)).toList());
-    dice.hold(outage, 500, 2_000);
+    choices.hold(outage, 500, 2_000);
     health.requireWhole();
     Health.require(load.drop());
     change.end();
@@ -139,15 +142,15 @@ final class FleetEpisodes {
   /** Kills a majority of the directory, and then restarts one more server. */
   void loseDirectory() throws IOException, InterruptedException {
     health.requireWhole();
-    var roster = dice.named(health.census().roster(Rest.DIRECTORY));
+    var roster = choices.named(health.placement().roster(Rest.DIRECTORY));
     var dead = roster.subList(0, (roster.size() + 1) / 2);
     var outage = faults.kill(dead);
     var down = faults.note(Fault.NO_DIRECTORY, dead);
-    dice.sleep(4_000, 5_000);
+    choices.sleep(4_000, 5_000);
     operator.askStatus(dead, List.of());
-    var restarted = List.of(dice.anyBut(dead));
+    var restarted = List.of(choices.anyBut(dead));
     faults.kill(restarted).end();
-    dice.sleep(13_000, 14_000);
+    choices.sleep(13_000, 14_000);
     operator.askStatus(dead, restarted);
     down.end();
     outage.end();
@@ -156,29 +159,29 @@ final class FleetEpisodes {
   /** Of three replicas one stays dead and another restarts, so the board waits for the operator. */
   void vouch() throws IOException, InterruptedException {
     health.requireWhole();
-    var census = health.census();
+    var placement = health.placement();
     var trios =
-        census.boards().stream()
-            .filter(b -> census.isPinned(b) && census.roster(b).size() == 3)
+        placement.boards().stream()
+            .filter(b -> placement.isPinned(b) && placement.roster(b).size() == 3)
             .toList();
     if (trios.isEmpty()) {
       return;
     }
-    String board = dice.any(trios);
-    operator.blunder(board, all.size());
-    var trio = dice.named(census.roster(board));
+    String board = choices.any(trios);
+    operator.sendInvalidCommands(board, all.size());
+    var trio = choices.named(placement.roster(board));
     var dead = trio.subList(0, 1);
     var restarted = trio.subList(1, 2);
     var outage = faults.kill(dead);
     faults.kill(restarted).end();
-    dice.sleep(6_000, 7_000);
+    choices.sleep(6_000, 7_000);
     operator.askStatus(dead, restarted);
     operator.vouch(board, restarted.get(0), dead);
     outage.end();
   }
 
   private Server leaver() throws IOException, InterruptedException {
-    var server = dice.some(1).get(0);
+    var server = choices.some(1).get(0);
     Health.require(load.spare(server.name));
     health.requireWhole();
     return server;

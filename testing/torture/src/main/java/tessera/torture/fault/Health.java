@@ -14,9 +14,12 @@ import tessera.torture.record.Entry.Rest;
 import tessera.torture.record.Recorder;
 import tessera.torture.record.Time;
 
-/** Tells from outside whether servers are up, and whether every disk has been flushed again. */
+/**
+ * Checks through the API whether the servers are up, and whether every disk has been through a
+ * flush again. The fleet is called whole when both are true and no board is moving.
+ */
 final class Health {
-  private static final long PATIENCE = 60 * Time.SECOND;
+  private static final long TIMEOUT = 60 * Time.SECOND;
 
   /** The servers that were drained or removed, and so are to hold nothing. */
   final Set<String> withdrawn = new TreeSet<>();
@@ -28,7 +31,7 @@ final class Health {
   private final Recorder recorder;
   private final Http http;
   private final Target target;
-  private PlacementSnapshot census;
+  private PlacementSnapshot placement;
   private boolean moved;
 
   Health(List<Server> servers, Target target, Recorder recorder) {
@@ -36,11 +39,11 @@ final class Health {
     this.recorder = recorder;
     http = new Http(target.urls(), recorder::now);
     this.target = target;
-    census = new PlacementSnapshot(http, target.admin(), List.of());
+    placement = new PlacementSnapshot(http, target.admin(), List.of());
   }
 
   /** Records the servers that ended by themselves, and starts them again. */
-  void revive() throws IOException {
+  void restartCrashed() throws IOException {
     for (var server : servers) {
       var code = server.reap();
       if (code.isPresent()) {
@@ -77,9 +80,9 @@ final class Health {
   }
 
   /** Waits until the fleet is whole, and what earlier faults left in doubt is over. */
-  void requireCalm(RandomChoices dice) throws IOException, InterruptedException {
+  void requireCalm(RandomChoices choices) throws IOException, InterruptedException {
     requireWhole();
-    dice.sleep(2_500, 3_000);
+    choices.sleep(2_500, 3_000);
     requireWhole();
   }
 
@@ -89,29 +92,29 @@ final class Health {
     }
   }
 
-  /** Waits until the others are whole, and have rebuilt elsewhere what this server must give up. */
+  /** Waits until the other servers have recovered, and have taken over this server's replicas. */
   void requireWholeWithout(Server away) throws IOException, InterruptedException {
     require(awaitRest(List.of(away.name)));
   }
 
   private boolean awaitRest(List<String> away) throws IOException, InterruptedException {
-    var before = census;
-    boolean rested = await(() -> ailments(away));
+    var before = placement;
+    boolean rested = await(() -> problems(away));
     if (rested) {
-      recorder.write(new Rest(recorder.now(), census.seats(), away));
-      moved |= census.movedSince(before);
+      recorder.write(new Rest(recorder.now(), placement.atRest(), away));
+      moved |= placement.movedSince(before);
     }
     return rested;
   }
 
   /** Waits until the founders are ready, while the newcomer has not been started. */
   boolean awaitFounders(Server newcomer) throws IOException, InterruptedException {
-    return await(() -> ailments(List.of(newcomer.name)));
+    return await(() -> problems(List.of(newcomer.name)));
   }
 
-  /** The fleet as it was when it was last whole. */
-  PlacementSnapshot census() {
-    return census;
+  /** Returns the placement from when the fleet was last whole. */
+  PlacementSnapshot placement() {
+    return placement;
   }
 
   /** Whether any roster has changed or ended since this was last asked. */
@@ -121,7 +124,7 @@ final class Health {
     return was;
   }
 
-  private List<String> ailments(List<String> away) {
+  private List<String> problems(List<String> away) {
     var present = servers.stream().filter(server -> !away.contains(server.name)).toList();
     var unready =
         present.stream()
@@ -131,8 +134,8 @@ final class Health {
     if (!unready.isEmpty()) {
       return unready;
     }
-    census = new PlacementSnapshot(http, target.admin(), present);
-    return census.ailments(away, withdrawn, sizes);
+    placement = new PlacementSnapshot(http, target.admin(), present);
+    return placement.problems(away, withdrawn, sizes);
   }
 
   private boolean answers(Server server, String path) {
@@ -140,14 +143,14 @@ final class Health {
   }
 
   boolean await(Supplier<List<String>> awaited) throws IOException, InterruptedException {
-    long deadline = recorder.now() + PATIENCE;
+    long deadline = recorder.now() + TIMEOUT;
     for (var now = awaited.get(); !now.isEmpty(); now = awaited.get()) {
       if (recorder.now() > deadline) {
         recorder.write(new Entry.Stuck(String.join(", ", now), recorder.now()));
         return false;
       }
       Thread.sleep(150);
-      revive();
+      restartCrashed();
     }
     return true;
   }

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.TreeMap;
 import tessera.torture.load.Target;
 
-/** The {@code ./tessera} script, through which alone servers are started and tokens made. */
+/** Runs the {@code ./tessera} script, which is used to start every server and make every token. */
 public record Launcher(Path script, Path secretFile) {
   /** Makes the tokens that the load needs. */
   public Target.Tokens tokens() throws IOException, InterruptedException {

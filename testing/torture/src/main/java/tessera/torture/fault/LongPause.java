@@ -72,7 +72,7 @@ final class LongPause {
     meanwhile.play();
 
     if (side.server(PAUSED).isNoLongerPaused()) {
-      // The kernel resumes a stopped process, and hangs it up, when its process group is orphaned.
+      // The kernel sends SIGHUP and SIGCONT to a stopped process whose group is orphaned.
       throw new IOException("the long pause ended early; to run in the background, use setsid");
     }
     side.server(PAUSED).signal("CONT");
@@ -125,7 +125,7 @@ final class LongPause {
   /** Says whether the edit was confirmed. A multi-board edit may be aborted by the failover. */
   private boolean decide(ObjectNode edit) throws InterruptedException {
     return SideCluster.retry(
-            recorder.now() + SideCluster.PATIENCE,
+            recorder.now() + SideCluster.TIMEOUT,
             () -> side.client.send(OTHER, edit),
             answer -> !answer.undecided())
         .is("confirmed");

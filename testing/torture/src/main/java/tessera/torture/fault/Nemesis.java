@@ -13,9 +13,14 @@ import tessera.torture.record.Entry.Rest;
 import tessera.torture.record.Recorder;
 import tessera.torture.record.Time;
 
-/** Plays episodes of faults, one after another. Each leaves every server running and connected. */
+/**
+ * The fault scheduler, named after Jepsen's. It runs episodes of faults one after another, and each
+ * episode leaves every server running and connected.
+ */
 public final class Nemesis {
-  /** The cluster did not become whole again, so a further fault might exceed the assumptions. */
+  /**
+   * The cluster did not fully recover, so a further fault might exceed the design's assumptions.
+   */
   static final class NotRecovered extends IOException {
     private static final long serialVersionUID = 1;
   }
@@ -32,7 +37,7 @@ public final class Nemesis {
   private final Recorder recorder;
   private final Health health;
   private final Faults faults;
-  private final RandomChoices dice;
+  private final RandomChoices choices;
   private final Random random;
   private final FleetEpisodes fleet;
   private final MaintenanceEpisodes maintenance;
@@ -59,14 +64,14 @@ public final class Nemesis {
     all = cluster.servers;
     health = new Health(all, target, recorder);
     faults = new Faults(all, firewall, health, recorder);
-    dice = new RandomChoices(all, seed);
-    random = dice.random;
+    choices = new RandomChoices(all, seed);
+    random = choices.random;
     fleet =
         new FleetEpisodes(
-            all, faults, health, new Operator(target, health, dice, recorder), load, dice);
-    maintenance = new MaintenanceEpisodes(faults, health, load, dice);
-    rotation = new Rotation(cluster, target, faults, health, dice, recorder);
-    backupTaker = new BackupTaker(cluster, health, dice, recorder);
+            all, faults, health, new Operator(target, health, choices, recorder), load, choices);
+    maintenance = new MaintenanceEpisodes(faults, health, load, choices);
+    rotation = new Rotation(cluster, target, faults, health, choices, recorder);
+    backupTaker = new BackupTaker(cluster, health, choices, recorder);
     hasFirewall = firewall != null;
   }
 
@@ -75,19 +80,23 @@ public final class Nemesis {
     var losses = new AcceptLoss(cluster, recorder, seed);
     return List.of(
         new Episode(
-            "partition", true, () -> dice.hold(faults.partition(dice.minority()), 6_500, 8_000)),
+            "partition",
+            true,
+            () -> choices.hold(faults.partition(choices.minority()), 6_500, 8_000)),
         new Episode("kill all", false, this::killAll),
-        new Episode("old disk behind a partition", true, () -> amnesia(true)),
+        new Episode("old disk behind a partition", true, () -> loseConfirmedEditsOnOneDisk(true)),
         new Episode("drain and pause", false, () -> fleet.drainDuring(this::pause)),
-        new Episode("wipe", false, () -> swapDisk(false, dice.some(1))),
-        new Episode("drain", false, fleet::drainCalmly),
+        new Episode("wipe", false, () -> swapDisk(false, choices.some(1))),
+        new Episode("drain", false, fleet::drainWithoutFaults),
         new Episode("resize and kill all", false, () -> fleet.resizeDuring(this::killAll)),
         new Episode("surge", false, () -> maintenance.surgeDuring(() -> {})),
-        new Episode("rolling restart", false, maintenance::restartCalmly),
-        new Episode("back up and stutter", false, () -> backupTaker.backUpDuring(this::stutter)),
-        new Episode("rotate the secret", false, rotation::calmly),
-        new Episode("surge and stutter", false, () -> maintenance.surgeDuring(this::stutter)),
-        new Episode("restart amid trouble", false, maintenance::restartAmidTrouble),
+        new Episode("rolling restart", false, maintenance::restartWithoutFaults),
+        new Episode(
+            "back up and stutter", false, () -> backupTaker.backUpDuring(this::repeatShortPauses)),
+        new Episode("rotate the secret", false, rotation::withoutFaults),
+        new Episode(
+            "surge and stutter", false, () -> maintenance.surgeDuring(this::repeatShortPauses)),
+        new Episode("restart amid trouble", false, maintenance::restartDuringFaults),
         new Episode("back up and anything", false, () -> backupTaker.backUpDuring(this::anything)),
         new Episode("rotate and anything", false, () -> rotation.during(this::anything)),
         new Episode("delete a board", false, fleet::delete),
@@ -101,33 +110,37 @@ public final class Nemesis {
         new Episode(
             "one-way partition",
             true,
-            () -> dice.hold(faults.oneWay(dice.minority(), random.nextBoolean()), 2_000, 5_000)),
-        new Episode("packet loss", true, () -> dice.hold(lossAnywhere(), 2_000, 6_000)),
+            () ->
+                choices.hold(
+                    faults.oneWay(choices.minority(), random.nextBoolean()), 2_000, 5_000)),
+        new Episode("packet loss", true, () -> choices.hold(lossAnywhere(), 2_000, 6_000)),
         new Episode("partial partition", true, this::partial),
-        new Episode("kill one", false, () -> dice.hold(faults.kill(dice.some(1)), 0, 5_000)),
-        new Episode("old disk", false, () -> swapDisk(true, dice.some(1))),
+        new Episode("kill one", false, () -> choices.hold(faults.kill(choices.some(1)), 0, 5_000)),
+        new Episode("old disk", false, () -> swapDisk(true, choices.some(1))),
         new Episode(
             "kill several",
             false,
-            () -> dice.hold(faults.kill(dice.some(2 + random.nextInt(all.size() - 2))), 0, 3_000)),
-        new Episode("wipe behind a partition", true, () -> amnesia(false)),
-        new Episode("stutter", false, this::stutter),
+            () ->
+                choices.hold(
+                    faults.kill(choices.some(2 + random.nextInt(all.size() - 2))), 0, 3_000)),
+        new Episode("wipe behind a partition", true, () -> loseConfirmedEditsOnOneDisk(false)),
+        new Episode("stutter", false, this::repeatShortPauses),
         new Episode(
             "kill all and swap a disk",
             false,
-            () -> swapDisk(random.nextBoolean(), dice.some(all.size()))),
+            () -> swapDisk(random.nextBoolean(), choices.some(all.size()))),
         new Episode("shifting partitions", true, this::shiftingPartitions),
         new Episode("kills under loss", true, this::killsUnderLoss),
         new Episode(
             "long partition",
             true,
-            () -> dice.hold(faults.partition(dice.minority()), 12_000, 25_000)),
+            () -> choices.hold(faults.partition(choices.minority()), 12_000, 25_000)),
         new Episode(
             "pause until replaced",
             false,
-            () -> dice.hold(faults.pause(dice.some(1)), 20_000, 25_000)),
-        new Episode("torn write", false, () -> tear(dice.some(1))),
-        new Episode("kill all and tear a write", false, () -> tear(dice.some(all.size()))),
+            () -> choices.hold(faults.pause(choices.some(1)), 20_000, 25_000)),
+        new Episode("torn write", false, () -> tear(choices.some(1))),
+        new Episode("kill all and tear a write", false, () -> tear(choices.some(all.size()))),
         new Episode("accept-loss when cut off", true, losses::askThroughCutOffServer),
         new Episode("lose edits", false, losses::loseEdits),
         new Episode("lose the directory", false, losses::loseDirectory),
@@ -142,10 +155,10 @@ public final class Nemesis {
   }
 
   /**
-   * Begins episodes for so long, and at least so many, and tells {@code progress} of each. A server
-   * of a second cluster is paused all the while.
+   * Starts episodes until both {@code seconds} and {@code minEpisodes} are reached, and reports
+   * each to {@code progress}. A server of a second cluster is paused for the whole time.
    *
-   * @param only the names of the episodes to play, or none for all
+   * @param only the names of the episodes to run, or empty for all
    */
   public void play(int seconds, int minEpisodes, List<String> only, Consumer<String> progress)
       throws IOException, InterruptedException {
@@ -173,7 +186,7 @@ public final class Nemesis {
     long end = recorder.now() + seconds * Time.SECOND;
     try {
       progress.accept("add a server");
-      dice.hold(faults.add(newcomer), 1_500, 2_000);
+      choices.hold(faults.add(newcomer), 1_500, 2_000);
       health.requireWhole();
       load.welcome(newcomer.name);
       for (int played = 0; played < minEpisodes || recorder.now() < end; played++) {
@@ -183,11 +196,11 @@ public final class Nemesis {
         var episode = round.get(played % round.size());
         progress.accept(episode.name);
         episode.script.play();
-        health.revive();
+        health.restartCrashed();
         // Often the next fault strikes while the cluster is still recovering.
         if (random.nextInt(3) > 0) {
           health.requireWhole();
-          dice.sleep(300, 1_500);
+          choices.sleep(300, 1_500);
         }
       }
       health.requireWhole();
@@ -197,28 +210,28 @@ public final class Nemesis {
   }
 
   /** Notices servers that died after the last episode. */
-  public void lastLook() throws IOException {
-    health.revive();
+  public void checkForCrashes() throws IOException {
+    health.restartCrashed();
   }
 
   private void pause() throws IOException, InterruptedException {
-    dice.hold(faults.pause(dice.some(1 + random.nextInt(2))), 300, 5_000);
+    choices.hold(faults.pause(choices.some(1 + random.nextInt(2))), 300, 5_000);
   }
 
-  /** Any fault that strikes at once, for the middle of a roster change. */
+  /** Injects any fault that takes effect at once, for use during a roster change. */
   private void anything() throws IOException, InterruptedException {
     switch (random.nextInt(hasFirewall ? 8 : 4)) {
       case 0 -> killAll();
-      case 1 -> stutter();
-      case 2 -> dice.hold(faults.kill(dice.some(1 + random.nextInt(2))), 0, 3_000);
+      case 1 -> repeatShortPauses();
+      case 2 -> choices.hold(faults.kill(choices.some(1 + random.nextInt(2))), 0, 3_000);
       case 3 -> {
-        var victim = dice.some(1).get(0);
+        var victim = choices.some(1).get(0);
         var outage = faults.kill(List.of(victim));
         var swap = faults.swapDisk(victim, victim.hasBackup() && random.nextBoolean());
         outage.end();
         swap.end();
       }
-      case 4 -> dice.hold(faults.partition(dice.minority()), 4_000, 8_000);
+      case 4 -> choices.hold(faults.partition(choices.minority()), 4_000, 8_000);
       case 5 -> shiftingPartitions();
       case 6 -> partial();
       default -> killsUnderLoss();
@@ -232,7 +245,7 @@ public final class Nemesis {
         server.backUp();
       }
     }
-    dice.hold(outage, 0, 500);
+    choices.hold(outage, 0, 500);
   }
 
   /** Kills some servers, and swaps the disk of the first. */
@@ -240,10 +253,10 @@ public final class Nemesis {
     prepareSwap(killed.get(0), old);
     var outage = faults.kill(killed);
     var swap = faults.swapDisk(killed.get(0), old);
-    dice.hold(outage, 0, 1_000);
+    choices.hold(outage, 0, 1_000);
     if (random.nextInt(3) == 0) {
       // It dies again in the middle of catching up.
-      dice.sleep(0, 600);
+      choices.sleep(0, 600);
       faults.kill(killed.subList(0, 1)).end();
     }
     swap.end();
@@ -254,21 +267,21 @@ public final class Nemesis {
     health.requireWhole();
     var outage = faults.kill(killed);
     var damage = faults.tear(killed.get(0), random);
-    dice.hold(outage, 0, 1_000);
+    choices.hold(outage, 0, 1_000);
     damage.end();
   }
 
   /**
-   * The trap that promise 6 is about. Two of a board's three replicas confirm edits that the third
-   * misses. One of the two forgets them, and then meets only the third.
+   * Tests promise 6. Two of a board's three replicas confirm edits that the third misses. One of
+   * the two then loses those edits, and can reach only the third.
    */
-  private void amnesia(boolean old) throws IOException, InterruptedException {
+  private void loseConfirmedEditsOnOneDisk(boolean old) throws IOException, InterruptedException {
     health.requireWhole();
-    var census = health.census();
+    var placement = health.placement();
     var trios =
-        census.boards().stream()
+        placement.boards().stream()
             .filter(board -> !board.equals(Rest.DIRECTORY))
-            .map(census::roster)
+            .map(placement::roster)
             .filter(roster -> roster.size() == 3)
             .toList();
     var trio = new ArrayList<>(all);
@@ -282,13 +295,13 @@ public final class Nemesis {
     prepareSwap(forgetful, old);
 
     var first = faults.partition(List.of(behind));
-    dice.sleep(1_200, 2_000);
+    choices.sleep(1_200, 2_000);
     var outage = faults.kill(List.of(forgetful));
     var second = faults.partition(List.of(behind, forgetful));
     first.end();
     var swap = faults.swapDisk(forgetful, old);
     outage.end();
-    dice.hold(second, 2_500, 4_000);
+    choices.hold(second, 2_500, 4_000);
     swap.end();
   }
 
@@ -302,36 +315,37 @@ public final class Nemesis {
   }
 
   private void partial() throws IOException, InterruptedException {
-    var struck = dice.some(2 + random.nextInt(all.size() - 2));
-    dice.hold(faults.partial(struck.get(0), struck.subList(1, struck.size())), 2_000, 6_000);
+    var affected = choices.some(2 + random.nextInt(all.size() - 2));
+    choices.hold(
+        faults.partial(affected.get(0), affected.subList(1, affected.size())), 2_000, 6_000);
   }
 
   /** Pauses about as long as a failure detector waits, so that view changes are interrupted. */
-  private void stutter() throws IOException, InterruptedException {
+  private void repeatShortPauses() throws IOException, InterruptedException {
     for (int i = 0; i < 8; i++) {
-      dice.hold(faults.pause(dice.some(1)), 100, 900);
-      dice.sleep(0, 200);
+      choices.hold(faults.pause(choices.some(1)), 100, 900);
+      choices.sleep(0, 200);
     }
   }
 
   private void shiftingPartitions() throws IOException, InterruptedException {
     for (int i = 0; i < 8; i++) {
-      dice.hold(faults.partition(dice.minority()), 150, 1_200);
+      choices.hold(faults.partition(choices.minority()), 150, 1_200);
     }
   }
 
   private void killsUnderLoss() throws IOException, InterruptedException {
     var loss = lossAnywhere();
-    var first = faults.kill(dice.some(1));
-    dice.sleep(100, 700);
-    dice.hold(faults.kill(dice.some(1)), 0, 1_000);
+    var first = faults.kill(choices.some(1));
+    choices.sleep(100, 700);
+    choices.hold(faults.kill(choices.some(1)), 0, 1_000);
     first.end();
-    dice.hold(loss, 1_000, 2_000);
+    choices.hold(loss, 1_000, 2_000);
   }
 
   private Faults.Ongoing lossAnywhere() throws IOException, InterruptedException {
     return random.nextBoolean()
         ? faults.loss(all, random.nextInt(2, 25))
-        : faults.loss(dice.some(1), random.nextInt(20, 70));
+        : faults.loss(choices.some(1), random.nextInt(20, 70));
   }
 }

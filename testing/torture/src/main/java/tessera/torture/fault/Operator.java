@@ -11,25 +11,25 @@ import tessera.torture.record.Exchange;
 import tessera.torture.record.Json;
 import tessera.torture.record.Recorder;
 
-/** Gives the fleet's commands through any server, and records them. */
+/** Sends the operator's commands through any server, and records them. */
 final class Operator {
   private final Http http;
   private final Target target;
   private final Health health;
-  private final RandomChoices dice;
+  private final RandomChoices choices;
   private final Recorder recorder;
 
-  Operator(Target target, Health health, RandomChoices dice, Recorder recorder) {
+  Operator(Target target, Health health, RandomChoices choices, Recorder recorder) {
     http = new Http(target.urls(), recorder::now);
     this.target = target;
     this.health = health;
-    this.dice = dice;
+    this.choices = choices;
     this.recorder = recorder;
   }
 
   /** Drains, removes or undrains a server. */
   void order(String verb, Server server) throws IOException, InterruptedException {
-    insist(verb, server.name, 0, "POST", "/v1/servers/%s/%s".formatted(server.name, verb));
+    sendWithRetries(verb, server.name, 0, "POST", "/v1/servers/%s/%s".formatted(server.name, verb));
     if (verb.equals(Command.UNDRAIN)) {
       health.withdrawn.remove(server.name);
     } else {
@@ -38,23 +38,25 @@ final class Operator {
   }
 
   void resize(String board, int replicas) throws IOException, InterruptedException {
-    insist(Command.RESIZE, board, replicas, "POST", "/v1/boards/%s/resize".formatted(board));
+    sendWithRetries(
+        Command.RESIZE, board, replicas, "POST", "/v1/boards/%s/resize".formatted(board));
     health.sizes.put(board, replicas);
   }
 
   void delete(String board) throws IOException, InterruptedException {
-    insist(Command.DELETE, board, 0, "DELETE", "/v1/boards/" + board);
+    sendWithRetries(Command.DELETE, board, 0, "DELETE", "/v1/boards/" + board);
     health.sizes.remove(board);
   }
 
-  /** Every command is safe to repeat, and one that is not possible now may be so in a moment. */
-  private void insist(String verb, String subject, int replicas, String method, String path)
+  /** Retries a command. Every command is idempotent, and one that fails now may soon succeed. */
+  private void sendWithRetries(
+      String verb, String subject, int replicas, String method, String path)
       throws IOException, InterruptedException {
     String body = replicas == 0 ? "" : sized(replicas);
     Health.require(
         health.await(
             () -> {
-              var answer = send(dice.some(1).get(0), method, path, body);
+              var answer = send(choices.some(1).get(0), method, path, body);
               recorder.write(new Command(verb, subject, replicas, answer));
               boolean gone = verb.equals(Command.DELETE) && answer.http() == 404;
               return answer.is("ok") || gone
@@ -75,10 +77,10 @@ final class Operator {
                     .toList()));
   }
 
-  /** Gives a whole fleet of so many servers the commands that it must turn down. */
-  void blunder(String board, int servers) {
+  /** Sends commands that a healthy fleet of this many servers must refuse. */
+  void sendInvalidCommands(String board, int servers) {
     String resize = "/v1/boards/%s/resize".formatted(board);
-    var roster = health.census().roster(board);
+    var roster = health.placement().roster(board);
     unsafe("POST", "/v1/servers/nobody/drain", "", 404);
     unsafe("POST", "/v1/servers/nobody/remove", "", 404);
     unsafe("POST", "/v1/boards/nothing/resize", sized(3), 404);
@@ -90,20 +92,20 @@ final class Operator {
   }
 
   void unsafe(String method, String path, String body, Integer... expected) {
-    var answer = send(dice.some(1).get(0), method, path, body);
+    var answer = send(choices.some(1).get(0), method, path, body);
     recorder.write(new Entry.Unsafe(method + " " + path + " " + body, List.of(expected), answer));
   }
 
   void askStatus(List<Server> dead, List<Server> restarted) {
-    var answer = get(dice.anyBut(dead), "/v1/status");
+    var answer = get(choices.anyBut(dead), "/v1/status");
     recorder.write(new Entry.Status(Faults.names(dead), Faults.names(restarted), answer));
   }
 
-  /** Vouches for a disk, first only as a trial, and gives the board time to go on. */
+  /** Runs {@code vouch} for a disk, first as a dry run, and gives the board time to resume. */
   void vouch(String board, Server server, List<Server> dead)
       throws IOException, InterruptedException {
     var disks = List.of(server.name);
-    var through = dice.anyBut(dead);
+    var through = choices.anyBut(dead);
     // A server listens before it has read its log, and can't be vouched for until then.
     health.await(
         () -> {
@@ -114,9 +116,9 @@ final class Operator {
           return heard ? List.of() : List.of(through.name + " to hear from " + server.name);
         });
     var trial = send(through, "POST", "/v1/vouch", wayOut(board, disks, false));
-    dice.sleep(1_500, 2_000);
+    choices.sleep(1_500, 2_000);
     var confirmed = send(through, "POST", "/v1/vouch", wayOut(board, disks, true));
-    dice.sleep(5_000, 6_000);
+    choices.sleep(5_000, 6_000);
     recorder.write(new Entry.Vouch(board, trial, confirmed, recorder.now()));
   }
 
@@ -130,12 +132,12 @@ final class Operator {
               ? List.of()
               : List.of(removed.name + " to erase " + held.answer());
         });
-    dice.sleep(2_000, 3_000);
+    choices.sleep(2_000, 3_000);
     recorder.write(
         new Entry.Removed(
             get(removed, "/readyz"),
             get(removed, "/v1/replicas"),
-            get(dice.anyBut(List.of(removed)), "/v1/cluster")));
+            get(choices.anyBut(List.of(removed)), "/v1/cluster")));
   }
 
   private static String sized(int replicas) {

@@ -12,7 +12,7 @@ import tessera.torture.record.Entry.Rest;
 import tessera.torture.record.Json;
 import tools.jackson.databind.JsonNode;
 
-/** One look at where the directory wants each board, and at what the servers really hold. */
+/** A snapshot of where the directory places each board, and of what the servers really hold. */
 final class PlacementSnapshot {
   private final Map<String, JsonNode> entries = new TreeMap<>();
 
@@ -49,13 +49,15 @@ final class PlacementSnapshot {
     }
   }
 
-  /** What must still happen before the fleet is at rest, as the operator wants it. */
-  List<String> ailments(List<String> away, Set<String> withdrawn, Map<String, Integer> sizes) {
-    var ailments = new ArrayList<>(disagreements);
+  /**
+   * Returns what must still happen before the fleet is in the state that the operator asked for.
+   */
+  List<String> problems(List<String> away, Set<String> withdrawn, Map<String, Integer> sizes) {
+    var problems = new ArrayList<>(disagreements);
     replicas.forEach(
         (board, held) -> {
           if (!entries.containsKey(board)) {
-            ailments.add(held.keySet() + " to erase the unlisted " + board);
+            problems.add(held.keySet() + " to erase the unlisted " + board);
           }
         });
     entries.forEach(
@@ -69,15 +71,15 @@ final class PlacementSnapshot {
               || roster.size() != size
               || !Collections.disjoint(roster, withdrawn)
               || !(isPinned(board) || Collections.disjoint(roster, away))) {
-            ailments.add("the move of " + board + ", now " + entry);
+            problems.add("the move of " + board + ", now " + entry);
           } else {
-            checkReplicas(board, away, ailments);
+            checkReplicas(board, away, problems);
           }
         });
-    return ailments;
+    return problems;
   }
 
-  private void checkReplicas(String board, List<String> away, List<String> ailments) {
+  private void checkReplicas(String board, List<String> away, List<String> problems) {
     var roster = roster(board);
     var present = roster.stream().filter(server -> !away.contains(server)).toList();
     var held = replicasOf(board);
@@ -87,14 +89,14 @@ final class PlacementSnapshot {
       if (!Json.text(replica, "status").equals("member")
           || !members.containsAll(present)
           || !roster.containsAll(members)) {
-        ailments.add(
+        problems.add(
             "%s to be a member of %s with %s: %s".formatted(server, board, present, replica));
       }
     }
     held.forEach(
         (server, replica) -> {
           if (!roster.contains(server)) {
-            ailments.add(server + " to erase " + replica);
+            problems.add(server + " to erase " + replica);
           }
         });
   }
@@ -114,13 +116,13 @@ final class PlacementSnapshot {
     return entry(board).path("pinned").asBoolean(false);
   }
 
-  Map<String, Entry.Seats> seats() {
-    var seats = new TreeMap<String, Entry.Seats>();
+  Map<String, Entry.RosterAtRest> atRest() {
+    var atRest = new TreeMap<String, Entry.RosterAtRest>();
     for (String board : boards()) {
       var views = replicasOf(board).values().stream().mapToLong(r -> Json.number(r, "view"));
-      seats.put(board, new Entry.Seats(roster(board), views.max().orElse(0)));
+      atRest.put(board, new Entry.RosterAtRest(roster(board), views.max().orElse(0)));
     }
-    return seats;
+    return atRest;
   }
 
   boolean movedSince(PlacementSnapshot before) {

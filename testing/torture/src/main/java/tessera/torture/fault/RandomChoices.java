@@ -6,7 +6,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 
-/** The chance in an episode: whom it strikes, and for how long. */
+/** The random choices of an episode: which servers it affects, and for how long. */
 final class RandomChoices {
   final Random random;
   private final List<Server> all;

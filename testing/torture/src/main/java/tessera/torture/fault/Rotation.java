@@ -17,15 +17,15 @@ import tessera.torture.record.Recorder;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Rotates the secret by the three steps of {@code SECURITY.md}. The servers share its files, and
- * each finds a change in its own time.
+ * Rotates the secret by the three steps of {@code SECURITY.md}. The servers share the secret's
+ * files, and each notices a change independently.
  */
 final class Rotation {
   private final Cluster cluster;
   private final Target target;
   private final Faults faults;
   private final Health health;
-  private final RandomChoices dice;
+  private final RandomChoices choices;
   private final Recorder recorder;
   private final Http http;
 
@@ -34,31 +34,31 @@ final class Rotation {
       Target target,
       Faults faults,
       Health health,
-      RandomChoices dice,
+      RandomChoices choices,
       Recorder recorder) {
     this.cluster = cluster;
     this.target = target;
     this.faults = faults;
     this.health = health;
-    this.dice = dice;
+    this.choices = choices;
     this.recorder = recorder;
     http = new Http(target.urls(), recorder::now);
   }
 
-  /** With nothing else amiss, so that no edit may fail. */
-  void calmly() throws IOException, InterruptedException {
-    health.requireCalm(dice);
+  /** Rotates the secret with no other fault, so no edit may fail. */
+  void withoutFaults() throws IOException, InterruptedException {
+    health.requireCalm(choices);
     during(() -> {});
   }
 
-  /** The trouble strikes just as one of the steps is taken. */
-  void during(Script trouble) throws IOException, InterruptedException {
+  /** Injects a fault just as one of the steps is taken. */
+  void during(Script fault) throws IOException, InterruptedException {
     health.requireWhole();
     Path secret = cluster.launcher.secretFile();
     Path next = Path.of(secret + ".next");
     Path previous = Path.of(secret + ".previous");
     String oldToken = target.admin();
-    var scripts = dice.shuffled(List.<Script>of(trouble, () -> {}, () -> {}));
+    var scripts = choices.shuffled(List.<Script>of(fault, () -> {}, () -> {}));
     var rotation = faults.note(Fault.ROTATION, List.of());
 
     place(Cluster.newSecret(), next);
@@ -73,7 +73,7 @@ final class Rotation {
     awaitAll("sign with the new secret", held -> !Json.text(held, "signs").equals(oldSigner));
 
     // Every socket must have renewed its token.
-    dice.sleep(2_500, 3_000);
+    choices.sleep(2_500, 3_000);
     Files.delete(previous);
     scripts.get(2).play();
     awaitAll("accept one secret", held -> held.path("accepts").size() == 1);

@@ -72,7 +72,7 @@ final class Server {
   }
 
   /** Sends SIGKILL and does not wait, so that several servers can die in the same instant. */
-  synchronized void strike() {
+  synchronized void sendKill() {
     if (process != null) {
       process.destroyForcibly();
     }
@@ -97,7 +97,7 @@ final class Server {
     kill();
   }
 
-  /** The exit code, once, if the process has ended by itself. */
+  /** Returns the exit code if the process has exited unexpectedly. Each exit is reported once. */
   synchronized OptionalInt reap() {
     if (process == null || process.isAlive()) {
       return OptionalInt.empty();
@@ -122,7 +122,7 @@ final class Server {
     return Files.exists(status) && !Files.readString(status).contains("State:\tT");
   }
 
-  /** Sends SIGTERM, and gives the process, whose end is then no surprise. */
+  /** Sends SIGTERM and returns the process. Its exit then does not count as a crash. */
   synchronized Optional<Process> terminate() {
     leaving = process;
     process = null;

@@ -9,13 +9,13 @@ import java.util.List;
 final class Shell {
   private Shell() {}
 
-  /** Gives the command's output, or throws with what it complained of. */
+  /** Returns the command's output, or throws with its error output. */
   static String run(String input, List<String> command) throws IOException, InterruptedException {
     var process = new ProcessBuilder(command).start();
     try (var in = process.getOutputStream()) {
       in.write(input.getBytes(UTF_8));
     }
-    // These commands say too little to fill one pipe while the other is being read.
+    // These commands print too little to fill one pipe while the other is being read.
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     String errors = new String(process.getErrorStream().readAllBytes(), UTF_8);
     if (process.waitFor() != 0) {

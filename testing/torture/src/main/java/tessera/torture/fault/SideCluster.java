@@ -16,12 +16,12 @@ import tessera.torture.record.Recorder;
 import tessera.torture.record.Time;
 
 /**
- * A cluster for one experiment. An experiment breaks an assumption that the main load's checks rely
- * on, or lasts as long as the whole run, so it cannot share the main cluster. No roster moves
- * unasked here, and the directory stays on s1, s2 and s3.
+ * A separate cluster for one experiment. An experiment breaks an assumption that the main load's
+ * checks rely on, or lasts as long as the whole run, so it cannot share the main cluster. No roster
+ * changes automatically here, and the directory stays on s1, s2 and s3.
  */
 final class SideCluster implements AutoCloseable {
-  static final long PATIENCE = 60 * Time.SECOND;
+  static final long TIMEOUT = 60 * Time.SECOND;
 
   /** Ten years, so that no jump of the clocks expires a token. */
   private static final String TOKEN_SECONDS = "315360000";
@@ -33,7 +33,7 @@ final class SideCluster implements AutoCloseable {
   final AppendClient client;
   private final Recorder recorder;
 
-  /** Lays the servers out, but does not start them. */
+  /** Configures the servers, but does not start them. */
   SideCluster(Cluster main, Experiment.Kind kind, int size, Recorder recorder, long seed)
       throws IOException, InterruptedException {
     this.recorder = recorder;
@@ -72,7 +72,7 @@ final class SideCluster implements AutoCloseable {
   }
 
   void awaitReady() throws InterruptedException {
-    long deadline = recorder.now() + PATIENCE;
+    long deadline = recorder.now() + TIMEOUT;
     for (String server : names) {
       require(server + " to be ready", deadline, () -> client.get(server, "/readyz"));
     }
@@ -86,7 +86,7 @@ final class SideCluster implements AutoCloseable {
 
   /** Kills servers, and erases their disks. */
   void destroy(String... some) throws IOException, InterruptedException {
-    servers(some).forEach(Server::strike);
+    servers(some).forEach(Server::sendKill);
     for (var server : servers(some)) {
       server.kill();
       server.wipe();
@@ -99,7 +99,7 @@ final class SideCluster implements AutoCloseable {
 
   /** Repeats a request until it succeeds, and records it if a minute was not enough. */
   void require(String what, Supplier<Exchange> request) throws InterruptedException {
-    require(what, recorder.now() + PATIENCE, request);
+    require(what, recorder.now() + TIMEOUT, request);
   }
 
   private void require(String what, long deadline, Supplier<Exchange> request)
@@ -133,7 +133,7 @@ final class SideCluster implements AutoCloseable {
   /** Stops the load. Then edits and reads every board through every server. */
   void readBack() throws InterruptedException {
     client.stop();
-    long deadline = recorder.now() + PATIENCE;
+    long deadline = recorder.now() + TIMEOUT;
     for (String board : client.boards()) {
       for (String server : names) {
         var edit =

@@ -8,7 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 
-/** Leaves a dead server's log as a write that was cut off in the middle of a sector might. */
+/** Damages a dead server's log like a write that was interrupted in the middle of a sector. */
 final class TornWrite {
   private static final List<Integer> SECTOR_BYTES = List.of(512, 4_096);
 

@@ -1,6 +1,6 @@
 /**
- * Runs a local cluster of real server processes and breaks it, never beyond what the design assumes
- * of disks. One thread makes the faults; a shutdown hook may undo them.
+ * Runs a local cluster of real server processes and injects faults, within the design's assumptions
+ * about disks. One thread injects the faults; a shutdown hook may undo them.
  */
 @NullMarked
 package tessera.torture.fault;

@@ -204,7 +204,7 @@ public final class AppendClient implements AutoCloseable {
   /** Stops the background load, and waits until every attempt is in the record. */
   public void stop() throws InterruptedException {
     close();
-    timer.awaitTermination(Http.PATIENCE.toSeconds(), TimeUnit.SECONDS);
+    timer.awaitTermination(Http.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
     while (unanswered.get() > 0) {
       Thread.sleep(50);
     }

@@ -7,7 +7,7 @@ import tessera.torture.plan.Plan;
 import tessera.torture.record.Json;
 import tools.jackson.databind.JsonNode;
 
-/** The clients' latest picture of a board. It only steers the load, so it may be behind. */
+/** The clients' latest known state of a board. It only guides the load, so it may be stale. */
 final class Board {
   final String id;
 
@@ -17,13 +17,13 @@ final class Board {
   List<String> roster = List.of();
   int openEdits;
 
-  /** Edits and {@code PUT}s on their way. */
+  /** The number of edits and {@code PUT}s in flight. */
   int unanswered;
 
-  /** It is to be deleted. */
-  boolean doomed;
+  /** Whether the board has been chosen for deletion. */
+  boolean toDelete;
 
-  /** It is gone, and nothing more is sent to it or recorded of it. */
+  /** Whether the board is deleted, so that nothing more is sent or recorded for it. */
   boolean dropped;
 
   Board(String id, JsonNode settings) {

@@ -13,7 +13,7 @@ import tessera.torture.record.Json;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Makes boards, often in a race with a rival who wants other settings, and makes them again. */
+/** Creates boards, often racing a request with conflicting settings, and repeats creations. */
 final class BoardCreator {
   private static final long RETRY_MS = 300;
   private static final List<Integer> REPLICAS = List.of(3, 3, 5, 3, 4, 3, 7, 5, 3, 9);
@@ -68,13 +68,13 @@ final class BoardCreator {
 
   private void race(String id, JsonNode settings) {
     unfounded.add(id);
-    insist(new Board(id, settings));
+    sendWithRetries(new Board(id, settings));
     if (clients.chance(0.5)) {
-      insist(new Board(id, rivalOf(settings)));
+      sendWithRetries(new Board(id, rivalOf(settings)));
     }
   }
 
-  /** Asks again for a board that exists: a wiped server must not be fooled into founding it. */
+  /** Repeats the creation of an existing board, which a wiped server must not found again. */
   void foundAgain() {
     var board = clients.any(clients.boards);
     put(board, clients.chance(0.5) ? board.settings : rivalOf(board.settings), answer -> {});
@@ -84,7 +84,7 @@ final class BoardCreator {
     return unfounded.stream().map(id -> "the making of " + id).toList();
   }
 
-  private void insist(Board board) {
+  private void sendWithRetries(Board board) {
     put(
         board,
         board.settings,
@@ -92,7 +92,7 @@ final class BoardCreator {
           if (answer.is("ok") && unfounded.remove(board.id)) {
             onFounded.accept(board);
           } else if (answer.undecided() && unfounded.contains(board.id)) {
-            clients.loop.after(RETRY_MS, () -> insist(board));
+            clients.loop.after(RETRY_MS, () -> sendWithRetries(board));
           }
         });
   }

@@ -12,9 +12,9 @@ import tessera.torture.record.Json;
 import tessera.torture.record.Recorder;
 import tessera.torture.record.Time;
 
-/** What all the clients share: their thread, their record, their dice and the known boards. */
+/** What all the clients share: their event loop, recorder, random generator and known boards. */
 final class Clients {
-  /** Each takes a connection of its own, and a paused server would gather thousands. */
+  /** Each request needs its own connection, and a paused server would accumulate thousands. */
   private static final int MAX_HTTP_PER_SERVER = 48;
 
   final Target target;
@@ -42,7 +42,7 @@ final class Clients {
     clockAheadMs = System.currentTimeMillis() - recorder.now() / Time.MILLISECOND;
   }
 
-  /** The servers' clock, as the promptest {@code hello} told it. */
+  /** Returns the servers' time, estimated from the {@code hello} with the shortest round trip. */
   long serverClockMs() {
     return recorder.now() / Time.MILLISECOND + clockAheadMs;
   }

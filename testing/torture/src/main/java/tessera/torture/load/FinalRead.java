@@ -6,7 +6,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import tessera.torture.record.Json;
 
-/** The last act: edits each board, reads it through every server, and fetches its history. */
+/** The final phase: edits each board, reads it through every server, and fetches its history. */
 final class FinalRead {
   private static final long RETRY_MS = 200;
   private static final int PAGE = 500;

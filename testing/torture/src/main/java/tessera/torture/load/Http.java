@@ -18,7 +18,7 @@ import tessera.torture.record.Json;
 /** Timed HTTP requests. Each ends in an {@link Exchange}, whatever happens. Safe for any thread. */
 public final class Http {
   /** Well beyond the promised 5 s, so that a late answer is seen to be late. */
-  static final Duration PATIENCE = Duration.ofSeconds(12);
+  static final Duration TIMEOUT = Duration.ofSeconds(12);
 
   private final HttpClient client =
       HttpClient.newBuilder()
@@ -41,7 +41,7 @@ public final class Http {
   /** Sends a request; an empty token or body is left out. */
   public CompletableFuture<Exchange> send(
       String server, String token, String method, String path, String body) {
-    var request = HttpRequest.newBuilder(url(server).resolve(path)).timeout(PATIENCE);
+    var request = HttpRequest.newBuilder(url(server).resolve(path)).timeout(TIMEOUT);
     if (body.isEmpty()) {
       request.method(method, BodyPublishers.noBody());
     } else {
@@ -56,7 +56,7 @@ public final class Http {
     return client
         .sendAsync(request.build(), BodyHandlers.ofString())
         // The request's own timeout ends with the headers, and a server may stop in mid-body.
-        .orTimeout(PATIENCE.toSeconds() + 1, TimeUnit.SECONDS)
+        .orTimeout(TIMEOUT.toSeconds() + 1, TimeUnit.SECONDS)
         .handle(
             (response, error) -> {
               long got = clock.getAsLong();
@@ -69,7 +69,7 @@ public final class Http {
 
   CompletableFuture<WebSocket> connect(String server, WebSocket.Listener listener) {
     var url = URI.create(url(server).resolve("/v1/ws").toString().replaceFirst("http", "ws"));
-    return client.newWebSocketBuilder().connectTimeout(PATIENCE).buildAsync(url, listener);
+    return client.newWebSocketBuilder().connectTimeout(TIMEOUT).buildAsync(url, listener);
   }
 
   private URI url(String server) {

@@ -12,7 +12,7 @@ import tessera.torture.record.Exchange;
 import tessera.torture.record.Json;
 import tools.jackson.databind.JsonNode;
 
-/** Keeps looking inside: at every server's replicas, and at where the boards are placed. */
+/** Polls every server's replicas, and the placement of the boards. */
 final class Inspector {
   private static final long PERIOD_MS = 500;
 
@@ -30,7 +30,7 @@ final class Inspector {
         });
   }
 
-  /** The replicas that are not level with their board, or still hold something. */
+  /** Returns the replicas that have not caught up with their board, or still have a hold. */
   List<String> laggards() {
     var laggards = new ArrayList<String>();
     for (var board : clients.boards) {

@@ -10,10 +10,12 @@ import tessera.torture.record.Entry.Stage;
 import tessera.torture.record.Recorder;
 import tessera.torture.record.Time;
 
-/** All the clients of one run. Its methods block, and are for a thread other than theirs. */
+/**
+ * All the clients of one run. Its methods block, so do not call them on the clients' event loop.
+ */
 public final class Load implements AutoCloseable {
-  /** How long a cluster without faults may go without getting any closer to what is awaited. */
-  private static final long PATIENCE = 60 * Time.SECOND;
+  /** How long a cluster without faults may make no progress towards an awaited condition. */
+  private static final long TIMEOUT = 60 * Time.SECOND;
 
   private static final int CLIENTS_PER_SUBJECT = 6;
   private static final int PLANS_PER_DOCUMENT = 3;
@@ -116,39 +118,39 @@ public final class Load implements AutoCloseable {
     clients.loop.tell(() -> boardCreator.spared.remove(server));
   }
 
-  /** From now on, offers so many times the workload's edits. */
+  /** Multiplies the workload's edit rate by this factor from now on. */
   public void multiply(int factor) {
     clients.loop.tell(() -> traffic.factor = factor);
   }
 
-  /** Names a board that may now be deleted. It is edited, read and watched as before. */
-  public String doom() {
+  /** Chooses a board to be deleted. It is still edited, read and watched as before. */
+  public String chooseBoardToDelete() {
     var board =
         clients.loop.ask(
             () -> {
               var boards = clients.boards;
-              var doomed = clients.any(boards.subList(LASTING_BOARDS, boards.size()));
-              doomed.doomed = true;
-              return doomed;
+              var toDelete = clients.any(boards.subList(LASTING_BOARDS, boards.size()));
+              toDelete.toDelete = true;
+              return toDelete;
             });
 
     return board.id;
   }
 
   /**
-   * Lets everything end that concerns the deleted board, which is first asked for again, and makes
-   * another.
+   * Tries to create the deleted board again, waits for its requests and watches to end, and creates
+   * another board.
    */
   public boolean drop() throws InterruptedException {
     var board =
         clients.loop.ask(
-            () -> clients.boards.stream().filter(b -> b.doomed).findFirst().orElseThrow());
+            () -> clients.boards.stream().filter(b -> b.toDelete).findFirst().orElseThrow());
     clients.loop.tell(
         () -> {
           clients.boards.remove(board);
           boardCreator.foundDeleted(board);
         });
-    boolean ended = await(() -> looseEnds(board));
+    boolean ended = await(() -> outstandingFor(board));
     clients.loop.tell(
         () -> {
           watchers().forEach(watcher -> watcher.forget(board));
@@ -157,7 +159,7 @@ public final class Load implements AutoCloseable {
     return ended;
   }
 
-  private List<String> looseEnds(Board deleted) {
+  private List<String> outstandingFor(Board deleted) {
     if (deleted.openEdits > 0 || deleted.unanswered > 0) {
       return List.of("the edits of the deleted " + deleted.id);
     }
@@ -184,7 +186,7 @@ public final class Load implements AutoCloseable {
         () -> {
           running = false;
           traffic.stop();
-          planners.forEach(Planner::quieten);
+          planners.forEach(Planner::sendOnlyPlainEdits);
         });
     await(() -> Stream.concat(boardCreator.unfounded().stream(), openEdits().stream()).toList());
     var readBack = new FinalRead(clients, readers, planners.get(0));
@@ -207,14 +209,14 @@ public final class Load implements AutoCloseable {
     return laggards;
   }
 
-  /** Waits until nothing is awaited, or records what still was when progress ceased. */
+  /** Waits until nothing is outstanding. If progress stops, it records what still was. */
   private boolean await(Supplier<List<String>> awaited) throws InterruptedException {
     var seen = new ArrayList<List<String>>();
     long deadline = 0;
     for (var now = clients.loop.ask(awaited); !now.isEmpty(); now = clients.loop.ask(awaited)) {
       if (!seen.contains(now)) {
         seen.add(now);
-        deadline = clients.recorder.now() + PATIENCE;
+        deadline = clients.recorder.now() + TIMEOUT;
       } else if (clients.recorder.now() > deadline) {
         clients.recorder.write(new Entry.Stuck(String.join(", ", now), clients.recorder.now()));
         return false;

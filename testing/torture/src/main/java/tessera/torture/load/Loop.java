@@ -11,7 +11,7 @@ import tessera.torture.record.Entry;
 import tessera.torture.record.Recorder;
 import tessera.torture.record.Time;
 
-/** The clients' one thread. It records its own lateness, so that no server is blamed for it. */
+/** The clients' event loop. It records its own delays, so that they are not blamed on a server. */
 final class Loop implements Executor, AutoCloseable {
   private static final long TICK_MS = 10;
   private static final long NOTABLE_LATENESS = 100 * Time.MILLISECOND;
@@ -47,7 +47,7 @@ final class Loop implements Executor, AutoCloseable {
     var unused = thread.scheduleWithFixedDelay(guarded(task), periodMs, periodMs, MILLISECONDS);
   }
 
-  /** Lets another thread ask something, and learn whether the load itself has crashed. */
+  /** Runs a query on the loop for another thread. It throws if the load itself has crashed. */
   <T> T ask(Supplier<T> question) {
     crash.getNow(null);
     return CompletableFuture.supplyAsync(question, thread).join();

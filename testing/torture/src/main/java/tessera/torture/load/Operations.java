@@ -10,12 +10,12 @@ import tessera.torture.record.Json;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Makes up edits. Quays are small and crowded, so that every kind of rejection is common. */
+/** Generates edits. Plans are small and crowded, so that every kind of rejection is common. */
 final class Operations {
   static final List<String> BERTHS = List.of("B1", "B2", "B3", "B4");
   static final List<String> CRANES = List.of("C1", "C2", "C3", "C4", "C5", "C6");
 
-  /** Equipment that comes and goes. */
+  /** Equipment that is repeatedly added and removed. */
   private static final List<String> SPARES = List.of("X1", "X2");
 
   private static final List<String> SHIPS = IntStream.range(0, 24).mapToObj(i -> "c" + i).toList();
@@ -37,29 +37,29 @@ final class Operations {
     }
     var ops = Json.array();
     var calls = List.copyOf(board.plan().calls().values());
-    int dice = clients.random.nextInt(100);
-    if (calls.size() < 2 || dice < 12) {
+    int roll = clients.random.nextInt(100);
+    if (calls.size() < 2 || roll < 12) {
       return ops.add(book(board, clients.chance(0.8) ? absentShip(board) : clients.any(SHIPS)));
     }
     var call = clients.any(calls);
-    if (dice < 19) {
+    if (roll < 19) {
       ops.add(touch("cancel", call));
-    } else if (dice < 40) {
+    } else if (roll < 40) {
       ops.add(amend(call, slot(board, call.id()).without("id")));
-    } else if (dice < 45) {
+    } else if (roll < 45) {
       var other = clients.any(calls);
       ops.add(amend(call, placeOf(other))).add(amend(other, placeOf(call)));
-    } else if (dice < 51) {
+    } else if (roll < 51) {
       String change =
           clients.any(List.of("addBerths", "removeBerths", "addCranes", "removeCranes"));
       ops.addObject().put("op", "equip").putArray(change).add(clients.any(SPARES));
-    } else if (dice < 53) {
+    } else if (roll < 53) {
       ops.add(amend(call, Json.object().put("end", call.start() - clients.random.nextInt(2))));
-    } else if (dice < 55) {
+    } else if (roll < 55) {
       ops.add(touch("cancel", call)).add(book(board, call.id()));
-    } else if (dice < 57) {
+    } else if (roll < 57) {
       ops.add(annotate(call, "half of an edit")).add(touch("cancel", clients.any(calls)));
-    } else if (dice < 58 && clients.chance(0.2)) {
+    } else if (roll < 58 && clients.chance(0.2)) {
       // Far more than a datagram holds.
       IntStream.range(0, clients.random.nextInt(1, 12))
           .forEach(i -> ops.add(annotate(call, "x".repeat(4_000))));
@@ -87,14 +87,14 @@ final class Operations {
     var first = boards.get(0);
     var second = boards.get(1);
     var third = boards.get(2);
-    int dice = clients.random.nextInt(100);
-    if (dice < 55) {
+    int roll = clients.random.nextInt(100);
+    if (roll < 55) {
       return List.of(move(first, second, shipToMove(first, second)));
-    } else if (dice < 70) {
+    } else if (roll < 70) {
       String ship = shipToMove(first, second);
       return List.of(
           move(first, second, ship), move(first, clients.chance(0.5) ? second : third, ship));
-    } else if (dice < 85) {
+    } else if (roll < 85) {
       return List.of(
           move(first, second, shipToMove(first, second)),
           move(second, third, shipToMove(second, third)),

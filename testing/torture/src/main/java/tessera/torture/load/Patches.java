@@ -6,7 +6,9 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Makes up JSON Patches, for documents of a counter, a queue, and cards named like the ships. */
+/**
+ * Generates JSON Patches, for documents with a counter, a queue, and cards named like the ships.
+ */
 final class Patches {
   private static final int QUEUE = 6;
 

@@ -11,8 +11,8 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * One {@code client}: names edits and resends them through other servers until they have an
- * outcome. It does everything awkward that the contract allows.
+ * One {@code client} of the API. It numbers its edits and resends them through other servers until
+ * they have an outcome. It exercises every awkward behaviour that the contract allows.
  */
 final class Planner {
   private static final long MINUTE_MS = 60_000;
@@ -23,7 +23,7 @@ final class Planner {
   private static final long MAX_BACKOFF_MS = 1_000;
 
   /** An edit without {@code at} may be resent for only 5 minutes. */
-  private static final long UNSTAMPED_LIFE = 4 * MINUTE_MS * Time.MILLISECOND;
+  private static final long UNSTAMPED_LIFETIME = 4 * MINUTE_MS * Time.MILLISECOND;
 
   private final Clients clients;
   private final User user;
@@ -42,7 +42,7 @@ final class Planner {
     this.settles = settles;
   }
 
-  /** Submits an edit, and hands over the answer that ends it, which need not be an outcome. */
+  /** Submits an edit, and passes on its last answer, which need not be an outcome. */
   void submit(Map<Board, ArrayNode> parts, Consumer<Exchange> onEnd) {
     var submission = new Submission(++lastN, parts, onEnd);
     open.add(lastN);
@@ -53,8 +53,8 @@ final class Planner {
     }
   }
 
-  /** Stops the mischief: from now on edits are plain, and no late copies are sent. */
-  void quieten() {
+  /** From now on, sends only ordinary edits and no late copies. */
+  void sendOnlyPlainEdits() {
     quiet = true;
   }
 
@@ -90,10 +90,15 @@ final class Planner {
       // Only an edit that is never resent can show that "refused" had no effect.
       boolean abandons = !quiet && clients.chance(0.2);
       giveUpAt =
-          abandons ? 0 : edit.has("at") ? Long.MAX_VALUE : clients.recorder.now() + UNSTAMPED_LIFE;
+          abandons
+              ? 0
+              : edit.has("at") ? Long.MAX_VALUE : clients.recorder.now() + UNSTAMPED_LIFETIME;
     }
 
-    /** Mostly new. Some expire within seconds, so that a short run sees boards forget. */
+    /**
+     * Returns an edit's age, usually zero. Some edits expire within seconds, so that even a short
+     * run sees boards forget outcomes.
+     */
     private long ageMs() {
       return switch (clients.random.nextInt(400)) {
         case 0 -> 10 * MINUTE_MS;

@@ -6,7 +6,7 @@ import tessera.torture.record.Entry;
 import tessera.torture.record.Exchange;
 import tessera.torture.record.Json;
 
-/** Asks for states, cuts and history, and records the answers. */
+/** Sends reads, multi-board reads and history requests, and records the answers. */
 final class Readers {
   private final Clients clients;
   private final User user;
@@ -19,10 +19,10 @@ final class Readers {
   /** One read of any kind that concerns a single board. */
   void readSomething() {
     var board = clients.anyBoard();
-    int dice = clients.random.nextInt(100);
-    if (dice < 60) {
+    int roll = clients.random.nextInt(100);
+    if (roll < 60) {
       read(board, Json.ABSENT, () -> {});
-    } else if (dice < 90) {
+    } else if (roll < 90) {
       read(board, Math.max(0, board.seq - clients.random.nextLong(3) * 20), () -> {});
     } else {
       long after =
@@ -52,8 +52,8 @@ final class Readers {
         });
   }
 
-  /** Tries to catch half a move: reads one board, then the other, and both at once. */
-  void chase(List<Board> boards) {
+  /** Tries to observe half a move, by reading one board, then the other, and both at once. */
+  void readDuringMove(List<Board> boards) {
     int first = clients.random.nextInt(boards.size());
     var second = boards.get((first + 1) % boards.size());
     read(

@@ -23,7 +23,7 @@ final class Socket {
   private static final long PING_MS = 1_000;
   private static final int MAX_FRAME_CHARS = 16 * 1024;
 
-  /** Hears what is not an answer. */
+  /** Receives the messages that are not answers. */
   interface Listener {
     default void onEvent(JsonNode event, long at) {}
 
@@ -75,12 +75,12 @@ final class Socket {
                 });
   }
 
-  /** A machine that lost power closes nothing, so silence has to be noticed. */
+  /** A machine that lost power does not close its connections, so pings must detect the silence. */
   private void ping() {
     if (connection == null) {
       return;
     }
-    long limit = clients.recorder.now() - Http.PATIENCE.toMillis() * Time.MILLISECOND;
+    long limit = clients.recorder.now() - Http.TIMEOUT.toMillis() * Time.MILLISECOND;
     if (connection.open.values().stream().limit(1).anyMatch(oldest -> oldest.sent < limit)) {
       connection.close("a request went unanswered");
     } else if (!connection.shown.equals(token.get())) {
@@ -118,8 +118,8 @@ final class Socket {
     }
 
     /**
-     * One frame follows another without a turn of the clients' thread. Or else, when that is busy,
-     * requests would wait here for seconds, and the server be blamed.
+     * Sends frames back to back without returning to the event loop. Otherwise, when the loop is
+     * busy, requests would wait here for seconds and the delay would be blamed on the server.
      */
     private void sendFrame(WebSocket to) {
       if (unsent.isEmpty()) {

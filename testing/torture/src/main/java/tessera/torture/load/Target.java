@@ -27,7 +27,7 @@ public final class Target {
     return urls;
   }
 
-  /** Hands out new tokens. Requests carry them at once, and open sockets within a second. */
+  /** Replaces the tokens. Requests use the new ones at once, and open sockets within a second. */
   public void renew(Tokens fresh) {
     tokens = fresh;
   }

@@ -46,7 +46,7 @@ final class Traffic {
 
   private void sendWhatIsDue() {
     long now = clients.recorder.now();
-    // A recorder that fell far behind would only fall further by catching up.
+    // Limit the backlog, since a burst to catch up would only delay the recorder further.
     nextDue = Math.max(nextDue, now - Time.SECOND / 10);
     while (!stopped && nextDue <= now) {
       nextDue += (long) (clients.random.nextExponential() * Time.SECOND / editsPerSecond());
@@ -57,7 +57,7 @@ final class Traffic {
         var parts = Map.of(board, operations.onOneBoard(board));
         submit(parts, 0);
         if (clients.chance(0.03)) {
-          // A second planner has the same idea at the same moment.
+          // A second client submits the same edit at the same moment.
           submit(parts, 0);
         }
       }
@@ -71,12 +71,12 @@ final class Traffic {
     submit(parts, 0);
     if (clients.chance(0.2)) {
       clients.loop.after(
-          clients.random.nextInt(15), () -> readers.chase(List.copyOf(parts.keySet())));
+          clients.random.nextInt(15), () -> readers.readDuringMove(List.copyOf(parts.keySet())));
     }
   }
 
   private void submit(Map<Board, ArrayNode> parts, int retries) {
-    // A board that is down gathers a bounded backlog, and takes nothing from the others.
+    // Each board's backlog is bounded, so a board that is down does not starve the others.
     int limit = Math.max(MIN_OPEN_EDITS_PER_BOARD, editsPerSecond() / 10);
     if (!stopped
         && parts.keySet().stream()

@@ -9,7 +9,7 @@ import tessera.torture.record.Exchange;
 import tessera.torture.record.Json;
 import tools.jackson.databind.node.ObjectNode;
 
-/** One subject, connected to every server, who asks now by WebSocket and now by HTTP. */
+/** One subject, connected to every server. It sends each request by either WebSocket or HTTP. */
 final class User {
   private static final double HTTP_SHARE = 0.1;
 
@@ -29,7 +29,7 @@ final class User {
     }
   }
 
-  /** Any server that is listening, however ill it may be. */
+  /** Returns any server that is listening, even an unhealthy one. */
   Optional<String> anyServer() {
     var listening =
         sockets.keySet().stream().filter(server -> socketTo(server).isPresent()).toList();

@@ -83,7 +83,7 @@ public abstract class WaitingEdit {
       this.token = token;
       this.abandoned = abandoned;
       socket = new java.net.Socket(url.getHost(), url.getPort());
-      socket.setSoTimeout((int) Http.PATIENCE.toMillis());
+      socket.setSoTimeout((int) Http.TIMEOUT.toMillis());
     }
 
     @Override
@@ -132,7 +132,7 @@ public abstract class WaitingEdit {
       socket = new Http(Map.of(server, url), clock).connect(server, new Receiver()).join();
       var hello = Json.object().put("type", "hello").put("ref", HELLO).put("token", token);
       socket.sendText(hello.toString(), true).join();
-      greeting.orTimeout(Http.PATIENCE.toSeconds(), TimeUnit.SECONDS).join();
+      greeting.orTimeout(Http.TIMEOUT.toSeconds(), TimeUnit.SECONDS).join();
     }
 
     @Override
@@ -144,7 +144,7 @@ public abstract class WaitingEdit {
     JsonNode read() throws IOException {
       var got =
           answer
-              .completeOnTimeout(Json.object(), Http.PATIENCE.toSeconds(), TimeUnit.SECONDS)
+              .completeOnTimeout(Json.object(), Http.TIMEOUT.toSeconds(), TimeUnit.SECONDS)
               .join();
       socket.abort();
       if (got.isEmpty()) {

@@ -16,7 +16,7 @@ import tools.jackson.databind.JsonNode;
 final class Watcher implements Socket.Listener {
   private static final long RENEW_MS = 100;
 
-  /** Events name no watch, so a stray one must have time to arrive before the next watch. */
+  /** Events carry no watch ID, so late ones must have time to arrive before the next watch. */
   private static final long REST = 500 * Time.MILLISECOND;
 
   private static final long OFF_ROSTER_REST = 20 * Time.SECOND;
@@ -108,7 +108,7 @@ final class Watcher implements Socket.Listener {
   }
 
   private void ask(Watch watch, long now) {
-    // Going back a little makes a restarted replica show again what it showed before.
+    // Resuming from an earlier seq makes a restarted replica repeat events, which are compared.
     long after =
         !local && clients.chance(0.3)
             ? Json.ABSENT

@@ -1,6 +1,6 @@
 /**
- * Plays the clients: edits, resends, reads, watches and makes boards through any server, and
- * records all of it. It judges nothing.
+ * Simulates the clients: it edits, resends, reads, watches and creates boards through any server,
+ * and records all of it. It checks nothing.
  *
  * <p>One thread, the {@link tessera.torture.load.Loop}, owns all state here.
  */

@@ -30,7 +30,7 @@ public record Document(JsonNode root) implements Model {
     return new Result(next, Set.of());
   }
 
-  /** Says whether every place that the operation names was there. */
+  /** Applies one operation, and returns whether every path that it names existed. */
   private boolean change(JsonNode op, String path) {
     String from = Json.text(op, "from");
     var value = op.has("from") ? root.at(from) : op.path("value");

@@ -3,7 +3,7 @@ package tessera.torture.plan;
 import java.util.Set;
 import tools.jackson.databind.JsonNode;
 
-/** One state of a board, whatever its app. */
+/** One state of a board in the checker's reference model, for any app. */
 public sealed interface Model permits Plan, Document {
   /** What an edit would lead to, and the reasons for which a server may reject it. */
   interface Outcome {
@@ -20,6 +20,6 @@ public sealed interface Model permits Plan, Document {
   /** Tries an edit's operations as the edit numbered {@code seq}. */
   Outcome apply(JsonNode ops, long seq);
 
-  /** Stands for the whole state, so that millions of them can be compared. */
+  /** Returns a digest of the whole state, so that millions of states can be compared. */
   long digest();
 }

@@ -13,7 +13,7 @@ import tessera.torture.record.Json;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** One state of a board. */
+/** One state of a berth plan in the checker's reference model. */
 public record Plan(List<String> berths, List<String> cranes, SortedMap<String, Call> calls)
     implements Model {
   private static final int MAX_CALLS = 10_000;

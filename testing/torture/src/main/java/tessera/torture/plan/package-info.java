@@ -1,6 +1,6 @@
 /**
- * The checker's own berth plan, written from the public contract. It is immutable and favours being
- * obviously right over being fast.
+ * The checker's reference models of the berth plan and the JSON document, written from the public
+ * contract. They are immutable, and favour being obviously right over being fast.
  */
 @NullMarked
 package tessera.torture.plan;

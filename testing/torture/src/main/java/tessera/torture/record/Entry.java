@@ -86,10 +86,10 @@ public sealed interface Entry {
     }
   }
 
-  /** The recorder itself did not get to run. */
+  /** An interval in which the recorder itself did not get to run. */
   record Late(long from, long to) implements Entry {}
 
-  /** Something that should have followed once faults had stopped was awaited in vain. */
+  /** Something that should have happened after the faults stopped did not happen in time. */
   record Stuck(String what, long at) implements Entry {}
 
   /** A server ended without being killed. */
@@ -128,28 +128,28 @@ public sealed interface Entry {
    *
    * @param away the servers that were not asked, since they were to be replaced or removed
    */
-  record Rest(long at, Map<String, Seats> boards, List<String> away) implements Entry {
+  record Rest(long at, Map<String, RosterAtRest> boards, List<String> away) implements Entry {
     public static final String DIRECTORY = ".directory";
   }
 
-  /** A board at rest. */
-  record Seats(List<String> roster, long view) {}
+  /** A board's roster and view while no board was moving. */
+  record RosterAtRest(List<String> roster, long view) {}
 
-  /** What a removed server said of itself some time after it was started again, and another. */
+  /** What a removed server reported some time after it was restarted, and what another reported. */
   record Removed(Exchange ready, Exchange replicas, Exchange cluster) implements Entry {}
 
   /** {@code GET /v1/status}, while some servers stay dead and others have restarted since. */
   record Status(List<String> dead, List<String> restarted, Exchange exchange) implements Entry {}
 
   /**
-   * A true word for the disk of a board that waits.
+   * A truthful {@code vouch} for the disk of a stalled board.
    *
    * @param trial the same command without {@code confirm}, sent a while before
    * @param until when the missing server was started again
    */
   record Vouch(String board, Exchange trial, Exchange confirmed, long until) implements Entry {}
 
-  /** A server was sent SIGTERM, and ended, or never did if {@code ended} is the largest number. */
+  /** A server was sent SIGTERM and exited. If it never did, {@code ended} is the largest long. */
   record Stopped(String server, long told, long ended) implements Entry {}
 
   /** A backup that was taken in this time, and then restored to another cluster. */
@@ -218,7 +218,7 @@ public sealed interface Entry {
   record Retried(Experiment experiment, String after, long since, List<Exchange> answers)
       implements Entry {}
 
-  // In a board's file. What names several boards is written to the file of each.
+  // The entries of a board's file. One that names several boards is written to each board's file.
 
   /** {@code PUT /v1/boards/{id}}. */
   record Creation(JsonNode settings, Exchange exchange) implements Entry {}

@@ -10,7 +10,7 @@ import tools.jackson.databind.JsonNode;
 public record Exchange(String server, long sent, long got, int http, JsonNode answer) {
   public static final int NO_HTTP = 0;
 
-  /** A request whose connection broke, or whose client ran out of patience. */
+  /** Returns the exchange of a request whose connection broke, or whose client timed out. */
   public static Exchange lost(String server, long sent, long got, String why) {
     var answer = Json.object().put("status", "lost").put("message", why);
     return new Exchange(server, sent, got, NO_HTTP, answer);
@@ -29,7 +29,7 @@ public record Exchange(String server, long sent, long got, int http, JsonNode an
     return Json.text(answer, "reason");
   }
 
-  /** Whether the server could not say, which any request must be ready for. */
+  /** Whether the server gave no definite answer, which can happen to any request. */
   public boolean undecided() {
     return is("refused") || is("unknown") || is("lost");
   }

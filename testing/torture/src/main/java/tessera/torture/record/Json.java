@@ -9,7 +9,7 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Lenient access to JSON: a missing field becomes a value that some rule will object to. */
+/** Lenient access to JSON: a missing field yields a value that some rule will report. */
 public final class Json {
   /** What {@link #number} gives for a missing field. */
   public static final long ABSENT = -1;

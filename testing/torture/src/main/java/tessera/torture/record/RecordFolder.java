@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.zip.GZIPInputStream;
 
-/** Where a record lies, and how to read it. */
+/** The folder that holds a record, with methods to read it. */
 public record RecordFolder(Path path) {
   private static final String BOARD_SUFFIX = ".jsonl.gz";
 

@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
 
-/** Writes a record, and keeps its clock. */
+/** Writes a record, and provides the clock for its timestamps. */
 public final class Recorder implements AutoCloseable {
   private static final int BUFFER_BYTES = 64 * 1024;
 

@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 import tessera.torture.record.Entry;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Here north is a {@code json} board. */
+/** Tests the checker on corrupted records in which north is a {@code json} board. */
 class DoctoredDocumentsTest extends DoctoredRecordFixture {
   @BeforeEach
   void makeItADocument() {

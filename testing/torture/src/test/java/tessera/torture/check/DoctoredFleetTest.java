@@ -60,7 +60,8 @@ class DoctoredFleetTest extends DoctoredRecordFixture {
 
   @Test
   void aDeadServerThatStaysInTheDirectory() {
-    s.run.add(new Rest(s.now, Map.of(Rest.DIRECTORY, new Entry.Seats(ROSTER, 1)), List.of("s2")));
+    s.run.add(
+        new Rest(s.now, Map.of(Rest.DIRECTORY, new Entry.RosterAtRest(ROSTER, 1)), List.of("s2")));
     caught(Promise.ROSTERS, "s2 should have left");
   }
 

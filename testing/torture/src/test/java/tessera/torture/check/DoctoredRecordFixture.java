@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The ground for tests that put one lie into an honest story, and see it caught by its rule. */
+/**
+ * The base of tests that put one violation into a valid record, and expect its rule to report it.
+ */
 abstract class DoctoredRecordFixture {
   @TempDir Path folder;
   final SyntheticRecord s = new SyntheticRecord();
@@ -14,7 +16,8 @@ abstract class DoctoredRecordFixture {
 
   final void caught(Promise promise, String complaint) {
     var checker = new Checker(s.write(folder), true);
-    assertThat(checker.findings.breaches(promise).stream().flatMap(b -> b.examples.stream()))
+    assertThat(
+            checker.findings.violationsByRule(promise).stream().flatMap(b -> b.examples.stream()))
         .as(checker.report())
         .anyMatch(example -> example.contains(complaint));
     assertThat(checker.passed()).isFalse();

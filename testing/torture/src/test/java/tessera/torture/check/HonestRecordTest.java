@@ -19,7 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tessera.torture.record.Entry;
 import tessera.torture.record.Entry.Fault;
 
-/** Whatever the contract allows must pass, however odd it looks. */
+/** Tests that the checker accepts everything that the contract allows, however odd it looks. */
 class HonestRecordTest {
   @TempDir Path folder;
   private final SyntheticRecord s = new SyntheticRecord();

@@ -18,8 +18,9 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Writes the record of an imaginary cluster. Left alone it is honest; a test makes it lie, or
- * changes the JSON that its methods return. Each board lives on s1, s2 and s3, who all watch it.
+ * Writes the record of an imaginary cluster. By default the record is valid; a test adds a
+ * violation, or changes the JSON that the methods return. Each board is on s1, s2 and s3, and is
+ * watched on each of them.
  */
 final class SyntheticRecord {
   static final List<String> SERVERS = List.of("s1", "s2", "s3", "s4");
@@ -93,7 +94,7 @@ final class SyntheticRecord {
               .put("seq", seq()));
     }
 
-    /** Applies this board's part of an edit, lawful or not. */
+    /** Applies this board's part of an edit, valid or not. */
     List<ObjectNode> apply(JsonNode edit) {
       var ops = edit.path("boards").path(id);
       var state = states.get(seq()).apply(ops, seq() + 1).plan();
@@ -155,7 +156,7 @@ final class SyntheticRecord {
     return edit;
   }
 
-  /** A new edit that books an hour of its own, and so is lawful. */
+  /** Returns a new edit that books an unused hour, and so is valid. */
   ObjectNode booking(Board... where) {
     return draft(book("c" + (lastN + 1), lastN + 1), where);
   }
@@ -239,25 +240,26 @@ final class SyntheticRecord {
     return shown;
   }
 
-  void fault(String kind, List<String> struck, Runnable meanwhile) {
+  void fault(String kind, List<String> affected, Runnable meanwhile) {
     run.add(new Entry.Mark(Stage.WHOLE, ++now));
     long from = ++now;
     meanwhile.run();
-    var rest = SERVERS.stream().filter(server -> !struck.contains(server)).toList();
+    var rest = SERVERS.stream().filter(server -> !affected.contains(server)).toList();
     run.add(
         new Fault(
             kind,
             from,
             ++now,
-            struck,
-            kind.equals(Fault.PARTITION) ? List.of(struck, rest) : List.of()));
+            affected,
+            kind.equals(Fault.PARTITION) ? List.of(affected, rest) : List.of()));
   }
 
   /** The fleet comes to rest with north on these servers, and the other boards where they began. */
   void rest(List<String> roster, String... away) {
-    var seats = new TreeMap<String, Entry.Seats>();
-    boards.forEach((id, b) -> seats.put(id, new Entry.Seats(b == north ? roster : ROSTER, b.view)));
-    run.add(new Entry.Rest(++now, seats, List.of(away)));
+    var atRest = new TreeMap<String, Entry.RosterAtRest>();
+    boards.forEach(
+        (id, b) -> atRest.put(id, new Entry.RosterAtRest(b == north ? roster : ROSTER, b.view)));
+    run.add(new Entry.Rest(++now, atRest, List.of(away)));
   }
 
   void command(String verb, String subject, int replicas) {

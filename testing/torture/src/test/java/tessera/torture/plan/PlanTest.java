@@ -9,7 +9,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import tessera.torture.record.Json;
 import tools.jackson.databind.JsonNode;
 
-/** The model against the sentences of the contract. */
+/** Tests the model against the statements of the contract. */
 class PlanTest {
   private static final Plan QUAY =
       Plan.parse(

@@ -7,20 +7,20 @@ import java.util.stream.LongStream;
 import tessera.torture.record.Entry.Stage;
 import tessera.torture.record.Time;
 
-/** What the clients felt, in equal slices of the run: answers given, and waits for an outcome. */
-final class Waits {
+/** The clients' answers and edit latencies, grouped into equal time slices of the run. */
+final class Latencies {
   static final int SLICES = 300;
 
   final long duration;
   final Map<String, long[]> answersByStatus = new TreeMap<>();
   final Map<String, long[]> longestByBoard = new TreeMap<>();
-  private final LongStream.Builder[] waits = new LongStream.Builder[SLICES];
+  private final LongStream.Builder[] latencies = new LongStream.Builder[SLICES];
 
-  Waits(RunContext run) {
+  Latencies(RunContext run) {
     long lastFault = run.faults.stream().mapToLong(fault -> fault.to()).max().orElse(0);
     long finished = run.when(Stage.FINISHED);
     duration = Math.max(Time.SECOND, finished == RunContext.NEVER ? lastFault : finished);
-    Arrays.setAll(waits, slice -> LongStream.builder());
+    Arrays.setAll(latencies, slice -> LongStream.builder());
   }
 
   synchronized void add(BoardRecord board) {
@@ -32,7 +32,7 @@ final class Waits {
       // A multi-board edit is in several files, and counts in its first board's.
       if (edit.boards.get(0).equals(board.id)) {
         if (wait > 0) {
-          waits[slice].add(wait);
+          latencies[slice].add(wait);
         }
         for (var attempt : edit.tries) {
           answersByStatus
@@ -43,9 +43,9 @@ final class Waits {
     }
   }
 
-  /** For each slice, the waits of the edits first sent in it, ascending. To be called once. */
+  /** Returns the sorted latencies of the edits first sent in each slice. Call it only once. */
   synchronized long[][] drainSorted() {
-    return Arrays.stream(waits)
+    return Arrays.stream(latencies)
         .map(slice -> slice.build().sorted().toArray())
         .toArray(long[][]::new);
   }
