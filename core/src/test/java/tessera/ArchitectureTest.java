@@ -27,7 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tessera.group.replica.ReplicaManager;
 
-/** One simulator seed replays exactly only for as long as these rules hold. */
+/** Enforces the rules that a simulator seed needs in order to replay exactly. */
 class ArchitectureTest {
   private static final JavaClasses CORE =
       new ClassFileImporter()

@@ -7,11 +7,12 @@ import java.util.ArrayDeque;
 import tessera.runtime.Clock;
 
 /**
- * Where this replica has seen its board's logical clock during the last ten minutes. The minutes
- * are those of the monotonic clock, so they have really passed, whatever the wall clocks did.
+ * The values of a board's logical clock that this replica has observed during the last ten minutes.
+ * The minutes are measured by the monotonic clock, so they have really passed, whatever the wall
+ * clocks did.
  *
- * <p>It is not replicated, and a restart or a snapshot empties it. That only makes the board
- * remember for longer.
+ * <p>It is not replicated, and a restart or a snapshot clears it. That only makes the board keep
+ * outcomes for longer.
  */
 final class TickHistory {
   /**

@@ -24,7 +24,9 @@ public interface ServerRequestHandler {
   /** Serves a request. It answers at most once, possibly within this call. */
   void serve(Request request, Consumer<Answer> answer);
 
-  /** The name under which the group's board is on record, if another board has taken its own. */
+  /**
+   * Returns the name under which the group's board is recorded, if another board has taken its own.
+   */
   @Nullable String displacedNameOf(GroupId group);
 
   /** Streams this server's copy of the directory, after this call returns; null if it has none. */

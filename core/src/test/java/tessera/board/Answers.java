@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Locale;
 import tessera.api.Answer;
 
-/** Answers in short, so that a test can say what it expects in a word or two. */
+/** Abbreviates answers, so that a test can state its expectation in a word or two. */
 final class Answers {
   private Answers() {}
 

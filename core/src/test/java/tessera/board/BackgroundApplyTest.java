@@ -22,7 +22,7 @@ import tessera.board.machine.Timestamps;
 import tessera.group.api.Application;
 import tessera.group.api.Group.Status;
 
-/** Nobody can tell that another thread applied a run of messages. */
+/** Tests that applying a batch of messages on a worker thread has no observable effect. */
 class BackgroundApplyTest {
   private final ScriptedReplica replica = ScriptedReplica.created();
   private long lastN;

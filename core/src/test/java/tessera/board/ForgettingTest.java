@@ -17,7 +17,7 @@ import tessera.api.Request;
 import tessera.board.machine.ForgottenEdits;
 import tessera.board.machine.IntervalSet;
 
-/** What a board does about edits whose outcomes it has dropped, while its wall clocks jump. */
+/** Tests how a board handles edits whose outcomes it has dropped, while its wall clocks jump. */
 class ForgettingTest {
   private final ScriptedReplica replica = ScriptedReplica.created();
 

@@ -12,8 +12,9 @@ import tessera.base.Encoder;
 import tessera.group.api.Application;
 
 /**
- * A board that was written in disk format 6. Ines added 1. Omar added 10 while the clocks were 30
- * days ahead. They were put right, and Mei's edit, which would have added 100, was called expired.
+ * Tests loading a board that was written in disk format 6. Ines added 1. Omar added 10 while the
+ * clocks were 30 days ahead. The clocks were then corrected, and Mei's edit, which would have added
+ * 100, was answered as expired.
  */
 class Format6Test {
   private static final List<String> LOG =

@@ -10,7 +10,9 @@ import org.jspecify.annotations.Nullable;
 import tessera.log.Ledger;
 import tessera.log.Log;
 
-/** A log with one ledger, on the history shelf. What a board has no business calling throws. */
+/**
+ * An in-memory log with one ledger, on the history shelf. Methods that a board must not call throw.
+ */
 final class MemoryHistory implements Log, Ledger {
   /** A real read ends early too, as at the end of a segment. */
   private static final int MAX_RECORDS_PER_READ = 50;

@@ -27,7 +27,9 @@ import tessera.group.api.Roster;
 import tessera.group.api.View;
 import tessera.runtime.Clock;
 
-/** A board on a group that a test plays by hand: nothing is delivered or read until it says so. */
+/**
+ * A board on a group that the test controls: nothing is delivered or read until the test says so.
+ */
 final class ScriptedReplica implements Group {
   static final ServerId A = new ServerId("a");
   static final ServerId B = new ServerId("b");

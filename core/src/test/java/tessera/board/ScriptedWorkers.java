@@ -6,8 +6,8 @@ import java.util.concurrent.TimeUnit;
 import tessera.runtime.Workers;
 
 /**
- * Workers that put every job off until it is asked back or reported, and then do it on a real
- * thread. Whatever forgets to wait for a job thus sees a board that is too old.
+ * Workers that defer every job until it is reclaimed or its completion is reported, and then run it
+ * on a real thread. Code that fails to wait for a job therefore sees a board that is too old.
  */
 final class ScriptedWorkers implements Workers {
   private final ArrayDeque<Runnable> reports = new ArrayDeque<>();

@@ -8,7 +8,10 @@ import tessera.base.ServerId;
 import tessera.liveness.Liveness;
 import tessera.runtime.Clock;
 
-/** Servers whose clocks differ from this one's by what a test says. Others are silent. */
+/**
+ * Servers whose clocks differ from the local one by offsets that the test sets. Other servers
+ * report no time.
+ */
 final class SkewedClocks implements Liveness {
   final Map<ServerId, Long> skewMillis = new HashMap<>();
   private final Clock clock;

@@ -19,7 +19,8 @@ import tessera.board.machine.Vote;
 import tessera.group.api.Application;
 
 /**
- * Board north's order, written by hand: for turns of events that take a fleet too long to reach.
+ * Tests a board with a hand-written delivery order, for cases that a simulated fleet would take too
+ * long to reach.
  */
 final class StateMachineTest {
   private final ScriptedReplica north = ScriptedReplica.created();

@@ -12,9 +12,10 @@ import tessera.app.State;
 import tessera.app.StateHash;
 
 /**
- * A number, to which an edit adds one of its own; it may not fall below zero. Blanks pad an edit.
- * The edit {@code throw} makes the app throw, and {@code spoil} and {@code wreck} make it throw
- * half way. Its holds reserve nothing, so a held {@code divide} of 100 by it may yet throw.
+ * A test app whose state is a number that may not fall below zero. An edit adds a number to it, and
+ * may be padded with blanks. The edit {@code throw} makes the app throw, and {@code spoil} and
+ * {@code wreck} make it throw partway through. Its holds reserve nothing, so a held {@code divide},
+ * which divides 100 by the state, may still throw.
  */
 final class TallyApp implements App {
   @Override

@@ -22,8 +22,8 @@ import tessera.base.ServerId;
 import tessera.group.api.Roster;
 
 /**
- * A directory, with groups that install whatever roster they are asked to. It counts neighbours by
- * itself, from the entries alone, after every step.
+ * A model of a directory whose groups install any roster that they are asked to. After every step
+ * it counts neighbours independently, from the entries alone.
  */
 final class ModelFleet {
   private static final int[] SIZES = {3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 5, 5, 5, 5, 5, 5, 5, 7, 7, 9};

@@ -15,7 +15,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.base.ServerId;
 
-/** What must hold of the rosters at any size of fleet, however it came to that size. */
+/**
+ * Tests the properties that rosters must have at any fleet size, however the fleet reached that
+ * size.
+ */
 class PlacementTest {
   @ParameterizedTest
   @CsvSource({"9, 25", "50, 25", "200, 25", "800, 25", "3200, 6"})

@@ -10,7 +10,9 @@ import org.junit.jupiter.api.Test;
 import tessera.app.Rejection;
 import tessera.base.ServerId;
 
-/** Single moves, and the orders that cause them. Server {@code n} is in zone {@code n % 3}. */
+/**
+ * Tests single moves and the commands that cause them. Server {@code n} is in zone {@code n % 3}.
+ */
 class RebalancePlannerTest {
   private static final RebalanceScope ORDERS_ONLY = new RebalanceScope(List.of(), false);
 

@@ -13,19 +13,21 @@ import tessera.base.Decoder;
 import tessera.base.Encoder;
 
 /**
- * The replicated table by which an edit is applied at most once.
+ * The replicated table that ensures that an edit is applied at most once.
  *
- * <p>An attempt is judged afresh only if its edit has no outcome here, its {@code n} is above its
+ * <p>An attempt is evaluated only if its edit has no outcome here, its {@code n} is above its
  * client's settled mark, and it is not among the {@link ForgottenEdits}. An outcome is kept for ten
- * monotonic minutes, which are measured against a logical clock that ticks with each attempt. That
- * happens in the board's order, so all replicas forget the same things at the same position.
+ * minutes of monotonic time, which are mapped to a logical clock that ticks with each attempt.
+ * Outcomes are dropped in the board's order, so all replicas drop the same ones at the same
+ * position.
  *
- * <p>Wall clocks decide only whether the attempt at hand is too old, and leave nothing behind that
- * concerns other clients' or later edits. So clocks that were wrong do no harm once they are right.
+ * <p>Wall clocks decide only whether the current attempt is too old, and leave no state that
+ * affects other clients' edits or later ones. Clocks that were wrong therefore do no harm once they
+ * are corrected.
  *
- * <p>An edit without {@code at} is stamped anew at each attempt, so that no record of its earlier
- * stamps will know it. It relies on the ten minutes, and on one more rule: a copy is not judged if
- * something may have been remembered and forgotten while it was under way.
+ * <p>An edit without {@code at} gets a new timestamp at each attempt, so no record of its earlier
+ * timestamps can identify it. It relies on the ten minutes, and on one more rule: an attempt is not
+ * evaluated if an outcome may have been both recorded and dropped while it was in flight.
  */
 public final class DedupTable {
   /** For how long a client may resend an edit, and so how far the floor trails the time. */
@@ -59,9 +61,10 @@ public final class DedupTable {
   }
 
   /**
-   * The answer to an attempt that must not be judged afresh, or null. Any copy with the same {@code
-   * at} is from now on stopped for good, whatever the clocks do: on the strength of that a voter
-   * lets go of its hold, and a client takes an expired edit that history lacks for failed.
+   * Returns the answer to an attempt that must not be evaluated, or null. Any duplicate with the
+   * same {@code at} is then blocked permanently, whatever the clocks do. A voter relies on that
+   * when it releases its hold, and so does a client that treats an expired edit as failed because
+   * the history lacks it.
    */
   @Nullable Answer recall(EditId id, long atMillis, Timestamps timestamps, String board) {
     ClientOutcomes client = clients.find(id);
@@ -119,7 +122,7 @@ public final class DedupTable {
             || forgottenEdits.covers(id, atMillis));
   }
 
-  /** Whether an outcome that came after this tick may be gone again. */
+  /** Returns whether an outcome that was recorded after this tick may have been dropped. */
   boolean mayHaveForgottenSince(long seenTick) {
     return seenTick < agedTick;
   }
@@ -132,12 +135,15 @@ public final class DedupTable {
     return outcomes + clients.size();
   }
 
-  /** Only edits make the table forget, so a full one must still admit an edit that will. */
+  /**
+   * Only edits make the table drop entries, so a full table must still admit an edit that will do
+   * so.
+   */
   public boolean hasRoom(Timestamps timestamps) {
     return entries() < MAX_ENTRIES || clients.oldestTick() < timestamps.agedTick();
   }
 
-  /** Lets time pass as an edit's sender has seen it. */
+  /** Advances the table's time to the time that an edit's sender has seen. */
   void advance(Timestamps timestamps) {
     long floorMillis = timestamps.floorMillis();
     if (timestamps.isFormat6()) {
@@ -199,7 +205,10 @@ public final class DedupTable {
     }
   }
 
-  /** How many outcomes have gone with their silent clients since the last call. */
+  /**
+   * Returns how many outcomes were dropped together with their inactive clients since the last
+   * call.
+   */
   public int takeForgotten() {
     int count = forgotten;
     forgotten = 0;

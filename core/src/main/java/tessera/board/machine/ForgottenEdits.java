@@ -8,22 +8,26 @@ import tessera.base.Decoder;
 import tessera.base.Encoder;
 
 /**
- * A bounded summary of the edits that a board must never apply though it has no outcome for them:
- * those of clients that it has dropped, and those that it has called expired. It may cover other
- * edits too, but it never loses one.
+ * A bounded summary of the edits that a board must never apply although it has no outcome for them:
+ * those of clients that it has dropped, and those that it has answered as expired. It may cover
+ * other edits too, but it never omits one of these.
  *
- * <p>One floor on {@code at} would be such a summary, but after clocks that ran ahead it would
- * cover every new edit. So the latest entries name their client, and stop nobody else. Older ones
- * lose the name and keep only their interval of {@code at}. With right clocks all of this lies more
- * than five minutes in the past, where edits have expired anyway.
+ * <p>A single lower bound on {@code at} would be such a summary, but after the clocks had run ahead
+ * it would cover every new edit. The latest entries therefore name their client, and block no other
+ * client. Older entries lose the name and keep only their interval of {@code at}. With correct
+ * clocks, all these intervals lie more than five minutes in the past, where edits have expired
+ * anyway.
  *
  * <p>This is replicated state: it changes only in the group's order.
  */
 public final class ForgottenEdits {
-  /** So many tombstones keep their client's name. They take about 50 KiB. */
+  /** This many tombstones keep their client's name. They take about 50 KiB. */
   public static final int NAMED = 1 << 10;
 
-  /** Up to so many do while their times have not passed, as they would then stop new edits. */
+  /**
+   * Up to this many keep it while their times have not passed, because they would otherwise block
+   * new edits.
+   */
   static final int MAX_NAMED = 1 << 16;
 
   /** In ascending order of {@code toMillis}. */
@@ -52,7 +56,7 @@ public final class ForgottenEdits {
     }
   }
 
-  /** Takes the names from the earliest tombstones, if there are too many. */
+  /** Removes the names from the earliest tombstones, if there are too many. */
   void compact(long floorMillis) {
     if (named.size() <= NAMED) {
       return;

@@ -6,10 +6,10 @@ import tessera.base.Encoder;
 import tessera.base.MalformedException;
 
 /**
- * A set of times, kept as a few closed intervals. It may come to contain more than was added, but
- * never less: when there are too many intervals, a gap is filled. It is the one that is narrowest
- * for its distance from the present. The gap that a jump of the clocks leaves is therefore the last
- * to go, even if older ones are wider.
+ * A set of times, stored as a few closed intervals. It may come to contain more than was added, but
+ * never less: when there are too many intervals, it fills the gap that is narrowest relative to its
+ * distance from the present. The gap that a clock jump leaves is therefore filled last, even if
+ * older gaps are wider.
  */
 public final class IntervalSet {
   public static final int MAX_INTERVALS = 8;

@@ -7,13 +7,16 @@ import java.util.OptionalInt;
  * and {@code GoldenBytesTest} detects a change.
  */
 public final class Formats {
-  /** What this build can speak. Two servers speak the newest that both can. */
+  /** The wire versions that this build supports. Two servers use the newest that both support. */
   public static final Range WIRE = new Range(3, 3);
 
-  /** What this build can read. */
+  /** The disk versions that this build can read. */
   public static final Range DISK = new Range(6, 7);
 
-  /** What it writes. That lags a release behind what it can read, so an upgrade can be undone. */
+  /**
+   * The disk version that this build writes. It lags one release behind what the build can read, so
+   * that an upgrade can be rolled back.
+   */
   public static final int DISK_WRITTEN = 7;
 
   /**

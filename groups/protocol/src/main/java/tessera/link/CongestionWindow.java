@@ -49,7 +49,10 @@ final class CongestionWindow {
     return inFlightBytes < limitBytes;
   }
 
-  /** The least time between a full datagram and the next with frames. Nearly always zero. */
+  /**
+   * Returns the minimum time between a full datagram and the next one with frames. It is nearly
+   * always zero.
+   */
   long gapNanos() {
     return gapNanos;
   }
@@ -59,7 +62,7 @@ final class CongestionWindow {
     return gapNanos * bytes / Network.MAX_DATAGRAM_BYTES;
   }
 
-  /** Whether it is full, or what it lets through is being lost. */
+  /** Returns whether the window is full, or the datagrams that it admits are being lost. */
   boolean isCongested() {
     return !hasRoom() || (inFlightBytes > 0 && lossRate >= HEAVY_LOSS_RATE);
   }

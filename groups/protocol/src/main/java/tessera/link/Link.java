@@ -111,12 +111,12 @@ final class Link {
     markReady();
   }
 
-  /** Whether it was flushed since the last call of {@link #suspendIfIdle}. */
+  /** Returns whether the link was flushed since the last call of {@link #suspendIfIdle}. */
   boolean wasUsed() {
     return wasUsed;
   }
 
-  /** Gives up the link, if nothing has happened on it since the last call. */
+  /** Suspends the link if nothing has happened on it since the last call. */
   @Nullable IdleSession suspendIfIdle() {
     boolean isIdle = !wasUsed && !isReady && !wantsHello && scheduler.isIdle();
     wasUsed = false;

@@ -24,13 +24,19 @@ public interface Disk {
     return SECTOR_BYTES;
   }
 
-  /** The segments that exist, ascending, with all that they hold synced. Only for recovery. */
+  /**
+   * Returns the existing segments in ascending order, with all their contents synced. Only recovery
+   * may call this.
+   */
   List<Long> segments();
 
   /** Returns the size of a segment in bytes. Only recovery may call this. */
   int sizeOf(long segment);
 
-  /** Reads and waits. Only for recovery, and to set aside a replica that is being erased. */
+  /**
+   * Reads synchronously. It is only for recovery, and for setting aside a replica that is being
+   * erased.
+   */
   byte[] readNow(long segment, int offset, int length);
 
   /**

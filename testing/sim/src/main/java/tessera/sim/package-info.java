@@ -1,8 +1,9 @@
 /**
  * The deterministic simulator, which runs production servers under faults and checks every promise.
  *
- * <p>Bottom up: {@code check} judges, {@code world} stands in for networks, disks and time, {@code
- * fleet} joins servers and clients for scenarios, and {@code swarm} makes random ones from a seed.
+ * <p>From the bottom up: {@code check} holds the checkers, {@code world} simulates networks, disks
+ * and time, {@code fleet} assembles servers and clients for scenarios, and {@code swarm} generates
+ * random scenarios from a seed. {@code scale} measures fleets of hundreds of servers.
  */
 @NullMarked
 package tessera.sim;

@@ -17,7 +17,10 @@ import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.fleet.SimulatedOperator;
 
-/** Boards are asked one at a time, by name, and something happens at the worst moment. */
+/**
+ * Tests backups that query boards one at a time, in name order, while something happens at the
+ * worst moment.
+ */
 class BackupTest {
   private final SimulatedFleet fleet = SimulatedFleet.withSeed(7);
   private final SimulatedOperator operator = new SimulatedOperator(fleet, 1);

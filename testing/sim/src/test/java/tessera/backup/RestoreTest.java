@@ -38,7 +38,10 @@ import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.fleet.SimulatedOperator;
 
-/** A backup of five servers, with one board that takes several pieces, goes onto three. */
+/**
+ * Tests restoring a backup of five servers onto three. One board is large enough to need several
+ * pieces.
+ */
 class RestoreTest {
   private static final int LARGE_CALLS = 60;
   private static final OptionalLong KEEP_SEQS = OptionalLong.empty();

@@ -25,7 +25,10 @@ import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.fleet.SimulatedOperator;
 import tessera.sim.fleet.Submission;
 
-/** Every server's wall clock is wrong for a while. Once they are right again, everything works. */
+/**
+ * Tests that everything works again after every server's wall clock has been wrong and is
+ * corrected.
+ */
 class ClocksPutRightTest {
   private final SimulatedFleet fleet = SimulatedFleet.withSeed(7, FleetLayout.of(3));
   private final SimulatedBoard north = fleet.createBoard("north", A, B, C);

@@ -13,7 +13,10 @@ import tessera.base.ServerId;
 import tessera.sim.check.Observer;
 import tessera.sim.check.ReplicaId;
 
-/** A ship moves from east, the decider, to west. Either side fails, at each step in turn. */
+/**
+ * Tests a move of a ship from east, the decider, to west, with either side failing at each step in
+ * turn.
+ */
 final class EveryStepTest extends MoveScenario {
   /** The messages of a move, each of which waits for the one before. */
   private enum Step {
@@ -60,7 +63,7 @@ final class EveryStepTest extends MoveScenario {
     fleet.runUntil(() -> progress.hasReached(step, phase));
     boolean wasDecided = progress.hasReached(Step.DECISION, Phase.DELIVERED);
 
-    strike(blow, (atDecider ? east : west).roster());
+    inject(blow, (atDecider ? east : west).roster());
     fleet.runFor(AGES);
     recover();
     fleet.runUntil(move::isFinal);
@@ -72,7 +75,7 @@ final class EveryStepTest extends MoveScenario {
     assertThat(hasShip(east)).isNotEqualTo(move.isConfirmed());
   }
 
-  private void strike(Blow blow, List<ServerId> roster) {
+  private void inject(Blow blow, List<ServerId> roster) {
     switch (blow) {
       case SEQUENCER_CRASHES -> fleet.crash(roster.get(0));
       case ALL_CRASH -> roster.forEach(fleet::crash);

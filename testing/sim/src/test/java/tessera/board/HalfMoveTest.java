@@ -18,7 +18,10 @@ import tessera.api.Event;
 import tessera.sim.check.Tag;
 import tessera.sim.fleet.Submission;
 
-/** What readers and watchers get while a move is on one board and not yet on the other. */
+/**
+ * Tests what readers and watchers see while a move is applied on one board but not yet on the
+ * other.
+ */
 final class HalfMoveTest extends MoveScenario {
   @Test
   void aDefaultReadWaitsForTheHalfThatAnotherBoardHasShown() {

@@ -29,7 +29,10 @@ import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.Submission;
 import tessera.sim.world.ObservedReplica;
 
-/** West has voted for a move, and then east, the decider, is out of reach. */
+/**
+ * Tests a board that is in doubt: west has voted for a move, and then east, the decider, becomes
+ * unreachable.
+ */
 final class InDoubtTest extends MoveScenario {
   @Test
   void aBoardInDoubtTakesSingleBoardEditsAndServesWatchersAndWhatMayBeOld() {

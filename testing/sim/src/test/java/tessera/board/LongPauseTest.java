@@ -18,7 +18,10 @@ import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.fleet.Submission;
 
-/** An edit without {@code at} waits in a paused server while its resend is applied elsewhere. */
+/**
+ * Tests an edit without {@code at} that waits in a paused server while its retry is applied
+ * elsewhere.
+ */
 class LongPauseTest {
   private final SimulatedFleet fleet = SimulatedFleet.withSeed(7, FleetLayout.of(4));
   private final SimulatedBoard board = fleet.createBoard("north-quay", A, B, C);

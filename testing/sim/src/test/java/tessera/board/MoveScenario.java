@@ -27,12 +27,12 @@ import tessera.sim.fleet.Submission;
 import tessera.sim.world.SimulatedNetwork;
 
 /**
- * What the scenarios of multi-board edits share: boards that have no server in common, and a ship
- * on the first. An edit's decider is the first of its boards by name.
+ * The shared setup for tests of multi-board edits: boards that have no server in common, and a ship
+ * booked on the first. An edit's decider is the first of its boards by name.
  */
 @SuppressWarnings("NullAway.Init") // Every story calls begin first.
 abstract class MoveScenario {
-  /** A story forces its own turns of events, so it must hold under any seed. */
+  /** A scenario forces its own sequence of events, so it must hold under any seed. */
   private static final long SEED = 7;
 
   static final String SHIP = "aurora";
@@ -90,7 +90,7 @@ abstract class MoveScenario {
     return edit;
   }
 
-  /** A planner who sends each request once. */
+  /** A client that sends each request once. */
   SimulatedClient onceVia(ServerId server) {
     return fleet.planner("omar").via(server).withAttempts(1);
   }
@@ -128,7 +128,7 @@ abstract class MoveScenario {
     fleet.runUntil(() -> board.appliedEdits().contains(edit.id()));
   }
 
-  /** Keeps all that one board's servers send to the other's, until the wires are mended. */
+  /** Keeps all that one board's servers send to the other's, until the wires are repaired. */
   void holdWires(SimulatedBoard from, SimulatedBoard to) {
     from.roster().forEach(a -> to.roster().forEach(b -> network.hold(a, b)));
   }

@@ -28,7 +28,7 @@ import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedClient;
 import tessera.sim.fleet.Submission;
 
-/** Multi-board edits that meet each other, their own copies, and a busy board. */
+/** Tests multi-board edits that run into each other, their own duplicates, and a busy board. */
 final class MoveTest extends MoveScenario {
   @Test
   void aMoveThatOneBoardRejectsLeavesTheOtherAsItWas() {
@@ -129,7 +129,7 @@ final class MoveTest extends MoveScenario {
     fleet.runFor(MOMENT);
     assertThat(west.appliedEdits()).containsExactly(edit.id());
 
-    west.roster().forEach(server -> network.mendOneWay(E, server));
+    west.roster().forEach(server -> network.repairOneWay(E, server));
     runUntilHeld(west, edit);
     fleet.crash(E);
     fleet.runUntil(() -> !holds(west, edit));

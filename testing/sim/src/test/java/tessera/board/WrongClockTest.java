@@ -21,7 +21,10 @@ import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.fleet.Submission;
 
-/** An edit without {@code at} is stamped anew at each attempt, by whatever clock it meets. */
+/**
+ * Tests edits without {@code at} under wrong clocks. Each attempt is stamped by the server that
+ * receives it.
+ */
 class WrongClockTest {
   private final SimulatedFleet fleet = SimulatedFleet.withSeed(7, FleetLayout.of(4));
   private final SimulatedBoard board = fleet.createBoard("north-quay", A, B, C);

@@ -30,8 +30,8 @@ import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedFleet;
 
 /**
- * The directory goes on from C, which has missed its latest edits. With one keeper, every server
- * that is no seed has only an excerpt.
+ * Tests recovery of the directory from C, which has missed its latest edits. With one keeper, every
+ * server that is not a seed has only an excerpt.
  */
 class DirectoryLossTest extends FleetScenario {
   private static final Duration MOMENT = Duration.ofSeconds(1);
@@ -104,7 +104,7 @@ class DirectoryLossTest extends FleetScenario {
     confirm(first, D);
     goOnFromC();
     fleet.restart(A, B);
-    await(() -> fleet.directory().roster().size() == 3 && fleet.directory().isLevel());
+    await(() -> fleet.directory().roster().size() == 3 && fleet.directory().isCaughtUp());
     List<ServerId> lost = fleet.directory().roster().stream().filter(id -> !id.equals(C)).toList();
     assertThat(lost).containsExactlyInAnyOrder(A, B);
     stopC();
@@ -206,7 +206,7 @@ class DirectoryLossTest extends FleetScenario {
     assertThat(seqOf("rotterdam", G)).isOne();
   }
 
-  /** The checkers know a board by its name, so this story checks for itself. */
+  /** The checkers know a board by its name, so this scenario checks for itself. */
   @ParameterizedTest
   @ValueSource(ints = {1, 64})
   void aNameThatIsTakenAgainLeavesBothBoardsWholeAndApart(int keepers) {
@@ -240,7 +240,9 @@ class DirectoryLossTest extends FleetScenario {
     assertThat(seqOf("rotterdam", D)).isOne();
   }
 
-  /** The checkers expect a survivor to be on the latest roster, so this story checks for itself. */
+  /**
+   * The checkers expect a survivor to be on the latest roster, so this scenario checks for itself.
+   */
   @Test
   void groupsDoNotRepeatWhenTheSecondSurvivorNeverHeardOfTheFirstLoss() {
     fleet = SimulatedFleet.unchecked(9, FleetLayout.of(6));
@@ -265,7 +267,7 @@ class DirectoryLossTest extends FleetScenario {
     assertThat(seqOf("second", C)).isZero();
   }
 
-  /** The checkers know one order for the directory, so this story checks for itself. */
+  /** The checkers know one order for the directory, so this scenario checks for itself. */
   @Test
   void groupsDoNotRepeatWhenBothSidesOfAPartitionAcceptALoss() {
     fleet = SimulatedFleet.unchecked(11, FleetLayout.of(9));

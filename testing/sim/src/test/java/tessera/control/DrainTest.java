@@ -28,7 +28,7 @@ import tessera.group.api.Group;
 import tessera.sim.fleet.Ops;
 import tessera.sim.fleet.SimulatedBoard;
 
-/** Draining, removing and resizing, while boards are in use and servers crash. */
+/** Tests draining, removing and resizing while boards are in use and servers crash. */
 class DrainTest extends FleetScenario {
   @Test
   void noEditFailsAndNoWatcherMissesOneWhileTheSequencerIsDrained() {

@@ -28,7 +28,10 @@ import tessera.base.ServerId;
 import tessera.sim.fleet.Ops;
 import tessera.sim.fleet.Submission;
 
-/** Servers that hold only an excerpt of the directory. G, H and I join last, and so are such. */
+/**
+ * Tests servers that hold only an excerpt of the directory. G, H and I join last, so they hold
+ * excerpts.
+ */
 class ExcerptTest extends FleetScenario {
   private static final Request READ_NORTH = new Request.Read("north", OptionalLong.empty());
 

@@ -20,7 +20,8 @@ import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.fleet.Submission;
 
 /**
- * What the stories of a changing fleet share. A, B and C are the seeds; zones go round by three.
+ * The shared setup for tests of a changing fleet. A, B and C are the seeds, and servers are
+ * assigned to three zones in rotation.
  */
 abstract class FleetScenario {
   static final Duration REPLACE_AFTER = Duration.ofSeconds(20);
@@ -122,7 +123,7 @@ abstract class FleetScenario {
         () ->
             board.roster().size() == size
                 && Collections.disjoint(board.roster(), List.of(without))
-                && board.isLevel());
+                && board.isCaughtUp());
   }
 
   long replicasOn(ServerId server) {

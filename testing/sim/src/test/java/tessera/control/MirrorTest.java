@@ -26,7 +26,7 @@ import tessera.sim.fleet.SimulatedClient;
 import tessera.sim.fleet.Submission;
 import tessera.sim.world.SimulatedServer;
 
-/** Finding one's way when the directory is down, has moved, or is far off. */
+/** Tests routing when the directory is down, has moved, or is far away. */
 class MirrorTest extends FleetScenario {
   @Test
   void withTheDirectoryDownARestartedServerStillReachesABoardThatFailsOver() {

@@ -22,7 +22,7 @@ import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedFleet;
 
-/** The status of boards in trouble, and the two ways out. */
+/** Tests the status of boards that have lost their quorum, and the two ways to recover them. */
 class QuorumLossRecoveryTest extends FleetScenario {
   @Test
   void aFounderThatNeverSyncedTheBoardHidesNoEditAndTheBoardWaitsForTheOthers() {
@@ -104,7 +104,7 @@ class QuorumLossRecoveryTest extends FleetScenario {
     begin(7, 7);
     var directory = fleet.directory();
     fleet.order(new Command.Drain(A), G, 1);
-    fleet.runUntil(() -> directory.roster().size() == 4 && directory.isLevel());
+    fleet.runUntil(() -> directory.roster().size() == 4 && directory.isCaughtUp());
     fleet.wipe(A, B, C);
     fleet.runFor(Duration.ofSeconds(3));
 

@@ -18,7 +18,7 @@ import tessera.api.Report;
 import tessera.base.ServerId;
 import tessera.sim.fleet.SimulatedBoard;
 
-/** Before it accepts a loss, a server finds out what every other server has of the board. */
+/** Tests that a server asks every other server what it has of a board before it accepts a loss. */
 class QuorumLossSurveyTest extends FleetScenario {
   private static final Duration NOTICED = Duration.ofSeconds(3);
 

@@ -18,7 +18,7 @@ import tessera.api.Report;
 import tessera.base.ServerId;
 import tessera.sim.fleet.SimulatedBoard;
 
-/** What the fleet does unasked. */
+/** Tests how the fleet replaces failed servers without an operator. */
 class ServerReplacementTest extends FleetScenario {
   @Test
   void aDiskThatIsLostJustAsANewcomerIsLetInStallsNothing() {

@@ -38,7 +38,10 @@ import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.world.SimulatedDisk;
 
-/** No command destroys the last copy of anything at once, and what is set aside can be restored. */
+/**
+ * Tests that no command immediately destroys the last copy of any data, and that data which is set
+ * aside can be restored.
+ */
 class SetAsideTest extends FleetScenario {
   private static final Duration NOTICED = Duration.ofSeconds(3);
   private static final List<App> APPS = List.of(new BerthPlanApp());
@@ -126,7 +129,7 @@ class SetAsideTest extends FleetScenario {
     assertSalvaged(D, DECLARED_LOST);
   }
 
-  /** The checkers know one order for each board, so this story checks for itself. */
+  /** The checkers know one order for each board, so this scenario checks for itself. */
   @Test
   void whenBothSidesOfAPartitionAcceptALossOneGoesOnAndTheOtherIsSetAside() {
     fleet = SimulatedFleet.unchecked(3, FleetLayout.of(6));
@@ -137,7 +140,7 @@ class SetAsideTest extends FleetScenario {
     fleet.crash(E);
     fleet.network().partition(List.of(D));
     fleet.runFor(NOTICED);
-    // One side after the other, since the witness follows one order at a time.
+    // One side after the other, since the reference history follows one order at a time.
     order(new Command.AcceptLoss(status(D).silent(), "north", true), D);
     fleet.runFor(NOTICED);
     addBerth(D);

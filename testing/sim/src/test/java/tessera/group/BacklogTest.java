@@ -14,7 +14,9 @@ import tessera.group.api.Group;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.Submission;
 
-/** So many replicas are awake on a server that messages reach one before its step does. */
+/**
+ * Tests a server with so many active replicas that messages reach a replica before its step runs.
+ */
 final class BacklogTest extends GroupScenario {
   @Test
   void aSequencerTakesOffersFromAMemberThatItHasOnlyJustMet() {
@@ -31,7 +33,7 @@ final class BacklogTest extends GroupScenario {
     Submission first = attemptVia(F);
     fleet.runFor(MOMENT);
 
-    network.mend(D, F);
+    network.repair(D, F);
     fleet.runUntil(
         () -> {
           crowd.forEach(each -> each.on(D).replica().group().afterBarrier(() -> {}, () -> {}));

@@ -18,7 +18,10 @@ import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.world.RarePath;
 
-/** Tokens follow load. With small settings, six edits a second make a board busy. */
+/**
+ * Tests that ordering tokens move to balance load. With small settings, six edits a second make a
+ * board busy.
+ */
 final class BalancingTest {
   private final SimulatedFleet fleet =
       SimulatedFleet.withSeed(1, FleetLayout.of(3).withSmallSettings());

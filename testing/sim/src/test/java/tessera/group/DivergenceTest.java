@@ -16,7 +16,7 @@ import tessera.group.api.Group;
 import tessera.log.LogSettings;
 import tessera.sim.fleet.SimulatedBoard;
 
-/** One wrong copy of a state, and a member so far behind that it needs a snapshot. */
+/** Tests a group with one corrupt replica and a member so far behind that it needs a snapshot. */
 class DivergenceTest extends GroupScenario {
   /** Enough to push every entry that the absent member lacks out of the others' small logs. */
   private static final int EDITS_THAT_LAP_THE_LOG = 600;

@@ -22,7 +22,7 @@ import tessera.api.Answer;
 import tessera.base.ServerId;
 import tessera.group.api.Group;
 
-/** Which failures of a server cost a view change, and how long clients wait. */
+/** Tests which server failures cause a view change, and how long clients wait. */
 final class FailoverTest extends GroupScenario {
   @Test
   void anIdleBoardSendsAndWritesNothing() {

@@ -12,7 +12,7 @@ import tessera.base.ServerId;
 import tessera.group.api.Group;
 import tessera.sim.fleet.Submission;
 
-/** An operator has written servers off, and one of them turns out to be alive. */
+/** Tests what happens when an operator has declared servers lost and one of them is still alive. */
 final class ForcedReconfigurationTest extends GroupScenario {
   @Test
   void aServerThatWasWrittenOffIsAddedAgainWithoutTheOrderThatWasLost() {
@@ -21,7 +21,7 @@ final class ForcedReconfigurationTest extends GroupScenario {
     fleet.runUntil(() -> board.hasView(D, E, F) && !board.hasSequencer(D));
     ServerId passer = board.sequencer().orElseThrow();
     ServerId survivor = passer.equals(E) ? F : E;
-    // Until shortly before the token goes home. After a longer silence the survivor may report D
+    // Until shortly before the token returns. After a longer silence the survivor may report D
     // down, and the directory would then not want it back.
     fleet.runFor(ofSeconds(8));
     assertThat(board.hasSequencer(passer)).isTrue();
@@ -37,10 +37,10 @@ final class ForcedReconfigurationTest extends GroupScenario {
     Submission edit = confirmVia(survivor);
     fleet.runFor(AGES);
 
-    // The first that D hears of the decree is that the directory wants it back.
+    // D learns of the forced reconfiguration only when the directory wants it back.
     fleet.restart(survivor);
     fleet.runFor(AGES);
-    network.mend(D, survivor);
+    network.repair(D, survivor);
     fleet.runFor(ofSeconds(2));
 
     assertThat(board.hasView(D, survivor)).isTrue();

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import tessera.base.ServerId;
 import tessera.node.GracefulShutdown;
 
-/** A server that is told to stop, and what it waits for. */
+/** Tests what a server waits for when it is told to stop. */
 final class GracefulShutdownTest extends GroupScenario {
   private static final Duration PROMPTLY = ofMillis(500);
 

@@ -13,7 +13,7 @@ import static tessera.sim.fleet.SimulatedFleet.C;
 import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
-import static tessera.sim.world.RarePath.ENTRIES_STOWED;
+import static tessera.sim.world.RarePath.ENTRIES_SPILLED;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -24,7 +24,7 @@ import tessera.base.ServerId;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.Submission;
 
-/** What a group that delivers nothing may cost the others on its server. */
+/** Tests how much a group that cannot deliver may cost the other groups on its server. */
 final class GroupIsolationTest extends GroupScenario {
   private static final int NOTE_BYTES = 4_000;
 
@@ -48,7 +48,7 @@ final class GroupIsolationTest extends GroupScenario {
 
     assertThat(answerTo(attempt(D, healthy, 50))).isInstanceOf(Answer.Confirmed.class);
     assertThat(fleet.server(D).metric("group_unstable_bytes")).isLessThan(8 << 20);
-    network.mend(D, E);
+    network.repair(D, E);
     fleet.runUntil(() -> sick.stream().allMatch(each -> each.seq() > 0));
     recover();
   }
@@ -62,16 +62,16 @@ final class GroupIsolationTest extends GroupScenario {
     assertThat(fleet.server(F).metric("group_unstable_bytes")).isLessThan(NOTE_BYTES);
 
     network.heal();
-    fleet.runUntil(board::isLevel);
+    fleet.runUntil(board::isCaughtUp);
     assertThat(answerTo(attemptVia(F))).isInstanceOf(Answer.Confirmed.class);
     recover();
   }
 
   @Test
   void stowedEntriesAreReadBackWhenTheMajorityReturns() {
-    Submission edit = beginWithAStowedEdit();
+    Submission edit = beginWithASpilledEdit();
 
-    network.mend(D, E);
+    network.repair(D, E);
 
     fleet.runUntil(() -> board.on(E).appliedEdits().contains(edit.id()));
     recover();
@@ -79,7 +79,7 @@ final class GroupIsolationTest extends GroupScenario {
 
   @Test
   void stowedEntriesOutliveARestartAndTheReclaimingOfTheirSegments() {
-    Submission edit = beginWithAStowedEdit();
+    Submission edit = beginWithASpilledEdit();
     SimulatedBoard busy = fleet.createBoard("busy", D, B, C);
     while (fleet.server(D).metric("log_segments_reclaimed_total") < 4) {
       answerTo(attempt(D, busy, 1));
@@ -95,7 +95,7 @@ final class GroupIsolationTest extends GroupScenario {
 
   @Test
   void aServerThatCannotReadAStowedEntryBackStopsAndRecoversLikeAnyDamagedOne() {
-    beginWithAStowedEdit();
+    beginWithASpilledEdit();
     var disk = fleet.server(D).disk();
     for (long segment : disk.segments()) {
       int offset =
@@ -105,12 +105,12 @@ final class GroupIsolationTest extends GroupScenario {
       }
     }
 
-    network.mend(D, E);
-    network.mend(D, F);
+    network.repair(D, E);
+    network.repair(D, F);
     fleet.runFor(AGES);
     recover();
 
-    assertThat(board.on(D).replica().copy().life()).isEqualTo(2);
+    assertThat(board.on(D).replica().copy().incarnation()).isEqualTo(2);
   }
 
   private void cutOffEAndF() {
@@ -118,11 +118,11 @@ final class GroupIsolationTest extends GroupScenario {
     network.partition(List.of(F));
   }
 
-  private Submission beginWithAStowedEdit() {
+  private Submission beginWithASpilledEdit() {
     begin(THREE.withSmallSettings());
     cutOffEAndF();
     Submission edit = attempt(D, board, 2);
-    runUntilNext(D, ENTRIES_STOWED);
+    runUntilNext(D, ENTRIES_SPILLED);
     assertThat(fleet.server(D).metric("group_unstable_bytes")).isLessThan(NOTE_BYTES);
     fleet.runFor(ofSeconds(1));
     return edit;

@@ -17,12 +17,12 @@ import tessera.sim.world.RarePath;
 import tessera.sim.world.SimulatedNetwork;
 
 /**
- * What the group layer's scenarios share: one board, on servers from D on. The directory is on A, B
- * and C and is left alone, so the counters of the other servers tell of the board and nothing else.
+ * The shared setup for tests of the group layer: one board, on servers from D on. The directory is
+ * on A, B and C and is not disturbed, so the other servers' counters reflect only the board.
  */
 @SuppressWarnings("NullAway.Init") // Every story calls begin first.
 abstract class GroupScenario {
-  /** A story forces its own turns of events, so it must hold under any seed. */
+  /** A scenario forces its own sequence of events, so it must hold under any seed. */
   private static final long SEED = 7;
 
   static final FleetLayout THREE = FleetLayout.of(6);
@@ -38,7 +38,7 @@ abstract class GroupScenario {
   SimulatedBoard board;
   SimulatedNetwork network;
 
-  /** Leaves the board at rest in its first view, with D as its sequencer and the token's home. */
+  /** Leaves the board at rest in its first view, with D as its current and preferred sequencer. */
   void begin(FleetLayout layout) {
     fleet = SimulatedFleet.withSeed(SEED, layout);
     network = fleet.network();
@@ -47,7 +47,7 @@ abstract class GroupScenario {
     fleet.runFor(ofMillis(1_500));
   }
 
-  /** Ends all faults. The board must become level, with every edit that was ever applied. */
+  /** Ends all faults. The board must catch up everywhere, with every edit that was ever applied. */
   void recover() {
     fleet.heal();
     fleet.settle();
@@ -84,7 +84,7 @@ abstract class GroupScenario {
     return fleet.server(server).count(path);
   }
 
-  /** Summed over the board's servers, in their present lives. */
+  /** Summed over the board's servers, in their current processes. */
   long count(RarePath path) {
     return board.roster().stream().mapToLong(server -> count(server, path)).sum();
   }

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tessera.sim.fleet.SimulatedBoard;
 
-/** One server sequences hundreds of boards, and fails. */
+/** Tests the failure of a server that is the sequencer of hundreds of boards. */
 final class ManyBoardsTest extends GroupScenario {
   private static final int BOARDS = 400;
 

@@ -27,7 +27,7 @@ import tessera.group.api.View;
 import tessera.sim.fleet.Ops;
 import tessera.sim.fleet.Submission;
 
-/** Multicast by any member, and the token, within one view. */
+/** Tests multicast by any member, and token passing, within one view. */
 final class OrderingTest extends GroupScenario {
   private static final int BULKY_BYTES = 4_000;
 
@@ -201,7 +201,7 @@ final class OrderingTest extends GroupScenario {
     assertThat(board.on(F).status()).isEqualTo(Group.Status.DIVERGED);
 
     // The board is idle again, so nothing but the verdict itself can start the rebuild.
-    assertThat(timeOf(() -> fleet.runUntil(board::isLevel))).isLessThan(ofMillis(200));
+    assertThat(timeOf(() -> fleet.runUntil(board::isCaughtUp))).isLessThan(ofMillis(200));
     assertThat(count(REPLICAS_DIVERGED)).isOne();
     assertThat(count(F, REPLICAS_REBUILT)).isOne();
     recover();
@@ -238,7 +238,7 @@ final class OrderingTest extends GroupScenario {
     board.on(D).replica().tamper();
     confirmManyVia(E, 2);
 
-    fleet.runUntil(board::isLevel);
+    fleet.runUntil(board::isCaughtUp);
 
     assertThat(count(REPLICAS_DIVERGED)).isOne();
     assertThat(count(D, REPLICAS_REBUILT)).isOne();
@@ -271,7 +271,7 @@ final class OrderingTest extends GroupScenario {
     fleet.runFor(AGES.multipliedBy(4));
     confirmManyVia(D, 30);
 
-    // A donor's snapshot would mend F too, but nobody would learn that a copy had gone wrong.
+    // A donor's snapshot would repair F too, but nobody would learn that a copy had gone wrong.
     recover();
 
     assertThat(count(F, REPLICAS_DIVERGED)).isOne();

@@ -20,7 +20,10 @@ import tessera.api.Event;
 import tessera.base.ServerId;
 import tessera.sim.fleet.SimulatedClient;
 
-/** Whole, one-way and partial partitions. The three partial shapes are Omni-Paxos's. */
+/**
+ * Tests complete, one-way and partial partitions. The three partial ones come from the Omni-Paxos
+ * paper.
+ */
 final class PartitionTest extends GroupScenario {
   @Test
   void theMinorityRefusesWithinTwoSecondsAndStillServesWhatMayBeOld() {
@@ -102,7 +105,7 @@ final class PartitionTest extends GroupScenario {
     network.cut(D, E);
     fleet.runFor(AGES);
 
-    network.mend(E, F);
+    network.repair(E, F);
 
     assertThat(timeOf(() -> fleet.runUntil(() -> board.hasView(E, F)))).isLessThan(ofSeconds(1));
     recover();

@@ -22,7 +22,10 @@ import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.fleet.Submission;
 import tessera.sim.world.RarePath;
 
-/** Faults that break no promise, but that once kept a group from getting on for good. */
+/**
+ * Regression tests for faults that break no safety promise, but that once blocked a group
+ * permanently.
+ */
 class ProgressTest {
   private final SimulatedFleet fleet =
       SimulatedFleet.withSeed(1, FleetLayout.of(6).withSmallSettings());
@@ -49,11 +52,11 @@ class ProgressTest {
     SimulatedBoard board = fleet.createBoard("north", D, E, F);
     SimulatedBoard filler = fleet.createBoard("filler", A, B, D);
     fleet.restart(D);
-    // Which of the two takes over is a race, and no part of this story.
+    // Which of the two takes over is a race, and no part of this scenario.
     fleet.runUntil(() -> board.hasSequencer(E) || board.hasSequencer(F));
     ServerId passer = board.hasSequencer(E) ? E : F;
 
-    // The token is on its way home when home runs out of room to log it.
+    // The preferred sequencer runs out of disk space while the token is returning to it.
     fleet.runUntil(() -> D.equals(board.on(passer).replica().group().sequencer()));
     fleet.network().hold(E, D);
     fleet.network().hold(F, D);

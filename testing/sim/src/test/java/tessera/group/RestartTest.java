@@ -25,7 +25,9 @@ import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.Submission;
 import tessera.sim.world.SimulatedServer;
 
-/** Whose word is enough after restarts, and with disks that are old, empty or damaged. */
+/**
+ * Tests which members form a quorum after restarts, and with disks that are old, empty or damaged.
+ */
 final class RestartTest extends GroupScenario {
   @Test
   void aMajorityOfProvenMembersIsEnough() {
@@ -136,7 +138,7 @@ final class RestartTest extends GroupScenario {
     var edit = confirmVia(D);
     fleet.wipe(F);
     fleet.restart(F);
-    fleet.runUntil(board::isLevel);
+    fleet.runUntil(board::isCaughtUp);
 
     fleet.crash(D);
     fleet.runUntil(() -> board.hasView(E, F));
@@ -168,7 +170,7 @@ final class RestartTest extends GroupScenario {
 
     fleet.restart(fleet.serverIds().toArray(ServerId[]::new));
     assertThat(board.on(E).appliedEdits()).isEmpty(); // No disk knows yet that it was safe.
-    fleet.runUntil(board::isLevel);
+    fleet.runUntil(board::isCaughtUp);
 
     assertThat(board.on(E).appliedEdits()).containsExactly(edit.id());
     recover();
@@ -210,7 +212,7 @@ final class RestartTest extends GroupScenario {
     var edit = confirmVia(D);
 
     fleet.restart(board.roster().toArray(ServerId[]::new));
-    fleet.runUntil(board::isLevel);
+    fleet.runUntil(board::isCaughtUp);
 
     assertThat(count(QUORUM_INTACT) + count(QUORUM_WHOLE_ROSTER)).isOne();
     assertThat(board.on(I).appliedEdits()).containsExactly(edit.id());

@@ -9,7 +9,7 @@ import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
 import static tessera.sim.fleet.SimulatedFleet.G;
-import static tessera.sim.world.RarePath.QUORUM_DECREE;
+import static tessera.sim.world.RarePath.QUORUM_FORCED;
 import static tessera.sim.world.RarePath.REPLICAS_RETIRED;
 import static tessera.sim.world.RarePath.REPLICAS_REVIVED;
 import static tessera.sim.world.RarePath.ROSTERS_CARRIED_ON;
@@ -30,7 +30,10 @@ import tessera.group.api.Group;
 import tessera.sim.fleet.Submission;
 import tessera.sim.world.SimulatedServer;
 
-/** The board starts on D, E and F. G is the one server that holds nothing, and so the newcomer. */
+/**
+ * Tests roster changes. The board starts on D, E and F. G is the only server that holds nothing, so
+ * it becomes the newcomer.
+ */
 final class RosterChangeTest extends GroupScenario {
   @BeforeEach
   void beginWithOneToSpare() {
@@ -166,7 +169,7 @@ final class RosterChangeTest extends GroupScenario {
     fleet.restart(G);
 
     fleet.runUntil(() -> board.hasView(F, G));
-    assertThat(count(QUORUM_DECREE)).isPositive();
+    assertThat(count(QUORUM_FORCED)).isPositive();
     assertThat(board.on(G).appliedEdits()).containsOnlyOnce(edit.id());
     recover();
   }
@@ -183,10 +186,10 @@ final class RosterChangeTest extends GroupScenario {
     network.hold(
         G, F); // F has answered the survey, which still waits for A. The order sticks here.
     fleet.runFor(AGES);
-    network.mend(G, A);
+    network.repair(G, A);
     order(loss);
     fleet.restart(D, E);
-    fleet.runUntil(() -> board.roster().size() == 3 && board.isLevel());
+    fleet.runUntil(() -> board.roster().size() == 3 && board.isCaughtUp());
     long epoch = board.epoch();
 
     board.roster().stream()
@@ -194,7 +197,7 @@ final class RosterChangeTest extends GroupScenario {
         .forEach(other -> network.cut(F, other));
     confirmVia(board.roster().get(1));
     fleet.runUntil(() -> board.on(F).status() == Group.Status.STALLED);
-    network.mend(G, F);
+    network.repair(G, F);
     fleet.runFor(AGES);
 
     assertThat(board.on(F).replica().group().roster().epoch()).isEqualTo(epoch);

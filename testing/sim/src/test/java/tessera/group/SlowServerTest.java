@@ -22,7 +22,7 @@ import tessera.base.ServerId;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.SimulatedFleet;
 
-/** A server that answers its heartbeats, but can't keep up, or has just woken. */
+/** Tests a server that answers heartbeats but cannot keep up, or has just resumed from a pause. */
 final class SlowServerTest extends GroupScenario {
   /** A tenth of what {@link #keepBusy} sends. */
   private static final long NARROW_BYTES = 40_000;
@@ -76,7 +76,7 @@ final class SlowServerTest extends GroupScenario {
     network.narrow(D, NARROW_BYTES);
     keepBusy(ofSeconds(4));
 
-    // A has never forwarded to this board, so it would begin with D, the token's home.
+    // A has never forwarded to this board, so it would begin with D, the preferred sequencer.
     assertThat(timeOf(() -> confirmVia(A))).isLessThan(MOMENT);
   }
 

@@ -21,7 +21,7 @@ import tessera.group.api.Group;
 import tessera.group.api.GroupSettings;
 import tessera.sim.fleet.Submission;
 
-/** Members that are slow or empty, and what it costs the others to bring them level. */
+/** Tests how slow or empty members catch up, and what that costs the others. */
 final class StateTransferTest extends GroupScenario {
   private static final int NOTE_BYTES = 3_500;
 
@@ -33,7 +33,7 @@ final class StateTransferTest extends GroupScenario {
     assertThat(fleet.server(D).metric("group_unstable_bytes")).isZero();
 
     fleet.resume(F);
-    fleet.runUntil(board::isLevel);
+    fleet.runUntil(board::isCaughtUp);
 
     assertThat(count(F, TAIL_ENTRIES_FETCHED)).isGreaterThan(50);
     assertThat(count(F, SNAPSHOTS_INSTALLED)).isZero();
@@ -47,7 +47,7 @@ final class StateTransferTest extends GroupScenario {
 
     // E and F begin a view, for which F needs that edit.
     network.cut(D, E);
-    network.mend(E, F);
+    network.repair(E, F);
     fleet.runFor(AGES);
     assertThat(board.on(F).appliedEdits()).isEmpty();
 
@@ -61,7 +61,7 @@ final class StateTransferTest extends GroupScenario {
     Submission edit = deliverOnlyAtEAndDamageItsRecord();
     fleet.pause(D);
     network.cut(D, E);
-    network.mend(E, F);
+    network.repair(E, F);
     fleet.runFor(AGES);
     assertThat(board.on(F).appliedEdits()).isEmpty();
 
@@ -92,7 +92,7 @@ final class StateTransferTest extends GroupScenario {
     fleet.runUntil(() -> hasLoggedAsSequencer(E, E));
 
     // F needs many seconds to fetch up to the cut, while D has it all.
-    network.mend(D, E);
+    network.repair(D, E);
     Submission edit = submitVia(E);
     fleet.runFor(ofSeconds(2));
 
@@ -138,7 +138,7 @@ final class StateTransferTest extends GroupScenario {
     var edit = confirmVia(D);
 
     fleet.resume(F);
-    fleet.runUntil(board::isLevel);
+    fleet.runUntil(board::isCaughtUp);
     edit.resendVia(F);
     fleet.runFor(MOMENT);
 
@@ -159,7 +159,7 @@ final class StateTransferTest extends GroupScenario {
     fallBehind(F);
     fleet.resume(F);
     runUntilNext(F, SNAPSHOTS_INSTALLED);
-    fleet.runUntil(board::isLevel);
+    fleet.runUntil(board::isCaughtUp);
     fleet.runFor(ofSeconds(1));
     fleet.restart(F);
 
@@ -276,6 +276,6 @@ final class StateTransferTest extends GroupScenario {
     network.hold(D, F); // So that F hears of the follower no later than of the sequencer.
     fleet.restart(F);
     fleet.runUntil(() -> fleet.server(E).metric("group_unstable_bytes") > NOTE_BYTES);
-    network.mend(D, F);
+    network.repair(D, F);
   }
 }

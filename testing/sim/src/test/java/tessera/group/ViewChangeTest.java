@@ -23,7 +23,10 @@ import tessera.api.Answer;
 import tessera.base.ServerId;
 import tessera.group.api.Group;
 
-/** Propose, wedge, recheck, cut, flush and install, each with the failure that it is there for. */
+/**
+ * Tests each phase of a view change (propose, wedge, recheck, cut, flush and install) with the
+ * failure that it guards against.
+ */
 final class ViewChangeTest extends GroupScenario {
   @Test
   void aConfirmedEditOutlivesItsSequencer() {
@@ -99,7 +102,7 @@ final class ViewChangeTest extends GroupScenario {
     var inItsPlace = confirmVia(E);
 
     network.heal();
-    fleet.runUntil(() -> board.seq() == 2 && board.isLevel());
+    fleet.runUntil(() -> board.seq() == 2 && board.isCaughtUp());
 
     assertThat(count(D, SUFFIXES_DROPPED)).isOne();
     assertThat(board.on(D).appliedEdits()).containsExactly(inItsPlace.id(), leftOut.id());
@@ -149,7 +152,7 @@ final class ViewChangeTest extends GroupScenario {
     network.hold(F, E);
     fleet.runFor(MOMENT); // F has reported a log without the edit.
 
-    network.mend(D, F);
+    network.repair(D, F);
     fleet.runFor(ofMillis(250));
     assertThat(board.seq()).isZero();
 
@@ -164,7 +167,7 @@ final class ViewChangeTest extends GroupScenario {
   void recheckKeepsAStaleReportAndAWipedDiskFromLosingAnEdit() {
     beginWithENextInLine();
     // E proposes view 6. Only F hears of it, reports, and loses its disk.
-    // D's links are held and not cut, so that they work at once when mended,
+    // D's links are held and not cut, so that they work at once when repaired,
     // before it is G's turn to propose.
     for (ServerId member : List.of(F, G, H)) {
       network.hold(D, member);
@@ -178,7 +181,7 @@ final class ViewChangeTest extends GroupScenario {
     network.cut(E, F);
     fleet.wipe(F);
     // D's first proposal must succeed, since its second would be above 6. So F returns last.
-    Stream.of(F, G, H).forEach(member -> network.mend(D, member));
+    Stream.of(F, G, H).forEach(member -> network.repair(D, member));
     fleet.runUntil(
         () -> Stream.of(D, G, H).allMatch(id -> board.on(id).status() == Group.Status.MEMBER));
     // The others take F into a view below 6, where it helps to confirm an edit that G lacks.
@@ -189,7 +192,7 @@ final class ViewChangeTest extends GroupScenario {
     var edit = confirmVia(board.sequencer().filter(server -> !server.equals(G)).orElse(D));
 
     // With G's report E has three, and none of them knows of the edit.
-    network.mend(E, G);
+    network.repair(E, G);
     fleet.resume(E);
     fleet.runFor(ofSeconds(1));
 
@@ -212,7 +215,7 @@ final class ViewChangeTest extends GroupScenario {
 
     fleet.server(H).stallDisk(false);
     runUntilNext(E, RECHECKS_RESTARTED);
-    network.mend(E, F);
+    network.repair(E, F);
     fleet.runUntil(() -> board.hasView(E, F, G, H));
 
     assertThat(count(VIEWS_PROPOSED)).isOne();
@@ -248,7 +251,7 @@ final class ViewChangeTest extends GroupScenario {
 
     network.heal();
     fleet.restart(D, E, F);
-    fleet.runUntil(board::isLevel);
+    fleet.runUntil(board::isCaughtUp);
 
     assertThat(board.on(F).seq()).isEqualTo(16);
     recover();

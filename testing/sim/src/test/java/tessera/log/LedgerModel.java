@@ -6,7 +6,10 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** A ledger as its Javadoc describes it, on a disk so large that no record is ever given up. */
+/**
+ * A reference model of a ledger, written from its Javadoc, on a disk so large that no record is
+ * ever reclaimed.
+ */
 record LedgerModel(
     @Nullable String state,
     boolean damaged,

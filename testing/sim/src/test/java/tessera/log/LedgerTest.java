@@ -12,7 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import tessera.log.Log.Namespace;
 
-/** Writing, syncing and reading on a disk that behaves. */
+/** Tests writing, syncing and reading on a disk without faults. */
 final class LedgerTest {
   private final LogFixture rig = new LogFixture(1, LogSettings.small());
 

@@ -16,7 +16,9 @@ import tessera.runtime.Clock;
 import tessera.sim.world.ScenarioSeed;
 import tessera.sim.world.SimulatedDisk;
 
-/** One log on a simulated disk, and the turns of the server that would own it. */
+/**
+ * A log on a simulated disk, with a stand-in for the event loop of the server that would own it.
+ */
 final class LogFixture {
   private record Event(long nanos, long order, Runnable action) {}
 

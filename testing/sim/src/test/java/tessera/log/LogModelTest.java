@@ -16,8 +16,8 @@ import org.junit.jupiter.api.Test;
 import tessera.log.Log.Namespace;
 
 /**
- * Random operations and faults, against a model. {@code -Dlog.seeds=N} runs more seeds, and {@code
- * -Dlog.firstSeed=S} starts at another.
+ * Tests the log against a model, with random operations and faults. {@code -Dlog.seeds=N} runs more
+ * seeds, and {@code -Dlog.firstSeed=S} sets the first seed.
  */
 final class LogModelTest {
   @Test

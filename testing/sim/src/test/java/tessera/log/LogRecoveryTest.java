@@ -14,7 +14,7 @@ import tessera.base.UnknownFormatException;
 import tessera.log.Log.Namespace;
 import tessera.sim.world.SimulatedDisk;
 
-/** Torn writes, and disks that lie. */
+/** Tests the log's recovery from torn writes and from corrupt disks. */
 final class LogRecoveryTest {
   private static final int SEGMENT_BYTES = LogSettings.small().segmentBytes();
 

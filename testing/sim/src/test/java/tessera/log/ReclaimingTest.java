@@ -11,7 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import tessera.log.Log.Namespace;
 
-/** The disk budget, and a disk that is full. */
+/** Tests how the log keeps to its disk budget and handles a full disk. */
 final class ReclaimingTest {
   private static final LogSettings SETTINGS = LogSettings.small();
   private static final long BUDGET = SETTINGS.budgetBytes();

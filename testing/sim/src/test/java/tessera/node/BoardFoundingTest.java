@@ -105,8 +105,8 @@ class BoardFoundingTest {
         () -> fleet.server(D).metric("replicas") == 1 && fleet.server(E).metric("replicas") == 1);
 
     fleet.network().partition(List.of(D, E, F));
-    fleet.network().mend(D, E);
-    fleet.network().mend(D, F);
+    fleet.network().repair(D, E);
+    fleet.network().repair(D, F);
     fleet.runFor(Duration.ofSeconds(1));
 
     assertThat(fleet.server(D).service().replicas().next())

@@ -14,7 +14,10 @@ import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.world.RarePath;
 
-/** One wrong copy of the directory must not spread to the servers that mirror it, or end them. */
+/**
+ * Tests that one corrupt replica of the directory neither spreads to the servers that mirror it nor
+ * stops them.
+ */
 class DivergedDirectoryTest {
   /** A, B and C hold the directory. */
   private final SimulatedFleet fleet = SimulatedFleet.withSeed(1, FleetLayout.of(6));

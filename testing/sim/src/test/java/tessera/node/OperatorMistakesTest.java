@@ -30,8 +30,8 @@ import tessera.sim.world.SimulatedDisk;
 import tessera.sim.world.World;
 
 /**
- * Servers started with the wrong folder or name. The simulated fleet knows each server by one name
- * and one address, so these stories run their nodes on a plain network of their own.
+ * Tests servers that are started with the wrong folder or name. The simulated fleet gives each
+ * server one name and one address, so these tests run their nodes on a simple network of their own.
  */
 class OperatorMistakesTest {
   private static final long TURN_NANOS = MILLISECONDS.toNanos(1);

@@ -27,7 +27,8 @@ import tessera.sim.fleet.Submission;
 import tessera.sim.world.SimulatedServer;
 
 /**
- * Every server is restarted in turn under edits and moves, the next as soon as the last is ready.
+ * Tests a rolling restart under edits and moves. Each server is restarted as soon as the previous
+ * one is ready.
  */
 final class RollingRestartTest {
   private static final Duration LIMIT = ofMillis(250);

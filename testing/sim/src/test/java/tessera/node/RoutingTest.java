@@ -32,7 +32,8 @@ import tessera.sim.fleet.SimulatedWatch;
 import tessera.sim.fleet.Submission;
 
 /**
- * The board is on D, E and F. The client is at G, which holds nothing, and tries each edit once.
+ * Tests the routing of requests. The board is on D, E and F. The client connects to G, which holds
+ * no replica, and tries each edit once.
  */
 class RoutingTest {
   private final SimulatedFleet fleet = SimulatedFleet.withSeed(1, FleetLayout.of(7));
@@ -188,7 +189,7 @@ class RoutingTest {
       small.runUntil(small.planner("omar").submit(south)::isConfirmed);
     }
     small.restart(C);
-    small.runUntil(() -> south.isLevel() && small.server(C).service().isReady());
+    small.runUntil(() -> south.isCaughtUp() && small.server(C).service().isReady());
 
     Submission history = small.planner("omar").via(C).withAttempts(1).history(south, 0, 2);
     long forwarded = small.server(C).metric("requests_forwarded_total");
@@ -209,7 +210,7 @@ class RoutingTest {
       fleet.runUntil(fleet.planner("omar").submit(board)::isConfirmed);
       fleet.runUntil(watch::isUpToDate);
       fleet.restart(member);
-      fleet.runUntil(board::isLevel);
+      fleet.runUntil(board::isCaughtUp);
     }
 
     assertThat(watch.events()).filteredOn(Event.Snapshot.class::isInstance).hasSize(1);

@@ -7,8 +7,8 @@ import java.io.IOException;
 import org.junit.jupiter.api.Test;
 
 /**
- * Hunting the bugs in {@code testing/sim/bugs} takes minutes, so a build only keeps them from
- * rotting.
+ * Checks only that the planted bugs in {@code testing/sim/bugs} are not stale, because detecting
+ * them takes minutes.
  */
 final class PlantedBugsTest {
   @Test

@@ -23,7 +23,7 @@ import tessera.sim.world.ScenarioSeed;
 import tessera.sim.world.TraceLogging;
 
 /**
- * Runs the scenarios on one seed after another. The seed is a system property, so {@code
+ * Runs the scenario tests with one seed after another. The seed is a system property, so {@code
  * testing/sim/scenarios} starts one such process for each core.
  */
 public final class ScenarioRunner implements TestExecutionListener {

@@ -116,9 +116,9 @@ public record Roster(long epoch, List<ServerId> servers, boolean isDecreed) {
   }
 
   /**
-   * It skips an era for each server that ranks before the first survivor. If operators on both
-   * sides of a partition decree on this roster, the two eras therefore differ, and the later one
-   * prevails.
+   * Returns the roster of a forced reconfiguration. It skips one era for each server that ranks
+   * before the first survivor. If operators on both sides of a partition force this roster, the two
+   * eras therefore differ, and the later one prevails.
    */
   public Roster forcedTo(List<ServerId> survivors, long knownEpoch) {
     long eras = 1 + servers.stream().takeWhile(server -> !survivors.contains(server)).count();

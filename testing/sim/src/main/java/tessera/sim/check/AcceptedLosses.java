@@ -20,11 +20,11 @@ import tessera.group.api.Roster;
 import tessera.group.api.View;
 
 /**
- * Decides what an accepted loss may take back, and tells the other checkers to forget just that.
+ * Decides what an accepted loss may roll back, and tells the other checkers to forget exactly that.
  *
- * <p>A group's order may be contradicted only by the survivors of an operator's decree, and only
- * until they have delivered the decree's view. No server that the operator did not name may hold
- * what is lost. The order that was lost must never serve a client again.
+ * <p>Only the survivors of a forced reconfiguration may contradict a group's order, and only until
+ * they have delivered its view. No server that the operator did not name may hold what is lost. The
+ * lost order must never serve a client again.
  */
 public final class AcceptedLosses implements Observer {
   private static final String PROMISE = "accept-loss loses only what the lost servers alone held";
@@ -33,7 +33,10 @@ public final class AcceptedLosses implements Observer {
   /** One delivery, and how many writes had been synced when its view was first delivered. */
   private record Delivery(Object content, Tag tag, int writesBeforeView) {}
 
-  /** Replicas that go by a roster from before this era may hold more than what was kept. */
+  /**
+   * A point at which the order forked. Replicas that use a roster from before this era may hold
+   * more than was kept.
+   */
   private record Fork(List<ServerId> survivors, int era, long position, long seq) {}
 
   private record Write(ServerId server, byte[] bytes) {}
@@ -45,12 +48,12 @@ public final class AcceptedLosses implements Observer {
     final Map<ServerId, Long> seqs = new HashMap<>();
     final List<Fork> forks = new ArrayList<>();
 
-    /** Those of a decree whose view is yet to be delivered. */
+    /** The survivors of a forced reconfiguration whose view has not been delivered yet. */
     List<ServerId> survivors = List.of();
 
     String board = "";
     int era;
-    int writesBeforeDecree;
+    int writesBeforeForcing;
     int writesBeforeView;
   }
 
@@ -63,15 +66,15 @@ public final class AcceptedLosses implements Observer {
   /** The commands that may have taken effect, by call. */
   private final Map<Integer, Command.AcceptLoss> commands = new HashMap<>();
 
-  /** It must be told of each event before the other checkers are. */
+  /** Creates the checker, which must receive each event before the other checkers do. */
   public AcceptedLosses(Consumer<Consumer<Observer>> everyone) {
     this.everyone = everyone;
   }
 
   /**
-   * Whether a replica that has come to this position or {@code seq} has followed an order that was
-   * lost, as one does that recovers from a disk which was declared lost. The checkers are then told
-   * nothing of what it delivers.
+   * Returns whether a replica at this position or {@code seq} has followed an order that was lost,
+   * as happens when it recovers from a disk that was declared lost. Its deliveries are then hidden
+   * from the checkers.
    */
   public boolean isOnLostOrder(ReplicaId copy, Roster believed, long position, long seq) {
     for (Fork fork : order(copy.group()).forks) {
@@ -84,7 +87,7 @@ public final class AcceptedLosses implements Observer {
     return onLostOrder.contains(copy);
   }
 
-  /** How often a group has gone on without something that it had delivered. */
+  /** Returns how often a group has continued without something that it had delivered. */
   public long count() {
     return orders.values().stream().mapToLong(order -> order.forks.size()).sum();
   }
@@ -109,10 +112,10 @@ public final class AcceptedLosses implements Observer {
   }
 
   @Override
-  public void onDecreed(ReplicaId copy, List<ServerId> survivors) {
+  public void onForcedReconfiguration(ReplicaId copy, List<ServerId> survivors) {
     Order order = order(copy.group());
     if (order.survivors.isEmpty()) {
-      order.writesBeforeDecree = writes.size();
+      order.writesBeforeForcing = writes.size();
     }
     order.survivors = survivors;
   }
@@ -226,7 +229,7 @@ public final class AcceptedLosses implements Observer {
             .anyMatch(earlier -> earlier.tag.equals(tag))) {
       return;
     }
-    for (int index = firstLost.writesBeforeView; index < order.writesBeforeDecree; index++) {
+    for (int index = firstLost.writesBeforeView; index < order.writesBeforeForcing; index++) {
       Write write = writes.get(index);
       require(
           !order.survivors.contains(write.server)

@@ -9,8 +9,8 @@ import tessera.api.Answer;
 import tessera.api.Request;
 
 /**
- * Promise 4: a multi-board edit that is confirmed is applied on all of its boards, and so is, by
- * the time that the fleet is at rest, one that any board has applied.
+ * Checks promise 4: a confirmed multi-board edit is applied on all of its boards. An edit that any
+ * board has applied must also be applied on all of them by the time the fleet has settled.
  */
 final class AllOrNone implements Observer {
   private static final String PROMISE =
@@ -18,7 +18,7 @@ final class AllOrNone implements Observer {
 
   private final ReferenceHistory reference;
 
-  /** Of each edit that some board has applied, the boards that have not. */
+  /** For each edit that some board has applied, the boards that have not. */
   private final Map<Tag, List<String>> lacking = new LinkedHashMap<>();
 
   AllOrNone(ReferenceHistory reference) {

@@ -10,8 +10,8 @@ import tessera.base.ServerId;
 import tessera.group.api.GroupId;
 
 /**
- * Promise 6: before a replica answers, it has all that its group had applied when its server
- * started. An old disk looks like a good one, so this is asked after every start.
+ * Checks promise 6: before a replica answers, it has everything that its group had applied when its
+ * server started. An old disk looks like a good one, so this is checked after every start.
  */
 final class CatchUpFirst implements Observer {
   private static final String PROMISE =
@@ -28,44 +28,46 @@ final class CatchUpFirst implements Observer {
   }
 
   @Override
-  public void onStarted(ServerId server, int life) {
+  public void onStarted(ServerId server, int incarnation) {
     furthestSeqAtStart.put(server, new HashMap<>(furthestSeq));
   }
 
   @Override
   public void onOrderDestroyed(GroupId group, long position, long seq) {
     Stream.concat(Stream.of(furthestSeq), furthestSeqAtStart.values().stream())
-        .forEach(seqs -> seqs.computeIfPresent(group, (unused, owed) -> Math.min(owed, seq)));
+        .forEach(
+            seqs ->
+                seqs.computeIfPresent(group, (unused, requiredSeq) -> Math.min(requiredSeq, seq)));
   }
 
   @Override
   public void onServing(ReplicaId copy, long seq) {
-    long owed = owed(copy.server(), copy.group());
+    long requiredSeq = requiredSeq(copy.server(), copy.group());
     require(
-        seq >= owed,
+        seq >= requiredSeq,
         PROMISE,
         "%s serves at seq %d, though %d was applied before it started",
         copy,
         seq,
-        owed);
+        requiredSeq);
   }
 
   @Override
   public void onShown(Watcher watcher, Event event) {
     GroupId group = groups.get(watcher.board());
     if (watcher.local() && group != null && event instanceof Event.Snapshot snapshot) {
-      long owed = owed(watcher.server(), group);
+      long requiredSeq = requiredSeq(watcher.server(), group);
       require(
-          snapshot.seq() >= owed,
+          snapshot.seq() >= requiredSeq,
           PROMISE,
           "%s was shown seq %d, though %d was applied before that server started",
           watcher,
           snapshot.seq(),
-          owed);
+          requiredSeq);
     }
   }
 
-  private long owed(ServerId server, GroupId group) {
+  private long requiredSeq(ServerId server, GroupId group) {
     return furthestSeqAtStart.getOrDefault(server, Map.of()).getOrDefault(group, 0L);
   }
 }

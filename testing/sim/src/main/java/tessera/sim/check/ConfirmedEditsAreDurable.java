@@ -11,9 +11,9 @@ import tessera.group.api.Roster;
 import tessera.group.api.View;
 
 /**
- * Promise 1, from both ends. No replica applies an edit, and so none can confirm it, before a
- * majority of the roster's disks have synced its very bytes. And after all the crashes, every
- * replica comes to rest with all that any of them ever applied.
+ * Checks promise 1 in two ways. No replica may apply an edit, and so none can confirm it, before a
+ * majority of the roster's disks have synced its exact bytes. After all the crashes, every replica
+ * must end with every edit that any replica ever applied.
  */
 final class ConfirmedEditsAreDurable implements Observer {
   private static final String PROMISE =
@@ -22,8 +22,10 @@ final class ConfirmedEditsAreDurable implements Observer {
   private final Map<ServerId, SyncedTags> synced = new HashMap<>();
   private final Map<GroupId, Roster> rosters = new HashMap<>();
 
-  /** Until a view takes a decree up, its survivors may deliver what only they hold. */
-  private final Map<GroupId, Roster> decrees = new HashMap<>();
+  /**
+   * Until a view adopts a forced reconfiguration, its survivors may deliver what only they hold.
+   */
+  private final Map<GroupId, Roster> forcedRosters = new HashMap<>();
 
   private final Map<GroupId, Long> furthestSeq = new HashMap<>();
 
@@ -35,7 +37,7 @@ final class ConfirmedEditsAreDurable implements Observer {
   @Override
   public void onBelieves(ReplicaId copy, Roster installed) {
     if (installed.isDecreed()) {
-      decrees.merge(copy.group(), installed, Roster::orLater);
+      forcedRosters.merge(copy.group(), installed, Roster::orLater);
     }
   }
 
@@ -76,8 +78,8 @@ final class ConfirmedEditsAreDurable implements Observer {
 
   private Roster rosterOf(ReplicaId copy) {
     Roster installed = rosters.getOrDefault(copy.group(), copy.roster());
-    Roster decree = decrees.get(copy.group());
-    return decree != null && decree.contains(copy.server()) ? installed.orLater(decree) : installed;
+    Roster forced = forcedRosters.get(copy.group());
+    return forced != null && forced.contains(copy.server()) ? installed.orLater(forced) : installed;
   }
 
   private SyncedTags syncedOn(ServerId server) {

@@ -12,8 +12,9 @@ import tessera.api.Request;
 import tessera.group.api.GroupId;
 
 /**
- * Once an operator is told that a board is gone, its group applies nothing new, and no request sent
- * afterwards is given a default read of it. Nor is a board of that name made again.
+ * Checks that deletion is permanent. Once an operator is told that a board is gone, its group
+ * applies nothing new, no later request gets a default read of it, and no board of that name is
+ * created again.
  */
 final class DeletedForGood implements Observer {
   private static final String PROMISE = "a deleted board confirms nothing";

@@ -6,7 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** All that an edit could be said to touch: calls by name, and equipment over time. */
+/** Everything that an edit might touch: port calls by name, and equipment over time intervals. */
 final class EditFootprint {
   private record Use(Object equipment, long start, long end) {}
 

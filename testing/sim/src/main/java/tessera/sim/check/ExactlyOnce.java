@@ -13,8 +13,8 @@ import tessera.api.Request;
 import tessera.group.api.GroupId;
 
 /**
- * However often and wherever an edit is sent, it is applied at most once and has one final outcome,
- * and an attempt that was refused or invalid has no effect.
+ * Checks that an edit is applied at most once and has one final outcome, however often and wherever
+ * it is sent, and that a refused or invalid attempt has no effect.
  */
 final class ExactlyOnce implements Observer {
   private static final String PROMISE = "an edit takes effect at most once, and has one outcome";
@@ -22,12 +22,12 @@ final class ExactlyOnce implements Observer {
 
   /** What is known of one edit. */
   private static final class Fate {
-    /** Attempts that were not turned away and, once it is applied, were sent before that. */
+    /** The attempts that were not refused and, if the edit is applied, were sent before that. */
     final Set<Integer> possibleCauses = new HashSet<>();
 
     final Map<String, Long> appliedAt = new HashMap<>();
 
-    /** The attempts that were not turned away, whenever they were sent. */
+    /** The attempts that were not refused, whenever they were sent. */
     final Set<Integer> attempts = new HashSet<>();
 
     /** Where each group first delivered it. */
@@ -60,7 +60,7 @@ final class ExactlyOnce implements Observer {
     fate(Tag.firstIn(message)).positions.putIfAbsent(copy.group(), position);
   }
 
-  /** An edit that was judged only in the part of the order that is lost may be judged afresh. */
+  /** An edit that was decided only in the lost part of the order may be decided again. */
   @Override
   public void onOrderDestroyed(GroupId group, long position, long seq) {
     String board = reference.boardOf(group).orElse("");

@@ -9,7 +9,10 @@ import java.util.Set;
 import tessera.api.Answer;
 import tessera.api.Request;
 
-/** A board that was announced or edited is never founded again, and no two boards share a group. */
+/**
+ * Checks that a board that was announced or edited is never founded again, and that no two boards
+ * share a group.
+ */
 final class FoundedOnce implements Observer {
   private static final String PROMISE = "a board is founded once";
   private static final String UNIQUE = "a group is given to one board only";

@@ -10,7 +10,10 @@ import tessera.api.Answer;
 import tessera.api.Event;
 import tessera.api.Request;
 
-/** Between snapshots a watcher's {@code seq} has no gap and no repeat, and it never goes back. */
+/**
+ * Checks that, between snapshots, a watcher's {@code seq} has no gap or repeat, and that it never
+ * decreases.
+ */
 final class GaplessWatches implements Observer {
   private static final String PROMISE = "watches and history have no gap and no repeat";
   private static final long NOTHING_YET = -1;

@@ -22,8 +22,9 @@ import tessera.group.api.GroupId;
 import tessera.group.api.Roster;
 
 /**
- * {@code invalid} tells a client to give up, so it must be deserved. Simulated requests are all
- * well formed and allowed, which leaves few excuses: above all, no 404 after a 201.
+ * Checks that every {@code invalid} answer is justified, because it tells a client to give up.
+ * Simulated requests are all well formed and authorised, so few justifications exist. In
+ * particular, a 404 must never follow a 201.
  */
 public final class HonestErrors implements Observer {
   /** What a true wall clock reads when a simulation begins. */
@@ -34,9 +35,11 @@ public final class HonestErrors implements Observer {
   private static final long KEPT_NANOS = 600_000_000_000L;
   private static final long AHEAD_MILLIS = 60_000;
 
-  private record Seat(ServerId server, GroupId group) {}
+  private record ServerGroup(ServerId server, GroupId group) {}
 
-  /** What the clocks have done since an edit was made. What they did before is no excuse. */
+  /**
+   * What the clocks have done since an edit was made. Earlier clock faults do not justify an error.
+   */
   private final class Lifetime {
     private final long startNanos = stopwatchNanos();
     private long fastestClockMillis;
@@ -70,7 +73,7 @@ public final class HonestErrors implements Observer {
   /** For each attempt that was sent without {@code at}, the one that its server gave it. */
   private final IdentityHashMap<Request, Long> stamps = new IdentityHashMap<>();
 
-  private final Set<Seat> members = new HashSet<>();
+  private final Set<ServerGroup> members = new HashSet<>();
 
   private long slowestClockMillis;
   private long lapsedNanos;
@@ -127,22 +130,22 @@ public final class HonestErrors implements Observer {
 
   @Override
   public void onStatus(ReplicaId copy, Group.Status status) {
-    var seat = new Seat(copy.server(), copy.group());
+    var serverGroup = new ServerGroup(copy.server(), copy.group());
     if (status == Group.Status.MEMBER) {
-      members.add(seat);
+      members.add(serverGroup);
     } else {
-      members.remove(seat);
+      members.remove(serverGroup);
     }
   }
 
   @Override
   public void onRetired(ReplicaId copy, Roster installed) {
-    members.remove(new Seat(copy.server(), copy.group()));
+    members.remove(new ServerGroup(copy.server(), copy.group()));
   }
 
   @Override
   public void onCrashed(ServerId server) {
-    members.removeIf(seat -> seat.server().equals(server));
+    members.removeIf(serverGroup -> serverGroup.server().equals(server));
   }
 
   @Override
@@ -154,7 +157,7 @@ public final class HonestErrors implements Observer {
   public void onAnswered(Call call, Answer answer) {
     if (call.request() instanceof Command.Delete delete
         && (answer instanceof Answer.Refused || answer instanceof Answer.Invalid)) {
-      // It had no effect, and so excuses nothing: not even its own 404.
+      // It had no effect, so it justifies no error, not even its own 404.
       deletions.computeIfPresent(delete.board(), (unused, count) -> Math.max(0, count - 1));
     }
     Set<String> boards = boundToExist(call.id());
@@ -182,10 +185,10 @@ public final class HonestErrors implements Observer {
     }
   }
 
-  /** A server's mirror may show any former roster, but a working member knows better. */
+  /** A server's mirror may show any former roster, but a working member knows the current one. */
   private boolean mayBeOffRoster(String board, ServerId server) {
     return !reference.roster(board).orElseThrow().contains(server)
-        || (!members.contains(new Seat(server, reference.group(board).orElseThrow()))
+        || (!members.contains(new ServerGroup(server, reference.group(board).orElseThrow()))
             && reference.rostersOf(board).stream().anyMatch(roster -> !roster.contains(server)));
   }
 
@@ -244,7 +247,7 @@ public final class HonestErrors implements Observer {
       return reason == Answer.Invalid.Reason.CONFLICT && reference.isBoard(step.board());
     }
     if (call.request() instanceof Command command) {
-      // Whether the fleet could have carried it out is for each story to say.
+      // Each scenario decides for itself whether the fleet could have carried out the command.
       return !notFound || !boards.contains(boardOf(command));
     }
     return call.request() instanceof Request.CreateBoard create

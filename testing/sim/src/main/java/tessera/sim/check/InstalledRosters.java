@@ -19,14 +19,14 @@ import tessera.group.api.Roster;
 import tessera.group.api.View;
 
 /**
- * Promise 1 for the view that changes a roster. It is delivered only once a majority of the former
- * roster and a majority of the next have synced its very bytes, and a newcomer that it rests on
- * does not erase them. No replica takes a roster for installed before that, unless an operator
- * decreed it. No sound disk goes back to a roster that it knew to be over, even once its replica is
- * erased.
+ * Checks promise 1 for a view that changes a roster. The view is delivered only after a majority of
+ * the former roster and a majority of the next have synced its exact bytes, and a newcomer that it
+ * depends on does not erase them. No replica treats a roster as installed before that, unless an
+ * operator forced it. No healthy disk returns to a roster that it knew to be superseded, even after
+ * its replica is erased.
  *
- * <p>Breaking any of these loses an edit only together with a bad disk and further view changes, so
- * they are judged here, where they are broken.
+ * <p>Breaking one of these rules loses an edit only in combination with a bad disk and further view
+ * changes, so the rules are checked directly.
  */
 final class InstalledRosters implements Observer {
   private static final String JOINT = "a roster is installed by a majority of both";
@@ -36,7 +36,7 @@ final class InstalledRosters implements Observer {
 
   private record Link(GroupId group, long epoch) {}
 
-  private record Decree(GroupId group, List<ServerId> survivors) {}
+  private record ForcedRoster(GroupId group, List<ServerId> survivors) {}
 
   private record Holder(GroupId group, ServerId server) {}
 
@@ -64,13 +64,18 @@ final class InstalledRosters implements Observer {
   private final Map<Holder, Long> rememberedEpochs = new HashMap<>();
   private final Map<Link, Installation> installations = new HashMap<>();
 
-  /** Their tombstones are dropped, and a stale peer may open them again for a while. */
+  /**
+   * The deleted groups. Their tombstones are dropped, and a stale peer may reopen them for a while.
+   */
   private final Set<GroupId> deleted = new HashSet<>();
 
-  /** What operators have decreed in the turn under way, which must take effect in it. */
-  private final Set<Decree> ordered = new HashSet<>();
+  /**
+   * The reconfigurations that operators have forced in the current turn, which must take effect in
+   * it.
+   */
+  private final Set<ForcedRoster> ordered = new HashSet<>();
 
-  private final Map<GroupId, Set<Roster>> decrees = new HashMap<>();
+  private final Map<GroupId, Set<Roster>> forcedRosters = new HashMap<>();
   private final Map<GroupId, Long> deliveredEpochs = new HashMap<>();
 
   private final ReferenceHistory reference;
@@ -104,8 +109,8 @@ final class InstalledRosters implements Observer {
   }
 
   @Override
-  public void onDecreed(ReplicaId copy, List<ServerId> survivors) {
-    ordered.add(new Decree(copy.group(), survivors));
+  public void onForcedReconfiguration(ReplicaId copy, List<ServerId> survivors) {
+    ordered.add(new ForcedRoster(copy.group(), survivors));
   }
 
   @Override
@@ -133,24 +138,26 @@ final class InstalledRosters implements Observer {
   }
 
   /**
-   * Until a decree's own view is delivered, its survivors may deliver those that only they hold.
+   * Until a forced reconfiguration's own view is delivered, its survivors may deliver views that
+   * only they hold.
    */
   private boolean isSalvaged(ReplicaId copy, View view) {
-    return decreesOf(copy.group()).stream()
-        .filter(decree -> decree.contains(copy.server()))
-        .filter(decree -> deliveredEpochs.getOrDefault(copy.group(), 0L) < decree.epoch())
-        .flatMap(decree -> decree.servers().stream())
+    return forcedRostersOf(copy.group()).stream()
+        .filter(forced -> forced.contains(copy.server()))
+        .filter(forced -> deliveredEpochs.getOrDefault(copy.group(), 0L) < forced.epoch())
+        .flatMap(forced -> forced.servers().stream())
         .anyMatch(survivor -> hasKeptItsWord(new Holder(copy.group(), survivor), view));
   }
 
   @Override
   public void onBelieves(ReplicaId copy, Roster installed) {
-    if (installed.isDecreed() && ordered.contains(new Decree(copy.group(), installed.servers()))) {
-      decreesOf(copy.group()).add(installed);
+    if (installed.isDecreed()
+        && ordered.contains(new ForcedRoster(copy.group(), installed.servers()))) {
+      forcedRostersOf(copy.group()).add(installed);
     }
     require(
         installed.isDecreed()
-            ? decreesOf(copy.group()).contains(installed)
+            ? forcedRostersOf(copy.group()).contains(installed)
             : installed.epoch() == 0
                 || installations.containsKey(new Link(copy.group(), installed.epoch())),
         BELIEVED,
@@ -204,13 +211,14 @@ final class InstalledRosters implements Observer {
   }
 
   /**
-   * Whether a decree that is later than the roster which it was opened with has left it out, or may
-   * have for all that it can tell, because a bad disk has taken it back to before that decree.
+   * Returns whether a forced reconfiguration that is later than the replica's initial roster has
+   * excluded it, or might have as far as it can tell, because a bad disk has rolled it back to
+   * before that reconfiguration.
    */
   private boolean wasDeclaredLost(ReplicaId copy) {
-    return decreesOf(copy.group()).stream()
-        .filter(decree -> decree.epoch() > copy.roster().epoch())
-        .anyMatch(decree -> !decree.contains(copy.server()) || spoiled.containsKey(copy.server()));
+    return forcedRostersOf(copy.group()).stream()
+        .filter(forced -> forced.epoch() > copy.roster().epoch())
+        .anyMatch(forced -> !forced.contains(copy.server()) || spoiled.containsKey(copy.server()));
   }
 
   private Set<ServerId> holdersOf(GroupId group, View view) {
@@ -226,9 +234,10 @@ final class InstalledRosters implements Observer {
   }
 
   /**
-   * Whether it synced the view and has not erased it. What a bad disk took, it did not erase. What
-   * an old disk kept, recovery has read, and so reported as synced once more. From a damaged disk
-   * it also reads what it must then drop, for lack of what came before.
+   * Returns whether the holder synced the view and has not erased it. Data lost by a bad disk does
+   * not count as erased. Recovery reads what an old disk kept, and so reports it as synced again.
+   * From a damaged disk it also reads records that it must then drop because earlier ones are
+   * missing.
    */
   private boolean hasKeptItsWord(Holder holder, View view) {
     String record = recordOf(view);
@@ -248,9 +257,9 @@ final class InstalledRosters implements Observer {
   }
 
   /**
-   * Whether it knew the view to be installed when it erased its last copy of it, and has had a bad
-   * disk since. Only that may bring it back as a guest from before the view, which has nothing of
-   * the view left to erase.
+   * Returns whether the holder knew that the view was installed when it erased its last copy of it,
+   * and has had a bad disk since. Only that may bring it back as a learner from before the view,
+   * with nothing of the view left to erase.
    */
   private boolean wasReleased(Holder holder, View view) {
     int last = lastSync(holder.server(), recordOf(view), writesOf(holder.server()).size());
@@ -281,8 +290,8 @@ final class InstalledRosters implements Observer {
         && MajorityViews.isMajority(holders, view.roster());
   }
 
-  private Set<Roster> decreesOf(GroupId group) {
-    return decrees.computeIfAbsent(group, unused -> new HashSet<>());
+  private Set<Roster> forcedRostersOf(GroupId group) {
+    return forcedRosters.computeIfAbsent(group, unused -> new HashSet<>());
   }
 
   private List<byte[]> writesOf(ServerId server) {

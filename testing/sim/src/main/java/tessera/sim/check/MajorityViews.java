@@ -14,8 +14,8 @@ import tessera.group.api.Roster;
 import tessera.group.api.View;
 
 /**
- * Promise 5, seen from within: views hold a majority of the roster, their numbers grow, and the
- * rosters form one chain that changes by a server at a time.
+ * Checks promise 5 on the replicas: views contain a majority of the roster, view numbers increase,
+ * and the rosters form one chain that changes by one server at a time.
  */
 final class MajorityViews implements Observer {
   private static final String PROMISE = "promise 5, only a majority of the roster makes a view";
@@ -73,7 +73,9 @@ final class MajorityViews implements Observer {
     epochByPosition.getOrDefault(group, new TreeMap<>()).tailMap(position, false).clear();
   }
 
-  /** A majority of a roster that is over is no majority, and nor is one two changes ahead. */
+  /**
+   * A majority of a superseded roster does not count, nor does one of a roster two changes ahead.
+   */
   private void requireInTurn(ReplicaId copy, long position, View view) {
     var epochs = epochByPosition.computeIfAbsent(copy.group(), unused -> new TreeMap<>());
     Map.Entry<Long, Long> previous = epochs.lowerEntry(position);

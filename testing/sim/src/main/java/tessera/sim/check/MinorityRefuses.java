@@ -13,10 +13,10 @@ import tessera.base.ServerId;
 import tessera.group.api.Roster;
 
 /**
- * Promise 5, seen from outside: a side without a board's majority settles no new edit, however
- * often it is sent, and from two seconds into the partition refuses each one outright. With the
- * majorities of only some of an edit's boards, it may also reject the edit: as aborted, or for what
- * one of those boards says.
+ * Checks promise 5 as clients see it. A side of a partition without a board's majority decides no
+ * new edit, however often it is sent, and refuses each one immediately once the partition is two
+ * seconds old. A side with the majorities of only some of an edit's boards may also reject the
+ * edit, either as aborted or for a reason that one of those boards gives.
  */
 final class MinorityRefuses implements Observer {
   private static final String PROMISE = "promise 5, the minority side refuses edits";
@@ -30,7 +30,10 @@ final class MinorityRefuses implements Observer {
   private final Predicate<Request.Edit> mayBeStale;
   private final Set<Tag> everSent = new HashSet<>();
 
-  /** An older edit may rightly have an outcome on either side, and is not judged. */
+  /**
+   * The edits made during the partition. An older edit may validly have an outcome on either side,
+   * and is not checked.
+   */
   private final Set<Tag> newEdits = new HashSet<>();
 
   /** A resend may wait for an earlier attempt, so only a first one has to be refused. */

@@ -16,8 +16,9 @@ import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * The berth plan as the API's description has it, with no thought for speed: every edit copies the
- * plan and compares each pair of calls. Simulated plans stay far from being {@code full}.
+ * A reference model of the berth plan, written from the API's description without regard for speed:
+ * every edit copies the plan and compares each pair of calls. Simulated plans never come close to
+ * being {@code full}.
  */
 record NaivePlan(List<Object> berths, List<Object> cranes, Map<String, Map<String, Object>> calls) {
   /** The plan after an edit, if {@code objections}, every reason that could reject it, is empty. */
@@ -48,7 +49,10 @@ record NaivePlan(List<Object> berths, List<Object> cranes, Map<String, Map<Strin
     return new Outcome(objections.isEmpty() ? next : this, objections);
   }
 
-  /** What the operations name, and where the calls among that are before and after each. */
+  /**
+   * Returns what the operations name, and where each of those calls is before and after each
+   * operation.
+   */
   EditFootprint reach(byte[] opsJson) {
     var reach = new EditFootprint();
     var latest = new HashMap<>(calls);

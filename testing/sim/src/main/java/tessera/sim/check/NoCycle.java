@@ -15,8 +15,9 @@ import tessera.api.Answer;
 import tessera.api.Event;
 
 /**
- * Promise 4: the boards' orders of multi-board edits fit into one, and a read of several boards is
- * a cut of it. Two boards that disagree about two edits are the shortest cycle.
+ * Checks promise 4: the boards' orders of multi-board edits are consistent with one global order,
+ * and a read of several boards is a consistent cut of it. The shortest cycle is two boards that
+ * disagree about two edits.
  */
 final class NoCycle implements Observer {
   private static final String PROMISE = "promise 4, multi-board edits fit one order with no cycle";

@@ -10,8 +10,8 @@ import java.util.TreeMap;
 import tessera.group.api.GroupId;
 
 /**
- * A group delivers a message no more often than it was multicast. Boards pass over a second copy of
- * an edit, so no checker that looks only at edits would see this broken.
+ * Checks that a group delivers a message no more often than it was multicast. Boards ignore a
+ * duplicate edit, so a checker that looks only at edits would miss a violation.
  */
 final class NoDuplicates implements Observer {
   private static final String PROMISE = "a multicast is delivered at most once";

@@ -10,7 +10,7 @@ import tessera.group.api.GroupId;
 import tessera.group.api.Roster;
 import tessera.group.api.View;
 
-/** Is told of what happens in a simulation, as it happens. */
+/** Receives the events of a simulation as they happen. */
 public interface Observer {
   // What clients send and get.
 
@@ -62,9 +62,7 @@ public interface Observer {
   /** The snapshot just restored, from a peer or from the replica's own disk, was tampered with. */
   default void onRestoredTampered(ReplicaId copy) {}
 
-  /**
-   * How many of the server's replicas a majority has contradicted in this life, as of this turn.
-   */
+  /** Reports how many of this process's replicas a majority has contradicted, as of this turn. */
   default void onOutvoted(ServerId server, long replicas) {}
 
   default void onStatus(ReplicaId copy, Group.Status status) {}
@@ -72,27 +70,31 @@ public interface Observer {
   /** The replica has just ended the first turn in which it was willing to answer. */
   default void onServing(ReplicaId copy, long seq) {}
 
-  /** The replica has worked in a view in this life, and all that it logged for that is synced. */
+  /**
+   * The replica has worked in a view in this process, and all that it logged for that is synced.
+   */
   default void onFlushed(ReplicaId copy) {}
 
-  /** Where the replica stands once faults have stopped and the fleet is quiet. */
+  /** Reports the replica's {@code seq} once faults have stopped and the fleet is idle. */
   default void onAtRest(ReplicaId copy, long seq) {}
 
-  // What becomes of rosters and boards.
+  // Changes to rosters and boards.
 
   /** The replica is told that this roster should come next. */
   default void onIntended(ReplicaId copy, Roster next) {}
 
-  /** The replica takes an operator's word that only these servers are left. */
-  default void onDecreed(ReplicaId copy, List<ServerId> survivors) {}
+  /** The replica accepts an operator's declaration that only these servers are left. */
+  default void onForcedReconfiguration(ReplicaId copy, List<ServerId> survivors) {}
 
   /** Every copy of the group's order beyond this position and {@code seq} has been destroyed. */
   default void onOrderDestroyed(GroupId group, long position, long seq) {}
 
-  /** The replica has ended a turn taking this roster for installed. */
+  /** The replica has ended a turn in the belief that this roster is installed. */
   default void onBelieves(ReplicaId copy, Roster installed) {}
 
-  /** The replica's disk, or its tombstone, says that every roster below this epoch is over. */
+  /**
+   * The replica's disk, or its tombstone, records that every roster below this epoch is superseded.
+   */
   default void onRemembers(ReplicaId copy, long epoch) {}
 
   /** The replica has erased itself, believing this roster, which leaves it out, to be installed. */
@@ -103,7 +105,7 @@ public interface Observer {
 
   // What happens to servers.
 
-  default void onStarted(ServerId server, int life) {}
+  default void onStarted(ServerId server, int incarnation) {}
 
   default void onCrashed(ServerId server) {}
 

@@ -9,7 +9,10 @@ import tessera.app.StateHash;
 import tessera.group.api.GroupId;
 import tessera.group.api.View;
 
-/** Promise 2: the same entry at each position, and the same edit and hash at each {@code seq}. */
+/**
+ * Checks promise 2: replicas have the same entry at each position, and the same edit and hash at
+ * each {@code seq}.
+ */
 final class OneOrder implements Observer {
   private static final String PROMISE = "promise 2, all replicas apply one order";
 

@@ -3,11 +3,14 @@ package tessera.sim.check;
 import java.util.List;
 import java.util.function.LongSupplier;
 
-/** All the checkers. */
+/** The list of all checkers. */
 public final class Promises {
   private Promises() {}
 
-  /** The witness and those who judge by it, in the order in which they must be told of events. */
+  /**
+   * Returns the reference history and the checkers that use it, in the order in which they must
+   * receive events.
+   */
   public static List<Observer> checkers(ReferenceHistory reference, LongSupplier nanos) {
     var errors = new HonestErrors(reference, nanos);
     return List.of(

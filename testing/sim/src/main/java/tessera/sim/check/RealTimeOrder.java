@@ -14,8 +14,9 @@ import tessera.api.Request;
 import tessera.group.api.GroupId;
 
 /**
- * Edits and default reads come after everything that was confirmed, or shown by a default read,
- * before they were sent. An {@code atLeast} read is never older than it asked for.
+ * Checks that edits and default reads are ordered after everything that was confirmed, or shown by
+ * a default read, before they were sent. An {@code atLeast} read must never be older than it asked
+ * for.
  */
 final class RealTimeOrder implements Observer {
   private static final String PROMISE = "edits and default reads are linearizable";

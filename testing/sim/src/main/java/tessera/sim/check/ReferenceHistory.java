@@ -23,11 +23,11 @@ import tessera.group.api.Roster;
 import tessera.group.api.View;
 
 /**
- * Each board's history, as the first replica to get there applied it.
+ * Each board's history, as applied by the first replica to reach each point.
  *
  * <p>Searching for an order that explains the clients' record takes exponential time, while
- * checking a given one is linear. So the fleet names its order, and the checkers take nothing about
- * it on trust: it must be lawful, the same everywhere, and in keeping with all that clients saw.
+ * checking a given order is linear. The fleet therefore supplies its order, and the checkers verify
+ * it: it must be valid, identical on all replicas, and consistent with everything that clients saw.
  */
 public final class ReferenceHistory implements Observer {
   /** One applied edit, the view that it was applied in, and what the model makes of it. */
@@ -45,7 +45,7 @@ public final class ReferenceHistory implements Observer {
     final Map<Long, StateHash> hashBySeq = new HashMap<>();
     final TreeMap<Long, Roster> rosters = new TreeMap<>();
 
-    /** Those too, and decrees, which are in force before any view has them. */
+    /** Those rosters and also forced ones, which take effect before any view contains them. */
     final Set<Roster> believed = new HashSet<>();
   }
 
@@ -69,7 +69,7 @@ public final class ReferenceHistory implements Observer {
 
   @Override
   public void onCreated(ReplicaId copy, String board) {
-    // A founding that was given up may still get this far, but its group has a lower number.
+    // An abandoned founding may still get this far, but its group has a lower number.
     founders.merge(board, copy, (a, b) -> a.group().number() >= b.group().number() ? a : b);
   }
 
@@ -139,7 +139,7 @@ public final class ReferenceHistory implements Observer {
     return Optional.ofNullable(past(group).rosters.lastEntry()).map(Map.Entry::getValue);
   }
 
-  /** The furthest that any replica has come. */
+  /** Returns the highest {@code seq} that any replica has reached. */
   public long seq(String board) {
     return past(board).steps.size();
   }
@@ -176,7 +176,7 @@ public final class ReferenceHistory implements Observer {
         .findAny();
   }
 
-  /** The board's rosters so far, decrees among them. */
+  /** Returns the board's rosters so far, including forced ones. */
   Set<Roster> rostersOf(String board) {
     return past(board).believed;
   }

@@ -5,14 +5,14 @@ import tessera.group.api.GroupId;
 import tessera.group.api.Roster;
 
 /**
- * One replica of a group, in one life of its server.
+ * Identifies one replica of a group in one process of its server.
  *
- * @param life how many times the server has been started
- * @param roster the one that it was opened with
+ * @param incarnation how many times the server has been started
+ * @param roster the roster with which the replica was opened
  */
-public record ReplicaId(ServerId server, int life, GroupId group, Roster roster) {
+public record ReplicaId(ServerId server, int incarnation, GroupId group, Roster roster) {
   @Override
   public String toString() {
-    return "g" + group.number() + "@" + server + "." + life;
+    return "g" + group.number() + "@" + server + "." + incarnation;
   }
 }

@@ -6,12 +6,13 @@ import java.util.BitSet;
 import tessera.log.Log;
 
 /**
- * The edits whose {@link Tag} one server has synced. A held edit may reach it within a snapshot,
- * which the log splits anywhere. So a frame that says that it continues is joined to the first
- * frame of the very next write, unless that opens a change, as it does after a crash.
+ * The edits whose {@link Tag} one server has synced. A held edit may arrive inside a snapshot,
+ * which the log can split at any byte. A frame that is marked as continued is therefore joined to
+ * the first frame of the next write, unless that frame starts a change, as it does after a crash.
  *
- * <p>That takes a little of the log's format: the rest of a tag may be one digit, which is found
- * somewhere in nearly any write. What is not understood as a batch is joined to nothing.
+ * <p>This needs some knowledge of the log's format, because the rest of a tag may be a single
+ * digit, which occurs somewhere in nearly every write. A write that cannot be parsed as a batch is
+ * not joined to anything.
  */
 final class SyncedTags {
   private static final int BATCH_HEADER_BYTES = 64;

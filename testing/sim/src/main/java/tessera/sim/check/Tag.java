@@ -7,12 +7,12 @@ import java.util.List;
 import tessera.api.Request;
 
 /**
- * A mark that a simulated edit carries in its operations. By it the edit is recognised in a message
- * or on a disk, without any knowledge of their formats. It comes early in the edit, where the log
- * never splits a record; for a snapshot, see {@link SyncedTags}.
+ * A marker that a simulated edit carries in its operations. It identifies the edit in a message or
+ * on a disk without any knowledge of their formats. It comes early in the edit, where the log never
+ * splits a record. For snapshots, see {@link SyncedTags}.
  */
 public record Tag(int number) {
-  /** Stands for an edit that no planner made, such as one of the directory's. */
+  /** The tag of an edit that no simulated client made, such as one of the directory's. */
   public static final Tag NONE = new Tag(0);
 
   private static final String PREFIX = "edit#";

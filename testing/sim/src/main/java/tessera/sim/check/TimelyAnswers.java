@@ -9,11 +9,14 @@ import java.util.function.LongSupplier;
 import tessera.api.Answer;
 import tessera.base.ServerId;
 
-/** Every request is answered once, within its timeout, unless its server crashes or is paused. */
+/**
+ * Checks that every request is answered once, within its timeout, unless its server crashes or is
+ * paused.
+ */
 final class TimelyAnswers implements Observer {
   private static final String PROMISE = "every request is answered once, in time";
 
-  /** For the way to the server and the wait for its next turn. */
+  /** The allowance for reaching the server and waiting for its next turn. */
   private static final long SLACK_NANOS = 5_000_000;
 
   private static final long STILL_PAUSED = Long.MAX_VALUE / 2;

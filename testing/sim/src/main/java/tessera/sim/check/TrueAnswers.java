@@ -13,13 +13,14 @@ import tessera.api.Request;
 import tessera.app.StateHash;
 
 /**
- * All that is applied is lawful, and all that clients are told is true of the board at the {@code
- * seq} that it names: states, hashes, edits, views and the reasons for rejections.
+ * Checks that every applied edit is valid, and that everything that clients are told (states,
+ * hashes, edits, views and reasons for rejection) is true of the board at the {@code seq} that the
+ * answer names.
  */
 final class TrueAnswers implements Observer {
   private static final String PROMISE = "what a client is told is true at its seq";
 
-  /** These reasons are for {@link TrueHolds} to judge. */
+  /** {@link TrueHolds} checks these reasons. */
   private static final Set<String> FLEETING = Set.of("held", "aborted");
 
   private final ReferenceHistory reference;

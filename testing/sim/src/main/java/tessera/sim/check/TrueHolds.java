@@ -17,11 +17,11 @@ import tessera.api.Request;
 import tessera.group.api.GroupId;
 
 /**
- * Replicas agree on what is held, and all that clients are told of holds is true: {@code pending},
- * and the reasons {@code held}, {@code aborted} and {@code in_doubt}.
+ * Checks that replicas agree on what is held, and that everything that clients are told about holds
+ * is true: {@code pending}, and the reasons {@code held}, {@code aborted} and {@code in_doubt}.
  *
- * <p>Holds come and go without a new {@code seq}, so it is enough that an answer was true at some
- * moment of the {@code seq} that it names.
+ * <p>Holds begin and end without a new {@code seq}, so an answer only needs to have been true at
+ * some moment during the {@code seq} that it names.
  */
 final class TrueHolds implements Observer {
   private static final String AGREED = "all replicas of a board have the same holds";
@@ -192,7 +192,7 @@ final class TrueHolds implements Observer {
     }
   }
 
-  /** A board in doubt still takes single-board edits, and serves what may be old. */
+  /** A board in doubt still accepts single-board edits, and serves reads that may be stale. */
   private static List<String> boardsThatMayDoubt(Request request) {
     if (request instanceof Request.Edit edit && edit.parts().size() > 1) {
       return ReferenceHistory.boardsOf(edit);

@@ -10,8 +10,9 @@ import tessera.group.api.GroupId;
 import tessera.group.api.View;
 
 /**
- * Promise 3: between two views all replicas deliver the same messages. With {@link OneOrder} it is
- * enough that none skips or repeats a position at which another has delivered something.
+ * Checks promise 3: between two views, all replicas deliver the same messages. Given {@link
+ * OneOrder}, it is enough to check that no replica skips or repeats a position at which another has
+ * delivered something.
  */
 final class ViewSynchrony implements Observer {
   private static final String PROMISE = "promise 3, a view's members deliver the same messages";
@@ -26,7 +27,7 @@ final class ViewSynchrony implements Observer {
 
   @Override
   public void onRestored(ReplicaId copy) {
-    // Only the snapshot knows where it stands. A wrong leap shows in the next seq and hash.
+    // Only the snapshot knows its position. A wrong jump shows in the next seq and hash.
     lastPosition.remove(copy);
   }
 

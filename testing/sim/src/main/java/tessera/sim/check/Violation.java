@@ -3,7 +3,10 @@ package tessera.sim.check;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
-/** A broken promise. An error and not an exception, so that no handler in the core swallows it. */
+/**
+ * Thrown when a promise is broken. It is an error rather than an exception, so that no handler in
+ * the core catches it.
+ */
 public final class Violation extends AssertionError {
   public Violation(String promise, String evidence) {
     super(promise + ": " + evidence);

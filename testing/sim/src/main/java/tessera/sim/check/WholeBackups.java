@@ -15,8 +15,9 @@ import tessera.api.Request;
 import tessera.api.RestoreImage;
 
 /**
- * A backup holds each board as it truly was at one {@code seq}, with all that was confirmed before
- * the backup began, and every multi-board edit on all of its boards or on none.
+ * Checks that a backup holds each board exactly as it was at one {@code seq}, includes everything
+ * that was confirmed before the backup began, and has each multi-board edit on all of its boards or
+ * on none.
  */
 public final class WholeBackups implements Observer {
   private static final String TRUE = "a backup holds each board as it was";
@@ -65,7 +66,7 @@ public final class WholeBackups implements Observer {
 
   public void onBackupEnded(Map<String, RestoreImage> backup) {
     var cut = new TreeMap<String, Long>();
-    // One that is left out must have been deleted, and so stands in the cut with all that it did.
+    // A board that is left out must have been deleted, so the cut includes all of its edits.
     doomed.forEach(board -> cut.put(board, backup.containsKey(board) ? 0 : reference.seq(board)));
     backup.forEach((board, image) -> cut.put(board, image.seq()));
 

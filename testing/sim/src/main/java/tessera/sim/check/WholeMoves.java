@@ -13,8 +13,9 @@ import tessera.api.Request;
 import tessera.group.api.GroupId;
 
 /**
- * Once any client has been shown one board's part of an edit, no later default read lacks another
- * part. And a read of several boards shows each edit on all of them that it names, or on none.
+ * Checks that multi-board edits appear atomic. Once any client has seen one board's part of an
+ * edit, no later default read lacks another part. A read of several boards shows each edit on all
+ * of the boards that it names, or on none.
  */
 final class WholeMoves implements Observer {
   private static final String PROMISE = "no default read shows half a move";
@@ -63,7 +64,10 @@ final class WholeMoves implements Observer {
     note(event);
   }
 
-  /** The snapshot must have its part of every edit that another board had by that {@code seq}. */
+  /**
+   * The snapshot must have its part of every edit that another board had applied by that {@code
+   * seq}.
+   */
   private void requireRest(Call call, Event.Snapshot snapshot, String other, long seq) {
     String board = snapshot.board();
     if (other.equals(board)) {

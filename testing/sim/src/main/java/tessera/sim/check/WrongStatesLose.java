@@ -11,19 +11,20 @@ import tessera.base.ServerId;
 import tessera.group.api.GroupId;
 
 /**
- * Promise 2 with one wrong copy: it reaches no peer and no disk, and no other copy is outvoted.
- * That it is found and mended in the end is part of the fleet's recovery.
+ * Checks promise 2 when one replica's state is corrupt: the corrupt state reaches no peer and no
+ * disk, and no correct replica is outvoted. The fleet's recovery check verifies that it is
+ * eventually detected and repaired.
  */
 final class WrongStatesLose implements Observer {
   private static final String PROMISE = "a wrong state never spreads or wins";
   private static final GroupId DIRECTORY = new GroupId(0);
 
-  private final Map<ServerId, Integer> tamperedInThisLife = new HashMap<>();
+  private final Map<ServerId, Integer> tamperedInThisProcess = new HashMap<>();
   private final Set<String> marks = new HashSet<>();
 
   @Override
-  public void onStarted(ServerId server, int life) {
-    tamperedInThisLife.remove(server);
+  public void onStarted(ServerId server, int incarnation) {
+    tamperedInThisProcess.remove(server);
   }
 
   @Override
@@ -32,7 +33,7 @@ final class WrongStatesLose implements Observer {
     if (!copy.group().equals(DIRECTORY)) {
       marks.add(mark);
     }
-    tamperedInThisLife.merge(copy.server(), 1, Integer::sum);
+    tamperedInThisProcess.merge(copy.server(), 1, Integer::sum);
   }
 
   @Override
@@ -53,7 +54,7 @@ final class WrongStatesLose implements Observer {
 
   @Override
   public void onOutvoted(ServerId server, long replicas) {
-    int tampered = tamperedInThisLife.getOrDefault(server, 0);
+    int tampered = tamperedInThisProcess.getOrDefault(server, 0);
     require(
         replicas <= tampered,
         PROMISE,

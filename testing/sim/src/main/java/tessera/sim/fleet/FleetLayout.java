@@ -15,11 +15,12 @@ import tessera.node.NodeConfig;
 import tessera.sim.world.ObservedApp;
 
 /**
- * What a fleet is made of.
+ * The configuration of a simulated fleet.
  *
- * @param seeds how many of the servers, from A on, hold the directory
- * @param small whether segments, checkpoints and budgets are so tiny that a few edits exhaust them
- * @param fleet by default so patient that a roster changes only on an operator's command
+ * @param seeds how many of the servers, starting with A, hold the directory
+ * @param small whether segments, checkpoints and budgets are so small that a few edits exhaust them
+ * @param fleet the fleet settings, whose default timeouts are so long that a roster changes only on
+ *     an operator's command
  */
 public record FleetLayout(int servers, int seeds, boolean small, FleetSettings fleet) {
   private static final long YEAR_NANOS = Duration.ofDays(365).toNanos();
@@ -64,11 +65,14 @@ public record FleetLayout(int servers, int seeds, boolean small, FleetSettings f
         small ? LogSettings.small() : ordinaryLog(),
         small ? GroupSettings.small() : GroupSettings.DEFAULT,
         fleet,
-        // With small settings, every other server is short of datagrams too.
+        // With small settings, every second server also has a small datagram budget.
         small && index % 2 == 1 ? SMALL_DATAGRAM_BUDGET : NodeConfig.NO_BUDGET);
   }
 
-  /** As in production but for shorter segments: scanning their zeros would take most of a run. */
+  /**
+   * Returns production settings with smaller segments, because scanning their zeros would take most
+   * of a run.
+   */
   private static LogSettings ordinaryLog() {
     LogSettings log = LogSettings.DEFAULT;
     return new LogSettings(

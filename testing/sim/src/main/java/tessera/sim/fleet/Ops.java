@@ -6,13 +6,13 @@ import java.util.ArrayList;
 import java.util.List;
 import tessera.sim.check.Tag;
 
-/** Operations on a berth plan, as JSON. */
+/** Builds the JSON of operations on a berth plan. */
 public final class Ops {
   /** Every simulated board starts with this equipment. */
   public static final String INIT =
       "{\"berths\":[\"B1\",\"B2\",\"B3\",\"B4\"],\"cranes\":[\"C1\",\"C2\",\"C3\",\"C4\"]}";
 
-  /** Stands for the {@link Tag} of the edit that an operation goes into. */
+  /** A placeholder for the {@link Tag} of the edit that contains the operation. */
   private static final String TAG = "$tag";
 
   private Ops() {}
@@ -74,7 +74,10 @@ public final class Ops {
     return json("{'ifVersion':" + version + ",") + op.substring(1);
   }
 
-  /** An edit's operations. If none has a note to carry the tag, a berth comes and goes to do so. */
+  /**
+   * Encodes an edit's operations. If none has a note to carry the tag, a berth is added and removed
+   * to carry it.
+   */
   static byte[] tagged(Tag tag, List<String> ops) {
     var all = new ArrayList<>(ops);
     if (all.stream().noneMatch(op -> op.contains(TAG))) {

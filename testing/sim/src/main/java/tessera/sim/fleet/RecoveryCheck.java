@@ -17,9 +17,10 @@ import tessera.base.ServerId;
 import tessera.sim.world.ObservedReplica;
 
 /**
- * Progress once faults stop: every board takes edits again, every replica is a member with the same
- * state, every multi-board edit is finished and forgotten, every change that an operator ordered is
- * made, no replica is left where it does not belong, and then the fleet goes quiet.
+ * Checks that the fleet recovers once faults stop. Every board must accept edits again, every
+ * replica must be a member with the same state, every multi-board edit must be finished and
+ * forgotten, every change that an operator ordered must be complete, and no stray replica may
+ * remain. The fleet must then become idle.
  */
 final class RecoveryCheck {
   private static final String PROMISE = "once faults stop, the fleet recovers";
@@ -49,7 +50,7 @@ final class RecoveryCheck {
             complainUnless(
                 groups().stream()
                     .allMatch(
-                        board -> board.isTampered() || (board.isCreated() && board.isLevel())),
+                        board -> board.isTampered() || (board.isCreated() && board.isCaughtUp())),
                 () -> "some board is not made, or not level" + diagnosis()));
     for (SimulatedBoard board : fleet.boards()) {
       await(
@@ -97,7 +98,7 @@ final class RecoveryCheck {
         return Optional.of(
             board + " is not made: " + board.creation() + "; " + board.describeReplicas());
       }
-      if (!board.isLevel()) {
+      if (!board.isCaughtUp()) {
         return Optional.of(board + " is not level: " + board.describeReplicas());
       }
     }
@@ -123,7 +124,9 @@ final class RecoveryCheck {
     status.servers().forEach(server -> removed.remove(server.name()));
   }
 
-  /** Asks as an operator would, and holds what the directory says against what the groups did. */
+  /**
+   * Queries the status as an operator would, and compares the directory with what the groups did.
+   */
   private Optional<String> unfinishedChanges() {
     if (!(fleet.ask(new Command.Status(), SimulatedFleet.A) instanceof Report.Fleet status)
         || !(fleet.ask(new Command.ListBoards(), SimulatedFleet.A)
@@ -174,7 +177,7 @@ final class RecoveryCheck {
 
   private String diagnosis() {
     return groups().stream()
-        .filter(board -> !board.isLevel())
+        .filter(board -> !board.isCaughtUp())
         .map(board -> "\n" + board + " is not level: " + board.describeReplicas())
         .collect(Collectors.joining());
   }

@@ -19,7 +19,7 @@ import tessera.sim.check.ReferenceHistory;
 import tessera.sim.check.Tag;
 import tessera.sim.world.ObservedReplica;
 
-/** One board, seen on all its servers at once. */
+/** A test's handle on one board, which can inspect its replicas on all servers. */
 public final class SimulatedBoard {
   /** What one server has of the board at this moment. */
   public final class OnServer {
@@ -107,12 +107,12 @@ public final class SimulatedBoard {
     return new Part(this, List.of(ops));
   }
 
-  /** The edits that it has applied, as far as any replica has ever come. */
+  /** Returns the edits that the most advanced replica ever applied. */
   public List<Tag> appliedEdits() {
     return fleet.reference().edits(name);
   }
 
-  /** The request that makes it. */
+  /** Returns the request that creates the board. */
   public Submission creation() {
     return creation.get();
   }
@@ -125,7 +125,10 @@ public final class SimulatedBoard {
     return !equals(fleet.directory()) && !fleet.boards().contains(this);
   }
 
-  /** Its group, once one has made it. Until it is created, a later founding may take over. */
+  /**
+   * Returns the board's group, if it has one. Until the board is created, a later founding may
+   * replace it.
+   */
   public Optional<GroupId> group() {
     return group.get();
   }
@@ -135,12 +138,12 @@ public final class SimulatedBoard {
     return roster.get();
   }
 
-  /** How far its {@link #roster} is along the chain. */
+  /** Returns the epoch of its {@link #roster}. */
   public long epoch() {
     return group().flatMap(fleet.reference()::roster).map(Roster::epoch).orElse(0L);
   }
 
-  /** The furthest that any replica has ever come. */
+  /** Returns the highest {@code seq} that any replica has ever reached. */
   public long seq() {
     return fleet.reference().seq(name);
   }
@@ -193,7 +196,7 @@ public final class SimulatedBoard {
   }
 
   /** Whether the whole roster works in one view, with the same {@code seq} and hash. */
-  public boolean isLevel() {
+  public boolean isCaughtUp() {
     return !roster().isEmpty()
         && hasView(roster().toArray(ServerId[]::new))
         && !isTampered()

@@ -18,11 +18,11 @@ import tessera.sim.check.Tag;
 import tessera.sim.world.Connection;
 
 /**
- * A client. Like the libraries, it sends a request again, through any server, until it has a final
- * answer. Its settings hold for all that it sends afterwards.
+ * A simulated client. Like the client libraries, it retries a request through any server until it
+ * has a final answer. A setting applies to every request that it sends afterwards.
  */
 public final class SimulatedClient {
-  /** For so long the contract lets an edit without {@code at} be sent again. */
+  /** How long the contract allows an edit without {@code at} to be resent. */
   private static final long RESEND_WINDOW_NANOS = 300 * SECONDS;
 
   private final SimulatedFleet fleet;
@@ -160,7 +160,7 @@ public final class SimulatedClient {
     }
   }
 
-  /** Tries again a little later, and the later the more often it has failed, through any server. */
+  /** Retries through any server, with a delay that grows with the number of failures. */
   void retry(int failures, Consumer<ServerId> attempt) {
     long delayNanos = random.nextLong((20 * MILLIS) << Math.min(failures, 5));
     List<ServerId> servers = fleet.serverIds();

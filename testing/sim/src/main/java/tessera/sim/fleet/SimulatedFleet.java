@@ -31,7 +31,7 @@ import tessera.sim.world.SimulatedNetwork;
 import tessera.sim.world.SimulatedServer;
 import tessera.sim.world.World;
 
-/** Production servers in a simulated world. Every promise is checked at every step. */
+/** A fleet of production servers in a simulated world. Every promise is checked at every step. */
 public final class SimulatedFleet {
   public static final ServerId A = FleetLayout.name(0);
   public static final ServerId B = FleetLayout.name(1);
@@ -43,7 +43,7 @@ public final class SimulatedFleet {
   public static final ServerId H = FleetLayout.name(7);
   public static final ServerId I = FleetLayout.name(8);
 
-  /** How long anything that is bound to happen may take, in simulated time. */
+  /** The timeout, in simulated time, for anything that must eventually happen. */
   static final long PATIENCE_NANOS = 60 * SECONDS;
 
   private static final Duration COMMAND_TIMEOUT = Duration.ofMillis(1_500);
@@ -63,8 +63,8 @@ public final class SimulatedFleet {
   private long lapsedNanos;
 
   /**
-   * Three servers, started. With the property {@code tessera.trace}, all is printed, and {@code
-   * tessera.seed} replaces the seed.
+   * Starts a fleet of three servers. The property {@code tessera.trace} prints every event, and
+   * {@code tessera.seed} replaces the seed.
    */
   public static SimulatedFleet withSeed(long seed) {
     return withSeed(seed, FleetLayout.of(3));
@@ -74,7 +74,7 @@ public final class SimulatedFleet {
     return new SimulatedFleet(worldOf(seed), layout);
   }
 
-  /** Without the checkers, for a story in which one name comes to stand for two boards. */
+  /** Starts a fleet without checkers, for a scenario in which one name is used for two boards. */
   public static SimulatedFleet unchecked(long seed, FleetLayout layout) {
     return new SimulatedFleet(worldOf(seed), layout, false);
   }
@@ -129,7 +129,7 @@ public final class SimulatedFleet {
     return serverIds().subList(0, layout.seeds());
   }
 
-  /** The boards that have been asked for, whether or not they are made yet, until deleted. */
+  /** Returns the boards that have been requested and not deleted, whether or not they exist yet. */
   public List<SimulatedBoard> boards() {
     return List.copyOf(boards);
   }
@@ -139,17 +139,17 @@ public final class SimulatedFleet {
     return boardsRequested;
   }
 
-  /** The directory's group, to be looked at only. */
+  /** Returns the directory's group, for inspection only. */
   public SimulatedBoard directory() {
     return directory;
   }
 
-  /** The client of that name, made at its first mention. */
+  /** Returns the client with that name, creating it on first use. */
   public SimulatedClient planner(String name) {
     return planners.computeIfAbsent(name, unused -> new SimulatedClient(this, name));
   }
 
-  /** Every counter, summed over all servers and all their lives. */
+  /** Returns every counter, summed over all servers and all their processes. */
   public SortedMap<String, Long> counts() {
     var totals = new TreeMap<String, Long>();
     servers.values().forEach(server -> server.addCountsTo(totals));
@@ -220,7 +220,10 @@ public final class SimulatedFleet {
     return server;
   }
 
-  /** Gives a command, at most so many times. Like a fault, it may disturb what is under way. */
+  /**
+   * Sends a command, with a limit on the attempts. Like a fault, it may disturb requests in
+   * progress.
+   */
   public Submission order(Command command, ServerId via, int attempts) {
     world.fault("order " + command + " via " + via);
     return planner("commander")
@@ -236,7 +239,10 @@ public final class SimulatedFleet {
     return question.lastAnswer();
   }
 
-  /** Asks until the board is gone, and then drops it from {@link #boards}; or until turned down. */
+  /**
+   * Repeats the request until it is refused or the board is gone. A deleted board is removed from
+   * {@link #boards}.
+   */
   public Submission requestDeletion(SimulatedBoard board, ServerId via) {
     return order(new Command.Delete(board.name()), via, Integer.MAX_VALUE)
         .whenOver(
@@ -267,8 +273,9 @@ public final class SimulatedFleet {
   }
 
   /**
-   * As if everything, the wires too, had stood still for so long. It takes no simulated time, so
-   * the faults and edits that were under way still are. Wall clocks are left to the caller.
+   * Advances the clocks as if everything, including the network, had been frozen for that long. It
+   * takes no simulated time, so faults and edits remain in progress. The caller must adjust wall
+   * clocks.
    */
   public void lapse(long nanos) {
     world.fault("let " + nanos / SECONDS + " s go by");
@@ -307,7 +314,7 @@ public final class SimulatedFleet {
 
   /** Ends every fault of the network, the processes and the disks. What is lost stays lost. */
   public void heal() {
-    network.setWeather(NetworkConditions.CALM);
+    network.setConditions(NetworkConditions.CALM);
     network.heal();
     for (SimulatedServer server : servers.values()) {
       server.stallDisk(false);
@@ -320,8 +327,8 @@ public final class SimulatedFleet {
   // Running.
 
   /**
-   * Runs until the condition holds. It is asked after every single event, a datagram, a turn or a
-   * sync, so a story can strike at an exact step of the protocol.
+   * Runs until the condition holds. The condition is evaluated after every event (a datagram, a
+   * turn or a sync), so a scenario can inject a fault at an exact step of the protocol.
    */
   public void runUntil(BooleanSupplier condition) {
     long limitNanos = world.nanos() + PATIENCE_NANOS;
@@ -349,7 +356,7 @@ public final class SimulatedFleet {
     settle(Optional::empty);
   }
 
-  /** As {@link #settle()}, and until the clients have no complaint either. */
+  /** Like {@link #settle()}, but also waits until no client has an outstanding request. */
   public void settle(Supplier<Optional<String>> complaint) {
     checked(() -> new RecoveryCheck(this, complaint).await());
   }

@@ -17,8 +17,8 @@ import tessera.berthplan.BerthPlanApp;
 import tessera.sim.check.WholeBackups;
 
 /**
- * The way from the operator's commands to a simulated fleet. It dawdles before each request, so
- * that a few boards lie as far apart in time as many would.
+ * Connects the operator's commands to a simulated fleet. It waits before each request, so that the
+ * requests for a few boards are spread over as much time as those for many boards would be.
  */
 public final class SimulatedOperator implements ClusterClient {
   private final SimulatedFleet fleet;

@@ -10,7 +10,7 @@ import tessera.base.ServerId;
 import tessera.sim.check.Tag;
 import tessera.sim.world.Connection;
 
-/** A client's copy of a board, kept up through whichever server will have it. */
+/** A client's watch of a board, which reconnects through any server that accepts it. */
 public final class SimulatedWatch {
   private final SimulatedFleet fleet;
   private final SimulatedClient planner;

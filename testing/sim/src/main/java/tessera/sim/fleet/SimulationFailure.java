@@ -2,7 +2,7 @@ package tessera.sim.fleet;
 
 import tessera.sim.world.Trace;
 
-/** A simulation that went wrong, with what led up to it. */
+/** The failure of a simulation, together with the events that led to it. */
 public final class SimulationFailure extends AssertionError {
   public SimulationFailure(Trace trace, Throwable cause) {
     super(

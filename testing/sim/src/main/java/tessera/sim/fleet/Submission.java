@@ -13,7 +13,7 @@ import tessera.api.Request;
 import tessera.base.ServerId;
 import tessera.sim.check.Tag;
 
-/** One request, with all its attempts. */
+/** One client request, with all its attempts. */
 public final class Submission {
   private static final Answer LOST = new Answer.Unknown("the connection was lost");
 
@@ -84,7 +84,10 @@ public final class Submission {
     return request;
   }
 
-  /** Whether an attempt has ended as {@code unknown}, and so may take effect at any later time. */
+  /**
+   * Returns whether an attempt has ended as {@code unknown}, and so may take effect at any later
+   * time.
+   */
   public boolean mayLinger() {
     return answers.stream().anyMatch(Answer.Unknown.class::isInstance);
   }
@@ -115,7 +118,7 @@ public final class Submission {
     end();
   }
 
-  /** The listener is told once: when there is a final answer, or the planner gives up. */
+  /** Calls the listener once, when there is a final answer or the client gives up. */
   public Submission whenOver(Consumer<Submission> listener) {
     listeners = listeners.andThen(listener);
     return this;
@@ -164,7 +167,8 @@ public final class Submission {
     if (answer instanceof Answer.Invalid invalid) {
       if (request instanceof Command.Delete
           && invalid.reason() == Answer.Invalid.Reason.NOT_POSSIBLE) {
-        return !mayLinger(); // Only by seeing it through can the operator know what became of it.
+        return !mayLinger(); // The operator can learn the result only by retrying until there is a
+        // final answer.
       }
       // An operator who names servers that have not joined yet waits for them.
       return !(request instanceof Request.CreateBoard

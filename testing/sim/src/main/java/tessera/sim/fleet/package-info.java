@@ -1,5 +1,5 @@
 /**
- * A whole cluster with its clients and checkers, in one thread, for stories such as:
+ * A whole cluster with its clients and checkers, in one thread, for scenarios such as:
  *
  * <pre>{@code
  * var fleet = SimulatedFleet.withSeed(7);

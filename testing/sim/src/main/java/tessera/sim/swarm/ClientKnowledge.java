@@ -9,22 +9,22 @@ import tessera.sim.fleet.Ops;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.Submission;
 
-/** What the planners have heard of each board's calls. It is often out of date. */
+/** What the simulated clients last heard about each board's port calls. It is often out of date. */
 final class ClientKnowledge {
   private static final int CALLS = 8;
 
-  private final RandomChoices dice;
+  private final RandomChoices random;
   private final Map<String, Long> versions = new HashMap<>();
 
-  ClientKnowledge(RandomChoices dice) {
-    this.dice = dice;
+  ClientKnowledge(RandomChoices random) {
+    this.random = random;
   }
 
   String anyCall() {
-    return "c" + dice.between(1, CALLS);
+    return "c" + random.between(1, CALLS);
   }
 
-  /** A call that one board is thought to have and the other not, if there is one. */
+  /** Returns a call that one board is believed to have and the other to lack, if there is one. */
   Optional<String> movable(SimulatedBoard from, SimulatedBoard to) {
     List<String> calls =
         IntStream.rangeClosed(1, CALLS)
@@ -32,10 +32,10 @@ final class ClientKnowledge {
             .filter(call -> versions.containsKey(from.name() + call))
             .filter(call -> !versions.containsKey(to.name() + call))
             .toList();
-    return calls.isEmpty() ? Optional.empty() : Optional.of(dice.pick(calls));
+    return calls.isEmpty() ? Optional.empty() : Optional.of(random.pick(calls));
   }
 
-  /** Learns from the edit, if it is confirmed, what that operation did to the call. */
+  /** Records what the operation did to the call, if the edit is confirmed. */
   void follow(Submission edit, SimulatedBoard board, String call, String op) {
     edit.whenOver(
         unused -> {
@@ -47,25 +47,25 @@ final class ClientKnowledge {
         });
   }
 
-  /** Mostly an operation that fits what was last heard of the call. */
+  /** Returns an operation that usually fits the last known state of the call. */
   String op(SimulatedBoard board, String call) {
-    if (dice.oneIn(15)) {
-      return dice.oneIn(2) ? Ops.addBerth("B5") : Ops.removeBerth("B5");
+    if (random.oneIn(15)) {
+      return random.oneIn(2) ? Ops.addBerth("B5") : Ops.removeBerth("B5");
     }
-    String berth = "B" + (dice.oneIn(15) ? 5 : dice.between(1, 4));
-    long start = dice.between(0, 40);
-    long end = start + (dice.oneIn(30) ? 0 : dice.between(1, 10));
+    String berth = "B" + (random.oneIn(15) ? 5 : random.between(1, 4));
+    long start = random.between(0, 40);
+    long end = start + (random.oneIn(30) ? 0 : random.between(1, 10));
     Long version = versions.get(board.name() + call);
-    if ((version == null) != dice.oneIn(5)) {
+    if ((version == null) != random.oneIn(5)) {
       return Ops.book(call, berth, start, end);
     }
     String op =
-        switch (dice.between(0, 7)) {
+        switch (random.between(0, 7)) {
           case 0 -> Ops.cancel(call);
-          case 1 -> Ops.assignCranes(call, "C" + dice.between(1, 4));
-          case 2, 3 -> Ops.annotate(call, (int) dice.scaled(1, 4_000));
+          case 1 -> Ops.assignCranes(call, "C" + random.between(1, 4));
+          case 2, 3 -> Ops.annotate(call, (int) random.scaled(1, 4_000));
           default -> Ops.move(call, berth, start, end);
         };
-    return version != null && dice.oneIn(3) ? Ops.ifVersion(version, op) : op;
+    return version != null && random.oneIn(3) ? Ops.ifVersion(version, op) : op;
   }
 }

@@ -10,16 +10,16 @@ import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.world.SimulatedDisk;
 import tessera.sim.world.SimulatedServer;
 
-/** Faults of several steps, in shapes that quorum protocols are known to get wrong. */
+/** Multi-step faults, in patterns that quorum protocols are known to handle incorrectly. */
 final class CompoundFaults {
   private CompoundFaults() {}
 
   /**
-   * Two majorities in turn, which share only the victim. Whatever the first confirmed, the second
-   * can learn only from the victim, and between the two it may restart, forget or lose its disk.
+   * Forms two majorities in turn that share only the victim. The second can learn what the first
+   * confirmed only from the victim, which may restart, lose writes or lose its disk in between.
    */
   static void pivot(FaultContext context, SimulatedServer victim) {
-    var others = new ArrayList<>(context.dice.shuffled(context.boardOf(victim).roster()));
+    var others = new ArrayList<>(context.random.shuffled(context.boardOf(victim).roster()));
     others.remove(victim.id());
     List<ServerId> leftOutFirst = List.copyOf(others.subList(0, others.size() / 2));
     List<ServerId> leftOutSecond = List.copyOf(others.subList(others.size() / 2, others.size()));
@@ -27,9 +27,9 @@ final class CompoundFaults {
     context.network().partition(leftOutFirst);
     context.workload.burst();
     context.later(
-        context.dice.oneIn(2) ? context.dice.scaled(1 * MILLIS, 50 * MILLIS) : context.outage(),
+        context.random.oneIn(2) ? context.random.scaled(1 * MILLIS, 50 * MILLIS) : context.outage(),
         () -> {
-          int fate = context.dice.between(0, 3);
+          int fate = context.random.between(0, 3);
           if (fate == 0 && context.disks.allowsAgeing(victim.id())) {
             victim.restoreDisk(before);
           } else if (fate == 1 && context.disks.allowsLosing(victim.id())) {
@@ -45,8 +45,8 @@ final class CompoundFaults {
         });
   }
 
-  /** Cuts off one sequencer after another, so that views shrink until no majority is left. */
-  static void attrition(FaultContext context, SimulatedServer victim) {
+  /** Isolates one sequencer after another, so that views shrink until no majority is left. */
+  static void isolateSuccessiveSequencers(FaultContext context, SimulatedServer victim) {
     behead(context, context.boardOf(victim), new ArrayList<>());
   }
 
@@ -61,23 +61,24 @@ final class CompoundFaults {
     fallen.add(next.get());
     context.network().partition(List.of(next.get()));
     context.later(
-        context.dice.scaled(300 * MILLIS, 900 * MILLIS), () -> behead(context, board, fallen));
+        context.random.scaled(300 * MILLIS, 900 * MILLIS), () -> behead(context, board, fallen));
   }
 
   /**
-   * Restarts the token's home, which gets it back ten seconds later. By then the wires are slow and
-   * the clients busy, so that the pass falls among messages that are ordered but not delivered.
+   * Restarts the preferred sequencer, which gets the token back ten seconds later. By then the
+   * network is slow and the clients are busy, so the token is passed while messages are ordered but
+   * not yet delivered.
    */
   static void busyHandover(FaultContext context, SimulatedServer victim) {
     List<ServerId> roster = context.boardOf(victim).roster();
-    context.interlude(10_300 * MILLIS);
+    context.runExclusively(10_300 * MILLIS);
     context.fleet.restart(roster.get(0));
     context.later(
         9_900 * MILLIS,
         () -> {
           for (ServerId from : roster) {
             for (ServerId to : context.others(context.fleet.server(from))) {
-              context.network().delay(from, to, context.dice.scaled(5 * MILLIS, 50 * MILLIS));
+              context.network().delay(from, to, context.random.scaled(5 * MILLIS, 50 * MILLIS));
             }
           }
         });
@@ -86,18 +87,18 @@ final class CompoundFaults {
     }
   }
 
-  /** A partition with nothing else going on, long enough that the minority must have noticed. */
+  /** Injects a partition with no other faults, for long enough that the minority must notice it. */
   static void cleanPartition(FaultContext context, SimulatedServer victim) {
-    long durationNanos = 2_200 * MILLIS + context.dice.below(500 * MILLIS);
+    long durationNanos = 2_200 * MILLIS + context.random.below(500 * MILLIS);
     List<ServerId> side = NetworkFaults.sideOf(context, victim);
-    context.truce(durationNanos);
+    context.suspendFaults(durationNanos);
     context.fleet.isolate(side.toArray(ServerId[]::new));
     context.later(2_000 * MILLIS, () -> context.fleet.serverIds().forEach(context.workload::askAt));
     context.later(
         durationNanos,
         () -> {
           context.network().rejoin(side);
-          context.network().setWeather(context.swarm.conditions());
+          context.network().setConditions(context.swarm.conditions());
         });
   }
 }

@@ -8,7 +8,7 @@ import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.world.SimulatedServer;
 
-/** Deletes boards under their clients, and mostly makes others in their place. */
+/** Deletes boards while clients are using them, and usually creates replacements. */
 final class Deletions {
 
   private final SimulatedFleet fleet;
@@ -22,26 +22,26 @@ final class Deletions {
     this.fleet = fleet;
   }
 
-  static void strike(FaultContext context, SimulatedServer victim) {
+  static void inject(FaultContext context, SimulatedServer victim) {
     context.deletions.delete(context, context.boardOf(victim));
   }
 
-  /** Whether the group is that of a board that was to be deleted. */
+  /** Returns whether the group belongs to a board whose deletion was requested. */
   boolean include(GroupId group) {
     return groups.contains(group);
   }
 
-  /** How many boards it has asked for, on top of those that the run was to have. */
+  /** Returns how many boards it has requested in addition to those planned for the run. */
   int replacements() {
     return replacements;
   }
 
-  /** Whether the operator still waits to hear what became of a board. */
+  /** Returns whether the operator is still waiting for the result of a deletion. */
   boolean areUnderWay() {
     return !doomed.isEmpty();
   }
 
-  /** One board is always left. */
+  /** Deletes a board, unless it is the last one. */
   private void delete(FaultContext context, SimulatedBoard board) {
     if (!fleet.boards().contains(board)
         || !board.isCreated()
@@ -52,13 +52,13 @@ final class Deletions {
     groups.add(board.group().orElseThrow());
     context.workload.burst();
     fleet
-        .requestDeletion(board, context.dice.pick(fleet.serverIds()))
+        .requestDeletion(board, context.random.pick(fleet.serverIds()))
         .whenOver(
             order -> {
               doomed.remove(board);
               if (board.isDeleted()) {
-                context.workload.haunt(board);
-                if (!context.isOver() && !context.dice.oneIn(4)) {
+                context.workload.requestDeletedBoard(board);
+                if (!context.isOver() && !context.random.oneIn(4)) {
                   replacements++;
                   fleet.requestBoard(board.name() + "-next", 3, List.of());
                 }

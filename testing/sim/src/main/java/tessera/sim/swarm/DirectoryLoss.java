@@ -15,36 +15,38 @@ import tessera.sim.fleet.Submission;
 import tessera.sim.world.SimulatedServer;
 
 /**
- * The directory really loses edits, once or twice in a row. One of its servers is stopped or cut
- * off while the fleet changes, the others lose their disks, and the operator goes on from the one
- * that is behind. Every board keeps its majority of disks, so the checkers forgive no board
- * anything.
+ * Makes the directory lose confirmed edits, once or twice in a row. One of its servers is stopped
+ * or isolated while the fleet changes, the others lose their disks, and the operator recovers from
+ * the stale one. Every board keeps a majority of its disks, so the checkers excuse no loss on any
+ * board.
  */
 final class DirectoryLoss {
   private static final String PROMISE = "the directory goes on from a survivor";
   private static final int BOARD_SERVERS = 3;
   private static final int MAX_ORDERS = 20;
 
-  /** A server that has lost its mirror can take no command. */
+  /**
+   * The time allowed for saving mirrors. A server that has lost its mirror cannot accept a command.
+   */
   private static final Duration MIRRORS_SAVED = Duration.ofSeconds(1);
 
   private final SimulatedFleet fleet;
-  private final RandomChoices dice;
+  private final RandomChoices random;
 
-  DirectoryLoss(SimulatedFleet fleet, RandomChoices dice) {
+  DirectoryLoss(SimulatedFleet fleet, RandomChoices random) {
     this.fleet = fleet;
-    this.dice = dice;
+    this.random = random;
   }
 
-  /** Begins and ends with the fleet at rest. */
+  /** Runs the fault. The fleet is settled before and after it. */
   void run() {
-    // Bits that were flipped earlier are found and mended now, and not on the only survivor.
+    // Restart, so that earlier bit flips are repaired now and not found on the only survivor.
     fleet.restart(fleet.serverIds().toArray(ServerId[]::new));
     fleet.settle();
-    for (int rounds = dice.between(1, 2); rounds > 0; rounds--) {
+    for (int rounds = random.between(1, 2); rounds > 0; rounds--) {
       prepare();
       List<ServerId> roster = fleet.directory().roster();
-      ServerId survivor = dice.pick(roster);
+      ServerId survivor = random.pick(roster);
       List<ServerId> lost = roster.stream().filter(id -> !id.equals(survivor)).toList();
       // An empty server joins through a seed that has kept its disk.
       if (roster.size() < 3 || fleet.seeds().stream().allMatch(lost::contains)) {
@@ -54,7 +56,7 @@ final class DirectoryLoss {
       if (mayLose(roster, lost)) {
         changeTheFleetWithout(survivor);
       }
-      // The fleet may have moved a board, or the directory, of its own accord.
+      // The fleet may have moved a board, or the directory, automatically.
       if (mayLose(roster, lost)) {
         goOnFrom(survivor, lost);
       }
@@ -72,7 +74,7 @@ final class DirectoryLoss {
     fleet.settle();
   }
 
-  /** All clocks may have leapt ahead together, and a new machine's agrees with them. */
+  /** Adds a server whose clock agrees with the others, which may all have jumped ahead together. */
   private ServerId addServer() {
     long[] clocks =
         fleet.servers().stream().mapToLong(SimulatedServer::wallMillis).sorted().toArray();
@@ -95,7 +97,7 @@ final class DirectoryLoss {
   private void deleteBoardsThatNeed(List<ServerId> lost) {
     for (SimulatedBoard board : fleet.boards()) {
       if (needs(board, lost)) {
-        await(fleet.requestDeletion(board, dice.pick(fleet.serverIds())));
+        await(fleet.requestDeletion(board, random.pick(fleet.serverIds())));
       }
     }
     fleet.settle();
@@ -103,19 +105,19 @@ final class DirectoryLoss {
   }
 
   private void changeTheFleetWithout(ServerId survivor) {
-    if (dice.oneIn(2)) {
+    if (random.oneIn(2)) {
       fleet.crash(survivor);
     } else {
       fleet.network().partition(List.of(survivor));
     }
-    for (int steps = dice.between(1, 3); steps > 0; steps--) {
+    for (int steps = random.between(1, 3); steps > 0; steps--) {
       makeBoard(outsiders());
-      if (dice.oneIn(3)) {
-        fleet.restart(dice.oneIn(2) ? addServer() : dice.pick(outsiders()));
-        fleet.runFor(Duration.ofMillis(dice.between(0, 1_000)));
+      if (random.oneIn(3)) {
+        fleet.restart(random.oneIn(2) ? addServer() : random.pick(outsiders()));
+        fleet.runFor(Duration.ofMillis(random.between(0, 1_000)));
       }
     }
-    fleet.runFor(Duration.ofMillis(dice.between(0, 300)));
+    fleet.runFor(Duration.ofMillis(random.between(0, 300)));
   }
 
   private void goOnFrom(ServerId survivor, List<ServerId> lost) {
@@ -123,20 +125,20 @@ final class DirectoryLoss {
     ServerId seed =
         fleet.seeds().stream().filter(id -> !lost.contains(id)).findFirst().orElseThrow();
     List<ServerId> down =
-        dice.some(dice.between(0, BOARD_SERVERS), outsiders()).stream()
+        random.some(random.between(0, BOARD_SERVERS), outsiders()).stream()
             .filter(id -> !id.equals(seed))
             .toList();
     down.forEach(fleet::crash);
     fleet.network().heal();
     fleet.server(survivor).start();
-    // A silent server may have a copy of the directory, so the command wants it named too.
+    // An unreachable server may hold a copy of the directory, so the command must name it too.
     acceptLoss(survivor, Stream.concat(lost.stream(), down.stream()).toList());
 
     lost.forEach(id -> fleet.server(id).start());
     makeBoard(fleet.serverIds().stream().filter(id -> !down.contains(id)).toList());
     fleet.heal();
-    fleet.runUntil(() -> fleet.boards().stream().allMatch(SimulatedBoard::isLevel));
-    // A board that only these servers knew of is rightly unknown until they have offered it.
+    fleet.runUntil(() -> fleet.boards().stream().allMatch(SimulatedBoard::isCaughtUp));
+    // A board that only these servers knew about stays unknown until they have offered it.
     fleet.runFor(Duration.ofSeconds(down.isEmpty() ? 0 : 5));
   }
 
@@ -144,7 +146,7 @@ final class DirectoryLoss {
     long epoch = fleet.directory().epoch();
     for (int orders = 0; fleet.directory().epoch() == epoch; orders++) {
       require(orders < MAX_ORDERS, PROMISE, "%s", fleet.directory().describeReplicas());
-      // The survivor may have forgotten a server, and takes no name that it does not know.
+      // The survivor may have forgotten a server, and rejects names that it does not know.
       if (fleet.ask(new Command.Status(), survivor) instanceof Report.Fleet status) {
         List<ServerId> lost = status.silent().stream().filter(silent::contains).toList();
         fleet.order(new Command.AcceptLoss(lost, DirectoryApp.NAME, true), survivor, 1);
@@ -156,12 +158,12 @@ final class DirectoryLoss {
   private void makeBoard(List<ServerId> candidates) {
     String name = "late-" + fleet.boardsRequested();
     SimulatedBoard board =
-        fleet.requestBoard(name, BOARD_SERVERS, dice.some(BOARD_SERVERS, candidates));
+        fleet.requestBoard(name, BOARD_SERVERS, random.some(BOARD_SERVERS, candidates));
     fleet.runUntil(board::isCreated);
-    if (!dice.oneIn(3)) {
+    if (!random.oneIn(3)) {
       fleet.runUntil(fleet.planner("inspector").submit(board)::isConfirmed);
     }
-    fleet.runUntil(board::isLevel);
+    fleet.runUntil(board::isCaughtUp);
   }
 
   private List<ServerId> outsiders() {

@@ -16,27 +16,29 @@ import tessera.sim.check.Observer;
 import tessera.sim.check.ReplicaId;
 
 /**
- * Keeps disk faults to what {@code testing/spec/README.md} assumes, and no fewer. A group has at
- * most one old disk, on any server that ever held it. Its old and lost disks, and founders that
- * never took part, are a minority of every roster: the installed one, an intended one, and each
- * former one until all of its servers remember that it is over. A bad disk counts until a later
- * life of its server has durably been through a flush, or in a former roster until it has heard
- * again that that is over.
+ * Limits disk faults to those that {@code testing/spec/README.md} assumes, and allows all of those.
  *
- * <p>A newcomer's empty disk is not lost, though no quorum counts it either.
+ * <p>A group has at most one old disk among all the servers that ever held it. Its old disks, its
+ * lost disks and the founders that never took part together form a minority of every roster: the
+ * installed one, an intended one, and each former one until all of its servers have recorded that
+ * it is superseded. A bad disk counts until a later process on its server has durably completed a
+ * flush. In a former roster it counts until it learns again that the roster is superseded.
  *
- * <p>Wherever the directory is, one seed keeps its disk: an empty server believes nobody else.
+ * <p>A newcomer's empty disk does not count as lost, although no quorum counts it either.
  *
- * <p>Nothing waits for a sequencer, or for the network to be well.
+ * <p>Wherever the directory is, one seed server keeps its disk, because an empty server trusts only
+ * the seeds.
+ *
+ * <p>No rule here waits for a sequencer or for a healthy network.
  */
 final class DiskAssumption implements Observer {
-  /** What one server's disk is worth to one group. */
-  private static final class Stake {
+  /** The condition of one server's disk with respect to one group. */
+  private static final class DiskState {
     boolean isFlushed;
     boolean isSpoiled;
     boolean isOld;
 
-    /** It remembers that the rosters below this are over. */
+    /** The disk records that all rosters below this epoch are superseded. */
     long epoch;
 
     boolean isBadIn(Roster roster) {
@@ -44,16 +46,16 @@ final class DiskAssumption implements Observer {
     }
   }
 
-  /** One group's rosters that still count, and the servers that have had a replica of it. */
-  private static final class Lineage {
+  /** One group's rosters that still matter, and the servers that have had a replica of it. */
+  private static final class RosterHistory {
     final Set<Roster> rosters = new LinkedHashSet<>();
-    final Map<ServerId, Stake> stakes = new HashMap<>();
+    final Map<ServerId, DiskState> disks = new HashMap<>();
     long installed;
     long overBelow;
     boolean wasHalfEmpty;
 
-    Stake stake(ServerId server) {
-      return stakes.getOrDefault(server, new Stake());
+    DiskState disk(ServerId server) {
+      return disks.getOrDefault(server, new DiskState());
     }
 
     void add(Roster roster) {
@@ -62,18 +64,18 @@ final class DiskAssumption implements Observer {
       }
     }
 
-    /** Rivals of the roster can never be installed now. */
+    /** Records an installed roster. Competing rosters can no longer be installed. */
     void install(Roster roster) {
       rosters.removeIf(other -> other.epoch() == roster.epoch() && !other.equals(roster));
       installed = Math.max(installed, roster.epoch());
       add(roster);
     }
 
-    /** For good, and oldest first. */
+    /** Permanently drops the superseded rosters, oldest first. */
     void dropWhatIsOver() {
       for (Roster roster :
           rosters.stream().sorted(Comparator.comparingLong(Roster::epoch)).toList()) {
-        if (roster.servers().stream().anyMatch(server -> stake(server).epoch <= roster.epoch())) {
+        if (roster.servers().stream().anyMatch(server -> disk(server).epoch <= roster.epoch())) {
           return;
         }
         rosters.remove(roster);
@@ -84,8 +86,8 @@ final class DiskAssumption implements Observer {
     boolean bears(ServerId victim, boolean old) {
       boolean isSecondOld =
           old
-              && stakes.containsKey(victim)
-              && stakes.entrySet().stream()
+              && disks.containsKey(victim)
+              && disks.entrySet().stream()
                   .anyMatch(other -> !other.getKey().equals(victim) && other.getValue().isOld);
       return !isSecondOld
           && rosters.stream()
@@ -94,10 +96,10 @@ final class DiskAssumption implements Observer {
     }
 
     private boolean bears(ServerId victim, Roster roster) {
-      List<Stake> others =
+      List<DiskState> others =
           roster.servers().stream()
               .filter(server -> !server.equals(victim))
-              .map(this::stake)
+              .map(this::disk)
               .toList();
       long bad = 1 + others.stream().filter(other -> other.isBadIn(roster)).count();
       return 2 * bad < roster.size();
@@ -106,82 +108,84 @@ final class DiskAssumption implements Observer {
     boolean isHalfEmpty(Roster roster) {
       return 2
               * roster.servers().stream()
-                  .map(this::stake)
-                  .filter(stake -> stake.isBadIn(roster) || !stake.isFlushed)
+                  .map(this::disk)
+                  .filter(disk -> disk.isBadIn(roster) || !disk.isFlushed)
                   .count()
           >= roster.size();
     }
   }
 
-  private final Map<GroupId, Lineage> lineages = new HashMap<>();
+  private final Map<GroupId, RosterHistory> histories = new HashMap<>();
 
-  /** Lives are numbered from 1. */
-  private final Map<ServerId, Integer> lives = new HashMap<>();
+  /** Each server's incarnation number, which starts at 1. */
+  private final Map<ServerId, Integer> incarnations = new HashMap<>();
 
-  private final Map<ServerId, Integer> spoiledInLife = new HashMap<>();
+  private final Map<ServerId, Integer> spoiledInIncarnation = new HashMap<>();
 
-  /** Servers that an operator has vouched for, or that were once a roster's only hope. */
+  /** Servers that an operator has vouched for, or that were once a roster's sole survivor. */
   private final Set<ServerId> neverOld = new HashSet<>();
 
   private final Set<ServerId> soundSeeds;
   private final List<ServerId> seeds;
   private final Predicate<GroupId> matters;
 
-  /** {@code matters} is false of a founding that was given up. */
+  /** The predicate {@code matters} is false for a group whose founding was abandoned. */
   DiskAssumption(List<ServerId> seeds, Predicate<GroupId> matters) {
     this.matters = matters;
     this.seeds = seeds;
     this.soundSeeds = new HashSet<>(seeds);
-    lineage(new GroupId(0)).add(new Roster(seeds));
+    history(new GroupId(0)).add(new Roster(seeds));
   }
 
   @Override
   public void onOpened(ReplicaId copy) {
-    Lineage lineage = lineage(copy.group());
+    RosterHistory history = history(copy.group());
     if (copy.roster().epoch() == 0) {
-      // The seeds may have put themselves in another order.
-      lineage.install(copy.roster());
+      // The seeds may have chosen a different order among themselves.
+      history.install(copy.roster());
     }
-    lineage.stakes.computeIfAbsent(copy.server(), unused -> new Stake());
+    history.disks.computeIfAbsent(copy.server(), unused -> new DiskState());
   }
 
   @Override
-  public void onStarted(ServerId server, int life) {
-    lives.put(server, life);
+  public void onStarted(ServerId server, int incarnation) {
+    incarnations.put(server, incarnation);
   }
 
   @Override
   public void onIntended(ReplicaId copy, Roster next) {
-    if (next.epoch() > lineage(copy.group()).installed) {
-      lineage(copy.group()).add(next);
+    if (next.epoch() > history(copy.group()).installed) {
+      history(copy.group()).add(next);
     }
   }
 
   @Override
   public void onView(ReplicaId copy, long position, View view) {
-    lineage(copy.group()).install(view.roster());
+    history(copy.group()).install(view.roster());
   }
 
   @Override
   public void onBelieves(ReplicaId copy, Roster installed) {
     if (installed.isDecreed()) {
-      lineage(copy.group()).add(installed);
+      history(copy.group()).add(installed);
     }
   }
 
-  /** An old copy of a sole survivor would be a whole roster by itself, however much later. */
+  /**
+   * An old copy of a sole survivor's disk would form a whole roster by itself at any later time.
+   */
   @Override
-  public void onDecreed(ReplicaId copy, List<ServerId> survivors) {
+  public void onForcedReconfiguration(ReplicaId copy, List<ServerId> survivors) {
     neverOld.addAll(survivors);
   }
 
   @Override
   public void onFlushed(ReplicaId copy) {
-    Stake stake = stakeOf(copy);
+    DiskState disk = stakeOf(copy);
     if (isTrusted(copy)) {
-      stake.isFlushed = true;
-      stake.isSpoiled = false;
-      stake.isOld = false;
+      disk.isFlushed = true;
+      disk.isSpoiled = false;
+      disk.isOld = false;
       if (seeds.contains(copy.server())) {
         soundSeeds.add(copy.server());
       }
@@ -196,10 +200,10 @@ final class DiskAssumption implements Observer {
   @Override
   public void onRemembers(ReplicaId copy, long epoch) {
     if (isTrusted(copy)) {
-      Lineage lineage = lineage(copy.group());
-      Stake stake = stakeOf(copy);
-      stake.epoch = Math.max(stake.epoch, epoch);
-      lineage.dropWhatIsOver();
+      RosterHistory history = history(copy.group());
+      DiskState disk = stakeOf(copy);
+      disk.epoch = Math.max(disk.epoch, epoch);
+      history.dropWhatIsOver();
     }
   }
 
@@ -208,17 +212,19 @@ final class DiskAssumption implements Observer {
     return allows(server, false);
   }
 
-  /** As {@link #allowsLosing}, for damage that recovery will notice. An old disk stays old. */
+  /** Like {@link #allowsLosing}, for damage that recovery will detect. An old disk stays old. */
   boolean allowsDamaging(ServerId server) {
     return allows(server, isOld(server));
   }
 
-  /** If the disk may silently forget something now, counts it as old and returns true. */
+  /** If the disk may silently lose synced data now, counts it as old and returns true. */
   boolean allowsAgeing(ServerId server) {
     return !neverOld.contains(server) && allows(server, true);
   }
 
-  /** If an operator may truthfully vouch for the disk, keeps that true and returns true. */
+  /**
+   * If an operator may truthfully vouch for the disk, returns true and never lets it become old.
+   */
   boolean allowsVouching(ServerId server) {
     if (!isOld(server)) {
       neverOld.add(server);
@@ -228,32 +234,37 @@ final class DiskAssumption implements Observer {
 
   /** Whether every server of the group's installed roster has a good disk, and has taken part. */
   boolean isSound(GroupId group) {
-    Lineage lineage = lineage(group);
-    return lineage.stakes.values().stream().noneMatch(stake -> stake.isOld)
-        && lineage.rosters.stream()
-            .filter(roster -> roster.epoch() >= lineage.installed)
+    RosterHistory history = history(group);
+    return history.disks.values().stream().noneMatch(disk -> disk.isOld)
+        && history.rosters.stream()
+            .filter(roster -> roster.epoch() >= history.installed)
             .flatMap(roster -> roster.servers().stream())
-            .map(lineage::stake)
-            .allMatch(stake -> stake.isFlushed && !stake.isSpoiled);
+            .map(history::disk)
+            .allMatch(disk -> disk.isFlushed && !disk.isSpoiled);
   }
 
-  /** Whether a disk has gone bad that made, with the empty ones, half of a roster. */
+  /** Returns whether the bad and the empty disks have ever made up half of a roster. */
   boolean wasHalfEmpty(GroupId group) {
-    return lineage(group).wasHalfEmpty;
+    return history(group).wasHalfEmpty;
   }
 
-  /** Whether none of these servers has been flushed since it joined, or its disk went bad. */
+  /**
+   * Returns whether none of these servers has completed a flush since it joined or its disk went
+   * bad.
+   */
   boolean areEmpty(GroupId group, List<ServerId> servers) {
     return servers.stream()
-        .map(lineage(group)::stake)
-        .allMatch(stake -> stake.isSpoiled || !stake.isFlushed);
+        .map(history(group)::disk)
+        .allMatch(disk -> disk.isSpoiled || !disk.isFlushed);
   }
 
   boolean leavesASeed(List<ServerId> victims) {
     return !victims.containsAll(soundSeeds);
   }
 
-  /** Counts a disk as lost beyond what the assumption allows. An operator will have to step in. */
+  /**
+   * Counts a disk as lost beyond what the assumption allows. An operator will have to intervene.
+   */
   void lose(ServerId victim) {
     spoil(victim, false);
   }
@@ -261,7 +272,7 @@ final class DiskAssumption implements Observer {
   private boolean allows(ServerId victim, boolean old) {
     boolean isAllowed =
         leavesASeed(List.of(victim))
-            && lineages.entrySet().stream()
+            && histories.entrySet().stream()
                 .allMatch(
                     entry -> !matters.test(entry.getKey()) || entry.getValue().bears(victim, old));
     if (isAllowed) {
@@ -272,33 +283,33 @@ final class DiskAssumption implements Observer {
 
   private void spoil(ServerId victim, boolean old) {
     soundSeeds.remove(victim);
-    spoiledInLife.put(victim, lives.getOrDefault(victim, 1));
-    for (Lineage lineage : lineages.values()) {
-      Stake stake = lineage.stake(victim);
-      stake.isSpoiled = true;
-      stake.isOld = old;
-      stake.epoch = 0;
-      lineage.wasHalfEmpty |=
-          lineage.rosters.stream()
+    spoiledInIncarnation.put(victim, incarnations.getOrDefault(victim, 1));
+    for (RosterHistory history : histories.values()) {
+      DiskState disk = history.disk(victim);
+      disk.isSpoiled = true;
+      disk.isOld = old;
+      disk.epoch = 0;
+      history.wasHalfEmpty |=
+          history.rosters.stream()
               .anyMatch(
                   roster ->
-                      roster.epoch() > 0 && roster.contains(victim) && lineage.isHalfEmpty(roster));
+                      roster.epoch() > 0 && roster.contains(victim) && history.isHalfEmpty(roster));
     }
   }
 
   private boolean isOld(ServerId server) {
-    return lineages.values().stream().anyMatch(lineage -> lineage.stake(server).isOld);
+    return histories.values().stream().anyMatch(history -> history.disk(server).isOld);
   }
 
   private boolean isTrusted(ReplicaId copy) {
-    return copy.life() > spoiledInLife.getOrDefault(copy.server(), 0);
+    return copy.incarnation() > spoiledInIncarnation.getOrDefault(copy.server(), 0);
   }
 
-  private Stake stakeOf(ReplicaId copy) {
-    return lineage(copy.group()).stakes.computeIfAbsent(copy.server(), unused -> new Stake());
+  private DiskState stakeOf(ReplicaId copy) {
+    return history(copy.group()).disks.computeIfAbsent(copy.server(), unused -> new DiskState());
   }
 
-  private Lineage lineage(GroupId group) {
-    return lineages.computeIfAbsent(group, unused -> new Lineage());
+  private RosterHistory history(GroupId group) {
+    return histories.computeIfAbsent(group, unused -> new RosterHistory());
   }
 }

@@ -6,7 +6,10 @@ import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import tessera.sim.world.SimulatedServer;
 
-/** What can be done to a fleet. Most begin with one victim, and all are undone in time. */
+/**
+ * The faults that can be injected into a fleet. Most start from one victim, and all are eventually
+ * undone.
+ */
 enum Fault {
   ISOLATE(NetworkFaults::isolate),
   PARTITION(NetworkFaults::partition),
@@ -14,7 +17,7 @@ enum Fault {
   PARTIAL_PARTITION(NetworkFaults::partitionPartly),
   CLOG(NetworkFaults::clog),
   SLOW_WIRES(NetworkFaults::slowWires),
-  STORM(NetworkFaults::storm),
+  LOSSY_NETWORK(NetworkFaults::makeLossy),
   CRASH(ServerFaults::crash),
   QUICK_RESTART(ServerFaults::restartQuickly),
   CRASH_EVERYTHING(ServerFaults::crashEverything),
@@ -22,36 +25,36 @@ enum Fault {
   SIGTERM(Terminations::terminate),
   ROLLING_RESTART(Terminations::restartInTurn),
   PAUSE(ServerFaults::pause),
-  LONG_PAUSE(LongPause::strike),
+  LONG_PAUSE(LongPause::inject),
   CLOCK_JUMP(ServerFaults::jumpClock),
-  WRONG_CLOCKS(WrongClocks::strike),
+  WRONG_CLOCKS(WrongClocks::inject),
   STALLED_DISK(ServerFaults::stallDisk),
   FULL_DISK(ServerFaults::fillDisk),
   BIT_FLIP(ServerFaults::flipBit),
   OLD_DISK(ServerFaults::bringBackOldDisk),
   WIPED_DISK(ServerFaults::wipe),
   PIVOT(CompoundFaults::pivot),
-  AMNESIA(ForgottenAckFault::strike),
-  HALF_HEARD_PROPOSAL(HalfHeardProposal::strike),
+  FORGOTTEN_ACK(ForgottenAckFault::inject),
+  HALF_HEARD_PROPOSAL(HalfHeardProposal::inject),
   BUSY_HANDOVER(CompoundFaults::busyHandover),
-  ATTRITION(CompoundFaults::attrition),
+  SUCCESSIVE_SEQUENCER_LOSS(CompoundFaults::isolateSuccessiveSequencers),
   CLEAN_PARTITION(CompoundFaults::cleanPartition),
   TAMPER(StateCorruptionFault::tamper),
-  CONTAGION(StateCorruptionFault::contagion),
-  INTERCEPTION(MultiBoardStepFault::strike),
+  CORRUPT_DONOR(StateCorruptionFault::corruptDonor),
+  MULTI_BOARD_STEP(MultiBoardStepFault::inject),
   NEW_SERVER(OperatorActions::addServer),
   DRAIN(OperatorActions::drain),
   UNDRAIN(OperatorActions::undrain),
   RESIZE(OperatorActions::resize),
   WRITE_OFF(OperatorActions::writeOff),
   VOUCHING(OperatorActions::vouch),
-  DELETION(Deletions::strike),
-  CATASTROPHE(MajorityLossFault::strike),
-  REAL_LOSS(MajorityLossFault::strikeWithLoss),
-  MISTAKEN_LOSS(MistakenLoss::strike),
-  SCHISM(HalfInstalledRosterFault::strike);
+  DELETION(Deletions::inject),
+  MAJORITY_LOSS(MajorityLossFault::inject),
+  REAL_LOSS(MajorityLossFault::injectWithLoss),
+  MISTAKEN_LOSS(MistakenLoss::inject),
+  HALF_INSTALLED_ROSTER(HalfInstalledRosterFault::inject);
 
-  /** What an operator does, with more weight on what changes a roster. */
+  /** The operator's commands, weighted towards those that change a roster. */
   static final List<Fault> ORDERS =
       List.of(
           NEW_SERVER,
@@ -66,11 +69,11 @@ enum Fault {
           VOUCHING,
           DELETION,
           DELETION,
-          CATASTROPHE,
+          MAJORITY_LOSS,
           REAL_LOSS,
           MISTAKEN_LOSS);
 
-  /** All that mix well, with more weight on those that test the rules for restarts. */
+  /** The faults that combine well, weighted towards those that test the rules for restarts. */
   static final List<Fault> USUAL =
       Stream.concat(
               EnumSet.range(ISOLATE, CLEAN_PARTITION).stream()
@@ -78,12 +81,12 @@ enum Fault {
               Stream.of(PIVOT, PIVOT, OLD_DISK, WIPED_DISK, ISOLATE))
           .toList();
 
-  /** What is added to a seed's faults to give some of its boards a wrong copy. */
-  static final List<Fault> TAMPERING = List.of(TAMPER, CONTAGION);
+  /** The faults that are added to a seed to corrupt a replica of some of its boards. */
+  static final List<Fault> TAMPERING = List.of(TAMPER, CORRUPT_DONOR);
 
-  /** Plots that need five members or the stage to themselves, and so get seeds of their own. */
+  /** Multi-step faults that need five members or no other faults, and so get seeds of their own. */
   static final List<Fault> INTRICATE =
-      List.of(HALF_HEARD_PROPOSAL, HALF_HEARD_PROPOSAL, AMNESIA, BUSY_HANDOVER);
+      List.of(HALF_HEARD_PROPOSAL, HALF_HEARD_PROPOSAL, FORGOTTEN_ACK, BUSY_HANDOVER);
 
   @SuppressWarnings("ImmutableEnumChecker") // References to static methods.
   private final BiConsumer<FaultContext, SimulatedServer> action;
@@ -92,7 +95,7 @@ enum Fault {
     this.action = action;
   }
 
-  void strike(FaultContext context, SimulatedServer victim) {
+  void inject(FaultContext context, SimulatedServer victim) {
     action.accept(context, victim);
   }
 }

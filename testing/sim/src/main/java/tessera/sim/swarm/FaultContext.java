@@ -19,13 +19,13 @@ import tessera.sim.world.SimulatedDisk;
 import tessera.sim.world.SimulatedNetwork;
 import tessera.sim.world.SimulatedServer;
 
-/** What faults have to work with, and what they remember from one to the next. */
+/** The objects that faults act on, and the state that is carried from one fault to the next. */
 final class FaultContext {
   private static final int IMAGES_KEPT = 4;
 
   final SimulatedFleet fleet;
   final Swarm swarm;
-  final RandomChoices dice;
+  final RandomChoices random;
   final Workload workload;
   final DiskAssumption disks;
   final Deletions deletions;
@@ -35,12 +35,12 @@ final class FaultContext {
 
   final Set<String> tamperedBoards = new HashSet<>();
 
-  /** How far all clocks have leapt ahead together. */
+  /** How far all clocks have jumped ahead together. */
   long skippedMillis;
 
   boolean hasHadCatastrophe;
 
-  /** What the disks held that were lost with edits that the survivors lack. */
+  /** Images of the lost disks that held edits which the survivors lack. */
   final Map<ServerId, SimulatedDisk.Image> lostDisks = new HashMap<>();
 
   private final Map<ServerId, List<SimulatedDisk.Image>> images = new HashMap<>();
@@ -53,9 +53,9 @@ final class FaultContext {
     this.fleet = fleet;
     this.swarm = swarm;
     this.workload = workload;
-    this.dice = new RandomChoices(fleet.world().newRandom());
+    this.random = new RandomChoices(fleet.world().newRandom());
     this.disks = new DiskAssumption(fleet.directory().roster(), this::matters);
-    this.wildClock = dice.pick(fleet.serverIds());
+    this.wildClock = random.pick(fleet.serverIds());
     this.lookout = new FaultTrigger(fleet);
     this.deletions = new Deletions(fleet);
     fleet.world().observe(disks);
@@ -67,13 +67,13 @@ final class FaultContext {
     return fleet.network();
   }
 
-  /** How long a fault lasts: as often too short to be noticed as long enough. */
+  /** Draws a fault's duration, which is too short to be noticed about half of the time. */
   long outage() {
     long longest = swarm.longestOutageNanos();
-    return dice.oneIn(3) ? dice.scaled(1 * MILLIS, longest) : dice.below(longest);
+    return random.oneIn(3) ? random.scaled(1 * MILLIS, longest) : random.below(longest);
   }
 
-  /** Does the next step of a fault, unless all faults have been called off by then. */
+  /** Schedules the next step of a fault. It is skipped if all faults are cancelled before then. */
   void later(long delayNanos, Runnable step) {
     int eraThen = era;
     fleet
@@ -87,11 +87,14 @@ final class FaultContext {
             });
   }
 
-  /** As {@link #later}, at the next cue and with the server where it came. One step may wait so. */
-  void upon(TriggerPoint cue, Consumer<ServerId> step) {
+  /**
+   * Like {@link #later}, but runs the step at the next trigger point, with the server on which it
+   * occurred. Only one step can wait in this way at a time.
+   */
+  void upon(TriggerPoint point, Consumer<ServerId> step) {
     int eraThen = era;
     lookout.await(
-        cue,
+        point,
         0,
         server -> {
           if (era == eraThen) {
@@ -100,10 +103,12 @@ final class FaultContext {
         });
   }
 
-  /** Calls off every fault under way, mends everything, and allows no new fault for a time. */
-  void truce(long durationNanos) {
+  /**
+   * Cancels every fault in progress, repairs everything, and blocks new faults for the duration.
+   */
+  void suspendFaults(long durationNanos) {
     callOffFaults(durationNanos);
-    // A process that is still handing over would exit in the middle of the truce.
+    // A process that is still handing over would exit while faults are suspended.
     fleet.servers().stream().filter(SimulatedServer::isTerminating).forEach(SimulatedServer::crash);
     fleet.heal();
   }
@@ -113,18 +118,23 @@ final class FaultContext {
     truceEndNanos = fleet.world().nanos() + durationNanos;
   }
 
-  /** Clears the stage for a plot that other faults would spoil, and mends everything after it. */
-  void interlude(long durationNanos) {
-    truce(durationNanos);
+  /**
+   * Suspends other faults for a multi-step fault that they would disturb, and repairs everything
+   * afterwards.
+   */
+  void runExclusively(long durationNanos) {
+    suspendFaults(durationNanos);
     later(
         durationNanos,
         () -> {
-          truce(0);
-          network().setWeather(swarm.conditions());
+          suspendFaults(0);
+          network().setConditions(swarm.conditions());
         });
   }
 
-  /** Ends all faults and orders for good. A server that is handing over must exit by itself. */
+  /**
+   * Permanently ends all faults and commands. A server that is handing over must exit by itself.
+   */
   void close() {
     isOver = true;
     callOffFaults(Long.MAX_VALUE / 2);
@@ -154,21 +164,21 @@ final class FaultContext {
   SimulatedBoard boardOf(SimulatedServer server) {
     List<SimulatedBoard> held =
         fleet.boards().stream().filter(board -> board.roster().contains(server.id())).toList();
-    return held.isEmpty() ? fleet.directory() : dice.pick(held);
+    return held.isEmpty() ? fleet.directory() : random.pick(held);
   }
 
-  /** Remembers what the disk holds now, forgetting some earlier image if there are many. */
+  /** Saves an image of the disk, and discards an earlier image if there are many. */
   void keepImage(SimulatedServer server) {
     List<SimulatedDisk.Image> kept =
         images.computeIfAbsent(server.id(), unused -> new ArrayList<>());
     if (kept.size() == IMAGES_KEPT) {
-      kept.remove(dice.between(0, IMAGES_KEPT - 1));
+      kept.remove(random.between(0, IMAGES_KEPT - 1));
     }
     kept.add(server.disk().image());
   }
 
   Optional<SimulatedDisk.Image> oldImage(SimulatedServer server) {
-    return Optional.ofNullable(images.get(server.id())).map(dice::pick);
+    return Optional.ofNullable(images.get(server.id())).map(random::pick);
   }
 
   boolean isFounding() {
@@ -177,7 +187,7 @@ final class FaultContext {
   }
 
   private boolean matters(GroupId group) {
-    // Nothing tells a founding that was given up from one that may yet succeed, until one has.
+    // An abandoned founding looks like one that may still succeed, until one has succeeded.
     return deletions.include(group)
         || groups().stream()
             .anyMatch(board -> !board.isCreated() || board.group().equals(Optional.of(group)));

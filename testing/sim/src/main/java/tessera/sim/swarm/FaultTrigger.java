@@ -19,12 +19,12 @@ import tessera.sim.check.ReplicaId;
 import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.world.RarePath;
 
-/** Lies in wait for a {@link TriggerPoint}, and names the server where it came. */
+/** Waits for a {@link TriggerPoint}, and reports the server on which it occurred. */
 final class FaultTrigger implements Observer {
   private final SimulatedFleet fleet;
   private final Map<ServerId, Set<GroupId>> betweenViews = new HashMap<>();
   private final Map<ServerId, Long> counts = new HashMap<>();
-  private Consumer<ServerId> spring = unused -> {};
+  private Consumer<ServerId> onTriggered = unused -> {};
   private List<RarePath> counted = List.of();
   private @Nullable TriggerPoint awaited;
   private int toLetPass;
@@ -33,14 +33,17 @@ final class FaultTrigger implements Observer {
     this.fleet = fleet;
   }
 
-  /** Replaces any earlier wait. {@code spring} is called once, perhaps in the middle of a turn. */
-  void await(TriggerPoint cue, int toLetPass, Consumer<ServerId> spring) {
-    this.awaited = cue;
+  /**
+   * Replaces any earlier wait. {@code onTriggered} is called once, possibly in the middle of a
+   * turn.
+   */
+  void await(TriggerPoint point, int toLetPass, Consumer<ServerId> onTriggered) {
+    this.awaited = point;
     this.toLetPass = toLetPass;
-    this.spring = spring;
+    this.onTriggered = onTriggered;
     counts.clear();
     counted =
-        switch (cue) {
+        switch (point) {
           case QUORUM_FOUND ->
               List.of(RarePath.QUORUM_PROVEN, RarePath.QUORUM_INTACT, RarePath.QUORUM_WHOLE_ROSTER);
           case VIEW_PROPOSED -> List.of(RarePath.VIEWS_PROPOSED);
@@ -52,7 +55,7 @@ final class FaultTrigger implements Observer {
   }
 
   @Override
-  public void onStarted(ServerId server, int life) {
+  public void onStarted(ServerId server, int incarnation) {
     betweenViews(server).clear();
   }
 
@@ -127,18 +130,18 @@ final class FaultTrigger implements Observer {
     }
   }
 
-  private void onBetweenViews(TriggerPoint cue, ServerId server) {
-    if (cue == awaited && !betweenViews(server).isEmpty()) {
-      on(cue, server);
+  private void onBetweenViews(TriggerPoint point, ServerId server) {
+    if (point == awaited && !betweenViews(server).isEmpty()) {
+      on(point, server);
     }
   }
 
-  private void on(TriggerPoint cue, ServerId server) {
-    // What a server reads and delivers while it recovers is its past, and no step of the protocol.
-    boolean recovering = !fleet.server(server).isUp() && cue != TriggerPoint.REPLICA_OPENED;
-    if (cue == awaited && !recovering && toLetPass-- == 0) {
+  private void on(TriggerPoint point, ServerId server) {
+    // What a server reads and delivers during recovery is a replay, and not a protocol step.
+    boolean recovering = !fleet.server(server).isUp() && point != TriggerPoint.REPLICA_OPENED;
+    if (point == awaited && !recovering && toLetPass-- == 0) {
       awaited = null;
-      spring.accept(server);
+      onTriggered.accept(server);
     }
   }
 

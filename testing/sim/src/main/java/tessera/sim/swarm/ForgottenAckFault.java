@@ -8,22 +8,22 @@ import tessera.sim.world.SimulatedDisk;
 import tessera.sim.world.SimulatedServer;
 
 /**
- * A bare majority confirms some edits. Then all of it but one member forgets them, as far as the
- * assumption about disks allows, and that member is cut off. The rest must wait for it.
+ * A bare majority confirms some edits. All but one member of that majority then lose them, as far
+ * as the {@link DiskAssumption} allows, and that member is isolated. The others must wait for it.
  *
- * <p>One bad disk is covered by the "plus one" of the rule for intact members. It takes a second to
- * show whether empty and damaged disks are really left out of the count.
+ * <p>One bad disk is covered by the "plus one" in the quorum rule for intact members. A second is
+ * needed to show whether empty and damaged disks are really excluded from the count.
  */
 final class ForgottenAckFault {
-  /** Enough that the board's own records are hit, among all that the disk holds. */
+  /** Enough flips to hit the board's own records among everything else on the disk. */
   private static final int MOST_FLIPS = 12;
 
   private ForgottenAckFault() {}
 
-  static void strike(FaultContext context, SimulatedServer victim) {
-    List<ServerId> roster = context.dice.shuffled(context.boardOf(victim).roster());
+  static void inject(FaultContext context, SimulatedServer victim) {
+    List<ServerId> roster = context.random.shuffled(context.boardOf(victim).roster());
     if (roster.size() == 1) {
-      return; // All that an accepted loss has left.
+      return; // An accepted loss has left only this server.
     }
     int majority = roster.size() / 2 + 1;
     List<ServerId> keeper = roster.subList(0, 1);
@@ -34,7 +34,7 @@ final class ForgottenAckFault {
     context.network().partition(ignorant);
     context.workload.burst();
     context.later(
-        context.dice.oneIn(2) ? context.dice.scaled(3 * MILLIS, 50 * MILLIS) : context.outage(),
+        context.random.oneIn(2) ? context.random.scaled(3 * MILLIS, 50 * MILLIS) : context.outage(),
         () -> {
           if (context.disks.allowsAgeing(forgetful.get(0).id())) {
             forgetful.get(0).restoreDisk(before);
@@ -51,13 +51,13 @@ final class ForgottenAckFault {
     if (!context.disks.allowsLosing(server.id())) {
       return;
     }
-    if (context.dice.oneIn(2)) {
+    if (context.random.oneIn(2)) {
       server.wipe();
       return;
     }
     server.crash();
     context.fleet.world().fault("flip bits on " + server.id());
-    for (int flips = context.dice.between(1, MOST_FLIPS); flips > 0; flips--) {
+    for (int flips = context.random.between(1, MOST_FLIPS); flips > 0; flips--) {
       server.disk().flipBit();
     }
   }

@@ -9,11 +9,12 @@ import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.world.SimulatedServer;
 
 /**
- * A proposal reaches only some members, who report and then forget that they did. The others carry
- * on with them, perhaps in a view of a lower number. Then the coordinator is heard from again.
+ * A view proposal reaches only some members, which report to the coordinator and then lose the
+ * record of having done so. The others continue with those members, possibly in a view with a lower
+ * number. The coordinator then becomes reachable again.
  *
- * <p>With fewer than five members no view can form without the coordinator's promise coming to
- * light, so smaller boards get a {@link CompoundFaults#pivot} instead.
+ * <p>With fewer than five members, no view can form without revealing the promise made to the
+ * coordinator, so smaller boards get a {@link CompoundFaults#pivot} instead.
  */
 final class HalfHeardProposal {
   private static final int LEAST_MEMBERS = 5;
@@ -23,7 +24,7 @@ final class HalfHeardProposal {
   private final SimulatedServer coordinator;
   private final ServerId deposed;
 
-  /** In random order, and the deposed sequencer last. */
+  /** The other members in random order, with the deposed sequencer last. */
   private final List<ServerId> others;
 
   private HalfHeardProposal(
@@ -31,21 +32,21 @@ final class HalfHeardProposal {
     this.context = context;
     this.coordinator = context.fleet.server(coordinator);
     this.deposed = deposed;
-    this.others = new ArrayList<>(context.dice.shuffled(roster));
+    this.others = new ArrayList<>(context.random.shuffled(roster));
     others.removeAll(List.of(coordinator, deposed));
     others.add(deposed);
   }
 
-  static void strike(FaultContext context, SimulatedServer victim) {
+  static void inject(FaultContext context, SimulatedServer victim) {
     SimulatedBoard board = context.boardOf(victim);
     if (board.roster().size() < LEAST_MEMBERS || board.sequencer().isEmpty()) {
       CompoundFaults.pivot(context, victim);
       return;
     }
     ServerId deposed = board.sequencer().orElseThrow();
-    context.interlude(DURATION_NANOS);
-    // Those who miss the sequencer first are the first to propose, so this picks a coordinator.
-    context.network().cut(deposed, context.dice.pick(board.roster()));
+    context.runExclusively(DURATION_NANOS);
+    // The first member to suspect the sequencer proposes first, so this picks the coordinator.
+    context.network().cut(deposed, context.random.pick(board.roster()));
     context.later(100 * MILLIS, () -> context.network().partition(List.of(deposed)));
     awaitProposal(context, board.roster(), deposed);
   }
@@ -64,7 +65,7 @@ final class HalfHeardProposal {
 
   private void onProposed() {
     int half = (others.size() + 1) / 2;
-    boolean powerCut = context.dice.oneIn(2);
+    boolean powerCut = context.random.oneIn(2);
     List<ServerId> told = others.subList(0, powerCut ? half : half - 1);
     List<ServerId> untold = others.subList(told.size(), others.size());
     untold.forEach(member -> context.network().hold(coordinator.id(), member));
@@ -76,11 +77,11 @@ final class HalfHeardProposal {
     }
   }
 
-  /** With them the coordinator has a majority, but their promises never reach their disks. */
+  /** These members give the coordinator a majority, but their promises never reach their disks. */
   private void forgetByPowerCut(List<ServerId> told) {
     told.forEach(member -> context.fleet.server(member).stallDisk(true));
     context.later(
-        context.dice.between(100, 250) * MILLIS,
+        context.random.between(100, 250) * MILLIS,
         () -> {
           told.forEach(context.fleet::crash);
           carryOnWithoutCoordinator(told);
@@ -92,18 +93,18 @@ final class HalfHeardProposal {
   private void forgetByLosingDisks(List<ServerId> told, List<ServerId> untold) {
     List<ServerId> late = List.of(coordinator.id(), untold.get(0));
     context.later(
-        context.dice.scaled(2 * MILLIS, 20 * MILLIS),
+        context.random.scaled(2 * MILLIS, 20 * MILLIS),
         () -> {
           told.stream().filter(context.disks::allowsLosing).forEach(context.fleet::wipe);
           carryOnWithoutCoordinator(told);
         });
-    // Before the latecomer suspects the coordinator, or it would not report.
+    // This must precede the latecomer's suspicion of the coordinator, or it would not report.
     context.later(
-        context.dice.between(50, 250) * MILLIS,
+        context.random.between(50, 250) * MILLIS,
         () -> {
           context.network().partition(late);
           context.workload.burst();
-          context.network().mend(late.get(0), late.get(1));
+          context.network().repair(late.get(0), late.get(1));
           coordinator.resume();
         });
   }
@@ -111,7 +112,7 @@ final class HalfHeardProposal {
   private void carryOnWithoutCoordinator(List<ServerId> told) {
     coordinator.pause();
     for (ServerId member : others) {
-      context.network().mend(deposed, member);
+      context.network().repair(deposed, member);
     }
     for (ServerId member : told) {
       context.network().rejoin(List.of(member));

@@ -14,43 +14,45 @@ import tessera.sim.world.SimulatedDisk;
 import tessera.sim.world.SimulatedServer;
 
 /**
- * A roster is left half installed, and then one side after another gets the chance to go on: each
- * time with edits, and often with a bad disk or a countermand in between. The model's
- * counterexamples all need a bad disk, an edit and three view changes, which chance seldom brings
- * together.
+ * Leaves a roster half installed, and then lets one side of a partition after another try to
+ * continue. Each attempt comes with edits, and often with a bad disk or a reversed command in
+ * between. The model checker's counterexamples all need a bad disk, an edit and three view changes,
+ * which random faults rarely combine.
  */
 final class HalfInstalledRosterFault {
   private static final long DURATION_NANOS = 4 * SECONDS;
 
   private final FaultContext context;
-  private final RandomChoices dice;
+  private final RandomChoices random;
   private final SimulatedBoard board;
   private final Map<ServerId, SimulatedDisk.Image> before = new HashMap<>();
 
   private HalfInstalledRosterFault(FaultContext context, SimulatedBoard board) {
     this.context = context;
-    this.dice = context.dice;
+    this.random = context.random;
     this.board = board;
   }
 
-  static void strike(FaultContext context, SimulatedServer victim) {
+  static void inject(FaultContext context, SimulatedServer victim) {
     var schism = new HalfInstalledRosterFault(context, context.boardOf(victim));
-    context.interlude(DURATION_NANOS);
+    context.runExclusively(DURATION_NANOS);
     context
         .fleet
         .servers()
         .forEach(server -> schism.before.put(server.id(), server.disk().image()));
     OperatorActions.resize(context, schism.board);
-    if (context.dice.oneIn(3)) {
+    if (context.random.oneIn(3)) {
       context.upon(TriggerPoint.ROSTER_PROPOSED, schism::installUnheard);
     } else {
       context.upon(
-          context.dice.oneIn(3) ? TriggerPoint.ROSTER_INSTALLED : TriggerPoint.ROSTER_PROPOSED,
+          context.random.oneIn(3) ? TriggerPoint.ROSTER_INSTALLED : TriggerPoint.ROSTER_PROPOSED,
           schism::split);
     }
   }
 
-  /** The others hear only the proposer, so that it alone knows its roster to be installed. */
+  /**
+   * The others can receive only from the proposer, so it alone knows that its roster is installed.
+   */
   private void installUnheard(ServerId proposer) {
     List<ServerId> others = context.others(context.fleet.server(proposer));
     for (int i = 0; i < others.size(); i++) {
@@ -72,7 +74,7 @@ final class HalfInstalledRosterFault {
         TriggerPoint.VIEW_PROPOSED,
         server -> {
           if (board.isOn(server) && isBehind(board.on(server).replica().group())) {
-            breakTheNews(server);
+            revealNextRoster(server);
           } else {
             awaitProposal();
           }
@@ -83,36 +85,38 @@ final class HalfInstalledRosterFault {
     return replica.status() != Group.Status.MEMBER && replica.roster().epoch() < board.epoch();
   }
 
-  /** A coordinator that goes by the former roster hears of the next while it gathers reports. */
-  private void breakTheNews(ServerId coordinator) {
+  /**
+   * Lets a coordinator that uses the former roster learn of the next one while it collects reports.
+   */
+  private void revealNextRoster(ServerId coordinator) {
     SimulatedServer server = context.fleet.server(coordinator);
     server.stallDisk(true);
     context.network().heal();
     context.later(
-        dice.scaled(50 * MILLIS, 400 * MILLIS),
+        random.scaled(50 * MILLIS, 400 * MILLIS),
         () -> {
           server.stallDisk(false);
           act();
         });
   }
 
-  /** The server's last words reach some, and their answers may not come back. */
+  /** The server's last messages reach only some members, and their replies may be lost. */
   private void split(ServerId server) {
     for (ServerId other : context.others(context.fleet.server(server))) {
-      switch (dice.between(0, 2)) {
+      switch (random.between(0, 2)) {
         case 0 -> context.network().cut(server, other);
         case 1 -> context.network().cutOneWay(other, server);
         default -> {}
       }
     }
     context.workload.editAt(server, board);
-    context.later(dice.scaled(200 * MICROS, 20 * MILLIS), this::act);
+    context.later(random.scaled(200 * MICROS, 20 * MILLIS), this::act);
   }
 
   private void act() {
-    SimulatedServer victim = dice.pick(context.fleet.servers());
+    SimulatedServer victim = random.pick(context.fleet.servers());
     SimulatedDisk.Image image = before.get(victim.id());
-    int fate = dice.between(0, 4);
+    int fate = random.between(0, 4);
     if (fate == 0 && image != null && context.disks.allowsAgeing(victim.id())) {
       victim.restoreDisk(image);
     } else if (fate == 1 && context.disks.allowsLosing(victim.id())) {
@@ -122,11 +126,13 @@ final class HalfInstalledRosterFault {
     }
     victim.start();
     context.network().heal();
-    context.network().partition(NetworkFaults.sideOf(context, dice.pick(context.fleet.servers())));
-    if (dice.oneIn(3)) {
+    context
+        .network()
+        .partition(NetworkFaults.sideOf(context, random.pick(context.fleet.servers())));
+    if (random.oneIn(3)) {
       OperatorActions.resize(context, board);
     }
-    long actNanos = dice.scaled(300 * MILLIS, 900 * MILLIS);
+    long actNanos = random.scaled(300 * MILLIS, 900 * MILLIS);
     context.later(
         actNanos - 20 * MILLIS,
         () -> board.roster().forEach(member -> context.workload.editAt(member, board)));

@@ -15,48 +15,51 @@ import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.fleet.Submission;
 
 /**
- * Progress while faults last. {@link PermanentFaults} are dealt to a fleet at rest, under load, and
- * stay. Every board that is left with a working majority must go on taking edits and reads.
+ * Checks progress while faults persist. {@link PermanentFaults} are injected into a settled fleet
+ * under load, and stay in place. Every board that still has a working majority must keep serving
+ * edits and reads.
  */
 final class LivenessCheck {
   private static final String PROMISE = "a board with a working majority makes progress";
 
-  /** Less than it takes to drop a silent member, so that no board may wait for that. */
+  /**
+   * This is shorter than the timeout for dropping a silent member, so no board may wait for that.
+   */
   private static final long BOUND_NANOS = 10 * SECONDS;
 
   private static final long SHORT_NANOS = 2 * SECONDS;
 
-  /** Long enough for the silent to be dropped from views. */
+  /** Long enough for silent members to be dropped from views. */
   private static final long LONG_NANOS = 20 * SECONDS;
 
   private static final int ROUNDS = 8;
   private static final Duration POLL = Duration.ofMillis(20);
 
   private final SimulatedFleet fleet;
-  private final RandomChoices dice;
+  private final RandomChoices random;
   private final Workload workload;
   private final PermanentFaults permanentFaults;
 
-  LivenessCheck(SimulatedFleet fleet, Swarm swarm, RandomChoices dice) {
+  LivenessCheck(SimulatedFleet fleet, Swarm swarm, RandomChoices random) {
     this.fleet = fleet;
-    this.dice = dice;
+    this.random = random;
     this.workload = new Workload(fleet, swarm);
-    this.permanentFaults = new PermanentFaults(fleet, dice);
+    this.permanentFaults = new PermanentFaults(fleet, random);
   }
 
-  /** Ends with all faults mended, and the fleet at rest again. */
-  void lay() {
+  /** Runs the check. Afterwards all faults are repaired and the fleet has settled. */
+  void run() {
     workload.start();
-    for (int left = dice.between(1, 4); left > 0; left--) {
+    for (int left = random.between(1, 4); left > 0; left--) {
       workload.burst();
-      fleet.runFor(Duration.ofNanos(dice.scaled(1 * MILLIS, 1 * SECONDS)));
+      fleet.runFor(Duration.ofNanos(random.scaled(1 * MILLIS, 1 * SECONDS)));
       permanentFaults.dealOne();
     }
-    long durationNanos = dice.oneIn(4) ? LONG_NANOS : SHORT_NANOS;
+    long durationNanos = random.oneIn(4) ? LONG_NANOS : SHORT_NANOS;
     for (int round = 0; round < ROUNDS; round++) {
       fleet.boards().forEach(this::probe);
       fleet.runFor(Duration.ofNanos(durationNanos / ROUNDS));
-      if (round == 0 && dice.oneIn(2)) {
+      if (round == 0 && random.oneIn(2)) {
         workload.stop();
       }
     }
@@ -77,7 +80,7 @@ final class LivenessCheck {
     }
   }
 
-  /** Asks until one of them answers. */
+  /** Retries until one of the servers answers. */
   void demand(
       SimulatedBoard board,
       List<ServerId> hubs,
@@ -87,7 +90,7 @@ final class LivenessCheck {
     Submission attempt;
     do {
       attempt =
-          request.apply(fleet.planner("prober").settling().withAttempts(1).via(dice.pick(hubs)));
+          request.apply(fleet.planner("prober").settling().withAttempts(1).via(random.pick(hubs)));
       fleet.runUntil(attempt::isAnswered);
       fleet.runFor(POLL);
       require(

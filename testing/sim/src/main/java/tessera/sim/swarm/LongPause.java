@@ -9,25 +9,25 @@ import tessera.sim.fleet.Submission;
 import tessera.sim.world.SimulatedServer;
 
 /**
- * A server is paused with edits waiting in its sockets, and wakes after their board has applied
- * their resends and forgotten the outcomes. The edits carry no {@code at}.
+ * Pauses a server with edits waiting in its sockets, and resumes it after their board has applied
+ * their retries and forgotten the outcomes. The edits carry no {@code at}.
  */
 final class LongPause {
   private LongPause() {}
 
-  static void strike(FaultContext context, SimulatedServer victim) {
+  static void inject(FaultContext context, SimulatedServer victim) {
     if (context.fleet.boards().isEmpty()) {
       return;
     }
-    SimulatedBoard board = context.dice.pick(context.fleet.boards());
+    SimulatedBoard board = context.random.pick(context.fleet.boards());
     List<Submission> edits = new ArrayList<>();
     Runnable send = () -> context.workload.editWithoutAt(victim.id(), board).ifPresent(edits::add);
-    // The server may have read this one, and be in the middle of it when it stops.
+    // The server may have read this edit, and be processing it when it is paused.
     send.run();
     context.later(
-        context.dice.below(MILLIS / 2),
+        context.random.below(MILLIS / 2),
         () -> {
-          if (context.dice.oneIn(3)) {
+          if (context.random.oneIn(3)) {
             victim.suspend();
           } else {
             victim.pause();
@@ -39,7 +39,7 @@ final class LongPause {
 
   private static void resend(
       FaultContext context, SimulatedServer victim, SimulatedBoard board, List<Submission> edits) {
-    edits.forEach(edit -> edit.resendVia(context.dice.pick(context.others(victim))));
+    edits.forEach(edit -> edit.resendVia(context.random.pick(context.others(victim))));
     context.later(step(context), () -> age(context, victim, board, 2));
   }
 
@@ -60,6 +60,6 @@ final class LongPause {
   }
 
   private static long step(FaultContext context) {
-    return context.dice.scaled(50 * MILLIS, 500 * MILLIS);
+    return context.random.scaled(50 * MILLIS, 500 * MILLIS);
   }
 }

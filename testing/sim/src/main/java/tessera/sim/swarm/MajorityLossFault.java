@@ -17,10 +17,10 @@ import tessera.sim.world.ObservedReplica;
 import tessera.sim.world.SimulatedServer;
 
 /**
- * Most of a board's disks are lost at once, and the operator accepts the loss. It mostly falls at a
- * moment when, in every group, some survivor has delivered all that anyone has, so that nothing is
- * really lost. In its other form the survivors are first cut off while edits are confirmed without
- * them, and one of the lost disks may turn up again later.
+ * Destroys most of a board's disks at once, and has the operator accept the loss. The fault usually
+ * comes when, in every group, some survivor has delivered everything that any member has, so no
+ * data is really lost. In its other form the survivors are first isolated while edits are confirmed
+ * without them, and one of the lost disks may reappear later.
  */
 final class MajorityLossFault {
   private static final long WAIT_NANOS = 2 * SECONDS;
@@ -36,36 +36,39 @@ final class MajorityLossFault {
     this.lost = lost;
   }
 
-  static void strike(FaultContext context, SimulatedServer victim) {
-    strike(context, victim, catastrophe -> catastrophe.awaitMoment(catastrophe::loseDisks));
+  static void inject(FaultContext context, SimulatedServer victim) {
+    inject(context, victim, catastrophe -> catastrophe.awaitMoment(catastrophe::loseDisks));
   }
 
-  /** A lost part of a multi-board edit may stay half applied, which no checker can judge. */
-  static void strikeWithLoss(FaultContext context, SimulatedServer victim) {
+  /**
+   * Loses confirmed edits. A multi-board edit with a lost part may stay half applied, which no
+   * checker can verify.
+   */
+  static void injectWithLoss(FaultContext context, SimulatedServer victim) {
     if (context.swarm.hasMoves()) {
-      strike(context, victim);
+      inject(context, victim);
     } else {
-      strike(context, victim, catastrophe -> catastrophe.awaitMoment(catastrophe::cutOffSurvivors));
+      inject(context, victim, catastrophe -> catastrophe.awaitMoment(catastrophe::cutOffSurvivors));
     }
   }
 
-  private static void strike(
+  private static void inject(
       FaultContext context, SimulatedServer victim, Consumer<MajorityLossFault> begin) {
     List<ServerId> roster = context.boardOf(victim).roster();
     if (!context.hasHadCatastrophe && roster.size() >= 3) {
-      int count = context.dice.between(roster.size() / 2 + 1, roster.size() - 1);
-      List<ServerId> lost = context.dice.some(count, roster);
+      int count = context.random.between(roster.size() / 2 + 1, roster.size() - 1);
+      List<ServerId> lost = context.random.some(count, roster);
       if (context.disks.leavesASeed(lost)) {
-        context.interlude(WAIT_NANOS);
+        context.runExclusively(WAIT_NANOS);
         begin.accept(new MajorityLossFault(context, lost));
       }
     }
   }
 
   /**
-   * A lost disk beside a newcomer's empty one is within the assumption, and yet may leave too few
-   * that are intact. That, and nothing else, excuses a group that waits for an operator: the disks
-   * that it waits for must still be empty.
+   * Recovers groups whose disks are half empty. A lost disk together with a newcomer's empty one is
+   * within the assumption, but may leave too few intact members. That is the only valid reason for
+   * a group to wait for an operator, so the disks that it waits for must still be empty.
    */
   static void rescueTheHalfEmpty(FaultContext context) {
     for (SimulatedBoard board : context.groups()) {
@@ -102,12 +105,12 @@ final class MajorityLossFault {
     List<Long> epochs = context.groups().stream().map(SimulatedBoard::epoch).toList();
     context.network().partition(lost);
     for (SimulatedBoard board : context.fleet.boards()) {
-      for (int left = context.dice.between(1, 8); left > 0; left--) {
-        context.workload.editAt(context.dice.pick(lost), board);
+      for (int left = context.random.between(1, 8); left > 0; left--) {
+        context.workload.editAt(context.random.pick(lost), board);
       }
     }
     context.later(
-        context.dice.scaled(2 * MILLIS, LONGEST_CUT_NANOS),
+        context.random.scaled(2 * MILLIS, LONGEST_CUT_NANOS),
         () -> {
           // The directory loses nothing here, and every board keeps a sound copy.
           if (!context.isFounding()
@@ -117,14 +120,15 @@ final class MajorityLossFault {
             lost.forEach(id -> context.lostDisks.put(id, context.fleet.server(id).disk().image()));
             loseDisks();
             context.later(
-                context.dice.scaled(500 * MILLIS, 3 * SECONDS), () -> putBack(context, lost));
+                context.random.scaled(500 * MILLIS, 3 * SECONDS), () -> putBack(context, lost));
           }
         });
   }
 
   /**
-   * A lost disk turns up once the fleet has recovered, in a server that has rejoined a board which
-   * went on without it. Among the faults the groups can seldom bear one more old disk.
+   * Restores a lost disk after the fleet has recovered, in a server that has rejoined a board which
+   * continued without it. While faults are active, the groups can rarely tolerate one more old
+   * disk.
    */
   static void putBackAfterRecovery(FaultContext context) {
     if (!context.lostDisks.isEmpty()) {
@@ -141,7 +145,7 @@ final class MajorityLossFault {
 
   private static void putBack(FaultContext context, List<ServerId> servers) {
     if (!servers.isEmpty() && (context.isOver() || !context.isInTruce())) {
-      SimulatedServer server = context.fleet.server(context.dice.pick(servers));
+      SimulatedServer server = context.fleet.server(context.random.pick(servers));
       if (context.disks.allowsAgeing(server.id())) {
         server.restoreDisk(requireNonNull(context.lostDisks.get(server.id())));
         server.start();
@@ -151,13 +155,13 @@ final class MajorityLossFault {
 
   private void loseDisks() {
     context.hasHadCatastrophe = true;
-    context.truce(50 * MILLIS); // For the survivors to sync what they have delivered.
-    context.network().setWeather(context.swarm.conditions());
+    context.suspendFaults(50 * MILLIS); // Give the survivors time to sync what they have delivered.
+    context.network().setConditions(context.swarm.conditions());
     for (ServerId server : lost) {
       context.disks.lose(server);
       context.fleet.wipe(server);
       context.later(
-          context.dice.scaled(10 * MILLIS, 5 * SECONDS), context.fleet.server(server)::start);
+          context.random.scaled(10 * MILLIS, 5 * SECONDS), context.fleet.server(server)::start);
     }
     for (SimulatedBoard board : context.groups()) {
       if (2 * board.roster().stream().filter(lost::contains).count() >= board.roster().size()) {
@@ -165,13 +169,14 @@ final class MajorityLossFault {
         context
             .fleet
             .world()
-            .after(context.dice.scaled(300 * MILLIS, 1 * SECONDS), () -> acceptLoss(board, epoch));
+            .after(
+                context.random.scaled(300 * MILLIS, 1 * SECONDS), () -> acceptLoss(board, epoch));
       }
     }
   }
 
   private boolean wouldLoseNothing(SimulatedBoard board) {
-    return board.isLevel() && isSound(board) && hasSurvivorWithAll(board);
+    return board.isCaughtUp() && isSound(board) && hasSurvivorWithAll(board);
   }
 
   private boolean isSound(SimulatedBoard board) {
@@ -185,12 +190,15 @@ final class MajorityLossFault {
             replica -> !lost.contains(replica.copy().server()) && replica.position() == furthest);
   }
 
-  /** Until a view has taken the decree up, whether or not faults have been called off. */
+  /**
+   * Repeats the command until a view has adopted the forced reconfiguration, even if faults have
+   * been cancelled.
+   */
   private void acceptLoss(SimulatedBoard board, long epoch) {
     if (board.epoch() == epoch && !board.isDeleted()) {
       String name = board.equals(context.fleet.directory()) ? DirectoryApp.NAME : board.name();
       ServerId via =
-          context.dice.pick(
+          context.random.pick(
               context.fleet.serverIds().stream().filter(each -> !lost.contains(each)).toList());
       context.fleet.order(new Command.AcceptLoss(lost, name, true), via, 1);
       context.fleet.world().after(ORDER_GAP_NANOS, () -> acceptLoss(board, epoch));

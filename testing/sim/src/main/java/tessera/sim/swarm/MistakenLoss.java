@@ -13,25 +13,25 @@ import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.world.SimulatedServer;
 
 /**
- * One server is cut off from some or all of a healthy board's servers, and an operator asks it to
- * accept their loss. The rest of the fleet reaches them, so the command must be refused.
+ * Isolates one server from some or all of a healthy board's servers, and has an operator ask it to
+ * accept their loss. The rest of the fleet can still reach them, so the command must be refused.
  */
 final class MistakenLoss {
   private static final long LONGEST_WAIT_NANOS = 1_200 * MILLIS;
 
-  /** Longer than the command may take, so that no other fault strikes while it is under way. */
+  /** Longer than the command may take, so that no other fault is injected while it runs. */
   private static final long ORDER_NANOS = 1_600 * MILLIS;
 
   private MistakenLoss() {}
 
-  static void strike(FaultContext context, SimulatedServer victim) {
+  static void inject(FaultContext context, SimulatedServer victim) {
     SimulatedBoard board = context.boardOf(victim);
     List<ServerId> outsiders =
         context.fleet.serverIds().stream().filter(id -> !board.roster().contains(id)).toList();
     if (outsiders.isEmpty() || !board.isCreated()) {
       return;
     }
-    ServerId via = context.dice.pick(outsiders);
+    ServerId via = context.random.pick(outsiders);
     int size = board.roster().size();
     // With no second outsider to relay, one of the board's servers must stay within reach.
     int most = outsiders.size() > 1 ? size : size - 1;
@@ -39,18 +39,18 @@ final class MistakenLoss {
       return;
     }
     List<ServerId> unreached =
-        context.dice.some(context.dice.between(size / 2 + 1, most), board.roster());
-    List<ServerId> named = context.dice.oneIn(2) ? unreached : board.roster();
-    long waitNanos = context.dice.below(LONGEST_WAIT_NANOS);
-    context.interlude(waitNanos + ORDER_NANOS);
+        context.random.some(context.random.between(size / 2 + 1, most), board.roster());
+    List<ServerId> named = context.random.oneIn(2) ? unreached : board.roster();
+    long waitNanos = context.random.below(LONGEST_WAIT_NANOS);
+    context.runExclusively(waitNanos + ORDER_NANOS);
     unreached.forEach(server -> context.network().cut(via, server));
     context.later(waitNanos, () -> ask(context, board, named, via));
   }
 
   private static void ask(
       FaultContext context, SimulatedBoard board, List<ServerId> named, ServerId via) {
-    // The earlier faults may have left the board, or the one who would relay, in real trouble.
-    if (!board.isLevel()
+    // Earlier faults may have left the board, or the relaying server, really unhealthy.
+    if (!board.isCaughtUp()
         || !board.roster().containsAll(named)
         || !context.fleet.servers().stream().allMatch(server -> server.service().isReady())) {
       return;

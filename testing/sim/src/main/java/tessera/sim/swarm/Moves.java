@@ -11,18 +11,18 @@ import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.fleet.Submission;
 
-/** The workload's requests that name several boards. */
+/** Generates the workload's multi-board requests. */
 final class Moves {
   private static final int MAX_BOARDS = 8;
 
   private final SimulatedFleet fleet;
-  private final RandomChoices dice;
+  private final RandomChoices random;
   private final ClientKnowledge knowledge;
   private final Workload clients;
 
-  Moves(SimulatedFleet fleet, RandomChoices dice, ClientKnowledge knowledge, Workload clients) {
+  Moves(SimulatedFleet fleet, RandomChoices random, ClientKnowledge knowledge, Workload clients) {
     this.fleet = fleet;
-    this.dice = dice;
+    this.random = random;
     this.knowledge = knowledge;
     this.clients = clients;
   }
@@ -33,7 +33,7 @@ final class Moves {
 
   void request(ServerId server) {
     List<SimulatedBoard> boards = someBoards();
-    int kind = dice.between(0, 99);
+    int kind = random.between(0, 99);
     if (kind < 25) {
       moveShip(server, boards.get(0), boards.get(1));
     } else if (kind < 33) {
@@ -43,7 +43,7 @@ final class Moves {
     } else if (kind < 65) {
       race(boards.get(0), boards.get(1));
     } else if (kind < 77) {
-      cycle(dice.some(Math.min(3, fleet.boards().size()), fleet.boards()));
+      cycle(random.some(Math.min(3, fleet.boards().size()), fleet.boards()));
     } else if (kind < 88) {
       editAll(server, boards);
       peek(boards);
@@ -52,20 +52,20 @@ final class Moves {
     }
   }
 
-  /** Mostly two or three. */
+  /** Picks some boards, usually two or three. */
   List<SimulatedBoard> someBoards() {
-    int most = Math.min(fleet.boards().size(), dice.oneIn(4) ? MAX_BOARDS : 3);
-    return dice.some(dice.between(2, most), fleet.boards());
+    int most = Math.min(fleet.boards().size(), random.oneIn(4) ? MAX_BOARDS : 3);
+    return random.some(random.between(2, most), fleet.boards());
   }
 
-  /** Most parts are empty, or an edit of many boards would hardly ever be applied. */
+  /** Edits all these boards. Most parts are empty, or an edit of many boards would rarely apply. */
   Submission editAll(ServerId server, List<SimulatedBoard> boards) {
     String call = knowledge.anyCall();
     List<SimulatedBoard.Part> parts =
         boards.stream()
             .map(
                 board ->
-                    dice.oneIn(2 * boards.size())
+                    random.oneIn(2 * boards.size())
                         ? board.part(knowledge.op(board, call))
                         : board.part())
             .toList();
@@ -74,18 +74,16 @@ final class Moves {
     return edit;
   }
 
-  /**
-   * Reads of each kind, while an edit of these boards may be on some of them and not yet on all.
-   */
+  /** Sends reads of each kind while an edit may be applied on only some of these boards. */
   void peek(List<SimulatedBoard> boards) {
-    for (int reads = dice.between(2, 6); reads > 0; reads--) {
-      SimulatedBoard board = dice.pick(boards);
+    for (int reads = random.between(2, 6); reads > 0; reads--) {
+      SimulatedBoard board = random.pick(boards);
       soon(
           20 * MILLIS,
           server -> {
-            switch (dice.between(0, 5)) {
+            switch (random.between(0, 5)) {
               case 0 -> readCut(server, boards);
-              case 1, 2 -> readCut(server, withAStranger(board, boards));
+              case 1, 2 -> readCut(server, withAnUnrelatedBoard(board, boards));
               case 3 -> clients.submit(server, planner -> planner.readAtLeast(board, 0));
               default -> clients.submit(server, planner -> planner.read(board));
             }
@@ -93,9 +91,13 @@ final class Moves {
     }
   }
 
-  /** A cut that takes in all of an edit's boards is put behind it by their clocks alone. */
-  private List<SimulatedBoard> withAStranger(SimulatedBoard board, List<SimulatedBoard> boards) {
-    SimulatedBoard other = dice.pick(fleet.boards());
+  /**
+   * Adds an unrelated board, because the boards' clocks alone order a cut after an edit when the
+   * cut includes all of the edit's boards.
+   */
+  private List<SimulatedBoard> withAnUnrelatedBoard(
+      SimulatedBoard board, List<SimulatedBoard> boards) {
+    SimulatedBoard other = random.pick(fleet.boards());
     return boards.stream().anyMatch(each -> each.name().equals(other.name()))
         ? List.of(board)
         : List.of(board, other);
@@ -106,39 +108,42 @@ final class Moves {
   }
 
   private void moveShip(ServerId server, String call, SimulatedBoard from, SimulatedBoard to) {
-    long start = dice.between(0, 40);
+    long start = random.between(0, 40);
     String cancel = Ops.cancel(call);
-    String book = Ops.book(call, "B" + dice.between(1, 4), start, start + dice.between(1, 5));
+    String book = Ops.book(call, "B" + random.between(1, 4), start, start + random.between(1, 5));
     Submission move = clients.edit(server, from.part(cancel), to.part(book));
     knowledge.follow(move, from, call, cancel);
     knowledge.follow(move, to, call, book);
   }
 
-  /** Every board starts with C4, so that one has to leave under another name. */
+  /** Moves a crane. Every board starts with C4, so that crane must be renamed when it moves. */
   private void moveCrane(ServerId server, SimulatedBoard from, SimulatedBoard to) {
-    String leaving = "C" + dice.between(4, 5);
-    String arriving = "C" + dice.between(4, 5);
+    String leaving = "C" + random.between(4, 5);
+    String arriving = "C" + random.between(4, 5);
     clients.edit(server, from.part(Ops.removeCrane(leaving)), to.part(Ops.addCrane(arriving)));
   }
 
-  /** Several planners want one ship, often for the same board. */
+  /** Has several clients compete to move one ship, often to the same board. */
   private void race(SimulatedBoard from, SimulatedBoard to) {
     String call = knowledge.movable(from, to).orElseGet(knowledge::anyCall);
     List<SimulatedBoard> others =
         fleet.boards().stream().filter(board -> !board.equals(from)).toList();
-    for (int rivals = dice.between(2, 3); rivals > 0; rivals--) {
-      SimulatedBoard target = dice.oneIn(2) ? to : dice.pick(others);
+    for (int rivals = random.between(2, 3); rivals > 0; rivals--) {
+      SimulatedBoard target = random.oneIn(2) ? to : random.pick(others);
       soon(1 * MILLIS, server -> moveShip(server, call, from, target));
     }
   }
 
-  /** Each board shares one edit with the next, so no two boards alone could see a wrong order. */
+  /**
+   * Sends a ring of edits. Each board shares one edit with the next, so no pair of boards alone
+   * could reveal a wrong order.
+   */
   private void cycle(List<SimulatedBoard> ring) {
     for (int i = 0; i < ring.size(); i++) {
       List<SimulatedBoard> pair = List.of(ring.get(i), ring.get((i + 1) % ring.size()));
       soon(1 * MILLIS, server -> editAll(server, pair));
     }
-    soon(5 * MILLIS, server -> readCut(server, dice.some(2, ring)));
+    soon(5 * MILLIS, server -> readCut(server, random.some(2, ring)));
   }
 
   private void readCut(ServerId server, List<SimulatedBoard> boards) {
@@ -146,7 +151,7 @@ final class Moves {
   }
 
   private void soon(long withinNanos, Consumer<ServerId> request) {
-    ServerId server = dice.pick(fleet.serverIds());
-    fleet.world().after(dice.scaled(10 * MICROS, withinNanos), () -> request.accept(server));
+    ServerId server = random.pick(fleet.serverIds());
+    fleet.world().after(random.scaled(10 * MICROS, withinNanos), () -> request.accept(server));
   }
 }

@@ -6,40 +6,41 @@ import static tessera.sim.world.EventQueue.MILLIS;
 import tessera.base.ServerId;
 import tessera.sim.fleet.SimulatedFleet;
 
-/** Decides when faults strike, and whom. */
+/** Schedules the faults and chooses their victims, like Jepsen's nemesis. */
 final class Nemesis {
   private final FaultContext context;
   private final SimulatedFleet fleet;
   private final Swarm swarm;
-  private final RandomChoices dice;
-  private final FaultTrigger ambush;
+  private final RandomChoices random;
+  private final FaultTrigger trigger;
 
   Nemesis(SimulatedFleet fleet, Swarm swarm, Workload workload) {
     this.context = new FaultContext(fleet, swarm, workload);
     this.fleet = fleet;
     this.swarm = swarm;
-    this.dice = context.dice;
-    this.ambush = new FaultTrigger(fleet);
-    fleet.world().observe(ambush);
+    this.random = context.random;
+    this.trigger = new FaultTrigger(fleet);
+    fleet.world().observe(trigger);
   }
 
   void start() {
-    fleet.network().setWeather(swarm.conditions());
+    fleet.network().setConditions(swarm.conditions());
     fleet.servers().forEach(context::keepImage);
     if (swarm.roughStart()) {
-      layAmbush();
+      armTrigger();
     }
-    fleet.world().after(dice.below(swarm.faultGapNanos()), this::onTurn);
+    fleet.world().after(random.below(swarm.faultGapNanos()), this::onTurn);
   }
 
-  /** Ends all faults for good. */
+  /** Permanently ends all faults. */
   void stop() {
     context.close();
     fleet.servers().forEach(server -> server.setClock(context.skippedMillis));
   }
 
   /**
-   * Has the operator do what nobody else can, and waits until it is known which boards there are.
+   * Has the operator perform the recoveries that need one, and waits until the set of boards is
+   * known.
    */
   void finishOrders() {
     MajorityLossFault.rescueTheHalfEmpty(context);
@@ -52,64 +53,64 @@ final class Nemesis {
       return;
     }
     if (swarm.faults().contains(Fault.OLD_DISK)) {
-      context.keepImage(dice.pick(fleet.servers()));
+      context.keepImage(random.pick(fleet.servers()));
     }
-    // A fault matters most to edits that are half way, so some set out just before it.
-    if (dice.oneIn(2)) {
+    // A fault matters most to edits in progress, so some edits are sent just before it.
+    if (random.oneIn(2)) {
       context.workload.burst();
     }
     fleet
         .world()
         .after(
-            dice.scaled(20 * MICROS, 2 * MILLIS),
+            random.scaled(20 * MICROS, 2 * MILLIS),
             () -> {
-              strike(anyVictim());
-              layAmbush();
+              inject(anyVictim());
+              armTrigger();
             });
-    fleet.world().after(dice.gap(swarm.faultGapNanos()), this::onTurn);
+    fleet.world().after(random.gap(swarm.faultGapNanos()), this::onTurn);
   }
 
-  private void layAmbush() {
-    if (swarm.cues().isEmpty()) {
+  private void armTrigger() {
+    if (swarm.triggerPoints().isEmpty()) {
       return;
     }
-    TriggerPoint cue = dice.pick(swarm.cues());
+    TriggerPoint point = random.pick(swarm.triggerPoints());
     int toLetPass =
         (int)
-                dice.scaled(
+                random.scaled(
                     1,
-                    cue == TriggerPoint.TURN_BETWEEN_VIEWS
+                    point == TriggerPoint.TURN_BETWEEN_VIEWS
                         ? 100
-                        : cue == TriggerPoint.ROSTER_PROPOSED ? 2 : 8)
+                        : point == TriggerPoint.ROSTER_PROPOSED ? 2 : 8)
             - 1;
-    ambush.await(
-        cue,
+    trigger.await(
+        point,
         toLetPass,
         server -> {
-          long delayNanos = dice.oneIn(2) ? 0 : dice.scaled(10 * MICROS, 2 * MILLIS);
+          long delayNanos = random.oneIn(2) ? 0 : random.scaled(10 * MICROS, 2 * MILLIS);
           fleet
               .world()
               .after(
                   delayNanos,
                   () -> {
-                    strike(dice.oneIn(4) ? anyVictim() : server);
-                    if (dice.oneIn(2)) {
-                      layAmbush();
+                    inject(random.oneIn(4) ? anyVictim() : server);
+                    if (random.oneIn(2)) {
+                      armTrigger();
                     }
                   });
         });
   }
 
   private ServerId anyVictim() {
-    ServerId anyone = dice.pick(fleet.serverIds());
-    return dice.oneIn(2)
+    ServerId anyone = random.pick(fleet.serverIds());
+    return random.oneIn(2)
         ? anyone
         : context.boardOf(fleet.server(anyone)).sequencer().orElse(anyone);
   }
 
-  private void strike(ServerId victim) {
+  private void inject(ServerId victim) {
     if (!context.isInTruce()) {
-      dice.pick(swarm.faults()).strike(context, fleet.server(victim));
+      random.pick(swarm.faults()).inject(context, fleet.server(victim));
     }
   }
 }

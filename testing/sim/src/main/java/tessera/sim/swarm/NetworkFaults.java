@@ -8,7 +8,7 @@ import java.util.List;
 import tessera.base.ServerId;
 import tessera.sim.world.SimulatedServer;
 
-/** Faults of the wires. */
+/** Network faults: partitions, delays and lost datagrams. */
 final class NetworkFaults {
   private NetworkFaults() {}
 
@@ -21,42 +21,45 @@ final class NetworkFaults {
   }
 
   static void partitionOneWay(FaultContext context, SimulatedServer victim) {
-    boolean mute = context.dice.oneIn(2);
+    boolean mute = context.random.oneIn(2);
     cutOff(
         context,
-        context.dice.oneIn(2) ? List.of(victim.id()) : sideOf(context, victim),
+        context.random.oneIn(2) ? List.of(victim.id()) : sideOf(context, victim),
         mute,
         !mute);
   }
 
-  /** Leaves some paths round the cut, so that servers disagree about who is alive. */
+  /** Leaves some paths around the cut, so that servers disagree about who is alive. */
   static void partitionPartly(FaultContext context, SimulatedServer victim) {
     long outageNanos = context.outage();
     for (ServerId from : sideOf(context, victim)) {
       for (ServerId to : someOthers(context, context.fleet.server(from))) {
-        if (context.dice.oneIn(4)) {
+        if (context.random.oneIn(4)) {
           context.network().cutOneWay(from, to);
         } else {
           context.network().cut(from, to);
         }
-        context.later(outageNanos, () -> context.network().mend(from, to));
+        context.later(outageNanos, () -> context.network().repair(from, to));
       }
     }
   }
 
-  /** Blocks wires one by one, and frees them in another order: FoundationDB's best fault. */
+  /**
+   * Blocks wires one by one and unblocks them in another order. This is FoundationDB's most
+   * effective fault, which it calls swizzle-clogging.
+   */
   static void clog(FaultContext context, SimulatedServer victim) {
-    long spreadNanos = context.dice.scaled(100 * MICROS, 300 * MILLIS);
+    long spreadNanos = context.random.scaled(100 * MICROS, 300 * MILLIS);
     for (ServerId server : sideOf(context, victim)) {
       for (ServerId other : someOthers(context, context.fleet.server(server))) {
-        boolean outward = context.dice.oneIn(2);
+        boolean outward = context.random.oneIn(2);
         ServerId from = outward ? server : other;
         ServerId to = outward ? other : server;
         context.later(
-            context.dice.below(spreadNanos),
+            context.random.below(spreadNanos),
             () -> {
               context.network().hold(from, to);
-              context.later(context.outage(), () -> context.network().mendOneWay(from, to));
+              context.later(context.outage(), () -> context.network().repairOneWay(from, to));
             });
       }
     }
@@ -64,30 +67,31 @@ final class NetworkFaults {
 
   static void slowWires(FaultContext context, SimulatedServer victim) {
     for (ServerId other : someOthers(context, victim)) {
-      boolean outward = context.dice.oneIn(2);
+      boolean outward = context.random.oneIn(2);
       ServerId from = outward ? victim.id() : other;
       ServerId to = outward ? other : victim.id();
-      context.network().delay(from, to, context.dice.scaled(2 * MILLIS, 1 * SECONDS));
-      context.later(2 * context.outage(), () -> context.network().mendOneWay(from, to));
+      context.network().delay(from, to, context.random.scaled(2 * MILLIS, 1 * SECONDS));
+      context.later(2 * context.outage(), () -> context.network().repairOneWay(from, to));
     }
   }
 
-  static void storm(FaultContext context, SimulatedServer unused) {
-    context.network().setWeather(Swarm.weather(context.dice, 0.5));
-    context.later(context.outage(), () -> context.network().setWeather(context.swarm.conditions()));
+  static void makeLossy(FaultContext context, SimulatedServer unused) {
+    context.network().setConditions(Swarm.conditions(context.random, 0.5));
+    context.later(
+        context.outage(), () -> context.network().setConditions(context.swarm.conditions()));
   }
 
   /** The victim, with up to half of the others. */
   static List<ServerId> sideOf(FaultContext context, SimulatedServer victim) {
     List<ServerId> others = context.others(victim);
-    List<ServerId> side = context.dice.some(context.dice.between(0, others.size() / 2), others);
+    List<ServerId> side = context.random.some(context.random.between(0, others.size() / 2), others);
     side.add(victim.id());
     return side;
   }
 
   static List<ServerId> someOthers(FaultContext context, SimulatedServer server) {
     List<ServerId> others = context.others(server);
-    return context.dice.some(context.dice.between(1, others.size()), others);
+    return context.random.some(context.random.between(1, others.size()), others);
   }
 
   private static void cutOff(

@@ -11,7 +11,7 @@ import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.world.SimulatedServer;
 
-/** What an operator does to a fleet, at moments as ill chosen as any fault's. */
+/** Operator commands, which are issued at random moments just as faults are. */
 final class OperatorActions {
   private static final int MOST_SERVERS = 8;
   private static final int ATTEMPTS = 3;
@@ -24,20 +24,20 @@ final class OperatorActions {
     }
   }
 
-  /** Often taken back, before, while or after the replicas move. */
+  /** Drains a server. The drain is often cancelled before, during or after the replicas' move. */
   static void drain(FaultContext context, SimulatedServer victim) {
-    // A board that is pinned on a drained server can never be made.
+    // A board that is pinned to a drained server can never be created.
     if (context.isFounding()) {
       return;
     }
     give(
         context,
-        context.dice.oneIn(3) ? new Command.Remove(victim.id()) : new Command.Drain(victim.id()));
-    if (!context.dice.oneIn(3)) {
+        context.random.oneIn(3) ? new Command.Remove(victim.id()) : new Command.Drain(victim.id()));
+    if (!context.random.oneIn(3)) {
       context
           .fleet
           .world()
-          .after(context.dice.scaled(200 * MILLIS, 4 * SECONDS), () -> undrain(context, victim));
+          .after(context.random.scaled(200 * MILLIS, 4 * SECONDS), () -> undrain(context, victim));
     }
   }
 
@@ -46,25 +46,25 @@ final class OperatorActions {
   }
 
   static void resize(FaultContext context, SimulatedServer victim) {
-    resize(context, context.dice.oneIn(5) ? context.fleet.directory() : context.boardOf(victim));
+    resize(context, context.random.oneIn(5) ? context.fleet.directory() : context.boardOf(victim));
   }
 
-  /** Mostly by one, and now and then by all that the fleet allows, or more. */
+  /** Resizes a board, usually by one replica, and sometimes to the fleet's size or beyond. */
   static void resize(FaultContext context, SimulatedBoard board) {
-    give(context, resizing(context.fleet, context.dice, board));
+    give(context, resizing(context.fleet, context.random, board));
   }
 
-  static Command resizing(SimulatedFleet fleet, RandomChoices dice, SimulatedBoard board) {
+  static Command resizing(SimulatedFleet fleet, RandomChoices random, SimulatedBoard board) {
     int size = board.roster().size();
     int replicas =
-        dice.oneIn(4)
-            ? dice.between(3, fleet.servers().size() + 1)
-            : size > 3 && dice.oneIn(2) ? size - 1 : size + 1;
+        random.oneIn(4)
+            ? random.between(3, fleet.servers().size() + 1)
+            : size > 3 && random.oneIn(2) ? size - 1 : size + 1;
     return new Command.Resize(
         board.equals(fleet.directory()) ? DirectoryApp.NAME : board.name(), replicas);
   }
 
-  /** A server dies, and its operator wants it replaced without waiting. It may yet come back. */
+  /** A server dies, and its operator has it replaced without waiting. It may still come back. */
   static void writeOff(FaultContext context, SimulatedServer victim) {
     victim.crash();
     context.later(context.outage(), () -> drain(context, victim));
@@ -72,18 +72,19 @@ final class OperatorActions {
   }
 
   /**
-   * Of three, one is away and another restarts. If its disk is no old copy, the operator says so.
+   * Of three servers, one is down and another restarts. The operator vouches for the restarted
+   * server's disk if it is not an old copy.
    */
   static void vouch(FaultContext context, SimulatedServer victim) {
     List<ServerId> roster = context.boardOf(victim).roster();
     List<ServerId> away =
-        context.dice.some(
+        context.random.some(
             (roster.size() - 1) / 2,
             roster.stream().filter(each -> !each.equals(victim.id())).toList());
     away.forEach(context.fleet::crash);
     context.fleet.restart(victim.id());
     context.later(
-        context.dice.scaled(50 * MILLIS, 500 * MILLIS),
+        context.random.scaled(50 * MILLIS, 500 * MILLIS),
         () -> {
           if (context.disks.allowsVouching(victim.id())) {
             give(context, new Command.Vouch(victim.id(), Command.ALL_BOARDS, true));
@@ -96,7 +97,7 @@ final class OperatorActions {
 
   static void give(FaultContext context, Command command) {
     if (!context.isOver()) {
-      context.fleet.order(command, context.dice.pick(context.fleet.serverIds()), ATTEMPTS);
+      context.fleet.order(command, context.random.pick(context.fleet.serverIds()), ATTEMPTS);
     }
   }
 }

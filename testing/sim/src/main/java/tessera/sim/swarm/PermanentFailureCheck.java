@@ -11,9 +11,9 @@ import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedFleet;
 
 /**
- * A {@link LivenessCheck} with an operator in it. Some servers stop for good, and then orders are
- * given, wise or not. No order may cost a board the majority that it was left with. If it lasts, a
- * lone dead server must also be replaced unasked.
+ * A {@link LivenessCheck} that includes an operator. Some servers stop permanently, and then the
+ * operator issues commands, sensible or not. No command may cost a board the majority that it still
+ * had. If the run is long enough, a single dead server must also be replaced automatically.
  */
 final class PermanentFailureCheck {
   private static final String PROMISE = "no command leaves a board without a majority";
@@ -21,25 +21,25 @@ final class PermanentFailureCheck {
   private static final int ROUNDS = 6;
   private static final Duration ROUND = Duration.ofMillis(600);
 
-  /** For the server to be missed, reported, waited for and replaced. */
+  /** The time for a dead server to be detected, reported, waited for and replaced. */
   private static final Duration REPAIR_TIME = Duration.ofSeconds(25);
 
   private final SimulatedFleet fleet;
-  private final RandomChoices dice;
-  private final LivenessCheck siege;
+  private final RandomChoices random;
+  private final LivenessCheck livenessCheck;
 
-  PermanentFailureCheck(SimulatedFleet fleet, Swarm swarm, RandomChoices dice) {
+  PermanentFailureCheck(SimulatedFleet fleet, Swarm swarm, RandomChoices random) {
     this.fleet = fleet;
-    this.dice = dice;
-    this.siege = new LivenessCheck(fleet, swarm, dice);
+    this.random = random;
+    this.livenessCheck = new LivenessCheck(fleet, swarm, random);
   }
 
-  /** Ends with all faults mended, and the fleet at rest again. */
-  void undergo() {
-    if (dice.oneIn(4)) {
-      awaitRepair(dice.pick(fleet.serverIds()));
+  /** Runs the check. Afterwards all faults are repaired and the fleet has settled. */
+  void run() {
+    if (random.oneIn(4)) {
+      awaitRepair(random.pick(fleet.serverIds()));
     } else {
-      giveOrders(dice.some(dice.between(1, 2), fleet.serverIds()));
+      giveOrders(random.some(random.between(1, 2), fleet.serverIds()));
     }
     fleet.heal();
     fleet.settle();
@@ -53,15 +53,15 @@ final class PermanentFailureCheck {
             .filter(board -> 2 * without(board.roster(), dead).size() > board.roster().size())
             .toList();
     for (int round = 0; round < ROUNDS; round++) {
-      ServerId anyone = dice.pick(fleet.serverIds());
+      ServerId anyone = random.pick(fleet.serverIds());
       Command command =
-          switch (dice.between(0, 4)) {
+          switch (random.between(0, 4)) {
             case 0 -> new Command.Drain(anyone);
             case 1 -> new Command.Remove(anyone);
             case 2 -> new Command.Undrain(anyone);
-            default -> OperatorActions.resizing(fleet, dice, dice.pick(fleet.boards()));
+            default -> OperatorActions.resizing(fleet, random, random.pick(fleet.boards()));
           };
-      fleet.order(command, dice.pick(alive), 1);
+      fleet.order(command, random.pick(alive), 1);
       fleet.runFor(ROUND);
       for (SimulatedBoard board : working) {
         List<ServerId> left = without(board.roster(), dead);
@@ -72,7 +72,7 @@ final class PermanentFailureCheck {
             board,
             board.roster(),
             dead);
-        siege.demand(board, left, "edit", planner -> planner.submit(board));
+        livenessCheck.demand(board, left, "edit", planner -> planner.submit(board));
       }
     }
   }
@@ -80,7 +80,7 @@ final class PermanentFailureCheck {
   private void awaitRepair(ServerId dead) {
     fleet.crash(dead);
     fleet.runFor(REPAIR_TIME);
-    ServerId via = dice.pick(without(fleet.serverIds(), List.of(dead)));
+    ServerId via = random.pick(without(fleet.serverIds(), List.of(dead)));
     var status = (Report.Fleet) fleet.ask(new Command.Status(), via);
     long able =
         status.servers().stream()

@@ -13,7 +13,7 @@ import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.world.SimulatedServer;
 
-/** Faults that are never mended, and who is left untouched by them. */
+/** Injects faults that are never repaired, and tracks which servers they leave unaffected. */
 final class PermanentFaults {
   private enum Kind {
     DEAD,
@@ -30,20 +30,21 @@ final class PermanentFaults {
   private static final int MOST_FILLERS = 40;
 
   private final SimulatedFleet fleet;
-  private final RandomChoices dice;
+  private final RandomChoices random;
   private final Set<ServerId> unfit = new HashSet<>();
   private final Set<ServerId> restarted = new HashSet<>();
   private final Set<Set<ServerId>> badWires = new HashSet<>();
 
-  PermanentFaults(SimulatedFleet fleet, RandomChoices dice) {
+  PermanentFaults(SimulatedFleet fleet, RandomChoices random) {
     this.fleet = fleet;
-    this.dice = dice;
+    this.random = random;
   }
 
   void dealOne() {
-    ServerId anyone = dice.pick(fleet.serverIds());
-    ServerId victim = dice.oneIn(2) ? anyone : dice.pick(fleet.boards()).sequencer().orElse(anyone);
-    Kind kind = dice.pick(List.of(Kind.values()));
+    ServerId anyone = random.pick(fleet.serverIds());
+    ServerId victim =
+        random.oneIn(2) ? anyone : random.pick(fleet.boards()).sequencer().orElse(anyone);
+    Kind kind = random.pick(List.of(Kind.values()));
     switch (kind) {
       case DEAD -> disable(victim, () -> fleet.crash(victim));
       case PAUSED -> disable(victim, () -> fleet.pause(victim));
@@ -58,9 +59,9 @@ final class PermanentFaults {
   }
 
   /**
-   * The servers of a roster that could lead it: each is fit, and has sound wires to enough fit
-   * others for a quorum rule. Those need not reach each other. One that restarted is not counted as
-   * proven, though it may be by now.
+   * Returns the servers that could lead the roster: each is healthy and connected to enough healthy
+   * servers to satisfy a quorum rule. Those servers need not reach each other. A restarted server
+   * is not counted as proven, although it may be by now.
    */
   List<ServerId> hubsOf(List<ServerId> roster) {
     List<ServerId> fit = roster.stream().filter(server -> !unfit.contains(server)).toList();
@@ -101,9 +102,9 @@ final class PermanentFaults {
   private void spoilWires(ServerId victim, Kind kind) {
     List<ServerId> others =
         fleet.serverIds().stream().filter(other -> !other.equals(victim)).toList();
-    long delayNanos = dice.scaled(10 * MILLIS, 1 * SECONDS);
+    long delayNanos = random.scaled(10 * MILLIS, 1 * SECONDS);
     for (ServerId other :
-        dice.oneIn(3) ? others : dice.some(dice.between(1, others.size()), others)) {
+        random.oneIn(3) ? others : random.some(random.between(1, others.size()), others)) {
       badWires.add(Set.of(victim, other));
       switch (kind) {
         case WIRES_MUTE -> fleet.network().cutOneWay(victim, other);

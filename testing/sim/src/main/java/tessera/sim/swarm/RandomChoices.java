@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
-/** The draws that the swarm is made of. */
+/** The random distributions from which a swarm is drawn. */
 final class RandomChoices {
   private final RandomGenerator random;
 
@@ -29,12 +29,12 @@ final class RandomChoices {
     return random.nextDouble(limit);
   }
 
-  /** Each order of magnitude is as likely as the next. StrictMath, so that seeds travel. */
+  /** Draws from a log-uniform distribution. StrictMath makes a seed replay on any machine. */
   long scaled(long least, long most) {
     return (long) (least * StrictMath.pow((double) most / least, random.nextDouble()));
   }
 
-  /** The wait for the next of events that come independently. */
+  /** Draws the exponentially distributed gap between two independent events. */
   long gap(long mean) {
     return (long) (-mean * StrictMath.log(1 - random.nextDouble()));
   }
@@ -43,7 +43,7 @@ final class RandomChoices {
     return choices.get(random.nextInt(choices.size()));
   }
 
-  /** So many of the choices, in random order. */
+  /** Returns {@code count} of the choices, in random order. */
   <T> List<T> some(int count, List<T> choices) {
     var left = new ArrayList<>(choices);
     var chosen = new ArrayList<T>();

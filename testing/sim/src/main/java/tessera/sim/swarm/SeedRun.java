@@ -16,10 +16,11 @@ import tessera.sim.fleet.Submission;
 import tessera.sim.world.World;
 
 /**
- * How one seed went.
+ * The result of running one seed.
  *
- * @param digest of every datagram, disk write and answer; equal whenever the seed is run
- * @param counts the servers' counters, summed over all their lives
+ * @param digest a digest of every datagram, disk write and answer, the same in every run of the
+ *     seed
+ * @param counts the servers' counters, summed over all their processes
  */
 public record SeedRun(
     long seed,
@@ -27,25 +28,25 @@ public record SeedRun(
     long simulatedNanos,
     SortedMap<String, Long> counts,
     @Nullable Throwable failure) {
-  private static final int SIEGES_ONE_IN = 6;
-  private static final int ORDEALS_ONE_IN = 4;
+  private static final int LIVENESS_CHECKS_ONE_IN = 6;
+  private static final int PERMANENT_FAILURE_CHECKS_ONE_IN = 4;
   private static final int DIRECTORY_LOSSES_ONE_IN = 8;
 
-  /** With {@code traceLines}, everything that happens is told to it. */
+  /** Runs one seed. If {@code traceLines} is given, it receives every event. */
   public static SeedRun of(long seed, @Nullable Consumer<String> traceLines) {
     var world = new World(seed, traceLines);
-    var dice = new RandomChoices(world.newRandom());
+    var random = new RandomChoices(world.newRandom());
     // Odd seeds spend all their time on the group layer.
-    Swarm swarm = seed % 2 == 0 ? Swarm.draw(dice).withMoves(dice) : Swarm.draw(dice);
+    Swarm swarm = seed % 2 == 0 ? Swarm.draw(random).withMoves(random) : Swarm.draw(random);
     boolean hasOperator = seed % 3 == 0;
     if (hasOperator) {
-      swarm = swarm.withOrders(dice);
+      swarm = swarm.withOrders(random);
     }
     if (traceLines != null) {
       traceLines.accept(swarm.toString());
     }
-    // In two of five, any server that is no seed has only an excerpt, as most have in a large
-    // fleet.
+    // In two seeds of five, a server that is not a seed server has only an excerpt, as most do in
+    // a large fleet.
     FleetLayout layout = swarm.layout();
     var fleet =
         new SimulatedFleet(
@@ -55,13 +56,13 @@ public record SeedRun(
     }
     Throwable failure = null;
     try {
-      play(fleet, swarm, dice);
-      if (hasOperator && dice.oneIn(ORDEALS_ONE_IN)) {
-        new PermanentFailureCheck(fleet, swarm, dice).undergo();
-      } else if (dice.oneIn(SIEGES_ONE_IN)) {
-        new LivenessCheck(fleet, swarm, dice).lay();
-      } else if (dice.oneIn(DIRECTORY_LOSSES_ONE_IN)) {
-        new DirectoryLoss(fleet, dice).run();
+      play(fleet, swarm, random);
+      if (hasOperator && random.oneIn(PERMANENT_FAILURE_CHECKS_ONE_IN)) {
+        new PermanentFailureCheck(fleet, swarm, random).run();
+      } else if (random.oneIn(LIVENESS_CHECKS_ONE_IN)) {
+        new LivenessCheck(fleet, swarm, random).run();
+      } else if (random.oneIn(DIRECTORY_LOSSES_ONE_IN)) {
+        new DirectoryLoss(fleet, random).run();
       }
     } catch (SimulationFailure e) {
       failure = e;
@@ -71,7 +72,7 @@ public record SeedRun(
     return new SeedRun(seed, world.trace().digest(), world.nanos(), fleet.counts(), failure);
   }
 
-  private static void play(SimulatedFleet fleet, Swarm swarm, RandomChoices dice) {
+  private static void play(SimulatedFleet fleet, Swarm swarm, RandomChoices random) {
     var workload = new Workload(fleet, swarm);
     var nemesis = new Nemesis(fleet, swarm, workload);
     fleet.requestInit();
@@ -82,14 +83,15 @@ public record SeedRun(
     for (int index = 0; index < swarm.replicas().size(); index++) {
       String name = "board-" + index;
       int replicas = swarm.replicas().get(index);
-      List<ServerId> pinned = dice.oneIn(2) ? dice.some(replicas, fleet.serverIds()) : List.of();
+      List<ServerId> pinned =
+          random.oneIn(2) ? random.some(replicas, fleet.serverIds()) : List.of();
       if (index < earlyBoards) {
         fleet.runUntil(fleet.requestBoard(name, replicas, pinned)::isCreated);
       } else {
         fleet
             .world()
             .after(
-                dice.below(swarm.durationNanos() / 2),
+                random.below(swarm.durationNanos() / 2),
                 () -> fleet.requestBoard(name, replicas, pinned));
       }
     }
@@ -117,7 +119,7 @@ public record SeedRun(
     }
   }
 
-  /** What went wrong, and how to see it again. */
+  /** Describes the failure and how to reproduce it. */
   public String report() {
     return "seed "
         + seed

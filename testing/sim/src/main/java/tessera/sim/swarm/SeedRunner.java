@@ -17,7 +17,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import tessera.sim.world.RarePath;
 
-/** Many seeds, on several threads, and what they reached between them. */
+/** Runs many seeds on several threads, and aggregates their coverage of rare paths. */
 public final class SeedRunner {
   private final int maxFailures;
   private final Consumer<SeedRun> onFailure;
@@ -30,7 +30,7 @@ public final class SeedRunner {
   /** The sum of the seeds' digests. A change that alters no behaviour leaves it as it was. */
   private long digest;
 
-  /** It starts no more seeds once that many have failed. */
+  /** Creates a runner that starts no more seeds once the given number have failed. */
   public SeedRunner(int maxFailures, Consumer<SeedRun> onFailure) {
     this.maxFailures = maxFailures;
     this.onFailure = onFailure;

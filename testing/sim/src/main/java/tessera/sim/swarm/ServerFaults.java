@@ -22,20 +22,23 @@ final class ServerFaults {
     crashFor(context, victim, context.outage());
   }
 
-  /** Back before anyone has missed it. */
+  /** Restarts the victim before any peer suspects it. */
   static void restartQuickly(FaultContext context, SimulatedServer victim) {
-    crashFor(context, victim, context.dice.scaled(10 * MICROS, 20 * MILLIS));
+    crashFor(context, victim, context.random.scaled(10 * MICROS, 20 * MILLIS));
   }
 
   static void crashEverything(FaultContext context, SimulatedServer unused) {
-    boolean together = context.dice.oneIn(2);
+    boolean together = context.random.oneIn(2);
     for (SimulatedServer server : context.fleet.servers()) {
       server.crash();
-      context.later(together ? context.dice.below(5 * MILLIS) : context.outage(), server::start);
+      context.later(together ? context.random.below(5 * MILLIS) : context.outage(), server::start);
     }
   }
 
-  /** All lose power in the middle of a write, and from now on their disks tear as badly as any. */
+  /**
+   * Cuts all servers' power in the middle of a write. From then on, every torn write destroys all
+   * the sectors that it touches.
+   */
   static void tearEveryWrite(FaultContext context, SimulatedServer victim) {
     for (SimulatedServer server : context.fleet.servers()) {
       server.disk().garbleEveryTornWrite();
@@ -43,7 +46,7 @@ final class ServerFaults {
     }
     context.workload.burst();
     context.later(
-        context.dice.scaled(1 * MILLIS, 50 * MILLIS),
+        context.random.scaled(1 * MILLIS, 50 * MILLIS),
         () -> {
           crashEverything(context, victim);
           context.fleet.servers().forEach(server -> server.stallDisk(false));
@@ -55,32 +58,38 @@ final class ServerFaults {
     context.later(
         context.outage(),
         () -> {
-          // It wakes to clients who know what the others have done meanwhile.
+          // When it resumes, its clients already know what the other servers have done meanwhile.
           context.workload.askAt(victim.id());
           context.later(100 * MICROS, victim::resume);
         });
   }
 
-  /** One clock jumps either way, or all leap ahead together, which makes edits expire. */
+  /**
+   * Makes one clock jump in either direction, or all clocks jump ahead together, which makes edits
+   * expire.
+   */
   static void jumpClock(FaultContext context, SimulatedServer victim) {
-    if (context.dice.oneIn(3)) {
+    if (context.random.oneIn(3)) {
       skipTime(context);
     } else {
       boolean wild = victim.id().equals(context.wildClock);
       long errorMillis =
-          context.dice.scaled(100, wild ? WILD_CLOCK_ERROR_MILLIS : USUAL_CLOCK_ERROR_MILLIS);
-      victim.setClock(context.skippedMillis + (context.dice.oneIn(2) ? errorMillis : -errorMillis));
+          context.random.scaled(100, wild ? WILD_CLOCK_ERROR_MILLIS : USUAL_CLOCK_ERROR_MILLIS);
+      victim.setClock(
+          context.skippedMillis + (context.random.oneIn(2) ? errorMillis : -errorMillis));
     }
   }
 
   /**
-   * A leap raises the boards' floors, but they forget only when minutes have really passed since.
+   * A jump raises the boards' floors, but they forget outcomes only after minutes have really
+   * passed.
    */
   static void skipTime(FaultContext context) {
-    leap(context, context.dice.below(LONGEST_SKIP_MILLIS));
-    if (context.dice.oneIn(2)) {
+    leap(context, context.random.below(LONGEST_SKIP_MILLIS));
+    if (context.random.oneIn(2)) {
       context.workload.burst();
-      context.later(context.dice.scaled(10 * MILLIS, 300 * MILLIS), () -> outliveOutcomes(context));
+      context.later(
+          context.random.scaled(10 * MILLIS, 300 * MILLIS), () -> outliveOutcomes(context));
     }
   }
 
@@ -96,13 +105,16 @@ final class ServerFaults {
     context.fleet.servers().forEach(server -> server.setClock(context.skippedMillis));
   }
 
-  /** Sometimes the power goes before the disk wakes, and all that it had been given is lost. */
+  /**
+   * Stalls the disk. Sometimes the power fails before it resumes, and all its pending writes are
+   * lost.
+   */
   static void stallDisk(FaultContext context, SimulatedServer victim) {
     victim.stallDisk(true);
     context.later(
         context.outage(),
         () -> {
-          if (context.dice.oneIn(3)) {
+          if (context.random.oneIn(3)) {
             restartQuickly(context, victim);
           }
           victim.stallDisk(false);
@@ -119,14 +131,14 @@ final class ServerFaults {
    * flip under a running server stays hidden until it is read, and counts until a restart.
    */
   static void flipBit(FaultContext context, SimulatedServer victim) {
-    boolean inLastWrite = context.dice.oneIn(4);
+    boolean inLastWrite = context.random.oneIn(4);
     if (!(inLastWrite
         ? context.disks.allowsAgeing(victim.id())
         : context.disks.allowsDamaging(victim.id()))) {
       return;
     }
-    // Hidden damage could later cost a group that does not exist yet, and is not counted.
-    if (context.isFounding() || !context.dice.oneIn(3)) {
+    // Hidden damage could later affect a group that does not exist yet, and would not be counted.
+    if (context.isFounding() || !context.random.oneIn(3)) {
       victim.crash();
     }
     if (inLastWrite ? victim.disk().flipBitInLastWrite() : victim.disk().flipBit()) {
@@ -154,18 +166,20 @@ final class ServerFaults {
   }
 
   private static long briefOrNot(FaultContext context) {
-    return context.dice.oneIn(3) ? context.outage() : context.dice.scaled(10 * MICROS, 20 * MILLIS);
+    return context.random.oneIn(3)
+        ? context.outage()
+        : context.random.scaled(10 * MICROS, 20 * MILLIS);
   }
 
   private static void crashFor(FaultContext context, SimulatedServer victim, long downNanos) {
     victim.crash();
-    if (context.dice.oneIn(2)) {
-      // Its last words reach only some, which is what leaves a view half installed.
+    if (context.random.oneIn(2)) {
+      // Its last messages reach only some members, which is what leaves a view half installed.
       for (ServerId other : NetworkFaults.someOthers(context, victim)) {
         context.network().cutOneWay(victim.id(), other);
         context.later(
             Math.min(downNanos, 1 * MILLIS),
-            () -> context.network().mendOneWay(victim.id(), other));
+            () -> context.network().repairOneWay(victim.id(), other));
       }
     }
     context.later(downNanos, victim::start);

@@ -7,7 +7,10 @@ import tessera.base.ServerId;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.world.SimulatedServer;
 
-/** Silently changes one replica's state. Once a board, so that there is only one wrong copy. */
+/**
+ * Silently corrupts one replica's state. It does so at most once per board, so that only one copy
+ * is wrong.
+ */
 final class StateCorruptionFault {
   /** Enough edits that, with small settings, a member that misses them is given a snapshot. */
   private static final int EDITS_MISSED = 40;
@@ -16,27 +19,27 @@ final class StateCorruptionFault {
 
   private StateCorruptionFault() {}
 
-  /** Whatever else is going on. */
+  /** Corrupts a replica regardless of other faults in progress. */
   static void tamper(FaultContext context, SimulatedServer victim) {
     tamper(context, context.boardOf(victim), victim.id());
   }
 
   /**
-   * A member falls far behind. Then the victim goes wrong where nobody can compare with it, and is
-   * the only one that the laggard can hear when it comes back.
+   * Lets a member fall far behind. The victim's state is then corrupted while no peer can compare
+   * hashes with it, and it is the only member that the lagging one can reach when it returns.
    */
-  static void contagion(FaultContext context, SimulatedServer victim) {
+  static void corruptDonor(FaultContext context, SimulatedServer victim) {
     SimulatedBoard board = context.boardOf(victim);
     if (!isEligible(context, board)) {
       return;
     }
     List<ServerId> others =
-        context.dice.shuffled(board.roster()).stream()
+        context.random.shuffled(board.roster()).stream()
             .filter(server -> !server.equals(victim.id()))
             .toList();
     SimulatedServer laggard = context.fleet.server(others.get(0));
     long awayNanos = 900 * MILLIS;
-    context.interlude(awayNanos + 500 * MILLIS + context.dice.below(1_000 * MILLIS));
+    context.runExclusively(awayNanos + 500 * MILLIS + context.random.below(1_000 * MILLIS));
     laggard.crash();
     for (int i = 0; i < EDITS_MISSED; i++) {
       context.later(

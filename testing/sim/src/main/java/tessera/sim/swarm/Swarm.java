@@ -11,17 +11,17 @@ import tessera.sim.fleet.FleetLayout;
 import tessera.sim.world.NetworkConditions;
 
 /**
- * One seed's fleet, load and faults. Each seed leaves most faults out and leans hard on the rest:
- * with all of them always on, a fleet is too broken to get anywhere deep (Groce et al., "Swarm
- * Testing", ISSTA 2012).
+ * One seed's configuration of fleet, load and faults. Each seed omits most kinds of fault and uses
+ * the rest heavily, because a fleet with all faults enabled is too broken to reach deep states
+ * (Groce et al., "Swarm Testing", ISSTA 2012).
  *
- * @param replicas of each board
+ * @param replicas the number of replicas of each board
  * @param roughStart whether faults begin before {@code init}
- * @param lateBoards how many of the boards are made while faults last
- * @param movePercent how many of the requests name several boards
- * @param faults those in use; one that is listed twice is twice as likely
- * @param cues the moments at which faults lie in wait
- * @param blackout whether, once all is well again, everything crashes one last time
+ * @param lateBoards how many of the boards are created while faults are active
+ * @param movePercent the percentage of requests that name several boards
+ * @param faults the enabled faults; one that is listed twice is twice as likely
+ * @param triggerPoints the protocol steps that trigger faults
+ * @param blackout whether every server crashes one last time after the fleet has recovered
  */
 record Swarm(
     FleetLayout layout,
@@ -33,7 +33,7 @@ record Swarm(
     int movePercent,
     NetworkConditions conditions,
     List<Fault> faults,
-    List<TriggerPoint> cues,
+    List<TriggerPoint> triggerPoints,
     long faultGapNanos,
     long longestOutageNanos,
     boolean blackout) {
@@ -42,69 +42,74 @@ record Swarm(
   private static final int MOST_REQUESTS = 300;
   private static final long LONG_RUN_NANOS = 35 * SECONDS;
 
-  static Swarm draw(RandomChoices dice) {
-    int servers = dice.pick(FLEET_SIZES);
+  static Swarm draw(RandomChoices random) {
+    int servers = random.pick(FLEET_SIZES);
     if (servers == 0) {
-      servers = dice.between(6, 9);
+      servers = random.between(6, 9);
     }
-    boolean intricate = dice.oneIn(8);
+    boolean intricate = random.oneIn(8);
     if (intricate) {
       servers = 5;
     }
-    long durationNanos = dice.scaled(1 * SECONDS, 5 * SECONDS);
-    long faultGapNanos = dice.scaled(40 * MILLIS, 600 * MILLIS);
-    long longestOutageNanos = dice.scaled(300 * MILLIS, 2 * SECONDS);
-    if (!intricate && dice.oneIn(40)) {
-      // Long enough for the silent to be dropped from views, and now and then for edits to expire.
-      boolean veryLong = servers == 3 && dice.oneIn(10);
+    long durationNanos = random.scaled(1 * SECONDS, 5 * SECONDS);
+    long faultGapNanos = random.scaled(40 * MILLIS, 600 * MILLIS);
+    long longestOutageNanos = random.scaled(300 * MILLIS, 2 * SECONDS);
+    if (!intricate && random.oneIn(40)) {
+      // Long enough for silent members to be dropped from views, and sometimes for edits to
+      // expire.
+      boolean veryLong = servers == 3 && random.oneIn(10);
       durationNanos = veryLong ? 330 * SECONDS : LONG_RUN_NANOS;
       faultGapNanos = durationNanos / 12;
       longestOutageNanos = durationNanos;
     }
     var replicas = new ArrayList<Integer>();
-    for (int boards = dice.pick(List.of(1, 1, 2, 2, 3, 4)); boards > 0; boards--) {
-      replicas.add(intricate || dice.oneIn(2) ? servers : dice.between(3, servers));
+    for (int boards = random.pick(List.of(1, 1, 2, 2, 3, 4)); boards > 0; boards--) {
+      replicas.add(intricate || random.oneIn(2) ? servers : random.between(3, servers));
     }
-    boolean tampering = !intricate && dice.oneIn(10);
-    boolean roughStart = !tampering && dice.oneIn(8);
-    List<Fault> faults = faults(dice, intricate, tampering);
+    boolean tampering = !intricate && random.oneIn(10);
+    boolean roughStart = !tampering && random.oneIn(8);
+    List<Fault> faults = faults(random, intricate, tampering);
     if (faults.equals(List.of(Fault.BUSY_HANDOVER))) {
       durationNanos += 10 * SECONDS; // A restarted server waits that long for its tokens.
     }
     return new Swarm(
         new FleetLayout(
-            servers, dice.oneIn(4) ? dice.between(3, Math.min(5, servers)) : 3, !dice.oneIn(3)),
+            servers,
+            random.oneIn(4) ? random.between(3, Math.min(5, servers)) : 3,
+            !random.oneIn(3)),
         replicas,
         roughStart,
-        roughStart ? replicas.size() : dice.oneIn(3) ? dice.between(0, replicas.size() - 1) : 0,
+        roughStart ? replicas.size() : random.oneIn(3) ? random.between(0, replicas.size() - 1) : 0,
         durationNanos,
-        durationNanos / dice.scaled(30, MOST_REQUESTS),
+        durationNanos / random.scaled(30, MOST_REQUESTS),
         0,
-        dice.oneIn(2) ? NetworkConditions.CALM : weather(dice, 0.1),
+        random.oneIn(2) ? NetworkConditions.CALM : conditions(random, 0.1),
         faults,
-        dice.some(dice.between(0, 3), TriggerPoint.OF_VIEWS),
+        random.some(random.between(0, 3), TriggerPoint.OF_VIEWS),
         faultGapNanos,
         longestOutageNanos,
-        dice.oneIn(5));
+        random.oneIn(5));
   }
 
   /**
-   * The same faults, on a fleet for multi-board edits: more boards, and mostly on different
-   * servers, since a board can be in doubt only while it works and its decider is out of reach.
+   * Returns the same faults on a fleet suited to multi-board edits. It has more boards, mostly on
+   * different servers, because a board can be in doubt only while it works and its decider is
+   * unreachable.
    */
-  Swarm withMoves(RandomChoices dice) {
-    int servers = Math.max(layout.servers(), dice.pick(List.of(3, 4, 5, 5, 6)));
+  Swarm withMoves(RandomChoices random) {
+    int servers = Math.max(layout.servers(), random.pick(List.of(3, 4, 5, 5, 6)));
     var boards = new ArrayList<Integer>();
-    for (int left = dice.pick(List.of(2, 2, 3, 3, 3, 3, 4, 5, 8)); left > 0; left--) {
-      boards.add(dice.oneIn(4) ? dice.between(3, servers) : 3);
+    for (int left = random.pick(List.of(2, 2, 3, 3, 3, 3, 4, 5, 8)); left > 0; left--) {
+      boards.add(random.oneIn(4) ? random.between(3, servers) : 3);
     }
-    var withInterceptions = new ArrayList<>(faults);
-    if (!dice.oneIn(4)) {
-      withInterceptions.addAll(
-          Collections.nCopies(dice.between(1, 2 * faults.size()), Fault.INTERCEPTION));
+    var withStepFaults = new ArrayList<>(faults);
+    if (!random.oneIn(4)) {
+      withStepFaults.addAll(
+          Collections.nCopies(random.between(1, 2 * faults.size()), Fault.MULTI_BOARD_STEP));
     }
-    // Some long runs grow longer still, so that a doubt can outlast the memory of outcomes.
-    long stretch = durationNanos == LONG_RUN_NANOS && dice.oneIn(3) ? 20 : 1;
+    // Some long runs are extended, so that a board can stay in doubt for longer than outcomes are
+    // kept.
+    long stretch = durationNanos == LONG_RUN_NANOS && random.oneIn(3) ? 20 : 1;
     return new Swarm(
         new FleetLayout(servers, layout.seeds(), layout.small()),
         boards,
@@ -112,39 +117,39 @@ record Swarm(
         roughStart ? boards.size() : Math.min(lateBoards, boards.size() - 1),
         stretch * durationNanos,
         stretch * 2 * requestGapNanos,
-        dice.between(10, 60),
+        random.between(10, 60),
         conditions,
-        withInterceptions,
-        cues,
+        withStepFaults,
+        triggerPoints,
         stretch * faultGapNanos,
         stretch * longestOutageNanos,
         blackout);
   }
 
   /**
-   * The same again, with an operator at work and a server or two to spare. Disks go bad in nearly
-   * all of these, since a roster that is changed wrongly does harm only together with a bad disk.
+   * Returns the same swarm with operator commands and one or two spare servers. Nearly all such
+   * swarms have disk faults, because a wrong roster change does harm only together with a bad disk.
    */
-  Swarm withOrders(RandomChoices dice) {
+  Swarm withOrders(RandomChoices random) {
     var all = new ArrayList<>(faults);
     all.remove(Fault.BUSY_HANDOVER);
-    if (dice.oneIn(5)) {
-      all = new ArrayList<>(List.of(Fault.SCHISM));
+    if (random.oneIn(5)) {
+      all = new ArrayList<>(List.of(Fault.HALF_INSTALLED_ROSTER));
     } else {
       all.addAll(List.of(Fault.OLD_DISK, Fault.WIPED_DISK));
-      List<Fault> orders = dice.some(dice.between(2, 6), Fault.ORDERS);
+      List<Fault> orders = random.some(random.between(2, 6), Fault.ORDERS);
       for (int left = Math.max(orders.size(), all.size() * 2 / 3); left > 0; left--) {
         all.add(orders.get(left % orders.size()));
       }
     }
-    var moreCues = new ArrayList<>(cues);
-    moreCues.addAll(dice.some(dice.between(1, 4), TriggerPoint.OF_ROSTERS));
+    var moreCues = new ArrayList<>(triggerPoints);
+    moreCues.addAll(random.some(random.between(1, 4), TriggerPoint.OF_ROSTERS));
     // A change takes a second or two, and must have room between the faults.
     long stretch = durationNanos < LONG_RUN_NANOS ? 2 : 1;
-    var patience = new FleetSettings(dice.scaled(10 * MILLIS, 2 * SECONDS), 500 * MILLIS);
+    var patience = new FleetSettings(random.scaled(10 * MILLIS, 2 * SECONDS), 500 * MILLIS);
     return new Swarm(
         new FleetLayout(
-            Math.max(layout.servers(), dice.between(4, 5)),
+            Math.max(layout.servers(), random.between(4, 5)),
             layout.seeds(),
             layout.small(),
             patience),
@@ -166,22 +171,22 @@ record Swarm(
     return movePercent > 0;
   }
 
-  static NetworkConditions weather(RandomChoices dice, double worst) {
+  static NetworkConditions conditions(RandomChoices random, double worst) {
     return new NetworkConditions(
-        dice.oneIn(2) ? dice.upTo(worst) : 0,
-        dice.oneIn(2) ? dice.upTo(worst) : 0,
-        dice.oneIn(3) ? dice.upTo(worst / 4) : 0,
-        dice.oneIn(2) ? dice.upTo(2 * worst) : 0,
-        dice.oneIn(3) ? dice.upTo(worst / 4) : 0);
+        random.oneIn(2) ? random.upTo(worst) : 0,
+        random.oneIn(2) ? random.upTo(worst) : 0,
+        random.oneIn(3) ? random.upTo(worst / 4) : 0,
+        random.oneIn(2) ? random.upTo(2 * worst) : 0,
+        random.oneIn(3) ? random.upTo(worst / 4) : 0);
   }
 
-  private static List<Fault> faults(RandomChoices dice, boolean intricate, boolean tampering) {
+  private static List<Fault> faults(RandomChoices random, boolean intricate, boolean tampering) {
     if (intricate) {
-      return List.of(dice.pick(Fault.INTRICATE));
+      return List.of(random.pick(Fault.INTRICATE));
     }
     var faults = new ArrayList<Fault>();
-    for (long count = dice.scaled(2, 16); count > 0; count--) {
-      faults.add(dice.pick(Fault.USUAL));
+    for (long count = random.scaled(2, 16); count > 0; count--) {
+      faults.add(random.pick(Fault.USUAL));
     }
     for (int left = tampering ? 1 + faults.size() / 4 : 0; left > 0; left--) {
       faults.addAll(Fault.TAMPERING);

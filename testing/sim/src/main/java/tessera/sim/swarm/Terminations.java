@@ -10,7 +10,7 @@ import tessera.node.GracefulShutdown;
 import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.world.SimulatedServer;
 
-/** Orderly stops by SIGTERM. Other faults go on striking while a server hands over. */
+/** Graceful shutdowns by SIGTERM. Other faults continue while a server hands over. */
 final class Terminations {
   private static final long LONGEST_NOTICE_NANOS = 1 * SECONDS;
 
@@ -32,9 +32,9 @@ final class Terminations {
   /** Mostly one server is stopped, and sometimes several or all at the same moment. */
   static void terminate(FaultContext context, SimulatedServer victim) {
     stopAndRestart(context, victim, () -> {});
-    if (context.dice.oneIn(4)) {
+    if (context.random.oneIn(4)) {
       List<ServerId> others = context.others(victim);
-      for (ServerId other : context.dice.some(context.dice.between(1, others.size()), others)) {
+      for (ServerId other : context.random.some(context.random.between(1, others.size()), others)) {
         stopAndRestart(context, context.fleet.server(other), () -> {});
       }
     }
@@ -48,7 +48,7 @@ final class Terminations {
   private static void restartEach(FaultContext context, List<ServerId> servers) {
     if (!servers.isEmpty() && !context.isOver()) {
       context.later(
-          context.dice.scaled(1 * MILLIS, 500 * MILLIS),
+          context.random.scaled(1 * MILLIS, 500 * MILLIS),
           () ->
               stopAndRestart(
                   context,
@@ -60,7 +60,7 @@ final class Terminations {
   private static void stopAndRestart(
       FaultContext context, SimulatedServer server, Runnable onStarted) {
     long noticeNanos =
-        context.dice.oneIn(3) ? 0 : context.dice.scaled(1 * MILLIS, LONGEST_NOTICE_NANOS);
+        context.random.oneIn(3) ? 0 : context.random.scaled(1 * MILLIS, LONGEST_NOTICE_NANOS);
     server.terminate(
         noticeNanos,
         () ->

@@ -4,13 +4,14 @@ import java.util.EnumSet;
 import java.util.List;
 
 /**
- * A moment worth aiming at. The steps of a view change take a few hundred microseconds out of
- * seconds, so a fault at a random time almost never falls between two of them.
+ * A protocol step at which a fault can be triggered. The steps of a view change take a few hundred
+ * microseconds in a run of seconds, so a randomly timed fault almost never falls between two of
+ * them.
  */
 enum TriggerPoint {
-  /** A promise, fetched entries or a view are on their way to disk. */
+  /** A promise, fetched entries or a view are being written to disk. */
   WRITE_BETWEEN_VIEWS,
-  /** They have just got there. */
+  /** Such a write has just been synced. */
   SYNC_BETWEEN_VIEWS,
   /** Any turn of a server that is between views: most follow a message of the view change. */
   TURN_BETWEEN_VIEWS,
@@ -35,7 +36,9 @@ enum TriggerPoint {
   /** A member has just delivered such a view. */
   ROSTER_INSTALLED,
 
-  /** A leaver, or a newcomer that is not wanted after all, has just begun to erase its log. */
+  /**
+   * A departing member, or a newcomer that is no longer wanted, has just begun to erase its log.
+   */
   REPLICA_RETIRED;
 
   static final List<TriggerPoint> OF_VIEWS =

@@ -23,8 +23,9 @@ import tessera.sim.fleet.SimulatedWatch;
 import tessera.sim.fleet.Submission;
 
 /**
- * Clients at random: edits that often collide, resends and late copies through any server, reads of
- * both kinds, history and watches. It is open loop, so a broken fleet gets as much as a sound one.
+ * The random client workload: edits that often conflict, retries and late duplicates through any
+ * server, both kinds of read, history requests and watches. It is open loop, so a broken fleet
+ * receives as much load as a healthy one.
  */
 final class Workload implements Observer {
   private static final int PLANNERS = 5;
@@ -34,7 +35,7 @@ final class Workload implements Observer {
 
   private final SimulatedFleet fleet;
   private final Swarm swarm;
-  private final RandomChoices dice;
+  private final RandomChoices random;
   private final Set<Submission> unfinished = new LinkedHashSet<>();
   private final List<Submission> edits = new ArrayList<>();
   private final List<SimulatedWatch> watches = new ArrayList<>();
@@ -42,24 +43,25 @@ final class Workload implements Observer {
   private final Moves moves;
   private boolean stopped;
 
-  @SuppressWarnings("NullAway") // The moves only keep the reference until they are asked for one.
+  @SuppressWarnings(
+      "NullAway") // Moves stores the reference, and does not use it until it is asked for a move.
   Workload(SimulatedFleet fleet, Swarm swarm) {
     this.fleet = fleet;
     this.swarm = swarm;
-    this.dice = new RandomChoices(fleet.world().newRandom());
-    this.knowledge = new ClientKnowledge(dice);
-    this.moves = new Moves(fleet, dice, knowledge, this);
+    this.random = new RandomChoices(fleet.world().newRandom());
+    this.knowledge = new ClientKnowledge(random);
+    this.moves = new Moves(fleet, random, knowledge, this);
     fleet.planner(planner(0)).settling();
     fleet.planner(planner(1)).settling();
-    fleet.planner(planner(2)).backdating(Duration.ofSeconds(dice.oneIn(2) ? 299 : 0));
+    fleet.planner(planner(2)).backdating(Duration.ofSeconds(random.oneIn(2) ? 299 : 0));
     fleet.planner(planner(3)).unstamped();
     fleet.world().observe(this);
   }
 
   void start() {
     if (!stopped) {
-      request(dice.pick(fleet.serverIds()));
-      fleet.world().after(dice.gap(swarm.requestGapNanos()), this::start);
+      request(random.pick(fleet.serverIds()));
+      fleet.world().after(random.gap(swarm.requestGapNanos()), this::start);
     }
   }
 
@@ -67,7 +69,7 @@ final class Workload implements Observer {
     stopped = true;
   }
 
-  /** Clients that have seen what is lost start afresh, as the guide to fleets says they must. */
+  /** Clients that have seen lost edits restart from a snapshot, as the guide to fleets requires. */
   @Override
   public void onOrderDestroyed(GroupId group, long position, long seq) {
     for (SimulatedBoard board : fleet.boards()) {
@@ -84,21 +86,23 @@ final class Workload implements Observer {
     }
   }
 
-  /** Several requests at nearly the same time. */
+  /** Sends several requests at nearly the same time. */
   void burst() {
-    for (long count = dice.scaled(2, 12); count > 0; count--) {
-      fleet.world().after(dice.below(1 * MILLIS), () -> request(dice.pick(fleet.serverIds())));
+    for (long count = random.scaled(2, 12); count > 0; count--) {
+      fleet.world().after(random.below(1 * MILLIS), () -> request(random.pick(fleet.serverIds())));
     }
   }
 
-  /** An edit of this board through this server, now. */
+  /** Sends an edit of this board through this server now. */
   void editAt(ServerId server, SimulatedBoard board) {
     if (!stopped) {
       edit(server, board);
     }
   }
 
-  /** One attempt at an edit without {@code at}, which is applied as often as it is ordered. */
+  /**
+   * Makes one attempt at an edit without {@code at}, which is applied as often as it is ordered.
+   */
   Optional<Submission> editWithoutAt(ServerId server, SimulatedBoard board) {
     return stopped
         ? Optional.empty()
@@ -106,20 +110,20 @@ final class Workload implements Observer {
             fleet.planner("script").unstamped().withAttempts(1).via(server).submit(board));
   }
 
-  /** A read and an edit through this server, now. */
+  /** Sends a read and an edit through this server now. */
   void askAt(ServerId server) {
     if (!stopped && !fleet.boards().isEmpty()) {
-      SimulatedBoard board = dice.pick(fleet.boards());
+      SimulatedBoard board = random.pick(fleet.boards());
       submit(server, planner -> planner.read(board));
       edit(server, board);
     }
   }
 
-  /** Requests of every server, from clients who have not heard that the board is deleted. */
-  void haunt(SimulatedBoard board) {
+  /** Sends requests to every server from clients that do not know that the board is deleted. */
+  void requestDeletedBoard(SimulatedBoard board) {
     for (ServerId server : fleet.serverIds()) {
-      submit(server, planner -> dice.oneIn(2) ? planner.read(board) : planner.submit(board));
-      if (dice.oneIn(3)) {
+      submit(server, planner -> random.oneIn(2) ? planner.read(board) : planner.submit(board));
+      if (random.oneIn(3)) {
         submit(server, planner -> planner.send(board.creation().request(), server));
       }
     }
@@ -133,7 +137,7 @@ final class Workload implements Observer {
     return moves;
   }
 
-  /** What some client is still waiting for. */
+  /** Describes what some client is still waiting for, if anything. */
   Optional<String> complaint() {
     return Stream.<Object>concat(
             unfinished.stream(), watches.stream().filter(watch -> !watch.isUpToDate()))
@@ -145,14 +149,14 @@ final class Workload implements Observer {
     if (stopped || fleet.boards().isEmpty()) {
       return;
     }
-    if (swarm.hasMoves() && moves.arePossible() && dice.below(100) < swarm.movePercent()) {
+    if (swarm.hasMoves() && moves.arePossible() && random.below(100) < swarm.movePercent()) {
       moves.request(server);
       return;
     }
     // The first board is the busy one.
-    SimulatedBoard board = dice.oneIn(2) ? fleet.boards().get(0) : dice.pick(fleet.boards());
-    long seq = Math.max(0, board.seq() - dice.scaled(1, 40) + 1);
-    int kind = dice.between(0, 99);
+    SimulatedBoard board = random.oneIn(2) ? fleet.boards().get(0) : random.pick(fleet.boards());
+    long seq = Math.max(0, board.seq() - random.scaled(1, 40) + 1);
+    int kind = random.between(0, 99);
     if (kind < 62) {
       edit(server, board);
     } else if (kind < 80) {
@@ -160,7 +164,7 @@ final class Workload implements Observer {
     } else if (kind < 85) {
       submit(server, planner -> planner.readAtLeast(board, seq));
     } else if (kind < 88) {
-      submit(server, planner -> planner.history(board, seq, dice.between(1, 20)));
+      submit(server, planner -> planner.history(board, seq, random.between(1, 20)));
     } else if (kind < 94) {
       resendSomeEdit(server);
     } else if (kind < 95 && !swarm.faults().contains(Fault.DELETION)) {
@@ -173,7 +177,7 @@ final class Workload implements Observer {
   private void edit(ServerId server, SimulatedBoard board) {
     String call = knowledge.anyCall();
     var ops = new ArrayList<>(List.of(knowledge.op(board, call)));
-    if (dice.oneIn(8)) {
+    if (random.oneIn(8)) {
       ops.add(knowledge.op(board, knowledge.anyCall()));
     }
     knowledge.follow(edit(server, board.part(ops.toArray(String[]::new))), board, call, ops.get(0));
@@ -185,33 +189,38 @@ final class Workload implements Observer {
     return edit;
   }
 
-  /** Often one that is still in flight; else one long finished, settled or expired. */
+  /**
+   * Resends an edit, often one in flight, and otherwise one that is long finished, settled or
+   * expired.
+   */
   private void resendSomeEdit(ServerId server) {
     if (!edits.isEmpty()) {
-      (dice.oneIn(2) ? edits.get(edits.size() - 1) : dice.pick(edits)).resendVia(server);
+      (random.oneIn(2) ? edits.get(edits.size() - 1) : random.pick(edits)).resendVia(server);
     }
   }
 
   private void watch(ServerId server, SimulatedBoard board, long seq) {
     if (watches.size() > 2 * fleet.boards().size()) {
-      dice.pick(watches).reconnect(server);
+      random.pick(watches).reconnect(server);
     } else {
-      OptionalLong after = dice.oneIn(2) ? OptionalLong.of(seq) : OptionalLong.empty();
-      watches.add(fleet.planner("watcher").via(server).watch(board, after, dice.oneIn(3)));
+      OptionalLong after = random.oneIn(2) ? OptionalLong.of(seq) : OptionalLong.empty();
+      watches.add(fleet.planner("watcher").via(server).watch(board, after, random.oneIn(3)));
     }
   }
 
   Submission submit(ServerId server, Function<SimulatedClient, Submission> request) {
-    boolean persistent = unfinished.size() < MAX_PERSISTENT && !dice.oneIn(6);
+    boolean persistent = unfinished.size() < MAX_PERSISTENT && !random.oneIn(6);
     SimulatedClient planner =
         fleet
-            .planner(planner(dice.between(0, PLANNERS - 1)))
+            .planner(planner(random.between(0, PLANNERS - 1)))
             .via(server)
             .withTimeout(
                 Duration.ofNanos(
-                    !persistent && dice.oneIn(2) ? 1 * MILLIS : 100 * MILLIS * dice.between(1, 20)))
+                    !persistent && random.oneIn(2)
+                        ? 1 * MILLIS
+                        : 100 * MILLIS * random.between(1, 20)))
             .withAttempts(persistent ? Integer.MAX_VALUE : 1);
-    if (persistent && dice.oneIn(10)) {
+    if (persistent && random.oneIn(10)) {
       planner.withFirstTimeout(Duration.ofMillis(1));
     }
     Submission submission = request.apply(planner);

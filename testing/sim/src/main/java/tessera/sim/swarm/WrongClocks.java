@@ -7,9 +7,9 @@ import java.util.List;
 import tessera.sim.world.SimulatedServer;
 
 /**
- * All wall clocks, or all but one, are set ahead or behind together, and are then put right. They
- * may stay wrong for longer than an outcome is kept, and real time may later reach what they
- * showed.
+ * Sets all wall clocks, or all but one, ahead or behind together, and then corrects them. They may
+ * stay wrong for longer than an outcome is retained, and real time may later reach the time that
+ * they showed.
  */
 final class WrongClocks {
   private static final long LEAST_ERROR_MILLIS = Duration.ofMinutes(6).toMillis();
@@ -21,18 +21,18 @@ final class WrongClocks {
   private final long errorMillis;
 
   private WrongClocks(FaultContext context, SimulatedServer spared) {
-    boolean sparesOne = context.dice.oneIn(2);
-    long sizeMillis = context.dice.scaled(LEAST_ERROR_MILLIS, GREATEST_ERROR_MILLIS);
+    boolean sparesOne = context.random.oneIn(2);
+    long sizeMillis = context.random.scaled(LEAST_ERROR_MILLIS, GREATEST_ERROR_MILLIS);
     this.context = context;
     this.victims =
         context.fleet.servers().stream().filter(it -> !(sparesOne && it.equals(spared))).toList();
-    this.errorMillis = context.dice.oneIn(4) ? -sizeMillis : sizeMillis;
+    this.errorMillis = context.random.oneIn(4) ? -sizeMillis : sizeMillis;
   }
 
-  static void strike(FaultContext context, SimulatedServer spared) {
+  static void inject(FaultContext context, SimulatedServer spared) {
     var fault = new WrongClocks(context, spared);
     fault.setClocks(fault.errorMillis);
-    fault.then(context.dice.oneIn(2) ? fault::stayWrong : fault::putRight);
+    fault.then(context.random.oneIn(2) ? fault::stayWrong : fault::putRight);
   }
 
   private void stayWrong() {
@@ -41,12 +41,12 @@ final class WrongClocks {
       setClocks(errorMillis);
       context.fleet.lapse(OUTCOME_LIFE.toNanos());
     }
-    then(context.dice.oneIn(2) ? this::stayWrong : this::putRight);
+    then(context.random.oneIn(2) ? this::stayWrong : this::putRight);
   }
 
   private void putRight() {
     setClocks(0);
-    if (errorMillis > 0 && context.dice.oneIn(2)) {
+    if (errorMillis > 0 && context.random.oneIn(2)) {
       then(this::reachTheTimeShown);
     }
   }
@@ -62,10 +62,10 @@ final class WrongClocks {
     }
   }
 
-  /** Edits come once heartbeats have spread the new time, and the next step after them. */
+  /** Sends edits once heartbeats have spread the new time, and then runs the next step. */
   private void then(Runnable step) {
-    long spreadNanos = context.dice.scaled(10 * MILLIS, 300 * MILLIS);
+    long spreadNanos = context.random.scaled(10 * MILLIS, 300 * MILLIS);
     context.later(spreadNanos, context.workload::burst);
-    context.later(spreadNanos + context.dice.scaled(1 * MILLIS, 300 * MILLIS), step);
+    context.later(spreadNanos + context.random.scaled(1 * MILLIS, 300 * MILLIS), step);
   }
 }

@@ -1,9 +1,9 @@
 /**
- * Random simulations. A seed draws a {@link tessera.sim.swarm.Swarm}, which says what fleet to
- * build and which faults to use; clients work while the faults last; and then the fleet must
- * recover.
+ * Randomised simulations. A seed determines a {@link tessera.sim.swarm.Swarm}, which says what
+ * fleet to build and which faults to use. Clients send requests while the faults are active, and
+ * afterwards the fleet must recover.
  *
- * <p>One thread owns each run, and runs share nothing.
+ * <p>Each run is confined to one thread, and runs share nothing.
  */
 @NullMarked
 package tessera.sim.swarm;

@@ -16,23 +16,30 @@ import tessera.base.ServerId;
 import tessera.sim.check.Call;
 import tessera.sim.check.Watcher;
 
-/** A client's way to one life of a server, for one request or one watch. It records both ways. */
+/**
+ * A client's connection to one server process, for one request or one watch. It reports the traffic
+ * in both directions to the observers.
+ */
 public final class Connection {
   private static final long LATENCY_NANOS = 30 * MICROS;
 
   private final World world;
   private final ServerId server;
-  private final SimulatedProcess life;
+  private final SimulatedProcess process;
   private final Set<Connection> open;
   private final Runnable onLost;
   private Runnable unwatch = () -> {};
   private boolean isWatch;
 
   Connection(
-      World world, ServerId server, SimulatedProcess life, Set<Connection> open, Runnable onLost) {
+      World world,
+      ServerId server,
+      SimulatedProcess process,
+      Set<Connection> open,
+      Runnable onLost) {
     this.world = world;
     this.server = server;
-    this.life = life;
+    this.process = process;
     this.open = open;
     this.onLost = onLost;
     open.add(this);
@@ -44,7 +51,7 @@ public final class Connection {
 
   public void submit(Request request, long timeoutNanos, Consumer<Answer> onAnswer) {
     Consumer<Reply> replies = answering(begin(request, timeoutNanos), onAnswer);
-    send(() -> life.node().service().submit(request, timeoutNanos / MILLIS, replies));
+    send(() -> process.node().service().submit(request, timeoutNanos / MILLIS, replies));
   }
 
   /** Leaves the edit's {@code at} out. As a gateway does, the server stamps it when it reads it. */
@@ -54,13 +61,14 @@ public final class Connection {
     Consumer<Reply> replies = answering(call, onAnswer);
     send(
         () -> {
-          OptionalLong stamp = life.stamp();
+          OptionalLong stamp = process.stamp();
           if (stamp.isEmpty()) {
             replies.accept(new Reply(StallDetector.REFUSAL, null));
             return;
           }
           world.tell(observer -> observer.onStamped(call, stamp.getAsLong()));
-          life.node()
+          process
+              .node()
               .service()
               .submit(withAt(edit, stamp.getAsLong()), timeoutNanos / MILLIS, replies);
         });
@@ -74,7 +82,7 @@ public final class Connection {
 
   private Consumer<Reply> answering(Call call, Consumer<Answer> onAnswer) {
     return reply ->
-        life.emit(
+        process.emit(
             () -> {
               open.remove(this);
               world.tell(observer -> observer.onAnswered(call, reply.answer()));
@@ -87,16 +95,19 @@ public final class Connection {
         edit.subject(), edit.client(), edit.n(), atMillis, edit.settled(), edit.parts(), true);
   }
 
-  /** Behind the checkers' backs, for a restored board, whose past they have not seen. */
+  /**
+   * Submits a request without telling the checkers. It is for a restored board, whose history they
+   * have not seen.
+   */
   public void submitUnseen(Request request, long timeoutNanos, Consumer<Answer> onAnswer) {
     Consumer<Reply> replies =
         reply ->
-            life.emit(
+            process.emit(
                 () -> {
                   open.remove(this);
                   onAnswer.accept(reply.answer());
                 });
-    send(() -> life.node().service().submit(request, timeoutNanos / MILLIS, replies));
+    send(() -> process.node().service().submit(request, timeoutNanos / MILLIS, replies));
   }
 
   public void watch(
@@ -110,7 +121,7 @@ public final class Connection {
     world.tell(observer -> observer.onWatch(watcher));
     Consumer<Reply> replies =
         reply ->
-            life.emit(
+            process.emit(
                 () -> {
                   world.tell(observer -> observer.onWatchAnswered(watcher, reply.answer()));
                   if (open.contains(this)) {
@@ -119,7 +130,7 @@ public final class Connection {
                 });
     Consumer<Event> events =
         event ->
-            life.emit(
+            process.emit(
                 () -> {
                   world.tell(observer -> observer.onShown(watcher, event));
                   if (open.contains(this)) {
@@ -128,16 +139,17 @@ public final class Connection {
                 });
     send(
         () -> {
-          Service.Watch watch = life.node().service().watch(board, after, local, replies, events);
+          Service.Watch watch =
+              process.node().service().watch(board, after, local, replies, events);
           unwatch =
               () -> {
                 watch.cancel();
-                life.emit(() -> world.tell(observer -> observer.onUnwatched(watcher)));
+                process.emit(() -> world.tell(observer -> observer.onUnwatched(watcher)));
               };
         });
   }
 
-  /** Ends the watch. The client hears no more, though the checkers do. */
+  /** Ends the watch. The client receives no more events, but the checkers still do. */
   public void close() {
     open.remove(this);
     send(() -> unwatch.run());
@@ -153,6 +165,6 @@ public final class Connection {
   }
 
   private void send(Runnable input) {
-    world.after(LATENCY_NANOS, () -> life.post(input));
+    world.after(LATENCY_NANOS, () -> process.post(input));
   }
 }

@@ -2,7 +2,10 @@ package tessera.sim.world;
 
 import java.util.PriorityQueue;
 
-/** Simulated time, and all that is due to happen in it. Ties go in the order of scheduling. */
+/**
+ * The simulated clock and the queue of scheduled events. Events that are due at the same time run
+ * in the order in which they were scheduled.
+ */
 public final class EventQueue {
   public static final long MICROS = 1_000;
   public static final long MILLIS = 1_000 * MICROS;

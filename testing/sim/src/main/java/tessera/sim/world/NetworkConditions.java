@@ -3,10 +3,11 @@ package tessera.sim.world;
 import java.util.Locale;
 
 /**
- * What the network does to any datagram, each as a probability.
+ * The probabilities of the faults that the network applies to any datagram.
  *
- * @param reordering of being held back for a few milliseconds, while others pass
- * @param straggling of turning up as much as ten seconds late
+ * @param reordering the probability of a delay of a few milliseconds, during which others overtake
+ *     it
+ * @param straggling the probability of arriving up to ten seconds late
  */
 public record NetworkConditions(
     double loss, double duplication, double garbling, double reordering, double straggling) {

@@ -13,22 +13,22 @@ import tessera.sim.check.Tag;
 import tessera.sim.check.Violation;
 
 /**
- * An application whose states note what becomes of their holds. One delivery may apply several held
- * parts, and only the application sees each of them.
+ * Wraps an application so that its states record when holds begin and end. One delivery may apply
+ * several held parts, and only the application sees each of them.
  */
 public final class ObservedApp implements App {
   /**
-   * A hold has begun or ended, and left the state so.
+   * The state after a hold has begun or ended.
    *
    * @param applied the edit, if its hold ended by being applied at {@code seq}
    */
   record Change(Optional<Tag> applied, long seq, StateHash hash, List<Tag> holds) {}
 
   /**
-   * A state between two messages.
+   * The state between two messages.
    *
-   * @param changes how many were yet to be taken
-   * @param appliedSeq of the last edit that this object applied, or 0
+   * @param changes how many changes had yet to be taken
+   * @param appliedSeq the {@code seq} of the last edit that this object applied, or 0
    */
   record Moment(int changes, long appliedSeq, StateHash hash, List<Tag> holds) {}
 
@@ -80,7 +80,7 @@ public final class ObservedApp implements App {
       return List.copyOf(holds);
     }
 
-    /** From now on its hash goes on from this one, and not from its own. */
+    /** Makes the state's hash continue from the given one instead of its own. */
     void passOffAs(StateHash hash) {
       hashError = hash.minus(state.hash());
     }
@@ -117,7 +117,7 @@ public final class ObservedApp implements App {
           try {
             hold.apply(seq);
           } catch (RuntimeException e) {
-            // The board would count this and carry on.
+            // The board would only count this failure and continue.
             throw new Violation("a held part always applies", edit + " met " + e);
           }
           appliedSeq = seq;

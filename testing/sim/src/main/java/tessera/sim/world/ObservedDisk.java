@@ -5,7 +5,10 @@ import java.util.function.Consumer;
 import tessera.base.ServerId;
 import tessera.runtime.Disk;
 
-/** A disk as one life of a server sees it: writes are observed, and callbacks wait for a turn. */
+/**
+ * Wraps a disk for one server process. Writes are reported to the observers, and completion
+ * callbacks run in a turn of that process.
+ */
 final class ObservedDisk implements Disk {
   private final World world;
   private final ServerId server;
@@ -21,7 +24,10 @@ final class ObservedDisk implements Disk {
     this.inbox = inbox;
   }
 
-  /** From now on, what is read was reported when it was synced or recovered. */
+  /**
+   * Marks the end of recovery. Anything read later was already reported when it was synced or
+   * recovered.
+   */
   void onRecovered() {
     isRecovering = false;
   }

@@ -10,7 +10,7 @@ import tessera.group.api.Roster;
 import tessera.group.api.View;
 import tessera.sim.check.ReplicaId;
 
-/** A group as its board sees it. The observers are told of each multicast. */
+/** Wraps the group that a board uses, and reports each multicast to the observers. */
 record ObservedGroup(World world, ReplicaId copy, Group group) implements Group {
   @Override
   public long multicast(byte[] message) {
@@ -48,7 +48,7 @@ record ObservedGroup(World world, ReplicaId copy, Group group) implements Group 
 
   @Override
   public void acceptLoss(List<ServerId> survivors, long knownEpoch) {
-    world.tell(observer -> observer.onDecreed(copy, survivors));
+    world.tell(observer -> observer.onForcedReconfiguration(copy, survivors));
     group.acceptLoss(survivors, knownEpoch);
   }
 

@@ -24,9 +24,9 @@ import tessera.sim.check.Observer;
 import tessera.sim.check.ReplicaId;
 import tessera.sim.check.Tag;
 
-/** Stands between a group and its board, and tells the observers what passes. */
+/** Sits between a group and its board, and reports the calls between them to the observers. */
 public final class ObservedReplica implements Application {
-  /** A crane that no edit has added, and none names: it changes the hash, and no outcome. */
+  /** A crane that no edit adds or names. It changes the hash without changing any outcome. */
   private static final String GHOST = "ghost-crane";
 
   private final World world;
@@ -44,7 +44,9 @@ public final class ObservedReplica implements Application {
   private boolean flushed;
   private boolean isOnLostOrder;
 
-  /** What to tell of the messages that another thread was given, once the board shows them. */
+  /**
+   * Reports the messages that were given to a worker thread, once the board shows their effects.
+   */
   private @Nullable Runnable untold;
 
   ObservedReplica(World world, ReplicaId copy, Group group, Board board) {
@@ -66,7 +68,10 @@ public final class ObservedReplica implements Application {
     return board.seq();
   }
 
-  /** Of the last message that it delivered. It may have come further by a snapshot. */
+  /**
+   * Returns the position of the last message delivered. A snapshot may have taken the replica
+   * further.
+   */
   public long position() {
     return position;
   }
@@ -84,12 +89,14 @@ public final class ObservedReplica implements Application {
     return board.isInDoubt();
   }
 
-  /** The views that it has delivered in this life, recovery included. */
+  /** Returns the views that it has delivered in this process, including during recovery. */
   public List<View> deliveredViews() {
     return List.copyOf(views);
   }
 
-  /** How often it has jumped to a snapshot in this life, from its own disk or from a peer. */
+  /**
+   * Returns how many snapshots it has restored in this process, from its own disk or from a peer.
+   */
   public int snapshotsRestored() {
     return snapshotsRestored;
   }
@@ -98,19 +105,23 @@ public final class ObservedReplica implements Application {
     return tampered;
   }
 
-  /** Changes a berth plan behind its group's back, as a bug or bad memory would. */
+  /** Changes a berth plan without going through its group, as a bug or faulty memory would. */
   public void tamper() {
     tamper(("[{\"op\":\"equip\",\"addCranes\":[\"" + GHOST + "\"]}]").getBytes(UTF_8));
   }
 
-  /** The same, and unseen by the hash that the state keeps, as a flipped bit would be. */
+  /**
+   * Like {@link #tamper}, but without updating the state's incremental hash, as with a flipped bit.
+   */
   public void tamperBehindTheHash() {
     StateHash before = board.hash();
     tamper();
     observedState().orElseThrow().passOffAs(before);
   }
 
-  /** The same for a replica of the directory, which gains a server that does not exist. */
+  /**
+   * Like {@link #tamper}, for a replica of the directory, which gains a server that does not exist.
+   */
   public void tamperWithDirectory() {
     var ghost = new ServerEntry(new Member(new ServerId(GHOST), 1), new Address(GHOST, 1), "");
     tamper(new DirectoryChange.Register(ghost, 0).toJson());
@@ -249,7 +260,7 @@ public final class ObservedReplica implements Application {
     world.tell(observer -> observer.onRestored(copy));
     board.restore(snapshot);
     noteProgress(0, board.seq());
-    takeHoldChanges(); // The snapshot's holds are no news.
+    takeHoldChanges(); // The snapshot's holds are not reported as changes.
     tampered = new String(snapshot, ISO_8859_1).contains(GHOST);
     if (tampered) {
       world.tell(observer -> observer.onRestoredTampered(copy));

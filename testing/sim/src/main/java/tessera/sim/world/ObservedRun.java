@@ -8,9 +8,10 @@ import tessera.sim.world.ObservedApp.Moment;
 import tessera.sim.world.ObservedApp.ObservedState;
 
 /**
- * A run of messages that a board applies on another thread. The observers want the state between
- * each two, where the board cannot be asked. So the run notes it whenever a message is taken out:
- * the last time is just before that message is applied.
+ * A batch of messages that a board applies on a worker thread. The observers need the state between
+ * consecutive messages, when the board cannot be queried. The batch therefore records the state
+ * whenever a message is fetched from it, because the last fetch comes just before that message is
+ * applied.
  */
 final class ObservedRun extends AbstractList<Delivered> {
   private final List<Delivered> messages;
@@ -35,7 +36,7 @@ final class ObservedRun extends AbstractList<Delivered> {
     return messages.size();
   }
 
-  /** Once the run has ended: the state as each of its messages found it. */
+  /** Returns the state just before the given message was applied. The batch must have finished. */
   Moment before(int index) {
     return Objects.requireNonNull(before[index]);
   }

@@ -2,7 +2,7 @@ package tessera.sim.world;
 
 import java.util.Locale;
 
-/** The parts of the protocols that only faults reach, by the counters that they leave. */
+/** The protocol paths that only faults reach, each identified by the counter that it increments. */
 public enum RarePath {
   VIEWS_PROPOSED,
   VIEWS_INSTALLED,
@@ -10,7 +10,7 @@ public enum RarePath {
   SUFFIXES_DROPPED,
   SNAPSHOTS_INSTALLED,
   TAIL_ENTRIES_FETCHED,
-  ENTRIES_STOWED,
+  ENTRIES_SPILLED("entries_stowed_total"),
   QUORUM_PROVEN,
   QUORUM_INTACT,
   QUORUM_WHOLE_ROSTER,
@@ -36,9 +36,17 @@ public enum RarePath {
   REPLICAS_DISSOLVED,
   REPLICAS_SET_ASIDE,
   DISKS_VOUCHED_FOR,
-  QUORUM_DECREE;
+  QUORUM_FORCED("quorum_decree_total");
 
-  private final String counter = name().toLowerCase(Locale.ROOT) + "_total";
+  private final String counter;
+
+  RarePath() {
+    this.counter = name().toLowerCase(Locale.ROOT) + "_total";
+  }
+
+  RarePath(String counter) {
+    this.counter = counter;
+  }
 
   public String counter() {
     return counter;

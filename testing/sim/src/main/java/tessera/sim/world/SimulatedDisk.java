@@ -19,8 +19,8 @@ import tessera.log.LogSettings;
 import tessera.runtime.Disk;
 
 /**
- * A disk in memory that does the worst that {@link Disk} allows, and on request some things that it
- * does not. It outlives the servers that use it.
+ * An in-memory disk with the worst behaviour that the {@link Disk} contract allows. On request it
+ * also injects faults that the contract forbids. It outlives the processes that use it.
  */
 public final class SimulatedDisk implements Disk {
   /** Runs a completion on the server's thread, later. */
@@ -45,7 +45,9 @@ public final class SimulatedDisk implements Disk {
     static final Extent NONE = new Extent(-1, 0, 0);
   }
 
-  /** Work under way: how it ends, and what a power loss in the middle of it leaves. */
+  /**
+   * An operation in progress: how it completes, and what a power loss in the middle of it leaves.
+   */
   private record Operation(Runnable finish, Runnable interrupt) {}
 
   private static final long TYPICAL_NANOS = 200_000;
@@ -59,10 +61,10 @@ public final class SimulatedDisk implements Disk {
   private final Scheduler scheduler;
   private final int sectorBytes;
   private final TreeMap<Long, File> files = new TreeMap<>();
-  private final Lane writes = new Lane();
-  private final Lane directory = new Lane();
-  private final Lane reads = new Lane();
-  private final List<Lane> lanes = List.of(writes, directory, reads);
+  private final OperationQueue writes = new OperationQueue();
+  private final OperationQueue directory = new OperationQueue();
+  private final OperationQueue reads = new OperationQueue();
+  private final List<OperationQueue> queues = List.of(writes, directory, reads);
   private Extent lastWrite = Extent.NONE;
   private long crashes;
   private boolean stalled;
@@ -70,7 +72,7 @@ public final class SimulatedDisk implements Disk {
   private boolean alwaysGarbles;
   private long capacityBytes = Long.MAX_VALUE;
 
-  /** The segments that were changed behind the log's back, and that it has not deleted since. */
+  /** The segments that a fault has changed, and that the log has not deleted since. */
   private final Set<Long> damaged = new TreeSet<>();
 
   public SimulatedDisk(RandomGenerator random, Scheduler scheduler, LogSettings log) {
@@ -130,8 +132,8 @@ public final class SimulatedDisk implements Disk {
   }
 
   /**
-   * Keeps nothing, everything, or pieces, since a device writes its sectors in any order. It may
-   * also destroy the sectors that it was writing.
+   * Tears a write. It keeps nothing, everything or pieces, because a device writes sectors in any
+   * order. It may also destroy the sectors that were being written.
    */
   private void tear(File file, int offset, byte[] bytes) {
     if (alwaysGarbles) {
@@ -194,7 +196,7 @@ public final class SimulatedDisk implements Disk {
   /** Cuts the power: work under way is left half done, and its callbacks never run. */
   public void crash() {
     crashes++;
-    lanes.forEach(Lane::interrupt);
+    queues.forEach(OperationQueue::interrupt);
   }
 
   /** From now on, a power loss destroys every sector that the write under way touches. */
@@ -202,10 +204,13 @@ public final class SimulatedDisk implements Disk {
     alwaysGarbles = true;
   }
 
-  /** While stalled the disk takes work and finishes none. A crash does not end the stall. */
+  /**
+   * Sets whether the disk is stalled. A stalled disk accepts operations and completes none. A crash
+   * does not end the stall.
+   */
   public void stall(boolean stalled) {
     this.stalled = stalled;
-    lanes.forEach(Lane::start);
+    queues.forEach(OperationQueue::start);
   }
 
   /** Stalls only the creation and deletion of segments. Writes and reads go on. */
@@ -214,7 +219,10 @@ public final class SimulatedDisk implements Disk {
     directory.start();
   }
 
-  /** While full, as if others had taken all the room there is, no segment can be created. */
+  /**
+   * Sets whether the disk is full, as if other programs had used all its space. No segment can be
+   * created on a full disk.
+   */
   public void setFull(boolean full) {
     this.full = full;
   }
@@ -233,23 +241,21 @@ public final class SimulatedDisk implements Disk {
   }
 
   /**
-   * Flips a bit of synced data that a later synced write vouches for, so recovery can tell that the
-   * disk is damaged. The padding between writes is never chosen. Returns false if there is no such
-   * data.
-   *
-   * @see #flipBitInLastWrite
+   * Flips a bit of synced data that is followed by a later synced write, so recovery can detect
+   * that the disk is damaged. The padding between writes is never chosen. Returns false if there is
+   * no such data. See also {@link #flipBitInLastWrite()}.
    */
   public boolean flipBit() {
     long candidates = 0;
     for (long segment : files.keySet()) {
-      candidates += vouchedBytes(segment).cardinality();
+      candidates += verifiableBytes(segment).cardinality();
     }
     if (candidates == 0) {
       return false;
     }
     long chosen = random.nextLong(candidates);
     for (long segment : files.keySet()) {
-      BitSet vouched = vouchedBytes(segment);
+      BitSet vouched = verifiableBytes(segment);
       if (chosen < vouched.cardinality()) {
         flipBit(segment, vouched.stream().skip(chosen).findFirst().orElseThrow());
         break;
@@ -259,7 +265,7 @@ public final class SimulatedDisk implements Disk {
     return true;
   }
 
-  private BitSet vouchedBytes(long segment) {
+  private BitSet verifiableBytes(long segment) {
     File file = file(segment);
     return file.written.get(0, segment == lastWrite.segment ? lastWrite.offset : file.syncedEnd);
   }
@@ -294,13 +300,13 @@ public final class SimulatedDisk implements Disk {
     file(segment).put(offset, one, 0, 1);
   }
 
-  /** Removes a segment behind the log's back. */
+  /** Removes a segment without the log's knowledge. */
   public void lose(long segment) {
     damaged.add(segment);
     files.remove(segment);
   }
 
-  /** Shortens a segment behind the log's back. */
+  /** Shortens a segment without the log's knowledge. */
   public void truncate(long segment, int size) {
     damaged.add(segment);
     File file = file(segment);
@@ -318,7 +324,7 @@ public final class SimulatedDisk implements Disk {
     return new Image(files, lastWrite, damaged);
   }
 
-  /** Crashes, and comes back as the old disk of that image. */
+  /** Crashes the disk and rolls it back to the image. */
   public void restore(Image image) {
     wipe();
     image.files.forEach((number, file) -> files.put(number, file.copy()));
@@ -327,7 +333,7 @@ public final class SimulatedDisk implements Disk {
     damaged.addAll(image.damaged);
   }
 
-  /** Crashes, and comes back empty. */
+  /** Crashes the disk and empties it. */
   public void wipe() {
     crash();
     files.clear();
@@ -348,7 +354,7 @@ public final class SimulatedDisk implements Disk {
   }
 
   /** Operations that are carried out one at a time. */
-  private final class Lane {
+  private final class OperationQueue {
     private final ArrayDeque<Operation> queue = new ArrayDeque<>();
     private boolean busy;
     private boolean isStalled;

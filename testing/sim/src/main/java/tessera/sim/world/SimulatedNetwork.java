@@ -16,8 +16,8 @@ import tessera.runtime.Network;
 import tessera.sim.check.Violation;
 
 /**
- * Carries datagrams between servers. Each direction between two servers is a wire with faults of
- * its own. A cut loses what is already on the wire, too.
+ * Carries datagrams between servers. Each direction between two servers is a separate wire with its
+ * own faults. Cutting a wire also drops the datagrams in flight on it.
  */
 public final class SimulatedNetwork {
   private static final long LEAST_LATENCY_NANOS = 50 * MICROS;
@@ -25,7 +25,7 @@ public final class SimulatedNetwork {
   private static final long REORDERING_NANOS = 5 * MILLIS;
   private static final long STRAGGLING_NANOS = 10 * SECONDS;
 
-  /** A held wire loses what comes after this many, as a switch's buffer would. */
+  /** A held wire drops datagrams beyond this many, as a switch's buffer would. */
   private static final int MAX_HELD = 256;
 
   private static final class Wire {
@@ -77,7 +77,7 @@ public final class SimulatedNetwork {
     this.random = world.newRandom();
   }
 
-  public void setWeather(NetworkConditions conditions) {
+  public void setConditions(NetworkConditions conditions) {
     world.fault("the network is " + conditions);
     this.conditions = conditions;
   }
@@ -115,41 +115,41 @@ public final class SimulatedNetwork {
     wire(from, to).delayNanos = delayNanos;
   }
 
-  /** Lets only so much into a server, from all others together, until the wires are mended. */
+  /** Limits the total bandwidth into a server until the wires are repaired. */
   public void narrow(ServerId to, long bytesPerSecond) {
     world.fault("narrow the way into " + to + " to " + bytesPerSecond + " bytes a second");
     var policer = new Policer(bytesPerSecond);
     wires.stream().filter(wire -> wire.to.id().equals(to)).forEach(wire -> wire.policer = policer);
   }
 
-  /** Keeps what arrives in one direction, until that is mended. */
+  /** Buffers the datagrams in one direction until that direction is repaired. */
   public void hold(ServerId from, ServerId to) {
     world.fault("hold " + from + " > " + to);
     wire(from, to).holding = true;
   }
 
   /** Ends the cut, delay or hold of one direction. */
-  public void mendOneWay(ServerId from, ServerId to) {
+  public void repairOneWay(ServerId from, ServerId to) {
     world.fault("mend " + from + " > " + to);
-    mend(wire(from, to));
+    repair(wire(from, to));
   }
 
-  public void mend(ServerId a, ServerId b) {
+  public void repair(ServerId a, ServerId b) {
     world.fault("mend " + a + " - " + b);
-    mend(wire(a, b));
-    mend(wire(b, a));
+    repair(wire(a, b));
+    repair(wire(b, a));
   }
 
-  /** Mends every wire between these servers and the others. */
+  /** Repairs every wire between these servers and the others. */
   public void rejoin(List<ServerId> side) {
     world.fault("mend " + side + " - the rest");
-    wires.stream().filter(wire -> crosses(wire, side)).forEach(this::mend);
+    wires.stream().filter(wire -> crosses(wire, side)).forEach(this::repair);
   }
 
-  /** Mends every wire. The weather stays. */
+  /** Repairs every wire. The {@link NetworkConditions} stay in force. */
   public void heal() {
     world.fault("mend every wire");
-    wires.forEach(this::mend);
+    wires.forEach(this::repair);
   }
 
   /** Whether nothing is cut, delayed, held or lost. */
@@ -160,7 +160,7 @@ public final class SimulatedNetwork {
                 wire -> wire.cut || wire.holding || wire.delayNanos > 0 || wire.policer != null);
   }
 
-  /** Wires a server to all others, and returns its way of sending. */
+  /** Connects a server to all others, and returns the interface through which it sends. */
   Network connect(SimulatedServer server) {
     for (SimulatedServer other : servers) {
       wires.add(new Wire(server, other));
@@ -221,7 +221,7 @@ public final class SimulatedNetwork {
     }
   }
 
-  private void mend(Wire wire) {
+  private void repair(Wire wire) {
     wire.cut = false;
     wire.holding = false;
     wire.policer = null;

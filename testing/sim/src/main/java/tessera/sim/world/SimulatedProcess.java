@@ -32,13 +32,14 @@ import tessera.sim.check.ReplicaId;
 import tessera.sim.check.Violation;
 
 /**
- * One server process, from its start to its crash: a production {@link Node}, driven turn by turn
- * as the real runtime drives it. A turn takes time, so inputs that come meanwhile share the next.
+ * One server process, from its start to its crash: a production {@link Node}, driven one event-loop
+ * turn at a time, as the real runtime drives it. A turn takes simulated time, so inputs that arrive
+ * during it are batched into the next.
  */
 final class SimulatedProcess {
   private static final long LONGEST_TURN_NANOS = 40 * MICROS;
 
-  /** A socket's buffer, which drops what comes when it is full. */
+  /** Models a socket buffer, which drops datagrams when it is full. */
   private static final int MAX_WAITING_DATAGRAMS = 512;
 
   private final World world;
@@ -52,7 +53,7 @@ final class SimulatedProcess {
   private final List<Runnable> outbox = new ArrayList<>();
   private final Map<String, Long> tracedCounts = new HashMap<>();
 
-  /** What to tell of erased replicas, once the disk has caught up. */
+  /** Reports of erased replicas, which are held back until the disk has caught up. */
   private final List<Runnable> erasures = new ArrayList<>();
 
   private final Node node;
@@ -110,8 +111,8 @@ final class SimulatedProcess {
   }
 
   /**
-   * The stamp for an edit without {@code at} that is read now. Its connection counts as accepted
-   * just now, which is the case in which a gateway knows least.
+   * Returns the timestamp for an edit without {@code at} that is read now. Its connection counts as
+   * just accepted, which is the case in which a gateway has the least information.
    */
   OptionalLong stamp() {
     return stalls.newStamper().stamp(world.nanos() - startNanos, server.wallMillis());
@@ -129,7 +130,7 @@ final class SimulatedProcess {
     return List.copyOf(replicas.values());
   }
 
-  /** Has the input run in the next turn. */
+  /** Queues the input for the next turn. */
   void post(Runnable input) {
     if (!ended) {
       inbox.add(input);
@@ -144,7 +145,7 @@ final class SimulatedProcess {
     }
   }
 
-  /** Has the output seen when this turn ends, as a gateway's writes would be. */
+  /** Makes the output visible when this turn ends, like a gateway's writes. */
   void emit(Runnable output) {
     outbox.add(output);
   }
@@ -162,7 +163,7 @@ final class SimulatedProcess {
     clockStoppedNanos = world.nanos();
   }
 
-  /** A server that wakes may serve its clients before it reads what its peers have said. */
+  /** Resumes the process. It may serve its clients before it reads its peers' messages. */
   void resume() {
     paused = false;
     if (clockStoppedNanos != Clock.NEVER) {
@@ -173,7 +174,7 @@ final class SimulatedProcess {
     wakeAt(world.nanos());
   }
 
-  /** Moves its monotonic clock on. */
+  /** Advances the process's monotonic clock. */
   void lapse(long nanos) {
     if (clockStoppedNanos == Clock.NEVER) {
       startNanos -= nanos;
@@ -227,7 +228,7 @@ final class SimulatedProcess {
       }
       throw new AssertionError("server " + server.id() + " stopped: " + e, e);
     }
-    // A resting log leaves the disk idle with changes still to be written.
+    // A log that is deferring writes leaves the disk idle while changes are still unwritten.
     boolean isAllSynced =
         disk.isIdle() && node.metrics().counter("log_changes_held_back", "").value() == 0;
     replicas.values().forEach(replica -> replica.onTurnEnded(isAllSynced));
@@ -314,7 +315,7 @@ final class SimulatedProcess {
   }
 
   private void onErased(ObservedReplica replica, boolean isDissolved) {
-    replica.tellUntold(); // Its watchers will be shown that, and it sees no other turn's end.
+    replica.tellUntold(); // Its watchers will be shown that, and it takes part in no later turn.
 
     Roster roster = replica.group().roster();
     if (!isDissolved) {

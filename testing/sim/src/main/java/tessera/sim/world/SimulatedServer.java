@@ -22,21 +22,22 @@ import tessera.node.NodeConfig;
 import tessera.runtime.Network;
 import tessera.sim.check.HonestErrors;
 
-/** One machine: a disk and a wall clock, and at most one process at a time. */
+/** One simulated machine, which has a disk, a wall clock and at most one process at a time. */
 public final class SimulatedServer {
   private final World world;
   private final NodeConfig config;
   private final Network network;
   private final SimulatedDisk disk;
   private final Set<Connection> connections = new LinkedHashSet<>();
-  private final Map<String, Long> countsOfPastLives = new TreeMap<>();
-  private @Nullable SimulatedProcess life;
+  private final Map<String, Long> countsOfPastProcesses = new TreeMap<>();
+  private @Nullable SimulatedProcess process;
   private @Nullable SimulatedShutdown stop;
-  private int lives;
+  private int incarnations;
   private long clockOffsetMillis;
   private boolean diskStalled;
 
-  @SuppressWarnings("NullAway") // The network only keeps the reference until a datagram is sent.
+  @SuppressWarnings(
+      "NullAway") // The network stores the reference, and does not use it until a datagram is sent.
   public SimulatedServer(World world, NodeConfig config, SimulatedNetwork network) {
     this.world = world;
     this.config = config;
@@ -57,39 +58,39 @@ public final class SimulatedServer {
   }
 
   public boolean isUp() {
-    return life != null;
+    return process != null;
   }
 
-  /** Whether it is up, and neither it nor its disk is held still. */
+  /** Returns whether the server is up and not paused, and its disk is not stalled. */
   public boolean isRunning() {
-    return life != null && !life.isPaused() && !diskStalled;
+    return process != null && !process.isPaused() && !diskStalled;
   }
 
   /** Does nothing to a server that is up. */
   public void start() {
-    if (life == null) {
-      lives++;
+    if (process == null) {
+      incarnations++;
       if (disk.isDamaged()) {
         world.tell(observer -> observer.onDiskSpoiled(id()));
         world.tell(observer -> observer.onDiskDamaged(id()));
       }
       world.fault("start " + id());
-      world.tell(observer -> observer.onStarted(id(), lives));
+      world.tell(observer -> observer.onStarted(id(), incarnations));
       TraceLogging.during(
-          () -> life = new SimulatedProcess(world, this, lives, config, network),
+          () -> process = new SimulatedProcess(world, this, incarnations, config, network),
           line -> world.trace().note(() -> id() + " logs " + line));
     }
   }
 
   /** Cuts the power, if it is on: writes under way are dropped or torn. */
   public void crash() {
-    if (life == null) {
+    if (process == null) {
       return;
     }
     world.fault("crash " + id());
-    addCounts(life, countsOfPastLives);
-    life.end();
-    life = null;
+    addCounts(process, countsOfPastProcesses);
+    process.end();
+    process = null;
     stop = null;
     disk.crash();
     world.tell(observer -> observer.onCrashed(id()));
@@ -97,19 +98,19 @@ public final class SimulatedServer {
   }
 
   /**
-   * SIGTERM. The process ends by itself when it has handed over, unless it crashes first.
+   * Sends SIGTERM. The process exits when it has handed over, unless it crashes first.
    *
-   * @param noticeNanos how long it goes on taking connections
+   * @param noticeNanos how long it continues to accept connections
    */
   public void terminate(long noticeNanos, Runnable onExit) {
-    SimulatedProcess leaving = life;
+    SimulatedProcess leaving = process;
     if (leaving == null || isTerminating()) {
       return;
     }
     world.fault("terminate " + id());
     Runnable exit =
         () -> {
-          if (leaving.equals(life)) {
+          if (leaving.equals(process)) {
             crash();
             onExit.run();
           }
@@ -124,27 +125,27 @@ public final class SimulatedServer {
   }
 
   public void pause() {
-    if (life != null && !life.isPaused()) {
+    if (process != null && !process.isPaused()) {
       world.fault("pause " + id());
-      life.pause();
+      process.pause();
       world.tell(observer -> observer.onPaused(id()));
     }
   }
 
   /** A pause of the whole machine, in which its monotonic clock stands still. */
   public void suspend() {
-    if (life != null && !life.isPaused()) {
+    if (process != null && !process.isPaused()) {
       pause();
       world.fault("stop the monotonic clock of " + id());
-      life.stopClock();
+      process.stopClock();
     }
   }
 
   public void resume() {
-    if (life != null && life.isPaused()) {
+    if (process != null && process.isPaused()) {
       world.fault("resume " + id());
       world.tell(observer -> observer.onResumed(id()));
-      life.resume();
+      process.resume();
     }
   }
 
@@ -190,10 +191,10 @@ public final class SimulatedServer {
     }
   }
 
-  /** Moves the monotonic clock of its process on, if there is one. */
+  /** Advances the monotonic clock of its process, if there is one. */
   public void lapse(long nanos) {
-    if (life != null) {
-      life.lapse(nanos);
+    if (process != null) {
+      process.lapse(nanos);
     }
   }
 
@@ -201,18 +202,18 @@ public final class SimulatedServer {
    * A client's connection, unless the server is down or closing. {@code onLost} runs if it crashes.
    */
   public Optional<Connection> connect(Runnable onLost) {
-    return Optional.ofNullable(life)
+    return Optional.ofNullable(process)
         .filter(unused -> stop == null || stop.isListening())
         .map(current -> new Connection(world, id(), current, connections, onLost));
   }
 
   public Optional<ObservedReplica> replica(GroupId group) {
-    return Optional.ofNullable(life).map(current -> current.replica(group));
+    return Optional.ofNullable(process).map(current -> current.replica(group));
   }
 
-  /** Of whatever group, wanted or not. None if it is down. */
+  /** Returns its replicas of all groups, wanted or not. There are none while it is down. */
   public List<ObservedReplica> replicas() {
-    return life == null ? List.of() : life.replicas();
+    return process == null ? List.of() : process.replicas();
   }
 
   /** For looking inside a server that is up. Requests go through {@link #connect}. */
@@ -234,10 +235,12 @@ public final class SimulatedServer {
     return slices.iterator();
   }
 
-  /** One of the present life's metrics; 0 if it is down, or has not mentioned that one. */
+  /**
+   * Returns a metric of the current process, or 0 if it is down or has not registered that metric.
+   */
   public long metric(String name) {
-    if (life != null) {
-      for (Metrics.Metric metric : life.node().metrics().all()) {
+    if (process != null) {
+      for (Metrics.Metric metric : process.node().metrics().all()) {
         if (metric.name().equals(name)) {
           return metric.value().getAsLong();
         }
@@ -246,31 +249,34 @@ public final class SimulatedServer {
     return 0;
   }
 
-  /** How often the present life has taken a rare path. Cheap enough to ask after every event. */
+  /**
+   * Returns how often the current process has taken a rare path. It is cheap enough to call after
+   * every event.
+   */
   public long count(RarePath path) {
-    return life == null ? 0 : life.node().metrics().counter(path.counter(), "").value();
+    return process == null ? 0 : process.node().metrics().counter(path.counter(), "").value();
   }
 
-  /** Adds up every counter, over all its lives. */
+  /** Adds every counter, summed over all of the server's processes, to the totals. */
   public void addCountsTo(Map<String, Long> totals) {
-    countsOfPastLives.forEach((name, count) -> totals.merge(name, count, Long::sum));
-    if (life != null) {
-      addCounts(life, totals);
+    countsOfPastProcesses.forEach((name, count) -> totals.merge(name, count, Long::sum));
+    if (process != null) {
+      addCounts(process, totals);
     }
   }
 
   void onDatagram(Address from, byte[] datagram) {
-    if (life != null) {
-      life.onDatagram(from, datagram);
+    if (process != null) {
+      process.onDatagram(from, datagram);
     }
   }
 
   private Node node() {
-    return requireNonNull(life, "the server is down").node();
+    return requireNonNull(process, "the server is down").node();
   }
 
-  private static void addCounts(SimulatedProcess life, Map<String, Long> totals) {
-    for (Metrics.Metric metric : life.node().metrics().all()) {
+  private static void addCounts(SimulatedProcess process, Map<String, Long> totals) {
+    for (Metrics.Metric metric : process.node().metrics().all()) {
       if (metric.name().endsWith("_total")) {
         totals.merge(metric.name(), metric.value().getAsLong(), Long::sum);
       }
@@ -279,6 +285,6 @@ public final class SimulatedServer {
 
   /** Runs the action in a turn of the running server, as an operator's command would be. */
   public void inNextTurn(Runnable action) {
-    requireNonNull(life).post(action);
+    requireNonNull(process).post(action);
   }
 }

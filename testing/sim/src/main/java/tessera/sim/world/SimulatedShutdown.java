@@ -7,9 +7,10 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * What one process does on SIGTERM, in the order of the real server's shutdown hook. It begins to
- * hand over, and serves on during its notice. Then it takes no new connection, answers the requests
- * under way, closes its watches, and exits when no group needs it.
+ * Simulates a process's response to SIGTERM, in the same order as the real server's shutdown hook.
+ * The process starts handing over, and keeps serving during its notice period. It then refuses new
+ * connections, answers the requests in progress, closes its watches, and exits when no group needs
+ * it.
  *
  * <p>Each step runs in a turn of the process, so a pause delays it and a crash cancels it.
  */
@@ -20,23 +21,23 @@ final class SimulatedShutdown {
   private static final long POLL_NANOS = 5 * MILLIS;
 
   private final World world;
-  private final SimulatedProcess life;
+  private final SimulatedProcess process;
   private final Set<Connection> connections;
   private final Runnable exit;
   private boolean isListening = true;
 
   SimulatedShutdown(
-      World world, SimulatedProcess life, Set<Connection> connections, Runnable exit) {
+      World world, SimulatedProcess process, Set<Connection> connections, Runnable exit) {
     this.world = world;
-    this.life = life;
+    this.process = process;
     this.connections = connections;
     this.exit = exit;
   }
 
   void begin(long noticeNanos) {
-    life.post(
+    process.post(
         () -> {
-          life.node().gracefulShutdown().begin();
+          process.node().gracefulShutdown().begin();
           after(noticeNanos, this::stopListening);
         });
   }
@@ -55,8 +56,8 @@ final class SimulatedShutdown {
       after(POLL_NANOS, () -> drain(deadlineNanos));
       return;
     }
-    life.emit(this::closeWatches);
-    life.node().gracefulShutdown().finish(() -> world.after(0, exit));
+    process.emit(this::closeWatches);
+    process.node().gracefulShutdown().finish(() -> world.after(0, exit));
   }
 
   private void closeWatches() {
@@ -65,6 +66,6 @@ final class SimulatedShutdown {
   }
 
   private void after(long delayNanos, Runnable step) {
-    world.after(delayNanos, () -> life.post(step));
+    world.after(delayNanos, () -> process.post(step));
   }
 }

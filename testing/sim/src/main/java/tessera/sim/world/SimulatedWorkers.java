@@ -7,9 +7,9 @@ import java.util.random.RandomGenerator;
 import tessera.runtime.Workers;
 
 /**
- * A server's other threads. A job is done in one go, at once or at any time until it is reported,
- * so whatever forgets to wait for it sees a board that is too old or too new. Each life has them
- * for a share of its own of the time.
+ * Simulates a server's worker threads. A job runs atomically, either immediately or at any time
+ * before its completion is reported, so code that fails to wait for it sees a board that is too old
+ * or too new. Each process has workers available for a different fraction of the time.
  */
 final class SimulatedWorkers implements Workers {
   private static final long LONGEST_NANOS = 2_000 * MICROS;

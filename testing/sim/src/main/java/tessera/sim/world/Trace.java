@@ -23,8 +23,8 @@ import tessera.sim.check.Tag;
 import tessera.sim.check.Watcher;
 
 /**
- * A simulation's account of itself: a digest by which two runs can be compared, the latest faults
- * for when it fails, and on request a line for every event.
+ * The record of a simulation: a digest for comparing two runs, the most recent faults for failure
+ * reports, and optionally a line of text for every event.
  */
 public final class Trace implements Observer {
   private static final int RECENT_FAULTS = 30;

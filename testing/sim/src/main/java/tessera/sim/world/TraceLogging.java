@@ -16,8 +16,9 @@ import org.slf4j.spi.MDCAdapter;
 import org.slf4j.spi.SLF4JServiceProvider;
 
 /**
- * Puts the core's log, at every level, into the trace, with the simulated time and the server's
- * name. When nothing is traced it costs nothing. The property {@code slf4j.provider} selects it.
+ * An SLF4J provider that writes the core's log, at every level, to the trace, with the simulated
+ * time and the server's name. It costs nothing when tracing is off. The property {@code
+ * slf4j.provider} selects it.
  */
 public final class TraceLogging implements SLF4JServiceProvider {
   private static final ThreadLocal<@Nullable Consumer<String>> LINES = new ThreadLocal<>();

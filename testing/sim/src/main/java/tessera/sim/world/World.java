@@ -9,7 +9,9 @@ import org.jspecify.annotations.Nullable;
 import tessera.sim.check.AcceptedLosses;
 import tessera.sim.check.Observer;
 
-/** What all parts of one simulation share: its time, its chance, and those who observe it. */
+/**
+ * The state that all parts of one simulation share: its clock, its randomness and its observers.
+ */
 public final class World {
   private final EventQueue timeline = new EventQueue();
   private final List<Observer> observers = new ArrayList<>();
@@ -19,7 +21,7 @@ public final class World {
   private int lastId;
   private boolean hasWorkers;
 
-  /** With {@code traceLines}, everything that happens is told to it. */
+  /** Creates a world. If {@code traceLines} is given, it receives every event. */
   public World(long seed, @Nullable Consumer<String> traceLines) {
     random = new SplittableRandom(seed);
     trace = new Trace(timeline, traceLines);
@@ -43,7 +45,10 @@ public final class World {
     timeline.after(delayNanos, action);
   }
 
-  /** A stream of its own for each part, so that one more draw in one leaves the others alone. */
+  /**
+   * Returns a separate random stream for each component, so that an extra draw in one does not
+   * affect the others.
+   */
   public RandomGenerator newRandom() {
     return random.split();
   }

@@ -18,7 +18,10 @@ import tessera.base.ServerId;
 import tessera.group.api.Group;
 import tessera.group.api.Roster;
 
-/** A and B have delivered an edit at position 2 that C has not. */
+/**
+ * Tests the checker of accepted losses. A and B have delivered an edit at position 2, and C has
+ * not.
+ */
 class AcceptedLossesTest {
   private static final byte[] EDIT = new Tag(7).toString().getBytes(UTF_8);
   private static final Roster DECREE = new Roster(1 << 20, List.of(C), true);
@@ -39,7 +42,7 @@ class AcceptedLossesTest {
 
   @Test
   void theSurvivorMayGoOnWithoutWhatOnlyTheNamedServersHeld() {
-    decree(A, B);
+    forced(A, B);
     goOn(2);
     assertThat(losses.count()).isOne();
   }
@@ -51,14 +54,14 @@ class AcceptedLossesTest {
 
   @Test
   void nothingIsForgivenOnceTheDecreeIsTakenUp() {
-    decree(A, B);
+    forced(A, B);
     goOn(2);
     assertThatThrownBy(() -> goOn(3)).hasMessageContaining("one order");
   }
 
   @Test
   void whatAnUnnamedServerHoldsIsNotLost() {
-    decree(A);
+    forced(A);
     assertThatThrownBy(() -> goOn(2)).hasMessageContaining("B has delivered 2");
   }
 
@@ -66,7 +69,7 @@ class AcceptedLossesTest {
   void aServerThatWasNamedForAnotherBoardIsUnnamed() {
     var other = new Command.AcceptLoss(List.of(B), "south", true);
     tell(each -> each.onSent(new Call(2, C, other, 0, 0)));
-    decree(A);
+    forced(A);
     assertThatThrownBy(() -> goOn(2)).hasMessageContaining("B has delivered 2");
   }
 
@@ -76,20 +79,20 @@ class AcceptedLossesTest {
         new Call(2, C, new Command.AcceptLoss(List.of(B), HandWrittenHistory.BOARD, true), 0, 0);
     tell(each -> each.onSent(call));
     tell(each -> each.onAnswered(call, new Answer.Invalid(Answer.Invalid.Reason.NOT_POSSIBLE, "")));
-    decree(A);
+    forced(A);
     assertThatThrownBy(() -> goOn(2)).hasMessageContaining("B has delivered 2");
   }
 
   @Test
   void whatTheSurvivorHasSyncedIsNotLost() {
     tell(each -> each.onSynced(C, EDIT));
-    decree(A, B);
+    forced(A, B);
     assertThatThrownBy(() -> goOn(2)).hasMessageContaining("which C has synced");
   }
 
   @Test
   void aReplicaOfTheLostOrderMustNotGoBackToWork() {
-    decree(A, B);
+    forced(A, B);
     goOn(2);
     assertThat(losses.isOnLostOrder(copy(A), copy(A).roster(), 1, 0)).isFalse();
     assertThat(losses.isOnLostOrder(copy(A), copy(A).roster(), 2, 0)).isTrue();
@@ -97,10 +100,10 @@ class AcceptedLossesTest {
         .hasMessageContaining("does not come back");
   }
 
-  private void decree(ServerId... named) {
+  private void forced(ServerId... named) {
     var loss = new Command.AcceptLoss(List.of(named), HandWrittenHistory.BOARD, true);
     tell(each -> each.onSent(new Call(1, C, loss, 0, 0)));
-    tell(each -> each.onDecreed(copy(C), List.of(C)));
+    tell(each -> each.onForcedReconfiguration(copy(C), List.of(C)));
     tell(each -> each.onBelieves(copy(C), DECREE));
   }
 

@@ -21,9 +21,7 @@ import tessera.group.api.GroupId;
 import tessera.group.api.Roster;
 import tessera.group.api.View;
 
-/**
- * A record written by hand, and put before all the checkers. It begins with a board on A, B and C.
- */
+/** A hand-written history that is fed to all the checkers. It begins with a board on A, B and C. */
 final class HandWrittenHistory {
   static final ServerId A = new ServerId("A");
   static final ServerId B = new ServerId("B");
@@ -154,7 +152,7 @@ final class HandWrittenHistory {
     tell(checker -> checker.onState(copy(server), seq, hash(seq)));
   }
 
-  /** The whole honest life of an edit, which so far only A has applied. */
+  /** The complete valid history of an edit, which so far only A has applied. */
   Request.Edit confirm(int seq) {
     Request.Edit edit = booking(seq, seq);
     Call call = send(A, edit);

@@ -14,7 +14,10 @@ import tessera.group.api.Configuration;
 import tessera.group.api.Roster;
 import tessera.group.api.View;
 
-/** The newcomer C tips the majority for a view, and is erased before that view is delivered. */
+/**
+ * Tests the checker of installed rosters. The newcomer C completes the majority for a view, and is
+ * erased before that view is delivered.
+ */
 final class InstalledRostersTest {
   private static final Roster BEFORE = new Roster(List.of(A, B, new ServerId("D")));
   private static final View JOINT =
@@ -141,7 +144,7 @@ final class InstalledRostersTest {
   @Test
   void aSurvivorMayDeliverAViewThatOnlyItHolds() {
     sync(A);
-    decree();
+    forced();
 
     deliver();
   }
@@ -149,7 +152,7 @@ final class InstalledRostersTest {
   @Test
   void aDecreeDoesNotExcuseAViewThatNoSurvivorHolds() {
     sync(B);
-    decree();
+    forced();
 
     caughtBy(InstalledRosters.class, this::deliver);
   }
@@ -157,7 +160,7 @@ final class InstalledRostersTest {
   @Test
   void aDecreeExcusesNothingOnceItsOwnViewIsDelivered() {
     sync(A);
-    decree();
+    forced();
     checker.onView(
         copy(A),
         3,
@@ -168,14 +171,14 @@ final class InstalledRostersTest {
 
   @Test
   void anOrderJustifiesOneDecree() {
-    decree();
+    forced();
     var another = new Roster(2 * DECREE.epoch(), List.of(A), true);
 
     caughtBy(InstalledRosters.class, () -> checker.onBelieves(copy(A), another));
   }
 
-  private void decree() {
-    checker.onDecreed(copy(A), DECREE.servers());
+  private void forced() {
+    checker.onForcedReconfiguration(copy(A), DECREE.servers());
     checker.onBelieves(copy(A), DECREE);
     checker.onTurnEnded(A);
   }

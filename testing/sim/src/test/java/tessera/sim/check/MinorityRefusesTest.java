@@ -20,7 +20,9 @@ import tessera.api.Request;
 import tessera.base.ServerId;
 import tessera.group.api.Roster;
 
-/** Which late {@code unknown} is excused on a side that lacks the majority of a board on A to C. */
+/**
+ * Tests which late {@code unknown} answers are allowed on the minority side of a board on A to C.
+ */
 final class MinorityRefusesTest {
   private static final ServerId STRANGER = new ServerId("D");
   private static final Answer UNKNOWN = new Answer.Unknown("");

@@ -25,7 +25,7 @@ import tessera.base.ServerId;
 import tessera.group.api.GroupId;
 import tessera.group.api.Roster;
 
-/** As {@link PromisesTest}, with three boards. Only C's replicas are heard from. */
+/** Like {@link PromisesTest}, but with three boards. Only C's replicas report events. */
 final class MultiBoardPromisesTest {
   private static final ServerId D = new ServerId("D");
   private static final ServerId E = new ServerId("E");
@@ -37,7 +37,7 @@ final class MultiBoardPromisesTest {
   private static final Answer IN_DOUBT =
       new Answer.Refused(Answer.Refused.Reason.IN_DOUBT, "", 100);
 
-  /** No edit changes a board, unless a story says so, and so all hashes are the same. */
+  /** No edit changes a board, unless a scenario says so, and so all hashes are the same. */
   private static final StateHash HASH = HandWrittenHistory.hash(0);
 
   private final HandWrittenHistory record = new HandWrittenHistory();

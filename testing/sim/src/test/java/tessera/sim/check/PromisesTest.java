@@ -24,7 +24,8 @@ import tessera.group.api.GroupId;
 import tessera.group.api.Roster;
 
 /**
- * Each story is honest until its last step, which one named checker must be the first to reject.
+ * Tests the checkers. Each history is valid until its last step, which one named checker must be
+ * the first to reject.
  */
 final class PromisesTest {
   private static final Answer REFUSED =
@@ -47,7 +48,7 @@ final class PromisesTest {
     var checker = new ConfirmedEditsAreDurable();
     checker.onBelieves(copy(A), new Roster(100, List.of(A), true));
     checker.onView(copy(A), 2, view(new Roster(103, List.of(A, B, C), false), 2, A, B, C));
-    checker.onDecreed(copy(A), List.of(A));
+    checker.onForcedReconfiguration(copy(A), List.of(A));
     var edit = booking(1, 0);
     checker.onSynced(A, ReferenceHistory.opsOn(BOARD, edit));
     caughtBy(

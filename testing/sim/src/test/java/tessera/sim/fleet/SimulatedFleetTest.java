@@ -10,7 +10,7 @@ import static tessera.sim.fleet.SimulatedFleet.C;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
-/** The means by which scenarios are told. */
+/** Tests the simulated fleet's own facilities, on which the scenarios rely. */
 final class SimulatedFleetTest {
   private final SimulatedFleet fleet = SimulatedFleet.withSeed(7);
   private final SimulatedBoard board = fleet.createBoard("north-quay", A, B, C);
@@ -39,7 +39,7 @@ final class SimulatedFleetTest {
     fleet.runFor(Duration.ofMillis(50));
     assertThat(booking.isAnswered()).isFalse();
 
-    fleet.network().mendOneWay(A, B);
+    fleet.network().repairOneWay(A, B);
     fleet.runFor(Duration.ofMillis(10));
 
     assertThat(booking.isConfirmed()).isTrue();

@@ -10,8 +10,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tessera.node.NodeConfig;
 
 /**
- * One cell against two, at the same load per server. Both runs check every answer as they go. All
- * figures are counts, or simulated time.
+ * Tests that per-server costs stay flat, by comparing one cell with two at the same load per
+ * server. Both runs check every answer. All figures are counts or simulated time.
  */
 class FlatnessTest {
   private static Figures small;

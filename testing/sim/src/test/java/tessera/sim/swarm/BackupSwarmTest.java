@@ -21,8 +21,8 @@ import tessera.sim.fleet.SimulatedOperator;
 import tessera.sim.world.World;
 
 /**
- * Backups, one after another, amid the swarm's moves, faults and orders. The property {@code
- * backup.seeds} says how many seeds are run.
+ * Tests consecutive backups during the swarm's moves, faults and operator commands. The property
+ * {@code backup.seeds} sets the number of seeds.
  */
 class BackupSwarmTest {
   private static final int SEEDS = Integer.getInteger("backup.seeds", 40);
@@ -104,16 +104,16 @@ class BackupSwarmTest {
 
   private void play(long seed, UnaryOperator<ClusterClient> bug) {
     var world = new World(seed, Boolean.getBoolean("tessera.trace") ? System.out::println : null);
-    var dice = new RandomChoices(world.newRandom());
-    Swarm swarm = draw(dice, seed % 3 == 0);
+    var random = new RandomChoices(world.newRandom());
+    Swarm swarm = draw(random, seed % 3 == 0);
     var fleet = new SimulatedFleet(world, swarm.layout());
-    var operator = new SimulatedOperator(fleet, dice.scaled(MILLIS, swarm.durationNanos() / 20));
+    var operator = new SimulatedOperator(fleet, random.scaled(MILLIS, swarm.durationNanos() / 20));
     var workload = new Workload(fleet, swarm);
     var nemesis = new Nemesis(fleet, swarm, workload);
     fleet.foundCluster();
-    requestBoards(fleet, swarm, dice);
+    requestBoards(fleet, swarm, random);
 
-    var series = new Series(operator, bug.apply(operator), dice.between(1, 3));
+    var series = new Series(operator, bug.apply(operator), random.between(1, 3));
     workload.start();
     nemesis.start();
     series.next();
@@ -131,22 +131,22 @@ class BackupSwarmTest {
   }
 
   /** A replica that was tampered with may be copied before it is outvoted. */
-  private static Swarm draw(RandomChoices dice, boolean hasOrders) {
+  private static Swarm draw(RandomChoices random, boolean hasOrders) {
     Swarm swarm;
     do {
-      swarm = Swarm.draw(dice).withMoves(dice);
+      swarm = Swarm.draw(random).withMoves(random);
     } while (!Collections.disjoint(swarm.faults(), Fault.TAMPERING));
-    return hasOrders ? swarm.withOrders(dice) : swarm;
+    return hasOrders ? swarm.withOrders(random) : swarm;
   }
 
-  private static void requestBoards(SimulatedFleet fleet, Swarm swarm, RandomChoices dice) {
+  private static void requestBoards(SimulatedFleet fleet, Swarm swarm, RandomChoices random) {
     for (int index = 0; index < swarm.replicas().size(); index++) {
       String name = "board-" + index;
       int replicas = swarm.replicas().get(index);
-      if (index < 2 || !dice.oneIn(3)) {
+      if (index < 2 || !random.oneIn(3)) {
         fleet.runUntil(fleet.requestBoard(name, replicas, List.of())::isCreated);
       } else {
-        long delayNanos = dice.below(swarm.durationNanos() / 2);
+        long delayNanos = random.below(swarm.durationNanos() / 2);
         fleet.world().after(delayNanos, () -> fleet.requestBoard(name, replicas, List.of()));
       }
     }

@@ -134,9 +134,9 @@ final class DiskAssumptionTest {
     }
   }
 
-  private void flush(int life, ServerId... servers) {
+  private void flush(int incarnation, ServerId... servers) {
     for (ServerId server : servers) {
-      disks.onFlushed(new ReplicaId(server, life, DIRECTORY, new Roster(FIVE)));
+      disks.onFlushed(new ReplicaId(server, incarnation, DIRECTORY, new Roster(FIVE)));
     }
   }
 }
