@@ -203,3 +203,5 @@ system as it is now, and explains its terms.
 - [How the benchmark injects faults and judges the results](faults-from-outside.md). The tools for each fault, and two
   figures that would have misled.
 - [Making the load generator cheaper](generator-speed.md). What an edit costs the generator, and why it ran late.
+- [Measuring many phases of one run on a fleet](fleet-runs.md). Three distortions in the generator, and a log from which
+  phases are cut afterwards.

@@ -19,9 +19,12 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tessera.bench.report.Phase;
+import tessera.bench.report.PhaseTable;
 import tessera.bench.report.RateSteps;
 import tessera.bench.report.Report;
 import tessera.bench.report.RequirementChecks;
+import tessera.bench.report.RunLog;
 import tessera.bench.rig.Launcher;
 import tessera.bench.rig.LocalCluster;
 import tessera.bench.rig.NullServer;
@@ -143,6 +146,24 @@ public final class Bench implements Callable<Integer> {
       parts.add(Report.read(file));
     }
     return publish(Report.merge(parts), out);
+  }
+
+  @Command(name = "phases", description = "Prints a table of a run's phases, from counter logs.")
+  int phases(
+      @Option(
+              names = "--phase",
+              paramLabel = "NAME:FROM:TO",
+              required = true,
+              description = "In Unix seconds.")
+          List<String> phases,
+      @Parameters(arity = "1..*", paramLabel = "FILE.GZ") List<Path> files)
+      throws IOException {
+    var table = new PhaseTable(RunLog.read(files), phases.stream().map(Phase::parse).toList());
+    System.out.print(table.text());
+    if (table.sawWrongAnswer()) {
+      return WRONG;
+    }
+    return table.allHeld() ? 0 : MISSED;
   }
 
   @Command(name = "sink", description = "Confirms every edit at once, to time the generator alone.")

@@ -164,6 +164,12 @@ final class Options {
       description = "When they all start the load. Without it, their seconds do not line up.")
   @Nullable Long startAt;
 
+  @Option(
+      names = "--counter-log",
+      paramLabel = "FILE.GZ",
+      description = "Writes each second's counts there as the run goes, for `bench phases`.")
+  @Nullable Path counterLog;
+
   Workload loadWorkload() throws IOException {
     if (servers != null) {
       settings.put("servers", servers.toString());

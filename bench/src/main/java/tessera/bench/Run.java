@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
 import java.net.URI;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -14,9 +15,12 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tessera.bench.load.BoardVersion;
 import tessera.bench.load.Load;
+import tessera.bench.load.Retry;
+import tessera.bench.report.CounterLog;
 import tessera.bench.report.Fault;
 import tessera.bench.report.LatencyFloor;
 import tessera.bench.report.Observed;
@@ -30,6 +34,7 @@ import tessera.bench.rig.Admin;
 import tessera.bench.rig.FloorProbe;
 import tessera.bench.rig.Gauges;
 import tessera.bench.rig.LocalCluster;
+import tessera.bench.rig.MetricsScraper;
 import tessera.bench.rig.Replica;
 import tessera.bench.workload.BoardPlan;
 import tessera.bench.workload.FaultKind;
@@ -37,6 +42,7 @@ import tessera.bench.workload.Layout;
 import tessera.bench.workload.RateSchedule;
 import tessera.bench.workload.Surge;
 import tessera.bench.workload.Workload;
+import tessera.client.Counters;
 import tessera.client.TesseraClient;
 
 /** One load machine's run, from creating the boards to checking their final states. */
@@ -82,8 +88,15 @@ final class Run {
   }
 
   Report call() throws IOException, InterruptedException {
+    try (var log =
+        options.counterLog == null ? CounterLog.none() : CounterLog.to(options.counterLog)) {
+      return run(log);
+    }
+  }
+
+  private Report run(CounterLog log) throws IOException, InterruptedException {
     try (var client = TesseraClient.builder(seeds, () -> token).build()) {
-      servers = client.openSession().placement().join().servers();
+      servers = Retry.of(client.openSession()::placement).join().servers();
     }
     for (String server : Arrays.asList(options.victim, options.profiled)) {
       if (server != null && !servers.containsKey(server)) {
@@ -104,7 +117,8 @@ final class Run {
     List<Layout> greedy = workload.faultKind() == FaultKind.SURGE ? greedy() : List.of();
     var surge = new Surge(workload, layout.rate());
     int threads = shares.size() + crowd.size() + greedy.size();
-    try (var load = new Load(workload, seeds, token, threads)) {
+    try (var load = new Load(workload, seeds, token, threads, log);
+        var scraper = new MetricsScraper(admin, ownServers(), log)) {
       load.add(shares, pace);
       load.add(crowd, RateSchedule.ofCrowd(workload));
       if (cluster != null && !greedy.isEmpty()) {
@@ -113,17 +127,26 @@ final class Run {
           load.addSubject(cluster.tokenOf("modest" + i));
         }
       }
+      log.onPart(options.part, options.parts, servers.size(), floor);
       long startNanos = System.nanoTime();
       load.createBoards();
       long createdNanos = System.nanoTime();
+      log.onBoardsMade(load.boards(), startNanos, createdNanos);
+      System.err.printf(
+          "Made %d boards in %.1f s%n", load.boards(), (createdNanos - startNanos) / 1e9);
       load.bookFirstCalls();
       long bookedNanos = System.nanoTime();
       Usage idle = measureIdle();
       load.connect();
       List<Fault> faults = planFaults(load, layout);
-      Instant started = awaitStart();
-      Observed observed = offer(load, faults, surge);
+      scraper.start();
+      if (options.counterLog == null) {
+        new Gauges(admin, servers, new Series()).finish().join(); // The first scrape loads classes.
+      }
+      Instant started = awaitStart(log);
+      Observed observed = offer(load, faults, surge, started, log);
       check(load);
+      log.onChecked(extras.count(RunCounts.Count.BOARDS_CHECKED), extras.wrongAnswers());
       extras.count(RunCounts.Count.BOARDS, load.boards());
       extras.count(RunCounts.Count.CONNECTIONS, load.connections());
       extras.count(RunCounts.Count.WATCHES, load.watches());
@@ -212,37 +235,56 @@ final class Run {
     return gauges.finish().join();
   }
 
-  private Instant awaitStart() throws InterruptedException {
-    if (options.startAt != null) {
-      long waitMillis = SECONDS.toMillis(options.startAt) - System.currentTimeMillis();
-      if (waitMillis < 0) {
-        throw new IllegalStateException("set-up ended " + -waitMillis + " ms after --start-at");
-      }
+  /** Returns the servers whose metrics this part writes to its counter log. */
+  private List<URI> ownServers() {
+    List<URI> all = List.copyOf(new TreeMap<>(servers).values());
+    return IntStream.range(0, options.counterLog == null ? 0 : all.size())
+        .filter(i -> i % options.parts == options.part - 1)
+        .mapToObj(all::get)
+        .toList();
+  }
+
+  /** Returns when the run starts. For a part whose set-up ended late, that is in the past. */
+  private Instant awaitStart(CounterLog log) throws InterruptedException {
+    if (options.startAt == null) {
+      return Instant.now();
+    }
+    long waitMillis = SECONDS.toMillis(options.startAt) - System.currentTimeMillis();
+    if (waitMillis < 0) {
+      System.err.println("Set-up ended " + -waitMillis + " ms after --start-at; joining late");
+      log.onLateStart(-waitMillis / 1e3);
+    } else {
       System.err.println("Starting in " + waitMillis / 1_000 + " s");
       Thread.sleep(waitMillis);
     }
-    return Instant.now();
+    return Instant.ofEpochSecond(options.startAt);
   }
 
   /** Offers the load and waits for the last answers. Stops early at a wrong one. */
-  private Observed offer(Load load, List<Fault> faults, Surge surge)
+  private Observed offer(
+      Load load, List<Fault> faults, Surge surge, Instant started, CounterLog log)
       throws IOException, InterruptedException {
     int warmup = workload.count("warmup");
     var series = new Series();
-    new Gauges(admin, servers, new Series()).finish().join(); // The first scrape loads classes.
+    long lateNanos =
+        options.startAt == null ? 0 : Duration.between(started, Instant.now()).toNanos();
     profile("JFR.start", "settings=profile", "delay=" + Math.max(1, warmup) + "s");
-    long zeroNanos = System.nanoTime() + SECONDS.toNanos(warmup);
+    long zeroNanos = System.nanoTime() - lateNanos + SECONDS.toNanos(warmup);
     load.start(zeroNanos - SECONDS.toNanos(warmup));
     CompletableFuture<@Nullable Aftermath> harm = inflict(faults, load, series, zeroNanos);
     for (int second = 1 - warmup; second <= 0; second++) {
-      awaitSecond(zeroNanos, second, "warm-up", load);
+      awaitSecond(zeroNanos, second, "warm-up", load, log);
       surge.onSecond(load.progress().applied());
     }
     var measurement =
         new ResourceMeasurement(
-            load, admin, options.part == 1 ? servers : Map.of(), cluster, series);
+            load,
+            admin,
+            options.part == 1 && options.counterLog == null ? servers : Map.of(),
+            cluster,
+            series);
     for (int second = 1; second <= seconds; second++) {
-      awaitSecond(zeroNanos, second, "of " + seconds, load);
+      awaitSecond(zeroNanos, second, "of " + seconds, load, log);
       surge.onSecond(load.progress().applied());
       if (harm.isCompletedExceptionally()) {
         harm.join();
@@ -271,11 +313,14 @@ final class Run {
     return measurement.observed(faults, load.progress().sawWrongAnswer() ? null : harm.join());
   }
 
-  private static void awaitSecond(long zeroNanos, int second, String phase, Load load)
+  private static void awaitSecond(
+      long zeroNanos, int second, String phase, Load load, CounterLog log)
       throws InterruptedException {
     if (!load.progress().sawWrongAnswer()) {
       NANOSECONDS.sleep(zeroNanos + SECONDS.toNanos(second) - System.nanoTime());
-      System.err.printf("%5d s %-7s %s%n", second, phase, load.progress().line());
+      log.onClientTotals(load.count(Counters::resends), load.count(Counters::connections));
+      long unixSecond = Math.round(System.currentTimeMillis() / 1e3);
+      System.err.printf("%d %5d s %-7s %s%n", unixSecond, second, phase, load.progress().line());
     }
   }
 

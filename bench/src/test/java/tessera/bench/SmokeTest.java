@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -11,8 +13,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.bench.report.Kind;
+import tessera.bench.report.Phase;
+import tessera.bench.report.PhaseTable;
 import tessera.bench.report.Report;
 import tessera.bench.report.RunCounts;
+import tessera.bench.report.RunLog;
 import tessera.bench.rig.Launcher;
 import tessera.bench.rig.LocalCluster;
 
@@ -82,6 +87,39 @@ final class SmokeTest {
             Bench.execute("merge", "--out=" + dir, dir.resolve("p2/report.json").toString(), first))
         .isZero();
     assertSound(Report.read(dir.resolve("report.json")));
+  }
+
+  @Test
+  void aPartWhoseSetUpEndsLateJoinsTheRunAndLogsItsSeconds() throws Exception {
+    Path log = dir.resolve("counters.gz");
+    long startAt;
+    try (var cluster =
+        new LocalCluster(
+            new LocalCluster.Settings(3, 1, "127.0.0.1", dir, dir, Launcher.OWN, SMALL_JVM, 0))) {
+      String token = cluster.found();
+      startAt = Instant.now().getEpochSecond() - 100;
+
+      assertThat(
+              Bench.execute(
+                  "--workload=smoke",
+                  "--set=warmup=0",
+                  "--set=seconds=101",
+                  "--set=idle=0",
+                  "--set=groupBySequencer=0",
+                  "--start-at=" + startAt,
+                  "--url=" + cluster.urls().get(0),
+                  "--token=" + token,
+                  "--counter-log=" + log,
+                  "--data=" + dir,
+                  "--out=" + dir))
+          .isZero();
+    }
+
+    var missed = new Phase("missed", startAt, startAt + 100);
+    assertThat(new PhaseTable(RunLog.read(List.of(log)), List.of(missed)).text())
+        .containsPattern("1 finished, the latest joined 1\\d\\d s late")
+        .contains("24 of 24 boards")
+        .containsPattern("missed +100 +0 +0 ");
   }
 
   private static void assertSound(Report report) {

@@ -19,10 +19,11 @@ import tessera.client.Session;
 /**
  * Assigns simulated users (planners) and watchers to a driver's boards.
  *
- * <p>A planner is one {@link Session} and, until a server fails, one connection, so all of a
- * planner's boards have the same sequencer. Servers get planners in proportion to their edit rates.
- * A <em>stray</em> planner is instead pinned to one server, and edits boards that have any replica
- * there.
+ * <p>A planner is one {@link Session}. With {@code groupBySequencer}, all of a planner's boards
+ * have the same sequencer, so that it needs only one connection, and servers get planners in
+ * proportion to their edit rates. Without it, planners are assigned with no regard to placement,
+ * and the client library alone chooses their servers. A <em>stray</em> planner is pinned to one
+ * server, and edits boards that have any replica there.
  */
 final class ClientAssignment {
   /** One session, a board with which to test its connection, and the boards that it watches. */
@@ -41,9 +42,12 @@ final class ClientAssignment {
   List<Planner> assign(
       List<Board> boards, int connections, Function<Board, List<String>> rosterOf) {
     double strayShare = workload.number("strayPercent") / 100;
+    Function<Board, List<String>> groupOf =
+        workload.count("groupBySequencer") > 0
+            ? rosterOf.andThen(all -> all.subList(0, 1))
+            : board -> List.of("");
     Map<String, List<Planner>> followers =
-        createPlanners(
-            boards, connections * (1 - strayShare), rosterOf.andThen(all -> all.subList(0, 1)));
+        createPlanners(boards, connections * (1 - strayShare), groupOf);
     Map<String, List<Planner>> strays =
         strayShare > 0 ? createPlanners(boards, connections * strayShare, rosterOf) : Map.of();
     strays.forEach((server, pool) -> pool.forEach(stray -> stray.session().stayWith(server)));
@@ -54,7 +58,9 @@ final class ClientAssignment {
       for (int i = 0; i < strayCrew; i++) {
         board.crew.add(any(requireNonNull(strays.get(any(roster)))).session());
       }
-      assignPlanners(board, crew - (int) strayCrew, requireNonNull(followers.get(roster.get(0))));
+      List<Planner> group = requireNonNull(followers.get(groupOf.apply(board).get(0)));
+      sample(group, crew - (int) strayCrew).forEach(planner -> board.crew.add(planner.session()));
+      sample(group, board.plan.watchers()).forEach(planner -> planner.watched().add(board));
     }
     return Stream.of(followers, strays)
         .flatMap(pools -> pools.values().stream())
@@ -79,23 +85,16 @@ final class ClientAssignment {
               local.stream()
                   .mapToDouble(board -> board.plan.rate() / serversOf.apply(board).size())
                   .sum();
-          long count = Math.max(1, Math.round(connections * rate / totalRate));
+          // A session can watch a board only once, so each watcher needs a planner of its own.
+          int least = local.stream().mapToInt(board -> board.plan.watchers()).reduce(1, Math::max);
+          long count = Math.max(least, Math.round(connections * rate / totalRate));
           pools.put(server, Stream.generate(() -> newPlanner(local)).limit(count).toList());
         });
     return pools;
   }
 
   private Planner newPlanner(List<Board> boards) {
-    var watched = new HashSet<>(sample(boards, workload.count("watchesEach")));
-    return new Planner(sessions.get(), any(boards), watched);
-  }
-
-  private void assignPlanners(Board board, int crew, List<Planner> pool) {
-    sample(pool, crew).forEach(planner -> board.crew.add(planner.session()));
-    if (board.plan.extraWatchers() > 0) {
-      List<Planner> others = pool.stream().filter(one -> !one.watched().contains(board)).toList();
-      sample(others, board.plan.extraWatchers()).forEach(planner -> planner.watched().add(board));
-    }
+    return new Planner(sessions.get(), any(boards), new HashSet<>());
   }
 
   private <T> List<T> sample(List<T> from, int count) {

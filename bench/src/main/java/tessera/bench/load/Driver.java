@@ -65,6 +65,7 @@ final class Driver {
   private final RateSchedule pace;
   private final boolean pipelined;
   private long startNanos;
+  private long joinedNanos;
   private long endNanos;
   private long dueNanos;
   private long turnStartNanos;
@@ -87,10 +88,12 @@ final class Driver {
     this.mix = new OperationMix(boards, workload, random);
   }
 
+  /** Starts the load. If the start is in the past, it skips the edits that it has missed. */
   void start(long startNanos) {
     this.startNanos = startNanos;
     endNanos = recorder.start(startNanos);
-    dueNanos = startNanos;
+    joinedNanos = startNanos + Math.max(0, System.nanoTime() - startNanos);
+    dueNanos = joinedNanos;
     drawNextDue();
     offering = true;
     offerWhatIsDue();
@@ -107,7 +110,7 @@ final class Driver {
     while (offering && dueNanos - endNanos < 0 && dueNanos - nowNanos < 0) {
       recorder.onDue(
           mix.nextBoard().plan.busy() ? Kind.BUSY : Kind.QUIET, false, dueNanos, nowNanos);
-      recorder.onGivenUp("late");
+      recorder.onGivenUp("late", dueNanos);
       drawNextDue();
     }
     offering = false;
@@ -165,7 +168,7 @@ final class Driver {
         dueNanos = startNanos + SECONDS.toNanos(++second);
       }
       dueNanos += Math.round(mix.nextGapNanos() / pace.factorAt().applyAsDouble(second));
-    } while (dueNanos - startNanos < random.nextDouble() * rampNanos || isResting());
+    } while (dueNanos - joinedNanos < random.nextDouble() * rampNanos || isResting());
   }
 
   private boolean isResting() {
@@ -181,7 +184,7 @@ final class Driver {
       new InFlightEdit(kind, due, parts).send();
     } else {
       parts.forEach(part -> part.change().onNotApplied().run());
-      recorder.onGivenUp("backlog");
+      recorder.onGivenUp("backlog", due);
     }
   }
 
@@ -227,10 +230,10 @@ final class Driver {
       if (outcome instanceof Outcome.Confirmed confirmed) {
         onConfirmed(confirmed);
       } else if (outcome instanceof Outcome.Unknown) {
-        recorder.onGivenUp("unknown");
+        recorder.onGivenUp("unknown", due);
       } else if (outcome instanceof Outcome.Failed failed
           && ACCEPTED_FAILURES.contains(failed.reason())) {
-        recorder.onGivenUp(failed.reason());
+        recorder.onGivenUp(failed.reason(), due);
         if (failed.reason().equals("overloaded")) {
           recorder.onOverloaded(due, System.nanoTime());
         }

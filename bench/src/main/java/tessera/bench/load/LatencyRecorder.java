@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.stream.Stream;
+import tessera.bench.report.CounterLog;
 import tessera.bench.report.Kind;
 import tessera.bench.report.LatencyHistogram;
 import tessera.bench.report.RunCounts;
@@ -18,11 +19,13 @@ final class LatencyRecorder implements OrderChecker.Listener {
   private final RunCounts tally = new RunCounts();
   private final LatencyHistogram[][] countedAndNot = {byKind(tally), byKind(new RunCounts())};
   private final Progress.Source progress;
+  private final CounterLog log;
   private final int warmupSeconds;
   private final int endSecond;
   private long startNanos;
 
-  LatencyRecorder(Workload workload, Progress.Source progress) {
+  LatencyRecorder(Workload workload, Progress.Source progress, CounterLog log) {
+    this.log = log;
     this.progress = progress;
     this.warmupSeconds = workload.count("warmup");
     this.endSecond = warmupSeconds + workload.count("seconds");
@@ -46,6 +49,7 @@ final class LatencyRecorder implements OrderChecker.Listener {
   /** Records that an edit is due. Its latency counts as infinite until it is confirmed. */
   void onDue(Kind kind, boolean bystander, long dueNanos, long nowNanos) {
     progress.onDue();
+    log.onDue(kind, dueNanos, nowNanos);
     Second second = tally.second(secondOf(dueNanos));
     second.waits().begin(1);
     second.bystanders().begin(bystander ? 1 : 0);
@@ -56,6 +60,7 @@ final class LatencyRecorder implements OrderChecker.Listener {
 
   void onConfirmed(Kind kind, boolean bystander, long dueNanos, long nowNanos) {
     progress.onConfirmed(nowNanos - dueNanos);
+    log.onConfirmed(kind, dueNanos, nowNanos);
     Second second = tally.second(secondOf(dueNanos));
     second.waits().end(nowNanos - dueNanos);
     if (bystander) {
@@ -66,11 +71,12 @@ final class LatencyRecorder implements OrderChecker.Listener {
   }
 
   void onOverloaded(long dueNanos, long nowNanos) {
-    progress.onOverloaded();
     tally.second(secondOf(dueNanos)).refusals().add(nowNanos - dueNanos);
   }
 
-  void onGivenUp(String reason) {
+  void onGivenUp(String reason, long dueNanos) {
+    progress.onGivenUp(reason.equals("overloaded"));
+    log.onFailed(dueNanos);
     tally.countGivenUp(reason);
   }
 
@@ -87,6 +93,7 @@ final class LatencyRecorder implements OrderChecker.Listener {
   @Override
   public void onWrong(String what) {
     progress.onWrong();
+    log.onWrong();
     tally.addWrong(what);
   }
 

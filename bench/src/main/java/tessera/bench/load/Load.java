@@ -27,6 +27,7 @@ import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import tessera.bench.report.CounterLog;
 import tessera.bench.report.RunCounts;
 import tessera.bench.workload.BoardPlan;
 import tessera.bench.workload.Layout;
@@ -35,7 +36,6 @@ import tessera.bench.workload.Workload;
 import tessera.client.BoardSpec;
 import tessera.client.Counters;
 import tessera.client.Edit;
-import tessera.client.Event;
 import tessera.client.Outcome;
 import tessera.client.Placement;
 import tessera.client.Session;
@@ -53,11 +53,13 @@ public final class Load implements AutoCloseable {
   private static final int BOARDS_AT_ONCE = 128;
   private static final int FOUNDINGS_AT_ONCE = 512;
   private static final int CONNECTIONS_AT_ONCE = 128;
-  private static final int CONNECT_ATTEMPTS = 3;
   private static final int ADMIN_CONNECTIONS = 16;
 
   /** One, and a spare for when its server fails. */
   private static final int PLANNER_CONNECTIONS = 2;
+
+  /** The client library's default. */
+  private static final int UNGROUPED_CONNECTIONS = 64;
 
   /** A board, its driver, and a session on that driver's loop for setting up and checking. */
   private record Site(Board board, Driver driver, Session adminSession) {}
@@ -79,12 +81,13 @@ public final class Load implements AutoCloseable {
   private final Map<Driver, List<TesseraClient>> subjects = new HashMap<>();
 
   private final Progress progress = new Progress();
+  private final CounterLog log;
   private final Map<Driver, Layout> drivers = new LinkedHashMap<>();
   private final List<Site> sites = new ArrayList<>();
   private final List<String> crowd = new ArrayList<>();
   private final List<AssignedPlanner> planners = new ArrayList<>();
 
-  public Load(Workload workload, List<URI> urls, String token, int threads) {
+  public Load(Workload workload, List<URI> urls, String token, int threads, CounterLog log) {
     // Epoll's timers are finer than a millisecond, and NIO's are not.
     boolean epoll = Epoll.isAvailable();
     this.workload = workload;
@@ -94,6 +97,7 @@ public final class Load implements AutoCloseable {
             new DefaultThreadFactory(THREAD_NAME, true),
             epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     this.urls = urls;
+    this.log = log;
     this.client = open(TesseraClient.builder(urls, () -> token));
     this.observer = TesseraClient.builder(urls, () -> token).build();
     modest.add(client);
@@ -111,7 +115,7 @@ public final class Load implements AutoCloseable {
 
   /** Fetches the placement, and points every route at its board's likely sequencer. */
   public Placement placement() {
-    return surveyors.values().stream().map(one -> one.placement().join()).toList().get(0);
+    return surveyors.values().stream().map(one -> Retry.of(one::placement).join()).toList().get(0);
   }
 
   /** Fetches the rosters without changing the planners' routes. */
@@ -172,7 +176,7 @@ public final class Load implements AutoCloseable {
               share,
               pace,
               workload,
-              new LatencyRecorder(workload, progress.newSource()));
+              new LatencyRecorder(workload, progress.newSource(), log));
       Session adminSession = client.openSession(driver.loop, ADMIN_CONNECTIONS);
       drivers.put(driver, share);
       subjects.put(driver, whose);
@@ -191,7 +195,7 @@ public final class Load implements AutoCloseable {
         site -> {
           BoardPlan plan = site.board().plan;
           var spec = new BoardSpec("berth-plan", plan.replicas(), plan.port(), plan.roster(), init);
-          return site.adminSession().createBoard(plan.id(), spec);
+          return Retry.of(() -> site.adminSession().createBoard(plan.id(), spec));
         });
   }
 
@@ -207,27 +211,31 @@ public final class Load implements AutoCloseable {
   private static CompletableFuture<Void> bookFirstCalls(Site site) {
     String id = site.board().id();
     Change bookings = Change.all(site.driver().mix.firstCalls(site.board()));
-    return site.adminSession()
-        .edit(Edit.on(id, '[' + bookings.op() + ']'))
-        .thenAccept(
+    Edit edit = Edit.on(id, '[' + bookings.op() + ']');
+    // A failed edit was not applied and never will be, so it is safe to send it again.
+    return Retry.of(() -> site.adminSession().edit(edit), Outcome.Failed.class::isInstance)
+        .thenAcceptAsync(
             outcome -> {
               if (!(outcome instanceof Outcome.Confirmed first)
                   || first.seq(id) != OrderChecker.FIRST_SEQ) {
                 throw new IllegalStateException("is " + id + " new? Its first edit was " + outcome);
               }
               bookings.onApplied().accept(OrderChecker.FIRST_SEQ);
-            });
+            },
+            site.driver().loop);
   }
 
   /** Opens every planner's connection and watches. */
   public void connect() throws InterruptedException {
     Map<String, List<String>> rosters = placement().rosters();
     Function<Board, List<String>> rosterOf = board -> rosters.getOrDefault(board.id(), List.of(""));
+    int usual =
+        workload.count("groupBySequencer") > 0 ? PLANNER_CONNECTIONS : UNGROUPED_CONNECTIONS;
     drivers.forEach(
         (driver, share) -> {
           // The crowd's ordering tokens are expected to move, and its planners need connections to
           // follow them.
-          int most = isCrowd(share.boards().get(0)) ? ADMIN_CONNECTIONS : PLANNER_CONNECTIONS;
+          int most = isCrowd(share.boards().get(0)) ? ADMIN_CONNECTIONS : usual;
           Iterator<TesseraClient> inTurn =
               Stream.generate(() -> subjects.get(driver)).flatMap(List::stream).iterator();
           var assignment =
@@ -255,21 +263,8 @@ public final class Load implements AutoCloseable {
           .watch(
               board.id(), OrderChecker.FIRST_SEQ, board.orderChecker.newWatcher(System::nanoTime));
     }
-    return testConnection(planner, CONNECT_ATTEMPTS);
-  }
-
-  /**
-   * Tests a planner's connection with a read. It retries here because a greedy planner's client
-   * does not.
-   */
-  private static CompletableFuture<Event.Snapshot> testConnection(
-      ClientAssignment.Planner planner, int attempts) {
-    var read = planner.session().readAtLeast(planner.home().id(), OrderChecker.FIRST_SEQ);
-    return attempts == 1
-        ? read
-        : read.exceptionallyComposeAsync(
-            failure -> testConnection(planner, attempts - 1),
-            CompletableFuture.delayedExecutor(1, SECONDS));
+    return Retry.of(
+        () -> planner.session().readAtLeast(planner.home().id(), OrderChecker.FIRST_SEQ));
   }
 
   public int boards() {

@@ -13,6 +13,7 @@ import org.HdrHistogram.SingleWriterRecorder;
 public final class Progress {
   private final List<Source> sources = new ArrayList<>();
   private final LongAdder unconfirmed = new LongAdder();
+  private final LongAdder givenUp = new LongAdder();
   private volatile boolean wrong;
   private long applied;
 
@@ -29,8 +30,12 @@ public final class Progress {
       waitsMicros.recordValue(NANOSECONDS.toMicros(waitNanos));
     }
 
-    void onOverloaded() {
-      unconfirmed.decrement();
+    void onGivenUp(boolean overloaded) {
+      if (overloaded) {
+        unconfirmed.decrement();
+      } else {
+        givenUp.increment();
+      }
     }
 
     void onWrong() {
@@ -64,11 +69,12 @@ public final class Progress {
     applied = waits.getTotalCount();
     return String.format(
         Locale.ROOT,
-        "%,9d applied   p50 %7.1f   p99 %7.1f   longest %7.1f ms   %,d waiting",
+        "%,9d applied   p50 %7.1f   p99 %7.1f   longest %7.1f ms   %,d waiting%s",
         applied,
         waits.getValueAtPercentile(50) / 1e3,
         waits.getValueAtPercentile(99) / 1e3,
         waits.getMaxValue() / 1e3,
-        unconfirmed.sum());
+        unconfirmed.sum() - givenUp.sum(),
+        givenUp.sum() == 0 ? "" : ", " + givenUp.sum() + " given up");
   }
 }

@@ -13,8 +13,8 @@ import tessera.bench.report.Usage;
 
 /** Measures the servers' resource use over an interval by scraping their {@code /metrics}. */
 public final class Gauges {
-  private static final String CPU = "process_cpu_seconds_total";
-  private static final String STARTED = "process_start_time_seconds";
+  static final String CPU = "process_cpu_seconds_total";
+  static final String STARTED = "process_start_time_seconds";
   private static final String LIVE = "tessera_live_bytes";
 
   private final Admin admin;
@@ -122,7 +122,7 @@ public final class Gauges {
     return metric.substring(metric.indexOf('_') + 1);
   }
 
-  private static Map<String, Double> parse(String page) {
+  static Map<String, Double> parse(String page) {
     var values = new HashMap<String, Double>();
     page.lines()
         .filter(line -> !line.isBlank() && !line.startsWith("#"))

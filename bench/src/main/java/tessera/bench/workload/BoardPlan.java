@@ -6,7 +6,7 @@ import java.util.List;
  * One board of a run.
  *
  * @param rate the edits a second that are due on it
- * @param extraWatchers how many watch it because it is among the hottest
+ * @param watchers how many planners watch it
  * @param roster the servers that it is pinned to, if any
  */
 public record BoardPlan(
@@ -16,5 +16,5 @@ public record BoardPlan(
     int calls,
     double rate,
     boolean busy,
-    int extraWatchers,
+    int watchers,
     List<String> roster) {}

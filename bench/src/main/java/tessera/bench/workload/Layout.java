@@ -38,6 +38,8 @@ public record Layout(List<BoardPlan> boards, int connections) {
             workload.number("rate") * size,
             workload.number("busiestRate"));
     int hottest = scaled(workload.count("hottestBoards"), size);
+    int connections = scaled(workload.count("connections"), size);
+    int[] watchers = drawWatchers(count, connections * workload.count("watchesEach"), run);
     var boards = new ArrayList<BoardPlan>();
     for (int rank = 0; rank < count; rank++) {
       String port = run + "-p" + (rank % ports);
@@ -55,10 +57,20 @@ public record Layout(List<BoardPlan> boards, int connections) {
               random.nextInt(workload.count("minCalls"), workload.count("maxCalls") + 1),
               rates[rank] * workload.number("share") * scale / size,
               rates[rank] >= workload.number("busyRate"),
-              rank < hottest ? workload.count("hottestExtraWatchers") : 0,
+              watchers[rank] + (rank < hottest ? workload.count("hottestExtraWatchers") : 0),
               List.of()));
     }
-    return new Layout(boards, scaled(workload.count("connections"), size));
+    return new Layout(boards, connections);
+  }
+
+  /**
+   * Spreads the watches uniformly over all of a run's boards. This happens before the boards are
+   * split, so that a board's watchers do not depend on the number of machines or threads.
+   */
+  private static int[] drawWatchers(int boards, int watches, String run) {
+    var watchers = new int[boards];
+    new SplittableRandom(~run.hashCode()).ints(watches, 0, boards).forEach(i -> watchers[i]++);
+    return watchers;
   }
 
   /**
@@ -69,6 +81,8 @@ public record Layout(List<BoardPlan> boards, int connections) {
       Workload workload, String run, double scale, String home, List<String> others) {
     int count = workload.count("crowdBoards");
     int followers = Math.min(workload.count("crowdReplicas") - 1, others.size());
+    int watches = workload.count("crowdConnections") * workload.count("watchesEach");
+    int[] watchers = drawWatchers(count + 1, watches, run);
     var boards = new ArrayList<BoardPlan>();
     for (int i = 0; i <= count; i++) {
       var roster = new ArrayList<>(List.of(home));
@@ -78,7 +92,8 @@ public record Layout(List<BoardPlan> boards, int connections) {
       double rate = workload.number(i < count ? "crowdRate" : "crowdGiantRate") * scale;
       String id = run + "-crowd" + i;
       boards.add(
-          new BoardPlan(id, id, roster.size(), workload.count("maxCalls"), rate, true, 0, roster));
+          new BoardPlan(
+              id, id, roster.size(), workload.count("maxCalls"), rate, true, watchers[i], roster));
     }
     return new Layout(boards, workload.count("crowdConnections"));
   }

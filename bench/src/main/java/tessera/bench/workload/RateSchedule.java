@@ -16,6 +16,9 @@ public record RateSchedule(IntToDoubleFunction factorAt, double highestFactor, i
     int warmup = workload.count("warmup");
     int restFrom = warmup - workload.count("rest");
     int rungSeconds = workload.count("rungSeconds");
+    int burstFrom = warmup + workload.count("burstAt");
+    int burstTo = burstFrom + workload.count("burstFor");
+    double burst = burstTo > burstFrom ? workload.number("burstTimes") : 1;
     List<Double> rungs =
         workload.ladder().isEmpty()
             ? List.of(1.0)
@@ -24,8 +27,10 @@ public record RateSchedule(IntToDoubleFunction factorAt, double highestFactor, i
         second ->
             second >= restFrom && second < warmup
                 ? 0
-                : rungs.get(Math.min(rungs.size() - 1, Math.max(0, second - warmup) / rungSeconds)),
-        rungs.stream().max(Double::compare).orElseThrow(),
+                : (second >= burstFrom && second < burstTo ? burst : 1)
+                    * rungs.get(
+                        Math.min(rungs.size() - 1, Math.max(0, second - warmup) / rungSeconds)),
+        burst * rungs.stream().max(Double::compare).orElseThrow(),
         restFrom / 2);
   }
 

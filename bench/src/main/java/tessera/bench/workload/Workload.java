@@ -126,6 +126,7 @@ public final class Workload {
             "rungSeconds",
             "faultTimes",
             "surgeThreads",
+            "burstTimes",
             "seconds")) {
       require(count(key) >= 1, key + " must be 1 or more");
     }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import tessera.bench.report.CounterLog;
 import tessera.bench.workload.Layout;
 import tessera.bench.workload.Workload;
 
@@ -21,7 +22,7 @@ final class OperationMixTest {
     Workload workload = Workload.load("peak", Map.of());
     var random = new SplittableRandom(1);
     var operations = new Operations(workload.count("noteBytes"), random);
-    var meter = new LatencyRecorder(workload, new Progress().newSource());
+    var meter = new LatencyRecorder(workload, new Progress().newSource(), CounterLog.none());
     List<Board> boards =
         Layout.draw(workload, "test", 0.05, 1, 9).boards().stream()
             .map(plan -> new Board(plan, operations, meter))

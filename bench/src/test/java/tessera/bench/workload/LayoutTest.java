@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import java.io.IOException;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class LayoutTest {
@@ -48,6 +51,27 @@ final class LayoutTest {
     assertThat(shares.stream().mapToInt(Layout::ports).sum()).isEqualTo(200);
     assertThat(shares)
         .allSatisfy(share -> assertThat(share.rate()).isCloseTo(25_000, within(500.0)));
+  }
+
+  @Test
+  void theBusiestBoardHasAboutElevenWatchersHoweverTheLoadIsSplit() throws IOException {
+    for (int parts : List.of(1, 6, 24)) {
+      List<BoardPlan> boards =
+          peak(0.124, 0.124).split(parts).stream().flatMap(part -> part.boards().stream()).toList();
+
+      assertThat(boards.stream().mapToInt(BoardPlan::watchers).sum()).isEqualTo(3 * 744 + 10);
+      assertThat(Collections.max(boards, Comparator.comparingInt(BoardPlan::watchers)))
+          .satisfies(board -> assertThat(board.rate()).isCloseTo(2_000, within(1e-6)))
+          .satisfies(board -> assertThat(board.watchers()).isBetween(10, 14));
+    }
+  }
+
+  @Test
+  void aBurstMultipliesTheLoadForItsSecondsOnly() throws IOException {
+    var pace = RateSchedule.of(Workload.load("fleet", Map.of("burstAt", "10", "burstFor", "30")));
+
+    assertThat(IntStream.of(69, 70, 99, 100).mapToDouble(pace.factorAt()))
+        .containsExactly(1.0, 3.0, 3.0, 1.0);
   }
 
   @Test
