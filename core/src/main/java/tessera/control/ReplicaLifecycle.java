@@ -13,6 +13,7 @@ import tessera.board.BoardTable;
 import tessera.directory.BoardEntry;
 import tessera.directory.Directory;
 import tessera.directory.DirectoryMirror;
+import tessera.discovery.DeletedGroups;
 import tessera.discovery.DirectoryForwarder;
 import tessera.group.api.Application;
 import tessera.group.api.ApplicationFactory;
@@ -38,6 +39,7 @@ public final class ReplicaLifecycle implements ApplicationFactory, DirectoryMirr
   private final DirectoryForwarder directoryForwarder;
   private final Clock clock;
   private final ReplicaManager groups;
+  private final DeletedGroups deleted;
   private final BoardTable boards;
   private final RosterReconciler reconciler;
   private final Clock.Timer vetter;
@@ -53,6 +55,7 @@ public final class ReplicaLifecycle implements ApplicationFactory, DirectoryMirr
       DirectoryMirror mirror,
       DirectoryForwarder directoryForwarder,
       ReplicaManager groups,
+      DeletedGroups deleted,
       BoardTable boards,
       RosterReconciler reconciler,
       Clock clock) {
@@ -61,6 +64,7 @@ public final class ReplicaLifecycle implements ApplicationFactory, DirectoryMirr
     this.clock = clock;
     this.mirror = mirror;
     this.groups = groups;
+    this.deleted = deleted;
     this.boards = boards;
     this.reconciler = reconciler;
     this.vetter = clock.timer(this::vet);
@@ -69,6 +73,10 @@ public final class ReplicaLifecycle implements ApplicationFactory, DirectoryMirr
 
   @Override
   public boolean admits(GroupId id) {
+    if (deleted.contains(id)) {
+      // Only a later directory can take a deletion back: the mirror was wrong, or edits were lost.
+      return mirror.seq() >= deleted.directorySeq() && mirror.directory().boardOf(id) != null;
+    }
     return !mirror.directory().isOrphan(id);
   }
 
@@ -121,6 +129,10 @@ public final class ReplicaLifecycle implements ApplicationFactory, DirectoryMirr
         }
         continue;
       } else if (board == null) {
+        if (directory.wasDeleted(id)
+            && (replica != null || groups.rosterInTombstone(id).isPresent())) {
+          deleted.add(id, mirror.seq());
+        }
         // An abandoned group never accepted an edit, so if this one has, the mirror is wrong.
         if (replica == null || replica.seq() == 0 || directory.wasDeleted(id)) {
           groups.dissolve(id);

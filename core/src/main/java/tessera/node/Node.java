@@ -44,6 +44,7 @@ import tessera.discovery.AddressDistributor;
 import tessera.discovery.BoardLocationCache;
 import tessera.discovery.BoardResolver;
 import tessera.discovery.ClusterBootstrap;
+import tessera.discovery.DeletedGroups;
 import tessera.discovery.DirectoryClient;
 import tessera.discovery.DirectoryForwarder;
 import tessera.discovery.ExcerptPublisher;
@@ -176,7 +177,15 @@ public final class Node {
             metrics);
     var reconciler = new RosterReconciler(name, mirror, directory, boards, clock);
     var lifecycle =
-        new ReplicaLifecycle(name, mirror, directoryForwarder, groups, boards, reconciler, clock);
+        new ReplicaLifecycle(
+            name,
+            mirror,
+            directoryForwarder,
+            groups,
+            new DeletedGroups(log),
+            boards,
+            reconciler,
+            clock);
     var latencies = new LatencyHistogram(clock);
     var assignments = new LocalAssignments(name, mirror);
     var statusReporter =

@@ -142,11 +142,12 @@ class ExcerptTest extends FleetScenario {
     fleet.restart(A, B, C, F);
     fleet.runFor(Duration.ofSeconds(5));
 
-    // E's greeting opens the group again on the three that erased it, and D's view names them.
+    // E's greeting invites the three that erased the group to open it, and D's view names them.
     fleet.network().heal();
     fleet.network().partition(List.of(A, B, C, F));
     fleet.restart(E);
-    await(() -> replicasOn(G) + replicasOn(H) + replicasOn(I) == 3);
+    fleet.runFor(Duration.ofSeconds(2));
+    assertThat(replicasOn(G) + replicasOn(H) + replicasOn(I)).isZero();
     keepEditing(board, D);
     fleet.runFor(Duration.ofSeconds(3));
 
@@ -155,6 +156,39 @@ class ExcerptTest extends FleetScenario {
     assertThat(ask(READ_NORTH, D)).isInstanceOf(Answer.Refused.class);
     fleet.network().heal();
     await(() -> Stream.of(D, E, G, H, I).allMatch(server -> replicasOn(server) == 0));
+  }
+
+  /** Seed 1091076 found this. Without G's erased log, the others' logs look like all there was. */
+  @Test
+  void aDeletedBoardStaysDeletedThoughItsServerRestartsAndAnotherGetsAnOldDisk() {
+    beginWithSixKeepers(8);
+    var board = fleet.createBoard("north", G, H, I);
+    confirm(board, G);
+    fleet.runFor(Duration.ofSeconds(1));
+    fleet.crash(I);
+    var oldDisk = fleet.server(H).disk().image();
+    confirm(board, G);
+    order(new Command.Delete("north"), G);
+    await(() -> replicasOn(G) + replicasOn(H) == 0);
+    fleet.runFor(Duration.ofSeconds(1));
+    fleet.crash(H);
+    fleet.server(H).restoreDisk(oldDisk);
+
+    // G gets a new excerpt, which names no deletion, and then restarts once more.
+    fleet.restart(G);
+    fleet.runFor(Duration.ofSeconds(5));
+    fleet.network().partition(List.of(G, H, I));
+    fleet.restart(G, H, I);
+    await(() -> replicasOn(H) + replicasOn(I) == 2);
+    keepEditing(board, I);
+    fleet.runFor(Duration.ofSeconds(5));
+
+    stopEditing();
+    assertThat(edits).isNotEmpty().noneMatch(Submission::isConfirmed);
+    assertThat(ask(READ_NORTH, I)).isInstanceOf(Answer.Refused.class);
+    assertThat(replicasOn(G)).isZero();
+    fleet.network().heal();
+    await(() -> replicasOn(H) + replicasOn(I) == 0);
   }
 
   @Test

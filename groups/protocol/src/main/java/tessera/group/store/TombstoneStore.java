@@ -67,10 +67,9 @@ public final class TombstoneStore {
   }
 
   /**
-   * Remembers a dissolved group. A delayed peer may still open it here again, because a new excerpt
-   * of the directory lists no orphans. The new replica must not re-enter a view that the old one
-   * was in. It would count as proven without having the log that it acknowledged, and a deleted
-   * board would keep running.
+   * Remembers a dissolved group. A delayed peer opens it here again if the application admits it.
+   * The new replica must not re-enter a view that the old one was in, where it would count as
+   * proven without having the log that it acknowledged.
    */
   public void onForgotten(GroupId id, Tombstone last) {
     forgotten.add(id.number());
