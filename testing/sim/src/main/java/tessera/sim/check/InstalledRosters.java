@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import tessera.api.Command;
 import tessera.base.Encoder;
 import tessera.base.ServerId;
@@ -58,8 +59,8 @@ final class InstalledRosters implements Observer {
   /** How many of a server's writes came before each time that its disk went bad. */
   private final Map<ServerId, TreeSet<Integer>> spoiled = new HashMap<>();
 
-  /** Those of these times when it had flipped bits. */
-  private final Set<Loss> damage = new HashSet<>();
+  /** Those of these times when it had flipped bits, and what it has begun to write since each. */
+  private final Map<Loss, List<byte[]>> writtenAfterDamage = new HashMap<>();
 
   private final Map<Holder, Long> rememberedEpochs = new HashMap<>();
   private final Map<Link, Installation> installations = new HashMap<>();
@@ -91,6 +92,16 @@ final class InstalledRosters implements Observer {
   }
 
   @Override
+  public void onWriting(ServerId server, byte[] bytes) {
+    writtenAfterDamage.forEach(
+        (loss, written) -> {
+          if (loss.server().equals(server)) {
+            written.add(SyncedTags.withoutServerShelf(bytes));
+          }
+        });
+  }
+
+  @Override
   public void onDiskSpoiled(ServerId server) {
     spoiled.computeIfAbsent(server, unused -> new TreeSet<>()).add(writesOf(server).size());
     rememberedEpochs.keySet().removeIf(holder -> holder.server().equals(server));
@@ -98,7 +109,7 @@ final class InstalledRosters implements Observer {
 
   @Override
   public void onDiskDamaged(ServerId server) {
-    damage.add(new Loss(server, writesOf(server).size()));
+    writtenAfterDamage.putIfAbsent(new Loss(server, writesOf(server).size()), new ArrayList<>());
   }
 
   @Override
@@ -240,20 +251,43 @@ final class InstalledRosters implements Observer {
    * missing.
    */
   private boolean hasKeptItsWord(Holder holder, View view) {
-    String record = recordOf(view);
+    return hadKeptItsWord(holder, recordOf(view), writesOf(holder.server()).size());
+  }
+
+  private boolean hadKeptItsWord(Holder holder, String record, int writesBefore) {
     ServerId server = holder.server();
     TreeSet<Integer> erasures = erased.getOrDefault(holder, new TreeSet<>());
-    int last = lastSync(server, record, writesOf(server).size());
+    int last = lastSync(server, record, writesBefore);
     Integer erasure = erasures.higher(last);
     if (last < 0 || erasure == null) {
       return last >= 0;
     }
-    Integer loss = spoiled.getOrDefault(server, new TreeSet<>()).lower(erasure);
+    Integer loss = lossBefore(server, erasure);
     if (loss == null || last < loss) {
       return loss != null;
     }
-    return damage.contains(new Loss(server, loss))
-        && lastSync(server, record, loss) >= requireNonNullElse(erasures.lower(erasure), 0);
+    if (!writtenAfterDamage.containsKey(new Loss(server, loss))) {
+      return false;
+    }
+    Integer earlier = erasures.lower(erasure);
+    if (lastSync(server, record, loss) >= requireNonNullElse(earlier, 0)) {
+      return true;
+    }
+    // Each recovery reads the same damaged log again, so the verdict on the earlier erasure stands.
+    return earlier != null
+        && hasOnlyReadSinceDamage(server, record, earlier)
+        && hadKeptItsWord(holder, record, earlier);
+  }
+
+  /** Whether the disk was damaged before that erasure, and the record was not written since. */
+  private boolean hasOnlyReadSinceDamage(ServerId server, String record, int erasure) {
+    Integer loss = lossBefore(server, erasure);
+    List<byte[]> written = loss == null ? null : writtenAfterDamage.get(new Loss(server, loss));
+    return written != null && written.stream().noneMatch(bytes -> holds(bytes, record));
+  }
+
+  private @Nullable Integer lossBefore(ServerId server, int erasure) {
+    return spoiled.getOrDefault(server, new TreeSet<>()).lower(erasure);
   }
 
   /**
@@ -279,10 +313,14 @@ final class InstalledRosters implements Observer {
   /** The last of the server's first so many writes that has the record, or -1. */
   private int lastSync(ServerId server, String record, int before) {
     int last = before - 1;
-    while (last >= 0 && !new String(writesOf(server).get(last), ISO_8859_1).contains(record)) {
+    while (last >= 0 && !holds(writesOf(server).get(last), record)) {
       last--;
     }
     return last;
+  }
+
+  private static boolean holds(byte[] bytes, String record) {
+    return new String(bytes, ISO_8859_1).contains(record);
   }
 
   private static boolean areEnough(Set<ServerId> holders, View view) {

@@ -64,6 +64,47 @@ final class InstalledRostersTest {
     deliver();
   }
 
+  /** Seed 1037463 was blamed for this: a crash came before the first erasure was written. */
+  @Test
+  void itsWordStandsIfItReadTheViewFromTheSameDamagedDiskTwice() {
+    sync(A, B, C);
+    deliver();
+    damage();
+    sync(C);
+    retire();
+    damage(); // Each start on that disk reports it.
+    sync(C);
+
+    retire();
+  }
+
+  @Test
+  void itsWordFallsIfItErasedAViewThatItWroteAnewAfterTheDamage() {
+    sync(A, B, C);
+    deliver();
+    damage();
+    sync(C);
+    retire();
+    checker.onWriting(C, record());
+    sync(C);
+
+    caughtBy(InstalledRosters.class, this::retire);
+  }
+
+  @Test
+  void itsWordFallsIfItErasedTheViewBeforeTheDamage() {
+    sync(A, B, C);
+    retire();
+    damage();
+    sync(C);
+    retire();
+    damage();
+    sync(C);
+    retire();
+
+    caughtBy(InstalledRosters.class, this::deliver);
+  }
+
   @Test
   void itsWordFallsIfItGaveItAfterTheDamage() {
     damage();
@@ -190,9 +231,13 @@ final class InstalledRostersTest {
   }
 
   private void sync(ServerId... servers) {
+    List.of(servers).forEach(server -> checker.onSynced(server, record()));
+  }
+
+  private static byte[] record() {
     var out = new Encoder();
     JOINT.write(out);
-    List.of(servers).forEach(server -> checker.onSynced(server, out.toBytes()));
+    return out.toBytes();
   }
 
   private void spoil() {
