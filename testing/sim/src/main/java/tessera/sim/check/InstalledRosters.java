@@ -79,6 +79,9 @@ final class InstalledRosters implements Observer {
   private final Map<GroupId, Set<Roster>> forcedRosters = new HashMap<>();
   private final Map<GroupId, Long> deliveredEpochs = new HashMap<>();
 
+  /** The forced rosters that came before a server's disk went bad, and that it may have forgotten. */
+  private final Map<Holder, Set<Roster>> forcedBeforeSpoiling = new HashMap<>();
+
   private final ReferenceHistory reference;
 
   InstalledRosters(ReferenceHistory reference) {
@@ -105,6 +108,8 @@ final class InstalledRosters implements Observer {
   public void onDiskSpoiled(ServerId server) {
     spoiled.computeIfAbsent(server, unused -> new TreeSet<>()).add(writesOf(server).size());
     rememberedEpochs.keySet().removeIf(holder -> holder.server().equals(server));
+    forcedRosters.forEach(
+        (group, made) -> forcedBeforeSpoiling.put(new Holder(group, server), Set.copyOf(made)));
   }
 
   @Override
@@ -227,9 +232,11 @@ final class InstalledRosters implements Observer {
    * before that reconfiguration.
    */
   private boolean wasDeclaredLost(ReplicaId copy) {
+    Set<Roster> forgettable =
+        forcedBeforeSpoiling.getOrDefault(new Holder(copy.group(), copy.server()), Set.of());
     return forcedRostersOf(copy.group()).stream()
         .filter(forced -> forced.epoch() > copy.roster().epoch())
-        .anyMatch(forced -> !forced.contains(copy.server()) || spoiled.containsKey(copy.server()));
+        .anyMatch(forced -> !forced.contains(copy.server()) || forgettable.contains(forced));
   }
 
   private Set<ServerId> holdersOf(GroupId group, View view) {

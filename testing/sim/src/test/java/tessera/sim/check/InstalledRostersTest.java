@@ -218,6 +218,22 @@ final class InstalledRostersTest {
     caughtBy(InstalledRosters.class, () -> checker.onBelieves(copy(A), another));
   }
 
+  @Test
+  void aSurvivorMayEraseItselfIfItsDiskWentBadAfterTheForcedRoster() {
+    forced();
+    checker.onDiskSpoiled(A);
+
+    checker.onRetired(copy(A), DECREE);
+  }
+
+  @Test
+  void aDiskThatWentBadBeforeTheForcedRosterDoesNotLetASurvivorEraseItself() {
+    checker.onDiskSpoiled(A);
+    forced();
+
+    caughtBy(InstalledRosters.class, () -> checker.onRetired(copy(A), DECREE));
+  }
+
   private void forced() {
     checker.onForcedReconfiguration(copy(A), DECREE.servers());
     checker.onBelieves(copy(A), DECREE);
