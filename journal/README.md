@@ -138,6 +138,7 @@ system as it is now, and explains its terms.
 - [Moving and deleting boards, and distributing the directory](moving-boards.md). Who chooses the moves, and who
   declares a server dead.
 - [Why a deleted board's name is never reused](boards-made-again.md). Three schemes for reuse that failed.
+- [A server remembers on disk which deleted groups it has erased](remembering-deletions.md). How a deleted board came back to life.
 - [Forwarding requests: when an edit is refused, and when its outcome is unknown](routing.md). What a server may tell a
   client during a partition.
 - [When a restarted server may accept a local watch](local-watches.md). A server may have been replaced while it was

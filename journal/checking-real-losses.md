@@ -40,3 +40,21 @@ Seeds with multi-board edits get only the losses that lose nothing, since a move
 `AcceptedLosses` counted a server as named for every board once any command had named it, even one that was turned down, as each of
 `MistakenLoss`'s is. It now counts only commands for that board, or for all, that may have taken effect. The other checkers forget only
 what lies beyond the position that it gives them. No checker of the random runs requires that an erased last copy is set aside; only scenarios do.
+
+## What a second review found
+
+The excuse for seed 4965 was wider than stated above: any bad disk in the whole run excused a survivor that erased itself, even one that had
+gone bad before the decree. It now takes a disk that went bad after that decree (`InstalledRostersTest`). The other changes that are listed above are
+as strict as the rules that they replaced, and so is the narrowing of `AcceptedLosses` to one board.
+
+The scenario in which [both sides accept a loss](setting-aside.md) asserts the same since it lets the sides go on in turn. The sides cannot hear
+each other until the heal, so their order does not matter to the board. It still fails when both sides get the same era.
+
+## A false alarm about a flipped bit
+
+`InstalledRosters` blamed a newcomer in seed 1037463, at `a92f350`, for erasing the view that had brought it in. A flipped bit had taken that view. The server
+therefore took itself for an unwanted guest and erased its replica, which the checker rightly excused. It crashed before the erasure was written,
+recovered from the same damaged log, and did the same again. The checker took the first erasure for one that came before the damage.
+
+The verdict on an erasure now also holds for the next one, provided that the disk was damaged before both and that the server has not begun to write
+the view since. Erasing a view before the damage, or one that was written anew after it, is still caught. `InstalledRostersTest` shows all three.

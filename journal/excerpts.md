@@ -38,6 +38,7 @@ kept the new replica from reusing serials. A trace showed the same `seq` before 
 went back into a view that named its incarnation, and was proven by that: with three such among five, a deleted board ordered new edits
 at positions that were taken. Now a server remembers for its life which groups it dissolved, and such a replica starts with a promise above
 all their views (`TombstoneStore`). Keeping the orphans would not do, as that table is bounded; refusing the group would turn a wrong mirror's mistake into a lasting one.
+That was not enough after a restart, and a server now [refuses the group until the directory lists it again](remembering-deletions.md).
 
 **The price.** A server's first request for a board elsewhere takes one more round trip. One that reaches no
 keeper serves its own boards and those that it remembers, and refuses the others, `/v1/placement` and `status`; what it

@@ -49,3 +49,12 @@ sector had been synced. Damaging it on every server would destroy confirmed edit
   No server on the operator's side can tell such a board from a dead one, and the promise for that case is that the copies are set aside.
   The rule now demands a salvaged copy from each of the three servers, and every confirmed edit in the longest. It is unchanged for a
   board that any server of the asked side reaches.
+
+## What a review of CUT_OFF found
+
+The new rule matches the promise. It excuses a 404 only for the board behind the partition, and only if the command was taken. Each of the three
+copies must be a prefix of the longest, which is judged like a last read. The review read the code and did not run torture. Two gaps remain:
+
+- The same change stopped multi-board edits and late resends for the whole experiment, although only its last part can lose anything. The first two parts
+  therefore run under a lighter workload than before.
+- When s1 reaches no replica but other servers do, the promise says that the command is refused. The check requires only that the board survives.
