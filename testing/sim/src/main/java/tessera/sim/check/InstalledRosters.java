@@ -79,7 +79,9 @@ final class InstalledRosters implements Observer {
   private final Map<GroupId, Set<Roster>> forcedRosters = new HashMap<>();
   private final Map<GroupId, Long> deliveredEpochs = new HashMap<>();
 
-  /** The forced rosters that came before a server's disk went bad, and that it may have forgotten. */
+  /**
+   * The forced rosters that came before a server's disk went bad, and that it may have forgotten.
+   */
   private final Map<Holder, Set<Roster>> forcedBeforeSpoiling = new HashMap<>();
 
   private final ReferenceHistory reference;
