@@ -7,6 +7,8 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AutoClose;
@@ -33,12 +35,17 @@ final class SecurityConfigTest {
   private static final String PREFLIGHT =
       "OPTIONS /v1/edits HTTP/1.1\r\nAccess-Control-Request-Method: POST";
 
+  private volatile Duration clockError = Duration.ZERO;
+
   @AutoClose
   private final FakeServer server =
       new FakeServer(
           StaticFiles.NONE,
           new SecurityConfig(
-              new Tokens(FakeServer.SECRET), null, List.of("https://*.port.example:443")));
+              new Tokens(FakeServer.SECRET),
+              null,
+              List.of("https://*.port.example:443"),
+              () -> Instant.now().plus(clockError)));
 
   private final Http planner = server.planner(FakeServer.DAY_MILLIS);
 
@@ -133,6 +140,28 @@ final class SecurityConfigTest {
 
       assertThat(socket.awaitClose()).contains("expired");
       Await.until("its watch has ended", server.watchers::isEmpty);
+    }
+  }
+
+  @Test
+  void aSocketThatWasOpenedWhileTheClockWasBehindEndsWithItsToken() throws Exception {
+    clockError = Duration.ofDays(-30);
+    try (var socket = Socket.to(server.planner(3_000))) {
+      socket.ask(WATCH);
+
+      clockError = Duration.ZERO;
+
+      assertThat(socket.awaitClose()).contains("expired");
+      Await.until("its watch has ended", server.watchers::isEmpty);
+    }
+  }
+
+  @Test
+  void aClockThatIsPutBackDoesNotProlongASocket() throws Exception {
+    try (var socket = Socket.to(server.planner(8_000))) {
+      clockError = Duration.ofDays(-30);
+
+      assertThat(socket.awaitClose()).contains("expired");
     }
   }
 

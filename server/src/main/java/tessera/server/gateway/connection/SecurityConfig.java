@@ -1,6 +1,7 @@
 package tessera.server.gateway.connection;
 
 import io.netty.util.NetUtil;
+import java.time.InstantSource;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Address;
@@ -11,8 +12,15 @@ import tessera.server.auth.Tokens;
  *
  * @param tls null if clients use plain HTTP
  * @param origins globs of the origins, besides the cluster's own, whose pages may call the gateway
+ * @param clock the wall clock by which an open WebSocket's token expires
  */
-public record SecurityConfig(Tokens tokens, @Nullable Tls tls, List<String> origins) {
+public record SecurityConfig(
+    Tokens tokens, @Nullable Tls tls, List<String> origins, InstantSource clock) {
+  /** Uses the system's clock. */
+  public SecurityConfig(Tokens tokens, @Nullable Tls tls, List<String> origins) {
+    this(tokens, tls, origins, InstantSource.system());
+  }
+
   /**
    * Returns a server's URL, assuming that either all of a cluster's servers use TLS or none does.
    */

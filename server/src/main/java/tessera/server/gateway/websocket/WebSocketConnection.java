@@ -56,6 +56,9 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
   private static final Logger LOG = LoggerFactory.getLogger(WebSocketConnection.class);
   private static final long HELLO_WITHIN_MILLIS = 30_000;
 
+  /** How often a token is compared with the wall clock. Servers' clocks may differ by as much. */
+  private static final long EXPIRY_CHECK_MILLIS = 5_000;
+
   /** One frame can hold thousands of hellos, and each may cost the loop a signature check. */
   private static final int MAX_FAILED_HELLOS = 16;
 
@@ -129,7 +132,7 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
       throw RequestDeniedException.malformed(
           "a request needs \"ref\", a number that its answer will repeat");
     }
-    long nowMillis = System.currentTimeMillis();
+    long nowMillis = securityConfig.clock().millis();
     switch (String.valueOf(message.type)) {
       case "hello" -> onHello(ref, message.token, nowMillis);
       case "ping" -> sender.ok(ref, json -> json.field("time", nowMillis));
@@ -178,7 +181,7 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
     this.token = token;
     Rights rights = renewed.rights();
     deadline.cancel(false);
-    deadline = closeIn(rights.expiresAtMillis() - nowMillis, "unauthorized: the token has expired");
+    closeAtExpiry(rights, rights.expiresAtMillis() - nowMillis);
     sender.ok(
         ref,
         json ->
@@ -269,6 +272,23 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
                         found.getValue(),
                         securityConfig::urlOf)),
         refusal -> sender.answer(ref, refusal));
+  }
+
+  /**
+   * Closes the connection once that much monotonic time has passed, or earlier if the wall clock
+   * passes the token's expiry. The wall clock may have been behind when the hello arrived.
+   */
+  private void closeAtExpiry(Rights rights, long leftMillis) {
+    long waitMillis = Math.min(leftMillis, EXPIRY_CHECK_MILLIS);
+    Runnable check =
+        () -> {
+          if (waitMillis == leftMillis || rights.hasExpired(securityConfig.clock().millis())) {
+            close(WebSocketCloseStatus.POLICY_VIOLATION, "unauthorized: the token has expired");
+          } else {
+            closeAtExpiry(rights, leftMillis - waitMillis);
+          }
+        };
+    deadline = channel.eventLoop().schedule(check, waitMillis, TimeUnit.MILLISECONDS);
   }
 
   private Future<?> closeIn(long millis, String reason) {
