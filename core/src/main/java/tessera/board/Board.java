@@ -414,7 +414,7 @@ public final class Board implements Application, WatchedBoard, ParticipatingBoar
    * After an accepted loss, a survivor delivers the rest of its log before the new era's view. The
    * lost servers may have confirmed other edits at those positions, so nothing may act on these.
    */
-  private boolean awaitsEra() {
+  public boolean awaitsEra() {
     return state() instanceof EraAware && group.view().roster().era() < group.roster().era();
   }
 

@@ -266,8 +266,10 @@ public final class Node {
     metrics.gauge("ready", "1 once it has joined and caught up.", () -> service.isReady() ? 1 : 0);
     metrics.gauge("unstable_bytes", "All memory held for resending", this::unstableBytes);
     if (!stack.isStopped()) {
-      new MirrorStore(mirror, log, clock).recover();
+      var mirrorStore = new MirrorStore(mirror, log, clock);
+      mirrorStore.recover();
       groups.start(decorator.apply(lifecycle));
+      mirrorStore.recoverFrom(boards.get(DirectoryApp.GROUP));
     }
   }
 

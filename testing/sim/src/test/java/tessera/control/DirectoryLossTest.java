@@ -305,12 +305,31 @@ class DirectoryLossTest extends FleetScenario {
     assertThat(seqOf("rotterdam", C)).isOne();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"C", "E"})
+  void theOnlyKeeperThatIsLeftAcceptsTheLossThoughItNeverSavedItsMirror(String via) {
+    begin(13, 6, 1);
+    fleet.crash(C);
+    var rotterdam = fleet.createBoard("rotterdam", D, E, F);
+    confirm(rotterdam, D);
+    fleet.wipeDirectoryExcept(C);
+    fleet.restart(C);
+    fleet.runFor(Duration.ofSeconds(3));
+
+    acceptLossVia(new ServerId(via));
+    fleet.runFor(RECOVERY);
+
+    assertThat(seqOf("rotterdam", C)).isOne();
+    fleet.heal();
+    fleet.settle();
+  }
+
   private void beginWithoutC(long seed, int servers, int keepers) {
     begin(seed, servers, keepers);
     stopC();
   }
 
-  /** It has had time to save its mirror, without which it could take no command. */
+  /** C has had time to save its mirror. */
   private void stopC() {
     fleet.runFor(MOMENT);
     fleet.crash(C);

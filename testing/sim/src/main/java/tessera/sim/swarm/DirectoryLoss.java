@@ -25,11 +25,6 @@ final class DirectoryLoss {
   private static final int BOARD_SERVERS = 3;
   private static final int MAX_ORDERS = 20;
 
-  /**
-   * The time allowed for saving mirrors. A server that has lost its mirror cannot accept a command.
-   */
-  private static final Duration MIRRORS_SAVED = Duration.ofSeconds(1);
-
   private final SimulatedFleet fleet;
   private final RandomChoices random;
 
@@ -101,7 +96,6 @@ final class DirectoryLoss {
       }
     }
     fleet.settle();
-    fleet.runFor(MIRRORS_SAVED);
   }
 
   private void changeTheFleetWithout(ServerId survivor) {
