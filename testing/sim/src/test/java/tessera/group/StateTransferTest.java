@@ -271,6 +271,8 @@ final class StateTransferTest extends GroupScenario {
       confirmVia(D, book("c" + call, "B1", call, call + 1), annotate("c" + call, NOTE_BYTES));
     }
     confirmManyVia(D, 30);
+    // D gives the token away for a while if those edits outran the creation of its segments.
+    fleet.runUntil(() -> board.hasSequencer(D));
     fleet.runFor(ofSeconds(1));
     fleet.wipe(F);
     network.hold(D, F); // So that F hears of the follower no later than of the sequencer.
