@@ -71,6 +71,34 @@ class ProgressTest {
   }
 
   @Test
+  void aTakerThatHasUsedTheTokenIsNotReplacedWhenABurstBrieflyTakesItsRoom() {
+    SimulatedBoard board = fleet.createBoard("north", D, E, F);
+    SimulatedBoard busy = fleet.createBoard("busy", A, B, D);
+    fleet.restart(D);
+    fleet.runUntil(() -> board.hasSequencer(E) || board.hasSequencer(F));
+    ServerId passer = board.hasSequencer(E) ? E : F;
+    fleet.runUntil(() -> D.equals(board.on(passer).replica().group().sequencer()));
+    long proposed = viewsProposed();
+
+    // D orders an edit before it has synced the pass, and hears of nobody who could take over.
+    fleet.server(D).stallDisk(true);
+    fleet.runUntil(() -> D.equals(board.on(D).replica().group().sequencer()));
+    fleet.network().hold(E, D);
+    fleet.network().hold(F, D);
+    fleet.planner("ines").via(D).submit(board);
+    for (int edit = 0; edit < 20; edit++) {
+      fleet.runUntil(
+          fleet.planner("bulk").via(A).submit(busy, Ops.annotate("none", 3_000))::isFinal);
+    }
+    fleet.runFor(Duration.ofMillis(110));
+
+    assertThat(busy.on(D).replica().group().hasRoom()).isFalse();
+    assertThat(viewsProposed()).isEqualTo(proposed);
+    fleet.heal();
+    fleet.settle();
+  }
+
+  @Test
   void aBoardCanBeReadThoughFullDisksHaveLeftAnEditHalfLogged() {
     SimulatedBoard board = fleet.createBoard("north", D, E, F);
     SimulatedBoard fillerOfE = fleet.createBoard("filler-e", A, B, E);
@@ -206,6 +234,10 @@ class ProgressTest {
       fleet.runUntil(fleet.planner("bulk").submit(filler, Ops.annotate("none", 1000))::isFinal);
     }
     fleet.runFor(Duration.ofMillis(100)); // Its groups hear of it on the next tick.
+  }
+
+  private long viewsProposed() {
+    return fleet.servers().stream().mapToLong(each -> each.count(RarePath.VIEWS_PROPOSED)).sum();
   }
 
   private boolean isFull(ServerId server) {

@@ -12,6 +12,7 @@ import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
 import static tessera.sim.fleet.SimulatedFleet.H;
 import static tessera.sim.world.EventQueue.MILLIS;
+import static tessera.sim.world.RarePath.TOKENS_PASSED;
 import static tessera.sim.world.RarePath.VIEWS_INSTALLED;
 
 import java.time.Duration;
@@ -59,6 +60,29 @@ final class SlowServerTest extends GroupScenario {
     keepBusy(ofSeconds(4));
 
     assertThat(board.hasSequencer(D)).isFalse();
+  }
+
+  @Test
+  void aSequencerWhoseDiskFillsPassesTheTokenPastIt() {
+    begin(THREE.withSmallSettings());
+    fleet.pause(D);
+    fleet.runFor(ofSeconds(1));
+    fleet.resume(D);
+    fleet.runUntil(() -> board.hasView(D, E, F) && board.isCaughtUp());
+    fleet.runFor(ofMillis(500));
+    ServerId full = board.sequencer().orElseThrow();
+    ServerId well = full.equals(E) ? F : E;
+    assertThat(full).isNotEqualTo(D);
+    long passes = count(full, TOKENS_PASSED);
+
+    fleet.server(full).fillDisk(true);
+    for (int edit = 0; edit < 500 && count(full, TOKENS_PASSED) == passes; edit++) {
+      confirmVia(well);
+    }
+
+    assertThat(fleet.server(D).metric("slow")).isOne();
+    assertThat(hasLoggedAsSequencer(full, well)).isTrue();
+    recover();
   }
 
   @Test

@@ -83,7 +83,7 @@ final class TokenPolicy implements SequencerBalancer.TokenLoad {
       boolean replacesSlowSequencer =
           self.isSlow() && (peer.isSteady() || (!peer.isSlow() && !hasSteadyTaker()));
       if (isEligible(peer)
-          && (mustGo
+          && ((mustGo && !(peer.isSlow() && hasTakerThatIsNotSlow()))
               || replacesSlowSequencer
               || peer.equals(balancerTarget)
               || (peer.rank() == 0 && isReturnDue(peer)))) {
@@ -134,6 +134,11 @@ final class TokenPolicy implements SequencerBalancer.TokenLoad {
    */
   private boolean hasSteadyTaker() {
     return components.peers().all().stream().anyMatch(peer -> isEligible(peer) && peer.isSteady());
+  }
+
+  /** A token that must leave goes to a slow member only if no other member can take it. */
+  private boolean hasTakerThatIsNotSlow() {
+    return components.peers().all().stream().anyMatch(peer -> isEligible(peer) && !peer.isSlow());
   }
 
   private boolean isReturnDue(GroupPeer preferred) {

@@ -263,11 +263,13 @@ public final class WorkingPhase implements MembershipPhase {
 
   /**
    * Whether the token was passed to a member whose disk filled before it logged the pass. That
-   * member can neither use the token nor pass it on.
+   * member can neither use the token nor pass it on. Only the taker orders entries after the pass,
+   * so any such entry shows that it has logged the pass, even if it has not synced it yet.
    */
   private boolean isTokenStranded(int taker) {
     long passPosition = components.groupLog().tokenPosition();
     return passPosition > start.position()
+        && components.groupLog().last() == passPosition
         && !viewMembers.peer(taker).hasRoom()
         && multicast.syncedBy(taker) < passPosition;
   }
