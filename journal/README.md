@@ -133,6 +133,8 @@ system as it is now, and explains its terms.
   board.
 - [The directory after it has lost edits](directory-eras.md). Why no group number repeats, and how forgotten boards
   are adopted.
+- [Recovering the mirror from the server's own replica](mirror-from-own-replica.md). Why the directory's last survivor
+  needs no other keeper to take a command.
 - [Only 64 servers keep the whole directory](excerpts.md). How the other servers manage with a part of it.
 - [Placing boards in cells of up to 30 servers](placement.md). How a server's peers stay bounded, and what growth costs.
 - [Moving and deleting boards, and distributing the directory](moving-boards.md). Who chooses the moves, and who

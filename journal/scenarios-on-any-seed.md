@@ -79,3 +79,18 @@ Two scenarios in `QuorumLossRecoveryTest` now arrange this on purpose, and show 
 
 A full disk can still lose its newest segment file unnoticed. What remains is a state that the disk once had, so this is the one old disk that each group tolerates, and we left it.
 If a checkpoint had moved to that file and its old segment was deleted, recovery does report damage. `LogRecoveryTest` has a test for each case, and [the promises](../docs/promises.md) now state both assumptions.
+
+## Three later failures
+
+The next run of 200 seeds failed in `itGivesUpItsTokenUntilItHasLongBeenWell` (seeds 2 and 140) and in `aJoinerIsServedByAFollowerAndEntersOnlyWhenItIsLevel` (seed 85).
+We suspected the new pacing, which was wrong. All three began with the new rule for the reserve: a burst that outruns the creation of segments
+leaves a healthy disk without room for one tick of the failure detector.
+
+| Seed | What happened | Change |
+| --- | --- | --- |
+| 2 and 140 | The slow server's successor ordered the backlog in one burst, lacked room, and passed the token straight back to the slow server. | A token that must leave goes to a slow member only if no other can take it. |
+| 140 | The followers heard of the lack of room before the taker's acknowledgement of the pass. They took the token for stranded, and changed the view. | A token is not stranded once an entry follows the pass, because only the taker can have ordered it. |
+| 85 | D lacked room while the scenario filled the board, and rightly passed the token to E. The scenario then took E for a follower. | The arrangement waits until the token is back at D. Its assertions and limits are unchanged. |
+
+Both changes to the system have a scenario of their own that fails without them. For seed 140 we first let a stranded token wait 500 ms, as a starved sequencer does.
+That broke the limit of 100 ms in `aTokenIsNotLostWithATakerWhoseDiskFillsAsItIsPassed`, so we took it back.

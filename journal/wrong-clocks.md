@@ -47,6 +47,10 @@ handshakes, group tombstones and reshaping do not. `restore` takes its first `se
 Both client libraries kept the offset that they had last heard, and could stamp edits too far ahead for as long as a connection lasted. They now ask for the
 time again after such an answer, and send an edit that had no effect under a new name.
 
+A WebSocket's token was at first compared with the wall clock only at its `hello`, which set a monotonic timer. Under a clock that was 30 days behind, the socket
+thus kept its watches for 30 days too long. The timer now also looks at the wall clock every 5 s, and whichever clock passes the expiry first closes the socket.
+The wall clock alone would let a clock that is put back prolong every socket.
+
 **Checkers that changed.**
 
 - `HonestErrors` now excuses `expired` only by the clocks since the edit was made, which is stricter. It also excuses it ten monotonic
