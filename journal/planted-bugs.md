@@ -6,15 +6,68 @@ misses one, we add a fault or a checker that is aimed at it. **Commit:** `ebf725
 ## The problem
 
 A simulator that passes proves little until it is known to fail on broken code. So `testing/sim/bugs` holds deliberate bugs as
-patches. When these results were taken there were sixteen in the group layer, ten in multi-board edits and six in roster
-changes; more have been added since. `testing/sim/bugs/run` applies each patch to a copy of the tree and runs random seeds from
-1 on, until five have failed. Using patches instead of flags keeps the bugs out of production code, and a test checks
-that the patches still apply.
+patches. `testing/sim/bugs/run` compiles the files that a patch changes against one finished build, puts those classes first
+on the class path, and runs random seeds from 1 on, until five have failed. This takes about a second for each bug, where the Maven
+build that it replaced took more than ten. Using patches instead of flags keeps the bugs out of production code, and a test checks
+that the patches still apply and compile.
 
 ## Results
 
-The random simulator caught all thirty-two; the group layer's come first. Any change to the core or
-the faults moves the seeds, and five failures give only a rough share. The last column is from an earlier
+The random simulator caught all 42 bugs at `40e2c81`, just after the tree was reorganised. Each hunt ended at its first
+failure (`FAILURES=1`), and each of these seeds passes without the bug. Any change to the core or the faults moves the seeds.
+
+| Bug | First seed | The check that failed |
+| --- | ---: | --- |
+| `majority-of-view` | 1 | promise 1, a confirmed edit is on a majority of disks and never lost |
+| `serve-before-catching-up` | 1 | promise 6, a server that comes back catches up before it answers |
+| `commit-leaves-clock` | 2 | a read of several boards is a cut of the one order |
+| `fence-at-own-vote` | 2 | a read of several boards is a cut of the one order |
+| `read-past-holds` | 2 | no default read shows half a move |
+| `judge-by-uninstalled` | 3 | a roster that is taken for installed is installed |
+| `no-joint-majority` | 3 | a roster is installed by a majority of both |
+| `resend-after-pass` | 4 | a multicast is delivered at most once |
+| `snapshot-forgets-holds` | 4 | all replicas of a board have the same holds |
+| `trust-restarted-disk` | 4 | promise 2, all replicas apply one order |
+| `ack-before-sync` | 7 | promise 1, a confirmed edit is on a majority of disks and never lost |
+| `floor-never-falls` | 7 | a request is invalid only for a true reason |
+| `keep-stale-suffix` | 7 | invariant: each entry follows the one that it was ordered after |
+| `snapshot-forgets-outcomes` | 7 | a wrong state never spreads or wins |
+| `apply-out-of-turn` | 8 | promise 4, multi-board edits fit one order with no cycle |
+| `read-without-round` | 10 | edits and default reads are linearizable |
+| `survey-omits-working` | 12 | accept-loss is refused for a board that works |
+| `forgotten-is-given-up` | 14 | progress |
+| `reuse-group-numbers` | 14 | promise 5, only a majority of the roster makes a view |
+| `no-tombstone` | 15 | a server remembers that a roster is over |
+| `half-made-change-dropped` | 21 | promise 5, only a majority of the roster makes a view |
+| `stamp-after-stall` | 26 | an edit takes effect at most once, and has one outcome |
+| `unaligned-batches` | 28 | promise 2, all replicas apply one order |
+| `second-change-early` | 30 | a roster that is taken for installed is installed |
+| `snapshot-forgets-commits` | 32 | a server stops |
+| `voter-aborts-alone` | 38 | no default read shows half a move |
+| `cut-by-position` | 44 | once faults stop, the fleet recovers |
+| `forget-abort` | 76 | no default read shows half a move |
+| `give-unvouched-state` | 118 | a wrong state never spreads or wins |
+| `log-unvouched-state` | 118 | a wrong state never spreads or wins |
+| `count-empty-disk` | 123 | promise 2, all replicas apply one order |
+| `lost-order-returns` | 123 | an order that was lost does not come back |
+| `ack-while-wedged` | 198 | once faults stop, the fleet recovers |
+| `look-while-away` | 252 | all replicas of a board have the same holds |
+| `commit-any-vote` | 428 | an edit takes effect at most once, and has one outcome |
+| `forget-without-trace` | 456 | an edit takes effect at most once, and has one outcome |
+| `adopt-from-mirrors-only` | 631 | a request is invalid only for a true reason |
+| `skip-recheck` | 863 | promise 2, all replicas apply one order |
+| `newcomer-erases-early` | 1,182 | a roster is installed by a majority of both |
+| `report-before-sync` | 1,553 | promise 2, all replicas apply one order |
+| `fence-past-holds` | 2,158 | no default read shows half a move |
+| `ignore-damage` | 2,939 | promise 2, all replicas apply one order |
+
+**`look-while-away` has become much harder to catch.** It failed 3 of 18 seeds at `6a7a74d`, and now fails 1 of 700. We suspected
+a weaker checker, but the old failures were crashes. In the one that we traced, the planted bug led into a real one: `reconsider`,
+now in `ReadHandler`, was re-entered and read an empty queue. `731d549` fixed that, so now the bug must change a board's state to be seen.
+
+## Earlier results for the group layer
+
+These hunts went on to several failures, which gives a rough share. The last column is from a still earlier
 run, and counts how many of the 72 named scenarios that the group layer had then failed too.
 
 | Bug | First seed | Seeds failing | First caught by | Scenarios |
@@ -67,7 +120,8 @@ and no checker could see it. `NoDuplicates` now judges the group's own promise.
 none planted too. The script therefore replays the first failing seed on the clean tree.
 
 **A patch can apply and be wrong.** Two no longer compiled, since a bare insertion goes by its line
-number alone. Every hunk must now replace a line.
+number alone. Every hunk must now replace a line. Later `give-unvouched-state` drifted to an identical line in another method,
+where it changed a checkpoint and not a state transfer. `testing/compile-patch` therefore also refuses a hunk whose lines occur twice in their file.
 
 **No step was ever late.** A turn stepped 256 disturbed replicas, and a run had at most nine groups. So
 the simulator could not see a message overtake a step, which stopped a server (`BacklogTest`). Small
@@ -82,7 +136,7 @@ not minded. The verdict now wakes the replica.
 One scenario could not fail: twelve flipped bits left a replica untrusted even with `ignore-damage`
 planted. It now flips one, among the edits. Running the scenarios against the bugs is how we knew.
 
-## Edits on several boards
+## Earlier results for edits on several boards
 
 Only even seeds have such edits. The last column is out of the 143 scenarios in `tessera.board`.
 
@@ -108,7 +162,7 @@ one of the move's boards and a stranger.
 up to the commit's timestamp. A duplicate's hold is made after the commit has moved the clock, so
 its vote is always above that.
 
-## Roster changes
+## Earlier results for roster changes
 
 Only every third seed changes a roster. These hunts ended at three failures. The last row was taken again after
 `InstalledRosters` was made stricter; the others date from before.
