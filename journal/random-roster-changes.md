@@ -14,7 +14,7 @@ bug: its broken variants lose an edit only when a bad disk, an edit and three vi
 
 **Judge a rule where it is broken.** Waiting for a lost edit needs all three coincidences. So
 `InstalledRosters` looks for the joint view's very bytes on the disks, and holds each replica's belief
-against what was delivered. Most of [the planted roster bugs](planted-bugs.md#roster-changes) then fall within 50 seeds.
+against what was delivered. Most of [the planted roster bugs](planted-bugs.md#earlier-results-for-roster-changes) then fall within 50 seeds.
 
 **Every third seed**, so that the others are drawn as before. These runs are twice as long, since a change
 takes a second or two. A build still runs 3,000 seeds: with fewer, it would miss more of the rarest planted bugs.
