@@ -70,6 +70,8 @@ system as it is now, and explains its terms.
 - [Changing which servers hold a board](roster-changes.md). One server at a time, and the traps on the way.
 - [Model checking roster changes with Spin](roster-model.md). Two counterexamples to the first assumption about disks.
 - [Random roster changes in the simulator](random-roster-changes.md). Six bugs, and a fix that Spin refuted.
+- [Three permanent stalls that random seeds found](three-permanent-stalls.md). A newcomer with a stalled disk, and two
+  mirrors that could not find the directory.
 - [Surveying every replica before a loss is accepted](surveying-before-a-loss.md). Seed 80823, and why `accept-loss`
   asks every server twice.
 - [Setting erased replicas aside](setting-aside.md). A replica that may be the last copy is kept for a week.

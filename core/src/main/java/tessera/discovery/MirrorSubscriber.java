@@ -20,12 +20,16 @@ import tessera.api.Service;
 import tessera.base.Counter;
 import tessera.base.Metrics;
 import tessera.base.ServerId;
+import tessera.board.Board;
+import tessera.board.BoardTable;
 import tessera.directory.BoardEntry;
 import tessera.directory.Directory;
 import tessera.directory.DirectoryApp;
 import tessera.directory.DirectoryMirror;
 import tessera.directory.FleetPosition;
+import tessera.group.api.Group;
 import tessera.group.api.Roster;
+import tessera.liveness.Liveness;
 import tessera.routing.Route;
 import tessera.routing.Router;
 import tessera.routing.ServerRequestHandler;
@@ -57,6 +61,8 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
   private final ServerId self;
   private final SeedList seeds;
   private final Router router;
+  private final Liveness liveness;
+  private final BoardTable boards;
   private final DirectoryMirror mirror;
   private final Clock clock;
   private final Clock.Timer chooser;
@@ -69,16 +75,23 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
   private @Nullable Route watched;
   private int replicaFailures;
 
+  /** Those of {@link #replicaFailures} that came since the mirror last advanced. */
+  private int failuresWithoutProgress;
+
   public MirrorSubscriber(
       ServerId self,
       SeedList seeds,
       Router router,
+      Liveness liveness,
+      BoardTable boards,
       DirectoryMirror mirror,
       Clock clock,
       Metrics metrics) {
     this.self = self;
     this.seeds = seeds;
     this.router = router;
+    this.liveness = liveness;
+    this.boards = boards;
     this.mirror = mirror;
     this.clock = clock;
     this.chooser = clock.timer(this::choose);
@@ -121,6 +134,11 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
     if (board.isDirectory()) {
       chooser.setWithin(0);
     }
+  }
+
+  @Override
+  public void onAdvanced(Event event) {
+    failuresWithoutProgress = 0;
   }
 
   @Override
@@ -170,16 +188,51 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
     boolean isKeeper = mirror.isKeeper(self) || seeds.includeThisServer();
     var sources = new ArrayList<>(isKeeper ? ancestors() : excerptSources());
     sources.add(isKeeper ? route() : excerptFrom(route().roster().servers()));
-    // The directory may have moved off the seeds, and even off every server that a stale mirror
-    // lists for it, so the seeds' mirrors are the last resort. They are rotated, because one of
-    // them may be equally stale.
-    var otherSeeds = new ArrayList<>(seeds.answered().servers());
-    otherSeeds.remove(self);
-    Collections.rotate(otherSeeds, replicaFailures);
-    if (!otherSeeds.isEmpty()) {
-      sources.add(isKeeper ? mirrorsOf(otherSeeds) : excerptFrom(otherSeeds));
+    List<ServerId> fallbacks = fallbacks(isKeeper);
+    if (!fallbacks.isEmpty()) {
+      sources.add(isKeeper ? mirrorsOf(fallbacks) : excerptFrom(fallbacks));
     }
     return sources;
+  }
+
+  /**
+   * Returns the servers whose mirrors are the last resort, for when the directory has moved off
+   * every server that a stale mirror lists for it. Those mirrors may be equally stale, so the order
+   * rotates, and a keeper that suspects a move alternates between the seeds and a few other
+   * keepers.
+   */
+  private List<ServerId> fallbacks(boolean isKeeper) {
+    var otherSeeds = new ArrayList<>(seeds.answered().servers());
+    otherSeeds.remove(self);
+    var otherKeepers = new ArrayList<ServerId>(isKeeper && mayHaveMoved() ? keepers() : List.of());
+    otherKeepers.removeAll(otherSeeds);
+    if (otherKeepers.isEmpty()) {
+      return rotated(otherSeeds, replicaFailures);
+    }
+    return failuresWithoutProgress % 2 == 1
+        ? rotated(otherSeeds, failuresWithoutProgress / 2)
+        : rotated(otherKeepers, failuresWithoutProgress / 2).stream().limit(KEEPERS_TRIED).toList();
+  }
+
+  private static List<ServerId> rotated(List<ServerId> servers, int distance) {
+    var copy = new ArrayList<>(servers);
+    Collections.rotate(copy, distance);
+    return copy;
+  }
+
+  /**
+   * Returns whether the seeds have been tried in vain, and a server that the mirror lists for the
+   * directory is up, though it served no watch. If all are silent, then the directory is more
+   * likely down or cut off than moved.
+   */
+  private boolean mayHaveMoved() {
+    return failuresWithoutProgress > 1
+        && route().roster().servers().stream()
+            .anyMatch(
+                server ->
+                    server.equals(self)
+                        ? boards.get(DirectoryApp.GROUP) == null
+                        : liveness.verdict(server) == Liveness.Verdict.ALIVE);
   }
 
   /**
@@ -226,6 +279,9 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
   }
 
   private void choose() {
+    if (watched == null) {
+      copyOwnReplica();
+    }
     List<Route> sources = sources();
     avoidedUntil.entrySet().removeIf(entry -> entry.getValue() <= clock.nanos());
     avoidedUntil.keySet().retainAll(sources);
@@ -244,6 +300,22 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
     if (!best.equals(watched)) {
       stop();
       start(best);
+    }
+  }
+
+  /**
+   * Brings the mirror up to this server's own replica of the directory, which serves no watch until
+   * it has caught up. If the other replicas are lost, it catches up only through {@code
+   * accept-loss}, and that command needs a mirror.
+   */
+  private void copyOwnReplica() {
+    Board replica = boards.get(DirectoryApp.GROUP);
+    if (replica != null
+        && replica.group().status() == Group.Status.CATCHING_UP
+        && replica.seq() > mirror.seq()
+        && !replica.awaitsEra()
+        && replica.show() instanceof Answer.Found found) {
+      mirror.onEvent(found.snapshot());
     }
   }
 
@@ -274,7 +346,10 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
   }
 
   private void avoid(Route source) {
-    replicaFailures += source.group().equals(DirectoryApp.GROUP) ? 1 : 0;
+    if (source.group().equals(DirectoryApp.GROUP)) {
+      replicaFailures++;
+      failuresWithoutProgress++;
+    }
     boolean isMirror = !source.group().equals(DirectoryApp.GROUP) && mirror.seq() > 0;
     avoidedUntil.put(
         source, clock.nanos() + (isMirror ? AVOID_MIRROR_NANOS : AVOID_REPLICAS_NANOS));

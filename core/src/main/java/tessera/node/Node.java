@@ -149,7 +149,8 @@ public final class Node {
             deadlines,
             metrics);
 
-    var mirrorSubscriber = new MirrorSubscriber(name, seeds, router, mirror, clock, metrics);
+    var mirrorSubscriber =
+        new MirrorSubscriber(name, seeds, router, liveness, boards, mirror, clock, metrics);
     var directory =
         new DirectoryClient(
             self, mirrorSubscriber, router, mirror, liveness, deadlines, clock, metrics);

@@ -108,6 +108,27 @@ class MirrorTest extends FleetScenario {
     assertThat(status(A).directory()).containsExactlyInAnyOrder(D, E, F);
   }
 
+  /** Seed 1014603. No seed knows where the directory is, but B knows of servers that do. */
+  @Test
+  void theOnlySeedWithAMirrorFindsTheDirectoryThroughTheOtherServersInIt() {
+    begin(6, 6);
+    fleet.runFor(Duration.ofSeconds(2));
+    fleet.crash(B);
+    for (ServerId seed : List.of(B, A, C)) {
+      order(new Command.Drain(seed), D);
+      awaitRoster(fleet.directory(), 3, seed);
+    }
+    await(() -> replicasOn(A) + replicasOn(C) == 0);
+
+    fleet.restart(B);
+    fleet.runUntil(() -> replicasOn(B) == 0);
+    fleet.wipe(A, C);
+    fleet.restart(A, C);
+
+    await(() -> Stream.of(A, B, C).allMatch(seed -> fleet.server(seed).service().isReady()));
+    assertThat(status(A).directory()).containsExactlyInAnyOrder(D, E, F);
+  }
+
   @Test
   void formerSeedsThatWereWipedFoundNoSecondCluster() {
     moveTheDirectoryOffTheSeeds();

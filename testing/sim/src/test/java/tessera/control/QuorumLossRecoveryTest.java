@@ -129,6 +129,22 @@ class QuorumLossRecoveryTest extends FleetScenario {
     fleet.createBoard("south", D, E, F);
   }
 
+  /** Seed 1071009. The mirror is saved a tenth of a second after it changes. */
+  @Test
+  void aSurvivorWhoseMirrorNeverReachedItsDiskStillAcceptsALoss() {
+    fleet = SimulatedFleet.withSeed(9, FleetLayout.of(6));
+    fleet.requestInit();
+    fleet.runUntil(() -> fleet.directory().isOn(B) && fleet.directory().on(B).seq() > 1);
+    fleet.runFor(Duration.ofMillis(20));
+    fleet.wipe(A, C);
+    fleet.restart(B, D, E, F);
+    fleet.runFor(Duration.ofSeconds(3));
+
+    order(new Command.AcceptLoss(List.of(A, C), Command.ALL_BOARDS, true), B);
+
+    fleet.createBoard("south", D, E, F);
+  }
+
   @Test
   void aSurvivingSeedIsSurveyedThoughItHasNotRegistered() {
     fleet = SimulatedFleet.withSeed(8, FleetLayout.of(6));

@@ -40,6 +40,27 @@ class ServerReplacementTest extends FleetScenario {
     awaitRoster(board, 4);
   }
 
+  /** Seed 17265. An idle server does not notice that its disk has stalled until it writes. */
+  @Test
+  void aNewcomerWhoseDiskHasAlreadyStalledIsNotAdmitted() {
+    begin(12, 5);
+    var board = fleet.createBoard("north", A, B, C);
+    confirm(board, A);
+    fleet.crash(C);
+    fleet.runFor(Duration.ofSeconds(3));
+    Stream.of(D, E).forEach(spare -> fleet.server(spare).stallDisk(true));
+
+    order(new Command.Resize("north", 4), A);
+    fleet.runUntil(() -> Stream.of(D, E).anyMatch(id -> board.isOn(id) && board.on(id).seq() > 0));
+    fleet.runFor(Duration.ofSeconds(3));
+
+    confirm(board, A);
+    assertThat(board.roster()).containsExactlyInAnyOrder(A, B, C);
+
+    fleet.heal();
+    awaitRoster(board, 4);
+  }
+
   @Test
   void aSeedThatStaysDeadIsReplacedInItsBoardsAndInTheDirectory() {
     begin(1, 9);

@@ -177,12 +177,17 @@ public final class StateTransferReceiver {
   }
 
   private void requestAfterSync(Transfer current, long after) {
+    afterSync(current, () -> request(current, after, false));
+  }
+
+  /** Runs the action once all that was logged so far is on disk, unless the transfer has ended. */
+  private void afterSync(Transfer current, Runnable action) {
     resources
         .log()
         .afterSync(
             () -> {
               if (current.equals(transfer)) {
-                request(current, after, false);
+                action.run();
               }
             });
   }
@@ -206,10 +211,22 @@ public final class StateTransferReceiver {
               ? Math.min(2 * current.batches, StateTransferMessage.Fetch.MAX_BATCHES)
               : Math.max(current.batches / 2, 1);
       requestAfterSync(current, position);
+    } else if (hardState.roster().contains(resources.self().server())) {
+      complete(current);
     } else {
-      end();
-      caughtUpView = current.donorView;
+      // Admitting a newcomer can raise the majority, so its disk must first prove that it works.
+      afterSync(
+          current,
+          () -> {
+            complete(current);
+            trigger.wake();
+          });
     }
+  }
+
+  private void complete(Transfer current) {
+    end();
+    caughtUpView = current.donorView;
   }
 
   /**
