@@ -34,6 +34,8 @@ final class BoardModel {
   /** The board's servers, with the likely sequencer first. */
   List<SimulatedMachine> roster = List.of();
 
+  boolean isBusy;
+
   private final ArrayDeque<Integer> cancellable = new ArrayDeque<>();
   private final BitSet confirmed = new BitSet();
   private int preferredRank;

@@ -30,7 +30,7 @@ import tessera.sim.world.EventQueue;
  * arrives in the next, so the machines are independent within a tick and can run in parallel.
  */
 final class LockstepCluster implements AutoCloseable {
-  private static final long TICK_NANOS = 250 * MICROS;
+  static final long TICK_NANOS = 250 * MICROS;
   private static final long POLL_NANOS = 40 * TICK_NANOS;
   private static final long PATIENCE_NANOS = 60 * SECONDS;
   private static final byte[] SECRET = "a secret that only simulated servers share".getBytes(UTF_8);
@@ -46,11 +46,16 @@ final class LockstepCluster implements AutoCloseable {
   private final ForkJoinPool pool;
 
   LockstepCluster(FleetTrial.Plan plan, SplittableRandom random) {
+    this(plan, ZONES, random);
+  }
+
+  LockstepCluster(FleetTrial.Plan plan, int seeds, SplittableRandom random) {
     this.pool = new ForkJoinPool(plan.threads());
     var byAddress = new HashMap<Address, SimulatedMachine>();
     for (int i = 0; i < plan.servers(); i++) {
       var machine =
-          new SimulatedMachine(config(i, plan), to -> requireNonNull(byAddress.get(to)), random);
+          new SimulatedMachine(
+              config(i, plan, seeds), to -> requireNonNull(byAddress.get(to)), random);
       machines.add(machine);
       byAddress.put(address(i), machine);
       byId.put(machine.id(), machine);
@@ -106,13 +111,13 @@ final class LockstepCluster implements AutoCloseable {
     busy.forEach(SimulatedMachine::deliver);
   }
 
-  private static NodeConfig config(int index, FleetTrial.Plan plan) {
+  private static NodeConfig config(int index, FleetTrial.Plan plan, int seeds) {
     LogSettings log = LogSettings.DEFAULT;
     return new NodeConfig(
         new ServerId("s" + (index + 1)),
         address(index),
         "zone-" + index % ZONES,
-        IntStream.range(0, ZONES).mapToObj(LockstepCluster::address).toList(),
+        IntStream.range(0, seeds).mapToObj(LockstepCluster::address).toList(),
         SECRET,
         List.of(new BerthPlanApp()),
         new LogSettings(

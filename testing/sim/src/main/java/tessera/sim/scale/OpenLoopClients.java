@@ -3,7 +3,9 @@ package tessera.sim.scale;
 import static java.util.Objects.requireNonNull;
 import static tessera.sim.world.EventQueue.MILLIS;
 
+import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -31,6 +33,12 @@ final class OpenLoopClients {
   private static final int MOVES_PERCENT = 5;
   private static final int BOOKINGS_AND_CANCELLATIONS_PERCENT = 15;
   private static final int CREW = 5;
+  private static final int BUSY_CREW = 100;
+
+  // As in the Java client's Errand.
+  private static final int PROMPT_ATTEMPTS = 2;
+  private static final long MIN_BACKOFF_NANOS = 10 * MILLIS;
+  private static final long MAX_BACKOFF_NANOS = 200 * MILLIS;
 
   /** The categories for which latency is reported. A far move goes to another port. */
   enum Kind {
@@ -42,6 +50,11 @@ final class OpenLoopClients {
   /** The latencies of the edits that were confirmed during one interval. */
   static final class Latencies {
     private final Map<Kind, LongArrayList> nanos = new TreeMap<>();
+    private final LongArrayList quietNanos = new LongArrayList();
+
+    long[] ascendingOnQuietBoards() {
+      return quietNanos.longStream().sorted().toArray();
+    }
 
     long[] ascending(Predicate<Kind> wanted) {
       return nanos.entrySet().stream()
@@ -62,11 +75,16 @@ final class OpenLoopClients {
   private final EventQueue timeline;
   private final PeakWorkload workload;
   private final RandomGenerator random;
-  private final TreeSet<Long> openNumbers = new TreeSet<>();
+  private final Map<String, TreeSet<Long>> openByClient = new HashMap<>();
+  private final Map<String, ArrayDeque<Edit>> lanes = new HashMap<>();
   private Latencies latencies = new Latencies();
   private long lastNumber;
   private long open;
   private boolean isOffering;
+  private boolean isLifelike;
+  private boolean isInOrder;
+  private double share = 1;
+  private long resends;
 
   OpenLoopClients(LockstepCluster fleet, PeakWorkload workload, RandomGenerator random) {
     this.fleet = fleet;
@@ -82,6 +100,44 @@ final class OpenLoopClients {
   void start() {
     isOffering = true;
     offer();
+  }
+
+  /**
+   * Offers a share of the load, and backs off and settles just as the Java client does.
+   *
+   * @param isInOrder whether a planner sends an edit only when the last on that board is confirmed
+   */
+  void startLifelike(double share, boolean isInOrder) {
+    this.isInOrder = isInOrder;
+    this.share = share;
+    isLifelike = true;
+    start();
+  }
+
+  long waiting() {
+    return open;
+  }
+
+  long resends() {
+    return resends;
+  }
+
+  /** How long the Java client waits after so many setbacks. */
+  static long backoffNanos(int setbacks, Answer answer, RandomGenerator random) {
+    boolean moves = movesOn(answer);
+    if (moves && setbacks < PROMPT_ATTEMPTS) {
+      return 0;
+    }
+    long spreadNanos = Math.min(MAX_BACKOFF_NANOS, MIN_BACKOFF_NANOS << Math.min(setbacks, 8));
+    return (moves ? 0 : ((Answer.Refused) answer).retryAfterMillis() * MILLIS)
+        + MILLIS
+        + random.nextLong(spreadNanos);
+  }
+
+  static boolean movesOn(Answer answer) {
+    return !(answer instanceof Answer.Refused refused)
+        || (refused.reason() != Answer.Refused.Reason.OVERLOADED
+            && refused.reason() != Answer.Refused.Reason.IN_DOUBT);
   }
 
   void stop() {
@@ -101,7 +157,8 @@ final class OpenLoopClients {
   private void offer() {
     if (isOffering) {
       edit(workload.nextEdited());
-      timeline.after(Math.round(random.nextExponential() * 1e9 / workload.rate()), this::offer);
+      double rate = workload.rate() * share;
+      timeline.after(Math.round(random.nextExponential() * 1e9 / rate), this::offer);
     }
   }
 
@@ -148,6 +205,7 @@ final class OpenLoopClients {
     private final Runnable onConfirmed;
     private final long dueNanos = timeline.nanos();
     private final String client;
+    private final TreeSet<Long> openNumbers;
 
     /**
      * This is 0 between a retryable rejection and the next attempt, and after the edit completes.
@@ -155,16 +213,26 @@ final class OpenLoopClients {
     private long n;
 
     private int attempts;
+    private int setbacks;
 
     Edit(List<Share> shares, Runnable onConfirmed) {
       this.shares = shares;
       this.decider = shares.get(0).board;
       this.onConfirmed = onConfirmed;
-      this.client = decider.name + "-" + random.nextInt(CREW);
+      this.client = decider.name + "-" + random.nextInt(decider.isBusy ? BUSY_CREW : CREW);
+      this.openNumbers =
+          openByClient.computeIfAbsent(isLifelike ? client : "", unused -> new TreeSet<>());
     }
 
     void begin() {
       open++;
+      if (isInOrder) {
+        ArrayDeque<Edit> lane = lanes.computeIfAbsent(client, unused -> new ArrayDeque<>());
+        lane.add(this);
+        if (lane.size() > 1) {
+          return;
+        }
+      }
       sendAnew();
     }
 
@@ -185,21 +253,21 @@ final class OpenLoopClients {
               HonestErrors.EPOCH_MILLIS + dueNanos / MILLIS,
               openNumbers.first() - 1,
               shares.stream().map(Share::part).toList());
-      server.post(
-          service ->
-              service.submit(
-                  request,
-                  ATTEMPT_MILLIS,
-                  server.toClient(reply -> onReply(server, request.n(), attempt, reply))));
-      // A running server would answer the client's pings, so the client keeps waiting.
-      awaitSilence(server, attempt);
+      server.submit(request, ATTEMPT_MILLIS, reply -> onReply(server, request.n(), attempt, reply));
+      // A server that runs would answer the client's pings, and so be waited for.
+      if (isLifelike && !server.servesClients()) {
+        timeline.after(
+            SILENCE_NANOS, () -> tryElsewhere(server, attempt)); // It may be back by then.
+      } else {
+        awaitSilence(server, attempt);
+      }
     }
 
     private void awaitSilence(SimulatedMachine server, int attempt) {
       timeline.after(
           SILENCE_NANOS,
           () -> {
-            if (!server.isRunning()) {
+            if (!server.servesClients()) {
               tryElsewhere(server, attempt);
             } else if (isLatest(attempt)) {
               awaitSilence(server, attempt);
@@ -214,8 +282,27 @@ final class OpenLoopClients {
     private void tryElsewhere(SimulatedMachine failed, int attempt) {
       if (isLatest(attempt)) {
         decider.moveOnFrom(failed);
+        resends++;
         send();
       }
+    }
+
+    private void onSetback(SimulatedMachine server, int attempt, Answer answer) {
+      if (!isLatest(attempt)) {
+        return;
+      }
+      if (movesOn(answer)) {
+        decider.moveOnFrom(server);
+      }
+      resends++;
+      int resting = ++attempts;
+      timeline.after(
+          backoffNanos(setbacks++, answer, random),
+          () -> {
+            if (isLatest(resting)) {
+              send();
+            }
+          });
     }
 
     private void onReply(SimulatedMachine server, long answered, int attempt, Reply reply) {
@@ -229,10 +316,18 @@ final class OpenLoopClients {
       } else if (answer instanceof Answer.Rejected rejected && rejected.isWorthRetrying()) {
         if (answered == n) {
           settle();
-          timeline.after(random.nextLong(BACKOFF_NANOS), this::sendAnew);
+          long pauseNanos =
+              isLifelike
+                  ? backoffNanos(Math.max(PROMPT_ATTEMPTS, setbacks++), answer, random)
+                  : random.nextLong(BACKOFF_NANOS);
+          timeline.after(pauseNanos, this::sendAnew);
         }
       } else if (answer instanceof Answer.Refused || answer instanceof Answer.Unknown) {
-        timeline.after(random.nextLong(BACKOFF_NANOS), () -> tryElsewhere(server, attempt));
+        if (isLifelike) {
+          onSetback(server, attempt, answer);
+        } else {
+          timeline.after(random.nextLong(BACKOFF_NANOS), () -> tryElsewhere(server, attempt));
+        }
       } else if (answered == n || !isSettled(answer)) {
         throw new Violation("true answers", "an edit of " + decider.name + " got " + answer);
       }
@@ -240,12 +335,19 @@ final class OpenLoopClients {
 
     private void confirm(Answer.Confirmed confirmed, Reply reply) {
       shares.forEach(share -> share.board.onConfirmed(seqOn(share, confirmed), n));
-      if (reply.sooner() != null && fleet.machine(reply.sooner()).isRunning()) {
+      if (reply.sooner() != null && fleet.machine(reply.sooner()).servesClients()) {
         decider.prefer(fleet.machine(reply.sooner()));
       }
       settle();
       open--;
       latencies.add(kind(), timeline.nanos() - dueNanos);
+      if (shares.size() == 1 && !decider.isBusy) {
+        latencies.quietNanos.addLong(timeline.nanos() - dueNanos);
+      }
+      ArrayDeque<Edit> lane = lanes.get(client);
+      if (lane != null && lane.remove(this) && !lane.isEmpty()) {
+        lane.element().sendAnew();
+      }
       onConfirmed.run();
     }
 

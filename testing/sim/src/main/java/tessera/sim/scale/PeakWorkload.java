@@ -67,6 +67,10 @@ final class PeakWorkload {
     return cumulativeRates[boards.size() - 1];
   }
 
+  double rateOf(int rank) {
+    return cumulativeRates[rank] - (rank == 0 ? 0 : cumulativeRates[rank - 1]);
+  }
+
   double busiestRate() {
     return cumulativeRates[0];
   }

@@ -7,12 +7,17 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
+import tessera.api.Reply;
+import tessera.api.Request;
 import tessera.api.Service;
 import tessera.base.Address;
 import tessera.base.ServerId;
 import tessera.group.GroupNode;
 import tessera.node.Node;
 import tessera.node.NodeConfig;
+import tessera.runtime.Clock;
 import tessera.runtime.Workers;
 import tessera.sim.check.HonestErrors;
 import tessera.sim.check.Violation;
@@ -37,28 +42,78 @@ final class SimulatedMachine {
   private final List<Datagram> datagrams = new ArrayList<>();
   private final List<Consumer<Service>> requests = new ArrayList<>();
   private final List<Runnable> output = new ArrayList<>();
-  private final Node node;
+  private final Function<Address, SimulatedMachine> peers;
+  private final SimulatedDisk disk;
+  private final SplittableRandom lives;
+  private Node node;
   private State state = State.RUNNING;
+  private boolean isCutOff;
+  private long bornNanos;
   private long timerNanos;
   private long received;
 
-  @SuppressWarnings("NullAway") // The callbacks are not called until the first turn.
+  /** Null while its work takes no time. */
+  private @Nullable CostedEventLoop paid;
+
+  @SuppressWarnings("NullAway") // The callbacks are first used in a turn.
   SimulatedMachine(
       NodeConfig config, Function<Address, SimulatedMachine> peers, SplittableRandom random) {
     this.config = config;
-    this.node =
-        new Node(
-            config,
-            new GroupNode(
-                config.forGroupNode(),
-                (to, bytes) -> emit(() -> peers.apply(to).onDatagram(config.advertised(), bytes)),
-                new SimulatedDisk(random.split(), diskWork::after, config.log()),
-                random.split(),
-                HonestErrors.EPOCH_MILLIS,
-                line -> {
-                  throw new Violation("no simulated fault is fatal", config.name() + ": " + line);
-                }),
-            Workers.NONE);
+    this.peers = peers;
+    this.disk = new SimulatedDisk(random.split(), diskWork::after, config.log());
+    this.node = start(random.split());
+    this.lives = new SplittableRandom(config.name().name().hashCode());
+  }
+
+  private Node start(SplittableRandom random) {
+    return new Node(
+        config,
+        new GroupNode(
+            config.forGroupNode(),
+            this::send,
+            disk,
+            random,
+            HonestErrors.EPOCH_MILLIS + bornNanos / MILLIS,
+            line -> {
+              throw new Violation("no simulated fault is fatal", config.name() + ": " + line);
+            }),
+        Workers.NONE);
+  }
+
+  /** From now on its work takes time. */
+  void pay(CostModel costs, long nanos, boolean isCold) {
+    var turns = new CostedEventLoop(this, costs, nanos, isCold);
+    datagrams.forEach(datagram -> turns.onDatagram(datagram.from, datagram.bytes));
+    requests.forEach(turns::onRequest);
+    datagrams.clear();
+    requests.clear();
+    paid = turns;
+  }
+
+  @Nullable CostedEventLoop paid() {
+    return paid;
+  }
+
+  /** Comes back from a loss of power, with a cold JVM. */
+  void restart(CostModel costs, long nanos) {
+    disk.crash();
+    while (diskWork.step(nanos)) {
+      // What was under way is void.
+    }
+    bornNanos = nanos;
+    timerNanos = nanos;
+    node = start(lives.split());
+    state = State.RUNNING;
+    pay(costs, nanos, true);
+  }
+
+  /** Those that are cut off hear each other, but neither the rest nor any client. */
+  void cutOff(boolean isCutOff) {
+    this.isCutOff = isCutOff;
+  }
+
+  boolean servesClients() {
+    return isRunning() && !isCutOff;
   }
 
   ServerId id() {
@@ -93,35 +148,90 @@ final class SimulatedMachine {
 
   /** Queues a client's request for the next turn. */
   void post(Consumer<Service> request) {
-    if (state != State.DEAD) {
+    if (state == State.DEAD || isCutOff) {
+      return;
+    }
+    if (paid != null) {
+      paid.onRequest(request);
+    } else {
       requests.add(request);
     }
   }
 
+  /** As the gateway does, it refuses a request that has spent half its time in the queue. */
+  void submit(Request request, long timeoutMillis, Consumer<Reply> client) {
+    post(
+        service -> {
+          long waitedMillis = paid == null ? 0 : paid.waitedNanos() / MILLIS;
+          if (waitedMillis > timeoutMillis / 2) {
+            var refused = new Answer.Refused(Answer.Refused.Reason.OVERLOADED, "too late", 100);
+            toClient(client).accept(new Reply(refused, null));
+          } else {
+            service.submit(request, timeoutMillis - waitedMillis, toClient(client));
+          }
+        });
+  }
+
   /** Wraps a client's callback, so that it runs between ticks. */
   <T> Consumer<T> toClient(Consumer<T> client) {
-    return value -> emit(() -> client.accept(value));
+    var connection = new CostedEventLoop.Connection();
+    return value -> {
+      if (isCutOff) {
+        return;
+      }
+      if (paid == null) {
+        emit(() -> client.accept(value));
+      } else {
+        paid.tellClient(connection, () -> emit(() -> client.accept(value)));
+      }
+    };
   }
 
   boolean hasWork(long nanos) {
     return isRunning()
         && (!datagrams.isEmpty()
             || !requests.isEmpty()
-            || Math.min(timerNanos, diskWork.nextNanos()) <= nanos);
+            || isDue(nanos)
+            || (paid != null && paid.isBusy()));
+  }
+
+  boolean isDue(long nanos) {
+    return Math.min(timerNanos, diskWork.nextNanos()) <= nanos;
   }
 
   /** Runs one turn, without touching any other machine. */
   void turn(long nanos) {
-    node.stack().advance(nanos, HonestErrors.EPOCH_MILLIS + nanos / MILLIS);
-    while (diskWork.step(nanos)) {
-      // Each step tells the node of one finished write or read.
+    if (paid != null) {
+      paid.run(nanos, nanos + LockstepCluster.TICK_NANOS);
+      return;
     }
-    datagrams.forEach(datagram -> node.stack().onDatagram(datagram.from, datagram.bytes));
-    received += datagrams.size();
+    advance(nanos);
+    finishDiskWork(nanos);
+    datagrams.forEach(datagram -> receive(datagram.from, datagram.bytes));
     datagrams.clear();
     requests.forEach(request -> request.accept(node.service()));
     requests.clear();
-    timerNanos = node.stack().endTurn();
+    endTurn();
+  }
+
+  void advance(long nanos) {
+    node.stack().advance(nanos - bornNanos, HonestErrors.EPOCH_MILLIS + nanos / MILLIS);
+  }
+
+  void finishDiskWork(long nanos) {
+    while (diskWork.step(nanos)) {
+      // Each step tells the node of one finished write or read.
+    }
+  }
+
+  void receive(Address from, byte[] bytes) {
+    node.stack().onDatagram(from, bytes);
+    received++;
+  }
+
+  void endTurn() {
+    long dueNanos = node.stack().endTurn();
+    timerNanos = dueNanos == Clock.NEVER ? dueNanos : bornNanos + dueNanos;
   }
 
   /** Delivers the last turn's datagrams and answers to their recipients. */
@@ -147,8 +257,23 @@ final class SimulatedMachine {
     output.add(effect);
   }
 
-  private void onDatagram(Address from, byte[] bytes) {
-    if (state != State.DEAD && datagrams.size() < MAX_WAITING_DATAGRAMS) {
+  private void send(Address to, byte[] bytes) {
+    Runnable arrival = () -> peers.apply(to).onDatagram(this, bytes);
+    if (paid == null) {
+      emit(arrival);
+    } else {
+      paid.send(() -> emit(arrival));
+    }
+  }
+
+  private void onDatagram(SimulatedMachine sender, byte[] bytes) {
+    Address from = sender.config.advertised();
+    if (state == State.DEAD || sender.isCutOff != isCutOff) {
+      return;
+    }
+    if (paid != null) {
+      paid.onDatagram(from, bytes);
+    } else if (datagrams.size() < MAX_WAITING_DATAGRAMS) {
       datagrams.add(new Datagram(from, bytes));
     }
   }

@@ -25,7 +25,7 @@ final class WatchChecker {
     int watch = ++watches;
     SimulatedMachine at = server;
     OptionalLong after = OptionalLong.of(seq);
-    isRefused = false;
+    isRefused = !at.servesClients();
     at.post(
         service ->
             service.watch(
@@ -36,9 +36,9 @@ final class WatchChecker {
                 at.toClient(event -> onEvent(watch, event))));
   }
 
-  /** Resumes the watch at another member if its server refused the watch or is not running. */
+  /** Goes on from where it is at another member, if its own has fallen silent. */
   void reconnectIfNeeded() {
-    if (isRefused || !server.isRunning()) {
+    if (isRefused || !server.servesClients()) {
       server = board.roster.get((board.roster.indexOf(server) + 1) % board.roster.size());
       watch();
     }
