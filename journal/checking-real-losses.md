@@ -58,3 +58,9 @@ recovered from the same damaged log, and did the same again. The checker took th
 
 The verdict on an erasure now also holds for the next one, provided that the disk was damaged before both and that the server has not begun to write
 the view since. Erasing a view before the damage, or one that was written anew after it, is still caught. `InstalledRostersTest` shows all three.
+
+## A board that the operator had deleted
+
+Seed 2023593 failed at `10ad5b4` with "accept-loss is refused for a board that works". The check was wrong. The operator had ordered that
+board's deletion 0.2 s earlier, all five replicas were erased before the survey ended, and a server that had not yet heard of the deletion
+said, truly, that no copy was left. `MistakenLoss` now excuses that answer only if the deletion was ordered and no replica remains.

@@ -62,8 +62,14 @@ final class MistakenLoss {
         .whenOver(
             order -> {
               Answer answer = order.lastAnswer();
+              // An operator's own deletion may have ended the board meanwhile. A server that has
+              // not
+              // heard of that is right to say that no copy is left.
+              boolean wasDeleted =
+                  context.deletions.include(board.group().orElseThrow())
+                      && board.replicas().isEmpty();
               require(
-                  !(answer instanceof Report.Rescue),
+                  wasDeleted || !(answer instanceof Report.Rescue),
                   "accept-loss is refused for a board that works",
                   "%s, asked to give up %s, said %s",
                   via,
