@@ -66,7 +66,7 @@ final class MistakenLoss {
               // not
               // heard of that is right to say that no copy is left.
               boolean wasDeleted =
-                  context.deletions.include(board.group().orElseThrow())
+                  board.group().filter(context.deletions::include).isPresent()
                       && board.replicas().isEmpty();
               require(
                   wasDeleted || !(answer instanceof Report.Rescue),
