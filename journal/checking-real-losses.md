@@ -64,3 +64,12 @@ the view since. Erasing a view before the damage, or one that was written anew a
 Seed 2023593 failed at `10ad5b4` with "accept-loss is refused for a board that works". The check was wrong. The operator had ordered that
 board's deletion 0.2 s earlier, all five replicas were erased before the survey ended, and a server that had not yet heard of the deletion
 said, truly, that no copy was left. `MistakenLoss` now excuses that answer only if the deletion was ordered and no replica remains.
+
+## A false alarm about two groups with equal views
+
+`InstalledRosters` blamed the newcomer F in seed 2039250, at `10ad5b4`, for erasing view 7 of group 9. We first suspected that F had retired with that view
+in its log. It had not: its old disk dated from 1.784 s, and the view was proposed at 1.982 s. But group 2 had the same servers, and had logged a view 7 with
+the same bytes just before the disk was copied. A view does not name its group, and the checker searched all of a server's bytes for it.
+
+A view now counts only inside a frame of its own group's ledger (`LoggedView`). This is stricter than before, because the same mistake let one group's
+view complete the majority of another. It also replaces the special case for copies that are set aside. `InstalledRostersTest` shows all three.

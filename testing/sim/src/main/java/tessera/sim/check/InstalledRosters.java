@@ -1,6 +1,5 @@
 package tessera.sim.check;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNullElse;
 import static tessera.sim.check.Violation.require;
 
@@ -13,7 +12,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Command;
-import tessera.base.Encoder;
 import tessera.base.ServerId;
 import tessera.group.api.GroupId;
 import tessera.group.api.Roster;
@@ -92,8 +90,7 @@ final class InstalledRosters implements Observer {
 
   @Override
   public void onSynced(ServerId server, byte[] bytes) {
-    // A view that is only in a copy that was set aside has been erased.
-    writesOf(server).add(SyncedTags.withoutServerShelf(bytes));
+    writesOf(server).add(bytes);
   }
 
   @Override
@@ -101,7 +98,7 @@ final class InstalledRosters implements Observer {
     writtenAfterDamage.forEach(
         (loss, written) -> {
           if (loss.server().equals(server)) {
-            written.add(SyncedTags.withoutServerShelf(bytes));
+            written.add(bytes);
           }
         });
   }
@@ -260,10 +257,11 @@ final class InstalledRosters implements Observer {
    * missing.
    */
   private boolean hasKeptItsWord(Holder holder, View view) {
-    return hadKeptItsWord(holder, recordOf(view), writesOf(holder.server()).size());
+    var record = new LoggedView(holder.group(), view);
+    return hadKeptItsWord(holder, record, writesOf(holder.server()).size());
   }
 
-  private boolean hadKeptItsWord(Holder holder, String record, int writesBefore) {
+  private boolean hadKeptItsWord(Holder holder, LoggedView record, int writesBefore) {
     ServerId server = holder.server();
     TreeSet<Integer> erasures = erased.getOrDefault(holder, new TreeSet<>());
     int last = lastSync(server, record, writesBefore);
@@ -289,10 +287,10 @@ final class InstalledRosters implements Observer {
   }
 
   /** Whether the disk was damaged before that erasure, and the record was not written since. */
-  private boolean hasOnlyReadSinceDamage(ServerId server, String record, int erasure) {
+  private boolean hasOnlyReadSinceDamage(ServerId server, LoggedView record, int erasure) {
     Integer loss = lossBefore(server, erasure);
     List<byte[]> written = loss == null ? null : writtenAfterDamage.get(new Loss(server, loss));
-    return written != null && written.stream().noneMatch(bytes -> holds(bytes, record));
+    return written != null && written.stream().noneMatch(record::isIn);
   }
 
   private @Nullable Integer lossBefore(ServerId server, int erasure) {
@@ -305,7 +303,8 @@ final class InstalledRosters implements Observer {
    * with nothing of the view left to erase.
    */
   private boolean wasReleased(Holder holder, View view) {
-    int last = lastSync(holder.server(), recordOf(view), writesOf(holder.server()).size());
+    var record = new LoggedView(holder.group(), view);
+    int last = lastSync(holder.server(), record, writesOf(holder.server()).size());
     Integer erasure = erased.getOrDefault(holder, new TreeSet<>()).higher(last);
     return last >= 0
         && erasure != null
@@ -313,23 +312,13 @@ final class InstalledRosters implements Observer {
         && epochsAtErasure.getOrDefault(new Erasure(holder, erasure), 0L) >= view.roster().epoch();
   }
 
-  private static String recordOf(View view) {
-    var out = new Encoder();
-    view.write(out);
-    return new String(out.toBytes(), ISO_8859_1);
-  }
-
   /** The last of the server's first so many writes that has the record, or -1. */
-  private int lastSync(ServerId server, String record, int before) {
+  private int lastSync(ServerId server, LoggedView record, int before) {
     int last = before - 1;
-    while (last >= 0 && !holds(writesOf(server).get(last), record)) {
+    while (last >= 0 && !record.isIn(writesOf(server).get(last))) {
       last--;
     }
     return last;
-  }
-
-  private static boolean holds(byte[] bytes, String record) {
-    return new String(bytes, ISO_8859_1).contains(record);
   }
 
   private static boolean areEnough(Set<ServerId> holders, View view) {

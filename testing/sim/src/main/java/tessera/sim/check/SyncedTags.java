@@ -1,9 +1,7 @@
 package tessera.sim.check;
 
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.BitSet;
-import tessera.log.Log;
 
 /**
  * The edits whose {@link Tag} one server has synced. A held edit may arrive inside a snapshot,
@@ -19,8 +17,6 @@ final class SyncedTags {
   private static final int MANIFEST_BYTES_AT = 48;
   private static final int FRAME_HEADER_BYTES = 24;
   private static final int FRAME_LENGTH_AT = 4;
-  private static final int FRAME_SHELF_AT = 14;
-  private static final int SHELF_MASK = 3;
   private static final int FRAME_FLAGS_AT = 15;
   private static final int OPENS = 0x10;
   private static final int CONTINUES = 0x40;
@@ -51,26 +47,6 @@ final class SyncedTags {
       }
       at += length;
     }
-  }
-
-  /**
-   * The batch with zeros for what the server keeps for itself, such as copies that are set aside.
-   */
-  static byte[] withoutServerShelf(byte[] bytes) {
-    if (bytes.length < BATCH_HEADER_BYTES) {
-      return bytes;
-    }
-    var batch = ByteBuffer.wrap(bytes);
-    byte[] rest = bytes.clone();
-    int at = BATCH_HEADER_BYTES + batch.getInt(MANIFEST_BYTES_AT);
-    while (hasFrameAt(batch, at)) {
-      int end = at + batch.getInt(at + FRAME_LENGTH_AT);
-      if ((bytes[at + FRAME_SHELF_AT] & SHELF_MASK) == Log.Namespace.SERVER.ordinal()) {
-        Arrays.fill(rest, at + FRAME_HEADER_BYTES, end, (byte) 0);
-      }
-      at = end;
-    }
-    return rest;
   }
 
   boolean contains(Tag edit) {

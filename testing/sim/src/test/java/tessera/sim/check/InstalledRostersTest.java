@@ -6,6 +6,7 @@ import static tessera.sim.check.HandWrittenHistory.C;
 import static tessera.sim.check.HandWrittenHistory.caughtBy;
 import static tessera.sim.check.HandWrittenHistory.copy;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tessera.base.Encoder;
@@ -13,12 +14,15 @@ import tessera.base.ServerId;
 import tessera.group.api.Configuration;
 import tessera.group.api.Roster;
 import tessera.group.api.View;
+import tessera.log.Log;
 
 /**
  * Tests the checker of installed rosters. The newcomer C completes the majority for a view, and is
  * erased before that view is delivered.
  */
 final class InstalledRostersTest {
+  private static final int GROUP = copy(C).group().number();
+  private static final int FRAME_HEADER_BYTES = 24;
   private static final Roster BEFORE = new Roster(List.of(A, B, new ServerId("D")));
   private static final View JOINT =
       new View(
@@ -52,6 +56,33 @@ final class InstalledRostersTest {
     spoil();
     sync(C);
     retire();
+    caughtBy(InstalledRosters.class, this::deliver);
+  }
+
+  /** Seed 2039250 was blamed for this. */
+  @Test
+  void itsWordStandsIfAnOldDiskHadKeptOnlyTheEqualViewOfAnotherGroup() {
+    sync(A, B, C);
+    deliver();
+    spoil();
+    checker.onSynced(C, frame(Log.Namespace.GROUP, GROUP + 1));
+
+    retire();
+  }
+
+  @Test
+  void theEqualViewOfAnotherGroupDoesNotCompleteAMajority() {
+    sync(A, B);
+    checker.onSynced(C, frame(Log.Namespace.GROUP, GROUP + 1));
+
+    caughtBy(InstalledRosters.class, this::deliver);
+  }
+
+  @Test
+  void aCopyThatWasSetAsideDoesNotCompleteAMajority() {
+    sync(A, B);
+    checker.onSynced(C, frame(Log.Namespace.SERVER, GROUP));
+
     caughtBy(InstalledRosters.class, this::deliver);
   }
 
@@ -251,9 +282,18 @@ final class InstalledRostersTest {
   }
 
   private static byte[] record() {
+    return frame(Log.Namespace.GROUP, GROUP);
+  }
+
+  /** Returns a frame of the log that holds the view. Its checksum, flags and index are zero. */
+  private static byte[] frame(Log.Namespace namespace, int ledger) {
     var out = new Encoder();
     JOINT.write(out);
-    return out.toBytes();
+    byte[] view = out.toBytes();
+    int length = FRAME_HEADER_BYTES + view.length;
+    long key = (long) ledger << 2 | namespace.ordinal();
+    var frame = ByteBuffer.allocate(length).putInt(0).putInt(length).putLong(key << Byte.SIZE);
+    return frame.putLong(0).put(view).array();
   }
 
   private void spoil() {
