@@ -1,5 +1,8 @@
 package tessera.client;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -8,26 +11,42 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import tessera.client.retry.Backoff;
 
 /**
- * One session's connections, which are opened on demand, and its requests that are waiting to
- * retry.
+ * One session's connections, which are opened on demand.
  *
  * <p>A session that has reached its connection limit uses the connections that it has, and relies
- * on servers to forward. It does not replace a silent connection with a new one. If the whole
- * cluster were slow, every session would do so, and their handshakes would keep it slow.
+ * on servers to forward. It replaces connections only at a slow pace, and backs off when it cannot
+ * connect. Otherwise every session would reconnect when the whole cluster is slow, and their
+ * handshakes would keep it slow.
  */
 final class ConnectionPool implements ServerLink.Owner {
+  /** A link to which no route has led for this long may make room for another. */
+  private static final long DISUSED_NANOS = SECONDS.toNanos(5);
+
+  /** A full session replaces at most one disused link and one failing link in this time. */
+  private static final long REPLACEMENT_GAP_NANOS = SECONDS.toNanos(5);
+
+  private static final long ALIVE_MILLIS = 1_000;
 
   final Environment environment;
   final RoutingTable routingTable;
+  final SessionRoutes routes;
+  final RetryScheduler retries;
   final Counters counters;
   final long patienceNanos;
 
   private final int maxLinks;
   private final Map<ServerHealth, ServerLink> open = new LinkedHashMap<>();
   private final Set<ServerLink> leaving = new LinkedHashSet<>();
-  private final Set<RetryingRequest> backingOff = new LinkedHashSet<>();
+
+  /** Counts the connections that could not be opened since the session's last success. */
+  private final Backoff reconnects = new Backoff();
+
+  private long nextConnectNanos;
+  private long nextDisusedReplacementNanos;
+  private long nextFailingReplacementNanos;
   private @Nullable ServerHealth pinned;
   private boolean closed;
 
@@ -40,6 +59,11 @@ final class ConnectionPool implements ServerLink.Owner {
     this.maxLinks = maxLinks;
     this.environment = environment;
     this.routingTable = routingTable;
+    this.routes = new SessionRoutes(routingTable, environment.random().nextInt(1 << 30));
+    this.retries = new RetryScheduler(environment);
+    this.nextConnectNanos = environment.nanos();
+    this.nextDisusedReplacementNanos = environment.nanos();
+    this.nextFailingReplacementNanos = environment.nanos();
     this.counters = counters;
     this.patienceNanos = patience.toNanos();
   }
@@ -52,42 +76,104 @@ final class ConnectionPool implements ServerLink.Owner {
     pinned = routingTable.named(server);
   }
 
-  ServerLink linkFor(String board) {
+  /** Returns the link to use, or null if there is none and it is too early to connect again. */
+  @Nullable ServerLink linkFor(String board) {
     long nowNanos = environment.nanos();
     ServerHealth server =
         pinned != null && !pinned.isSuspected(nowNanos)
             ? pinned
-            : routingTable.serverFor(board, nowNanos);
+            : routes.serverFor(board, nowNanos);
     ServerLink link = open.get(server);
     if (link != null) {
-      return link;
+      link.onChosen(nowNanos);
+      return link.isSilent() ? bestOpenLink(board) : link;
     }
-    if (isFull()) {
-      closeOneDisused();
+    if (mayConnect()) {
+      ServerLink replaced = isFull() ? linkToReplace(server) : null;
+      if (replaced != null || !isFull()) {
+        link = connect(server);
+        if (replaced != null) {
+          open.remove(replaced.server());
+          leaving.add(replaced);
+          // This waits for a later turn, because the link's watches will look for links too.
+          environment.schedule(0, () -> replaced.retire("the session needed another connection"));
+        }
+        return link;
+      }
     }
-    return isFull() ? bestOpenLink(board) : connect(server);
+    return open.isEmpty() ? null : bestOpenLink(board);
   }
 
   /**
-   * Stops using a server that keeps refusing, so that a session at its connection limit can try
-   * another.
+   * Returns a link to one of the board's followers if it can, which spares the sequencer the
+   * events. Watches leave half of the session's connections for edits.
    */
-  void stopUsing(ServerLink refusing) {
-    if (refusing.server().equals(pinned)) {
-      pinned = null;
+  @Nullable ServerLink linkForWatch(String board) {
+    if (pinned == null) {
+      for (ServerHealth follower : routes.followersOf(board, environment.nanos())) {
+        ServerLink link = open.get(follower);
+        if (link != null && !link.isSilent()) {
+          link.onChosen(environment.nanos());
+          return link;
+        } else if (link == null && hasRoomForWatches() && mayConnect()) {
+          return connect(follower);
+        }
+      }
     }
-    if (isFull()) {
-      close(refusing);
+    return linkFor(board);
+  }
+
+  /** Ends {@link #stayWith} if it names this server, which keeps refusing. */
+  void unpin(ServerHealth refusing) {
+    if (refusing.equals(pinned)) {
+      pinned = null;
     }
   }
 
-  private void closeOneDisused() {
+  /** Notes an answer other than {@code refused} and {@code unknown}. */
+  void onSuccess(boolean wasResend) {
+    reconnects.reset();
+    retries.onSuccess(wasResend);
+  }
+
+  private boolean hasRoomForWatches() {
+    return !isFull()
+        && open.values().stream().filter(link -> !link.isSilent()).count() < maxLinks / 2;
+  }
+
+  private boolean mayConnect() {
+    return reconnects.isPrompt() || environment.nanos() - nextConnectNanos >= 0;
+  }
+
+  /**
+   * Chooses the link that makes room for a wanted server, if any should. A disused link does, which
+   * is how a session returns to its boards' servers after a fault. Failing links do only if all are
+   * failing, since the session might otherwise never reach the majority's side of a partition.
+   */
+  private @Nullable ServerLink linkToReplace(ServerHealth wanted) {
+    long nowNanos = environment.nanos();
+    boolean isAlive = wanted.wasHeardWithin(ALIVE_MILLIS, nowNanos);
+    // While servers refuse, routes keep moving, and a link that looks disused will be wanted again.
+    boolean mayRebalance =
+        nowNanos - nextDisusedReplacementNanos >= 0
+            && open.values().stream().noneMatch(ServerLink::hasRefusedLately);
+    boolean allFail = true;
+    ServerLink failing = null;
     for (ServerLink link : open.values()) {
-      if (link.isDisused()) {
-        close(link);
-        return;
+      if (mayRebalance && link.isDisused(DISUSED_NANOS)) {
+        nextDisusedReplacementNanos = nowNanos + REPLACEMENT_GAP_NANOS;
+        return link;
+      }
+      allFail &= link.isSilent() || link.hasRefusedLately();
+      if (failing == null && (isAlive || !link.isSilent())) {
+        failing = link;
       }
     }
+    if (failing == null || !allFail || nowNanos - nextFailingReplacementNanos < 0) {
+      return null;
+    }
+    nextFailingReplacementNanos = nowNanos + REPLACEMENT_GAP_NANOS;
+    return failing;
   }
 
   private boolean isFull() {
@@ -136,28 +222,18 @@ final class ConnectionPool implements ServerLink.Owner {
   public void onLeaving(ServerLink link) {
     open.remove(link.server(), link);
     leaving.add(link);
-    routingTable.onLeaving(link.server(), environment.nanos());
+    routes.onLeaving(link.server(), environment.nanos());
   }
 
   @Override
   public void onClosed(ServerLink link) {
     open.remove(link.server(), link);
     leaving.remove(link);
-  }
-
-  void sendLater(RetryingRequest request, long delayMillis) {
-    if (delayMillis == 0 || closed) {
-      request.send();
-      return;
+    if (!link.wasGreeted()) {
+      long nowNanos = environment.nanos();
+      long delayMillis = reconnects.onFailure(nowNanos, 0, environment.random());
+      nextConnectNanos = nowNanos + MILLISECONDS.toNanos(delayMillis);
     }
-    backingOff.add(request);
-    environment.schedule(
-        delayMillis,
-        () -> {
-          if (backingOff.remove(request)) {
-            request.send();
-          }
-        });
   }
 
   /**
@@ -167,9 +243,7 @@ final class ConnectionPool implements ServerLink.Owner {
     closed = true;
     List.copyOf(open.values()).forEach(ConnectionPool::close);
     List.copyOf(leaving).forEach(ConnectionPool::close);
-    List<RetryingRequest> woken = List.copyOf(backingOff);
-    backingOff.clear();
-    woken.forEach(RetryingRequest::send);
+    retries.close();
   }
 
   private static void close(ServerLink link) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import tessera.client.retry.SendWindow;
 
 /**
  * Numbers one user's edits, and keeps those that share a board in order.
@@ -18,6 +19,9 @@ import java.util.function.Consumer;
  * the second succeeds, and after a failover a copy of the first may still be in flight through the
  * old server. An edit joins the queues of all its boards at once, so multi-board edits cannot
  * deadlock.
+ *
+ * <p>Unordered edits wait for a slot in a {@link SendWindow} instead. Each list of boards has its
+ * own window, so that a move to a board that is down does not hold up edits to its other board.
  */
 final class EditQueue {
   final String client;
@@ -26,7 +30,8 @@ final class EditQueue {
   final SeenSeqs seen;
 
   private final Map<String, ArrayDeque<EditSubmission>> queues = new HashMap<>();
-  private final ArrayDeque<EditSubmission> ready = new ArrayDeque<>();
+  private final Map<List<String>, SendWindow<EditSubmission>> windows = new HashMap<>();
+  private final ArrayDeque<Runnable> ready = new ArrayDeque<>();
   private boolean starting;
 
   /** The numbers that may yet be resent, lowest first. */
@@ -52,7 +57,31 @@ final class EditQueue {
   }
 
   void submitUnordered(Edit edit, Consumer<Outcome> done) {
-    new EditSubmission(this, edit, List.of(), done).send();
+    SendWindow<EditSubmission> window = windowOf(edit.boards());
+    window.add(new EditSubmission(this, edit, List.of(), done));
+    fill(edit.boards(), window);
+  }
+
+  void awaitSlotAgain(EditSubmission submission) {
+    SendWindow<EditSubmission> window = windowOf(submission.boards());
+    window.addAgain(submission);
+    fill(submission.boards(), window);
+  }
+
+  /** Starts the edits for which the window has room, and forgets a window that is not in use. */
+  void fill(List<String> boards, SendWindow<EditSubmission> window) {
+    for (EditSubmission next = window.poll(); next != null; next = window.poll()) {
+      EditSubmission granted = next;
+      ready.add(() -> granted.onSlotGranted(window));
+    }
+    if (window.isIdle()) {
+      windows.remove(boards);
+    }
+    startReady();
+  }
+
+  private SendWindow<EditSubmission> windowOf(List<String> boards) {
+    return windows.computeIfAbsent(boards, unused -> new SendWindow<>());
   }
 
   long nextN() {
@@ -76,16 +105,20 @@ final class EditQueue {
       if (queue.isEmpty()) {
         queues.remove(board);
       } else if (isFirstInItsQueues(queue.getFirst())) {
-        ready.add(queue.getFirst());
+        ready.add(queue.getFirst()::send);
       }
     }
     report.run();
+    startReady();
+  }
+
+  private void startReady() {
     // This is a loop instead of recursion, because thousands of edits end in a row when a session
     // closes.
     if (!starting) {
       starting = true;
       while (!ready.isEmpty()) {
-        ready.removeFirst().send();
+        ready.removeFirst().run();
       }
       starting = false;
     }

@@ -3,6 +3,8 @@ package tessera.client;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.client.retry.SendWindow;
 
 /**
  * One edit, from its first attempt to its outcome.
@@ -29,6 +31,11 @@ final class EditSubmission extends RetryingRequest {
   private long atMillis;
   private boolean inDoubt;
 
+  /** The window in which this edit holds a slot. An ordered edit needs none. */
+  private @Nullable SendWindow<EditSubmission> window;
+
+  private long sentNanos;
+
   /** For each board, a seq from before the first attempt, at which a history search can start. */
   private final long[] seqsBefore;
 
@@ -46,12 +53,51 @@ final class EditSubmission extends RetryingRequest {
     return orderedBoards;
   }
 
-  private List<String> boards() {
+  List<String> boards() {
     return edit.boards();
+  }
+
+  void onSlotGranted(SendWindow<EditSubmission> granting) {
+    window = granting;
+    if (setbacks() == 0) {
+      send();
+    } else {
+      onBackoffEnded();
+    }
+  }
+
+  @Override
+  void onRetrying(ServerMessage setback) {
+    if (window != null && !window.onFailure()) {
+      window = null;
+    }
+  }
+
+  @Override
+  void onBackoffEnded() {
+    if (orderedBoards.isEmpty() && window == null) {
+      edits.awaitSlotAgain(this);
+    } else {
+      super.onBackoffEnded();
+    }
+  }
+
+  private void freeSlot(boolean isAnswered) {
+    SendWindow<EditSubmission> held = window;
+    window = null;
+    if (held != null) {
+      if (isAnswered) {
+        held.onSuccess(pool.environment.nanos() - sentNanos);
+      } else {
+        held.release();
+      }
+      edits.fill(boards(), held);
+    }
   }
 
   @Override
   public void transmit(Environment.Connection connection, long ref, long serverMillis) {
+    sentNanos = pool.environment.nanos();
     if (n == 0) {
       n = edits.nextN();
       atMillis = serverMillis;
@@ -76,7 +122,7 @@ final class EditSubmission extends RetryingRequest {
   }
 
   @Override
-  boolean shouldRetry(ServerLink link, ServerMessage setback) {
+  boolean shouldRetry(ServerMessage setback) {
     // A refusal says nothing about earlier attempts, so it never clears the doubt.
     inDoubt |= setback.status.equals("unknown");
     return inDoubt || hasPatience();
@@ -84,6 +130,9 @@ final class EditSubmission extends RetryingRequest {
 
   @Override
   void onOutcome(ServerLink link, ServerMessage answer) {
+    if (!answer.status.equals("invalid")) {
+      freeSlot(true);
+    }
     switch (answer.status) {
       case "confirmed" -> finish(new Outcome.Confirmed(n, answer.seqs));
       case "rejected" -> onRejected(answer);
@@ -96,17 +145,17 @@ final class EditSubmission extends RetryingRequest {
     if (!answer.reason.equals("held") && !answer.reason.equals("aborted")) {
       finish(new Outcome.Rejected(answer.board, answer.seq, answer.reason, answer.message));
     } else if (hasPatience()) {
-      retryAsNewEdit(answer.retryAfterMillis);
+      retryAsNewEdit(answer);
     } else {
       giveUp(answer.reason, answer.message);
     }
   }
 
-  private void retryAsNewEdit(long afterMillis) {
+  private void retryAsNewEdit(ServerMessage answer) {
     edits.settle(n);
     n = 0;
     pool.counters.retries.increment();
-    sendAfterBackoff(afterMillis);
+    sendAfterBackoff(answer);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The search never fails: it answers Unknown.
@@ -118,8 +167,8 @@ final class EditSubmission extends RetryingRequest {
     } else if (inDoubt && hasPatience()) {
       // An earlier attempt may have been valid, since the fault may lie with this server's clock
       // or the token.
-      pool.routingTable.moveOn(board, link.server(), pool.environment.nanos());
-      sendAfterBackoff(0);
+      pool.routes.moveOn(board, link.server(), pool.environment.nanos());
+      sendAfterBackoff(answer);
     } else if (hasPatience()
         && (answer.reason.equals("expired") || answer.reason.equals("malformed"))) {
       // The server's clock may have been adjusted since the link last read it.
@@ -131,7 +180,7 @@ final class EditSubmission extends RetryingRequest {
 
   private void onTimeRefreshed(long serverMillis, ServerMessage answer) {
     if (Math.abs(atMillis - serverMillis) > MAX_AHEAD_MILLIS / 2) {
-      retryAsNewEdit(0);
+      retryAsNewEdit(answer);
     } else {
       giveUp(answer.reason, answer.message);
     }
@@ -151,5 +200,6 @@ final class EditSubmission extends RetryingRequest {
       confirmed.seqs().forEach(edits.seen::raise);
     }
     edits.finish(this, () -> done.accept(outcome));
+    freeSlot(false);
   }
 }

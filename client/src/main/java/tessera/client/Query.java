@@ -39,7 +39,7 @@ final class Query extends RetryingRequest {
   }
 
   @Override
-  boolean shouldRetry(ServerLink link, ServerMessage setback) {
+  boolean shouldRetry(ServerMessage setback) {
     return hasPatience();
   }
 

@@ -1,19 +1,27 @@
 package tessera.client;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import org.jspecify.annotations.Nullable;
+import tessera.client.retry.Backoff;
+
 /** A request that is retried, failing over between servers, until it gets a final answer. */
 abstract class RetryingRequest implements ServerLink.Call {
   /** How long a server may work on one attempt before another server is tried. */
   static final long ATTEMPT_MILLIS = 2_000;
 
-  private static final int PROMPT_ATTEMPTS = 2;
-  private static final int SETBACKS_BEFORE_CLOSING = 6;
-  private static final long MIN_BACKOFF_MILLIS = 10;
-  private static final long MAX_BACKOFF_MILLIS = 200;
+  private static final int SETBACKS_BEFORE_UNPINNING = 6;
+  private static final ServerMessage NOT_CONNECTED =
+      ServerMessage.local("refused", ServerLink.UNREACHABLE, "no server accepts connections");
 
   final ConnectionPool pool;
   final String board;
   private final long startNanos;
-  private int setbacks;
+  private final Backoff backoff = new Backoff();
+  private ServerMessage lastSetback = NOT_CONNECTED;
+
+  /** Whether the attempt under way took a token from the retry budget. */
+  private boolean isResend;
 
   RetryingRequest(ConnectionPool pool, String board) {
     this.pool = pool;
@@ -26,76 +34,132 @@ abstract class RetryingRequest implements ServerLink.Call {
 
   /**
    * Handles a {@code refused} or {@code unknown} answer. Returns whether to retry; if not, {@link
-   * #giveUp} is called.
+   * #giveUp} is called. It is asked again while the request waits for the retry budget.
    */
-  abstract boolean shouldRetry(ServerLink link, ServerMessage setback);
+  abstract boolean shouldRetry(ServerMessage setback);
 
   abstract void giveUp(String reason, String message);
 
   void send() {
     if (pool.isClosed()) {
       giveUp("closed", "the session was closed");
-    } else {
-      sendOn(pool.linkFor(board));
+      return;
     }
+    ServerLink link = chooseLink();
+    if (link == null) {
+      onSetback(NOT_CONNECTED);
+    } else {
+      sendOn(link);
+    }
+  }
+
+  @Nullable ServerLink chooseLink() {
+    return pool.linkFor(board);
   }
 
   void sendOn(ServerLink link) {
     link.send(this);
   }
 
+  /** Called when the request is about to back off after a setback. */
+  void onRetrying(ServerMessage setback) {}
+
+  void onBackoffEnded() {
+    pool.retries.resendWithinBudget(this, backoff.isPrompt());
+  }
+
+  /** Sends the request with a token from the retry budget. */
+  final void resend() {
+    isResend = true;
+    send();
+  }
+
   @Override
   public final void onAnswer(ServerLink link, ServerMessage answer) {
-    boolean setback = answer.status.equals("refused") || answer.status.equals("unknown");
-    // These two reasons concern the board more than the server, and trying other servers would
-    // only add load.
-    boolean moves =
-        setback && !answer.reason.equals("overloaded") && !answer.reason.equals("in_doubt");
-    if (moves && !answer.reason.equals(ServerLink.UNREACHABLE)) {
-      link.onRefused();
-    }
-    if (moves && !pool.isClosed()) {
-      pool.routingTable.moveOn(board, link.server(), pool.environment.nanos());
-    } else if (!answer.sooner.isEmpty()) {
-      // The hint is ignored on failover, because two servers in a minority partition would
-      // recommend each other for ever.
-      pool.routingTable.prefer(board, answer.sooner);
-    }
-    if (!setback) {
-      onOutcome(link, answer);
-    } else if (!shouldRetry(link, answer)) {
-      giveUp(answer.reason, answer.message);
+    boolean wasResend = isResend;
+    isResend = false;
+    if (answer.status.equals("refused") || answer.status.equals("unknown")) {
+      reroute(link, answer);
+      onSetback(answer);
     } else {
-      pool.counters.resends.increment();
-      if (moves && setbacks < PROMPT_ATTEMPTS) {
-        setbacks++;
-        send();
-      } else {
-        if (moves
-            && setbacks > SETBACKS_BEFORE_CLOSING
-            && !answer.reason.equals(ServerLink.UNREACHABLE)) {
-          pool.stopUsing(link);
+      followHint(answer);
+      // A refused hello also ends here, and must not end the backoff of connections.
+      if (link.wasGreeted()) {
+        pool.onSuccess(wasResend);
+      }
+      onOutcome(link, answer);
+    }
+  }
+
+  private void reroute(ServerLink link, ServerMessage setback) {
+    long nowNanos = pool.environment.nanos();
+    switch (setback.reason) {
+      case "in_doubt" -> followHint(setback); // Every server would say the same.
+      case "overloaded" -> {
+        // One refusal may be a burst. After a second, another member may have more room.
+        if (setbacks() > 0) {
+          pool.routes.leaveOverloaded(board, link.server(), nowNanos);
         }
-        sendAfterBackoff(moves ? 0 : answer.retryAfterMillis);
+        followHint(setback);
+      }
+      case ServerLink.UNREACHABLE -> pool.routes.moveOn(board, link.server(), nowNanos);
+      default -> {
+        link.onRefused();
+        pool.routes.moveOn(board, link.server(), nowNanos);
+        if (setbacks() == 0) {
+          // Later hints are ignored, because two servers in a minority partition would recommend
+          // each other for ever.
+          followHint(setback);
+        } else if (setbacks() > SETBACKS_BEFORE_UNPINNING) {
+          pool.unpin(link.server());
+        }
       }
     }
   }
 
-  /**
-   * Retries with exponential backoff and jitter, so that requests that collided or failed together
-   * do not retry together.
-   */
-  final void sendAfterBackoff(long atLeastMillis) {
-    long spreadMillis = Math.min(MAX_BACKOFF_MILLIS, MIN_BACKOFF_MILLIS << Math.min(setbacks++, 8));
-    pool.sendLater(this, atLeastMillis + 1 + pool.environment.random().nextLong(spreadMillis));
+  private void followHint(ServerMessage answer) {
+    if (!answer.sooner.isEmpty()) {
+      pool.routes.prefer(board, answer.sooner, pool.environment.nanos());
+    }
+  }
+
+  private void onSetback(ServerMessage setback) {
+    if (shouldRetry(setback)) {
+      pool.counters.resends.increment();
+      onRetrying(setback);
+      sendAfterBackoff(setback);
+    } else {
+      giveUp(setback.reason, setback.message);
+    }
+  }
+
+  final void sendAfterBackoff(ServerMessage setback) {
+    lastSetback = setback;
+    long retryAfterMillis = setback.retryAfterMillis;
+    long nowNanos = pool.environment.nanos();
+    long delayMillis = backoff.onFailure(nowNanos, retryAfterMillis, pool.environment.random());
+    long patienceMillis = NANOSECONDS.toMillis(pool.patienceNanos - (nowNanos - startNanos));
+    if (hasPatience()) {
+      // The last attempt is made when the patience ends, and not up to a whole backoff later.
+      delayMillis = Math.min(delayMillis, Math.max(retryAfterMillis, patienceMillis + 1));
+    }
+    pool.retries.backOff(this, delayMillis);
+  }
+
+  final ServerMessage lastSetback() {
+    return lastSetback;
   }
 
   final int setbacks() {
-    return setbacks;
+    return backoff.failures();
+  }
+
+  final long failingMillis() {
+    return backoff.failingMillis(pool.environment.nanos());
   }
 
   final void forgetSetbacks() {
-    setbacks = 0;
+    backoff.reset();
   }
 
   final boolean hasPatience() {

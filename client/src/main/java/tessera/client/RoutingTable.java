@@ -10,24 +10,23 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the server to ask about each board. The choice is only a hint, since any server accepts
- * any request. Threads therefore share the table without locks, and a lost update costs one
- * forwarded request.
+ * What a client knows of the cluster: its servers, each board's roster, and where a session should
+ * first ask about each board. All of this is only a hint, since any server accepts any request.
+ * Threads therefore share the table without locks, and a lost update costs one forwarded request.
  */
 final class RoutingTable {
   /** Stands for the board in requests that concern no board. */
   static final String ANY_BOARD = "";
 
-  /** Boards beyond this many share one route, through whichever server works. */
+  /** Boards beyond this many are treated as boards whose rosters are unknown. */
   private static final int MAX_ROUTES = 1 << 20;
 
   private static final long MIN_SURVEY_GAP_NANOS = SECONDS.toNanos(10);
 
-  /** The servers to try for a board, in order, and the one currently preferred. */
+  /** A board's roster, which is empty if it is unknown, and the server last recommended for it. */
   private static final class Route {
     final List<ServerHealth> roster;
     volatile ServerHealth preferred;
@@ -42,19 +41,34 @@ final class RoutingTable {
   private final Map<String, Route> routes = new ConcurrentHashMap<>();
   private final AtomicLong nextSurveyNanos;
   private volatile Map<String, ServerHealth> byName = Map.of();
-  private volatile Route anywhere;
+  private volatile List<ServerHealth> all;
   private volatile boolean stale = true;
 
   RoutingTable(List<URI> seeds, long nowNanos) {
     this.nextSurveyNanos = new AtomicLong(nowNanos);
     this.seeds = seeds.stream().map(ServerHealth::new).toList();
-    this.anywhere = new Route(this.seeds, this.seeds.get(0));
+    this.all = this.seeds;
   }
 
-  ServerHealth serverFor(String board, long nowNanos) {
-    Route route = routes.getOrDefault(board, anywhere);
-    ServerHealth preferred = route.preferred;
-    return preferred.isSuspected(nowNanos) ? after(preferred, route, nowNanos) : preferred;
+  /** Returns where to start with a board. For an unknown board, {@code entry} picks a server. */
+  ServerHealth firstChoice(String board, int entry) {
+    Route route = routes.get(board);
+    List<ServerHealth> servers = all;
+    return route != null ? route.preferred : servers.get(entry % servers.size());
+  }
+
+  /** Returns the board's roster, or all servers if it is unknown. */
+  List<ServerHealth> roster(String board) {
+    Route route = routes.get(board);
+    return route == null || route.roster.isEmpty() ? all : route.roster;
+  }
+
+  /** Returns the members other than the likely sequencer, or none if the roster is unknown. */
+  List<ServerHealth> followers(String board) {
+    Route route = routes.get(board);
+    return route == null || route.roster.isEmpty()
+        ? List.of()
+        : route.roster.subList(1, route.roster.size());
   }
 
   /**
@@ -65,9 +79,12 @@ final class RoutingTable {
     boolean isNews = !server.isSuspected(nowNanos);
     server.onLeaving(nowNanos);
     if (isNews) {
-      Stream.concat(Stream.of(anywhere), routes.values().stream())
-          .filter(route -> route.preferred.equals(server))
-          .forEach(route -> route.preferred = after(server, route, nowNanos));
+      routes.forEach(
+          (board, route) -> {
+            if (route.preferred.equals(server)) {
+              route.preferred = after(server, board, nowNanos);
+            }
+          });
     }
   }
 
@@ -76,31 +93,21 @@ final class RoutingTable {
   }
 
   boolean holds(ServerHealth server, String board) {
-    return routes.getOrDefault(board, anywhere).roster.contains(server);
+    return roster(board).contains(server);
   }
 
-  /**
-   * Switches the board to its next server. When many requests fail together, it switches only once.
-   */
-  void moveOn(String board, ServerHealth failed, long nowNanos) {
-    Route route = routes.getOrDefault(board, anywhere);
-    ServerHealth preferred = route.preferred;
-    if (preferred.equals(failed) || preferred.isSuspected(nowNanos)) {
-      route.preferred = after(failed, route, nowNanos);
-    }
-  }
-
-  /** Follows an answer's {@code try}. */
-  void prefer(String board, String name) {
-    ServerHealth server = byName.get(name);
+  /** Records an answer's {@code try}, for the sessions that have yet to use the board. */
+  void recommend(String board, ServerHealth server) {
     Route route = routes.get(board);
-    if (server == null) {
-      stale = true;
-    } else if (route != null) {
+    if (route != null) {
       route.preferred = server;
-    } else if (routes.size() < MAX_ROUTES && !board.equals(ANY_BOARD)) {
-      routes.put(board, new Route(anywhere.roster, server));
+    } else if (routes.size() < MAX_ROUTES) {
+      routes.put(board, new Route(List.of(), server));
     }
+  }
+
+  void markStale() {
+    stale = true;
   }
 
   /**
@@ -119,7 +126,7 @@ final class RoutingTable {
     var byUrl = new LinkedHashMap<URI, ServerHealth>();
     seeds.forEach(seed -> byUrl.put(seed.url(), seed));
     var known = new HashMap<URI, ServerHealth>();
-    anywhere.roster.forEach(server -> known.put(server.url(), server));
+    all.forEach(server -> known.put(server.url(), server));
     var named = new HashMap<String, ServerHealth>();
     placement
         .servers()
@@ -130,7 +137,7 @@ final class RoutingTable {
                   byUrl.computeIfAbsent(url, u -> known.getOrDefault(u, new ServerHealth(u))));
             });
     byName = named;
-    anywhere = new Route(List.copyOf(byUrl.values()), anywhere.preferred);
+    all = List.copyOf(byUrl.values());
     placement
         .rosters()
         .forEach(
@@ -144,17 +151,14 @@ final class RoutingTable {
     stale = named.isEmpty();
   }
 
-  private ServerHealth after(ServerHealth failed, Route route, long nowNanos) {
-    ServerHealth next = nextUnsuspected(failed, route.roster, nowNanos);
-    if (next == null) {
-      stale = true;
-      next = nextUnsuspected(failed, anywhere.roster, nowNanos);
-    }
-    List<ServerHealth> all = anywhere.roster;
-    return next != null ? next : all.get((all.indexOf(failed) + 1) % all.size());
+  /** Returns the next server on the board's roster, and skips suspected ones if it can. */
+  ServerHealth after(ServerHealth failed, String board, long nowNanos) {
+    List<ServerHealth> roster = roster(board);
+    ServerHealth next = nextUnsuspected(failed, roster, nowNanos);
+    return next != null ? next : roster.get((roster.indexOf(failed) + 1) % roster.size());
   }
 
-  private static @Nullable ServerHealth nextUnsuspected(
+  static @Nullable ServerHealth nextUnsuspected(
       ServerHealth from, List<ServerHealth> ring, long nowNanos) {
     int start = ring.indexOf(from);
     for (int step = 1; step <= ring.size(); step++) {

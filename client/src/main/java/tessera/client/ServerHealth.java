@@ -1,5 +1,6 @@
 package tessera.client;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.net.URI;
@@ -12,7 +13,11 @@ final class ServerHealth {
   /** A suspicion that nobody renews lapses, so that a restarted server is tried again. */
   private static final long SUSPICION_NANOS = SECONDS.toNanos(2);
 
+  private static final long HEARD_RESOLUTION_NANOS = MILLISECONDS.toNanos(10);
+
   private final URI url;
+  private volatile boolean heard;
+  private volatile long heardAtNanos;
   private volatile boolean suspected;
   private volatile long suspectedAtNanos;
   private volatile boolean leaving;
@@ -38,12 +43,21 @@ final class ServerHealth {
     suspected = true;
   }
 
-  void onHeard() {
+  void onHeard(long nowNanos) {
     // Every thread runs this for every message, so avoid a write that would invalidate the cache
     // line.
     if (suspected && !leaving) {
       suspected = false;
     }
+    if (!heard || nowNanos - heardAtNanos > HEARD_RESOLUTION_NANOS) {
+      heardAtNanos = nowNanos;
+      heard = true;
+    }
+  }
+
+  /** Whether any of the client's connections has heard from the server in the given time. */
+  boolean wasHeardWithin(long millis, long nowNanos) {
+    return heard && nowNanos - heardAtNanos < MILLISECONDS.toNanos(millis);
   }
 
   boolean isSuspected(long nowNanos) {

@@ -25,12 +25,15 @@ final class ServerLink implements Environment.Listener {
   private static final int IDLE_TICKS = 10;
 
   private static final int SILENT_TICKS = 4;
+
+  /** A server that other connections still hear is late and not dead, so it gets this long. */
+  private static final int LATE_TICKS = 12;
+
   private static final int DEAD_TICKS = 200;
 
   /** Servers answer within 5 s. One that does not, and yet answers pings, is stuck. */
   private static final int OVERDUE_TICKS = 140;
 
-  private static final long DISUSED_NANOS = SECONDS.toNanos(10);
   private static final long AVOID_NANOS = SECONDS.toNanos(5);
   private static final long IGNORED_REF = 0;
   private static final Logger LOG = LoggerFactory.getLogger(ServerLink.class);
@@ -78,7 +81,8 @@ final class ServerLink implements Environment.Listener {
   private boolean closed;
 
   private boolean ticking;
-  private long idleSinceNanos;
+  private boolean silent;
+  private long chosenNanos;
   private long avoidUntilNanos;
   private long ticks;
   private int quietTicks;
@@ -91,6 +95,7 @@ final class ServerLink implements Environment.Listener {
     this.environment = environment;
     this.owner = owner;
     this.avoidUntilNanos = environment.nanos();
+    this.chosenNanos = environment.nanos();
     this.connection = environment.connect(server.url(), this);
   }
 
@@ -99,7 +104,11 @@ final class ServerLink implements Environment.Listener {
   }
 
   boolean isSilent() {
-    return pingedTicks >= SILENT_TICKS;
+    return silent;
+  }
+
+  boolean wasGreeted() {
+    return greeted;
   }
 
   void onRefused() {
@@ -114,8 +123,23 @@ final class ServerLink implements Environment.Listener {
     return environment.nanos() - avoidUntilNanos < 0;
   }
 
-  boolean isDisused() {
-    return !ticking && environment.nanos() - idleSinceNanos > DISUSED_NANOS;
+  /** Notes that a route led here, as opposed to a request that came for want of a better link. */
+  void onChosen(long nowNanos) {
+    chosenNanos = nowNanos;
+  }
+
+  /** Whether the link has no watches, and no route has led here for the given time. */
+  boolean isDisused(long forNanos) {
+    return feeds.isEmpty() && environment.nanos() - chosenNanos > forNanos;
+  }
+
+  /** Moves the watches elsewhere, and closes the link once its requests have their answers. */
+  void retire(String why) {
+    leaving = true;
+    loseFeeds(noAnswer(why));
+    if (!closed && (calls.isEmpty() || silent)) {
+      close(noAnswer(why));
+    }
   }
 
   private boolean isIdle() {
@@ -152,7 +176,8 @@ final class ServerLink implements Environment.Listener {
     }
     quietTicks = 0;
     pingedTicks = -1;
-    server.onHeard();
+    silent = false;
+    server.onHeard(environment.nanos());
     if (message.timeMillis != 0) {
       serverMinusLocalMillis = message.timeMillis - NANOSECONDS.toMillis(environment.nanos());
     }
@@ -161,9 +186,8 @@ final class ServerLink implements Environment.Listener {
       if (feed != null) {
         feed.onEvent(message);
       } else if (message.type.equals("leaving")) {
-        leaving = true;
         owner.onLeaving(this);
-        loseFeeds(noAnswer("it is stopping"));
+        retire("it is stopping");
       }
     } else if (message.ref == HELLO_REF) {
       onHello(message);
@@ -262,7 +286,9 @@ final class ServerLink implements Environment.Listener {
     if (pingedTicks >= 0) {
       awaitPong();
     } else if (isIdle()) {
-      idleSinceNanos = environment.nanos();
+      if (leaving) {
+        close(noAnswer("it is no longer used"));
+      }
       return;
     } else if (isOverdue()) {
       onClosed("it answers pings, but not requests");
@@ -276,8 +302,14 @@ final class ServerLink implements Environment.Listener {
   private void awaitPong() {
     if (++pingedTicks >= DEAD_TICKS) {
       onClosed("silent for too long");
-    } else if (isSilent()) {
-      server.suspect(environment.nanos());
+    } else if (pingedTicks >= SILENT_TICKS) {
+      long nowNanos = environment.nanos();
+      if (!server.wasHeardWithin(SILENT_TICKS * TICK_MILLIS, nowNanos)) {
+        server.suspect(nowNanos);
+      } else if (pingedTicks < LATE_TICKS && !silent) {
+        return;
+      }
+      silent = true;
       abandon(noAnswer("silent"));
     }
   }

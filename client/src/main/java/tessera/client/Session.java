@@ -66,8 +66,9 @@ public final class Session implements AutoCloseable {
   }
 
   /**
-   * Like {@link #edit}, but sent at once, so that any number can be in flight on one board. It may
-   * be applied before or after any of the session's edits that have no outcome yet.
+   * Like {@link #edit}, but many can be in flight on one board, within a window that adapts to the
+   * board's answers. It may be applied before or after any of the session's edits that have no
+   * outcome yet.
    */
   public CompletableFuture<Outcome> editUnordered(Edit edit) {
     return submit(edit, false);

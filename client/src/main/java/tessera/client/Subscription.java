@@ -20,6 +20,9 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
   /** Fewer failures than this are an ordinary failover, which the watcher is not told about. */
   private static final int SETBACKS_BEFORE_STALL = 6;
 
+  /** A watch that waits for the retry budget fails less often, so time also counts. */
+  private static final long MILLIS_BEFORE_STALL = 2_000;
+
   private static final long PROBE_GAP_MILLIS = 1_000;
   private static final String NO_HOLDS = "[]";
   private static final Logger LOG = LoggerFactory.getLogger(Subscription.class);
@@ -35,6 +38,9 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
   private boolean stalled;
   private boolean probing;
   private boolean ended;
+
+  /** Whether to use the board's route, which finds the majority, instead of any follower. */
+  private boolean followsRoute;
 
   Subscription(
       ConnectionPool pool,
@@ -61,6 +67,18 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
   }
 
   @Override
+  @Nullable ServerLink chooseLink() {
+    return followsRoute ? pool.linkFor(board) : pool.linkForWatch(board);
+  }
+
+  @Override
+  void send() {
+    if (!ended) {
+      super.send();
+    }
+  }
+
+  @Override
   void sendOn(ServerLink next) {
     if (!ended) {
       leave();
@@ -82,6 +100,7 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
       giveUp(answer.reason, answer.message);
     } else {
       forgetSetbacks();
+      followsRoute = false;
       from.attach(board, this);
       // The new server reports long-lived holds, but not the end of one that only the old server
       // reported.
@@ -92,12 +111,18 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
   }
 
   @Override
-  boolean shouldRetry(ServerLink from, ServerMessage setback) {
-    leave();
-    if (setbacks() >= SETBACKS_BEFORE_STALL && !pool.isClosed()) {
+  boolean shouldRetry(ServerMessage setback) {
+    boolean isLong = setbacks() >= SETBACKS_BEFORE_STALL || failingMillis() > MILLIS_BEFORE_STALL;
+    if (isLong && !ended && !pool.isClosed()) {
       stall(setback.reason);
     }
-    return true;
+    return !ended;
+  }
+
+  @Override
+  void onRetrying(ServerMessage setback) {
+    leave();
+    followsRoute |= !setback.reason.equals(ServerLink.UNREACHABLE);
   }
 
   @Override
@@ -180,6 +205,7 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
           .whenComplete(
               (found, failure) -> {
                 if (failure == null && stalled) {
+                  followsRoute = true;
                   send();
                   revive();
                 }

@@ -150,9 +150,9 @@ public final class TesseraClient implements AutoCloseable {
     return session;
   }
 
-  /** Returns the server that a board's next edit would go to, which is its last known sequencer. */
+  /** Returns the server to which a new session would send a board's first edit. */
   public URI route(String board) {
-    return routingTable.serverFor(board, System.nanoTime()).url();
+    return new SessionRoutes(routingTable, 0).serverFor(board, System.nanoTime()).url();
   }
 
   public Counters counters() {

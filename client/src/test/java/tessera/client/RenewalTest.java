@@ -11,7 +11,7 @@ final class RenewalTest {
 
   @BeforeEach
   void grantAMinute() {
-    world.server("s1").helloAnswer = grantedUntil(60_000);
+    world.servers.forEach(server -> server.helloAnswer = grantedUntil(60_000));
   }
 
   @Test
@@ -29,7 +29,7 @@ final class RenewalTest {
 
     world.pass(300_000);
     assertThat(world.requests).isEmpty();
-    assertThat(world.server("s1").sockets).hasSize(1);
+    assertThat(world.servers.stream().flatMap(server -> server.sockets.stream())).hasSize(1);
   }
 
   @Test

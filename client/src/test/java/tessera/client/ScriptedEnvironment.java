@@ -48,6 +48,7 @@ final class ScriptedEnvironment implements Environment {
   final class Socket implements Connection {
     final FakeServer server;
     final Listener listener;
+    boolean stuck;
 
     Socket(FakeServer server, Listener listener) {
       this.server = server;
@@ -82,7 +83,7 @@ final class ScriptedEnvironment implements Environment {
     public void close() {}
 
     void answerUnlessPaused(long ref, String fields) {
-      if (!server.paused) {
+      if (!server.paused && !stuck) {
         say(
             "'type':'answer','ref':"
                 + ref
@@ -145,6 +146,8 @@ final class ScriptedEnvironment implements Environment {
   private final RandomGenerator random = new SplittableRandom(1);
   long clockErrorMillis;
   private long timersSet;
+  private final RoutingTable routingTable;
+  private final int maxConnections;
 
   ScriptedEnvironment() {
     this(3);
@@ -153,7 +156,8 @@ final class ScriptedEnvironment implements Environment {
   ScriptedEnvironment(int maxConnections) {
     var urls = new LinkedHashMap<String, URI>();
     servers.forEach(server -> urls.put(server.name, URI.create("http://" + server.name + ":1")));
-    var routingTable = new RoutingTable(List.copyOf(urls.values()), 0);
+    this.maxConnections = maxConnections;
+    routingTable = new RoutingTable(List.copyOf(urls.values()), 0);
     routingTable.learn(
         new Placement(
             urls,
@@ -161,17 +165,21 @@ final class ScriptedEnvironment implements Environment {
                 "east", List.of("s1", "s2", "s3"),
                 "north", List.of("s2", "s3", "s1"),
                 "south", List.of("s3", "s1", "s2"))));
+    session = openSession();
+  }
+
+  /** Opens another session of the same client. */
+  Session openSession() {
     Session.Owner owner =
         task -> {
           task.run();
           return true;
         };
-    session =
-        new Session(
-            "me",
-            owner,
-            new ConnectionPool(this, routingTable, new Counters(), PATIENCE, maxConnections),
-            closed -> {});
+    return new Session(
+        "me",
+        owner,
+        new ConnectionPool(this, routingTable, new Counters(), PATIENCE, maxConnections),
+        closed -> {});
   }
 
   FakeServer server(String name) {

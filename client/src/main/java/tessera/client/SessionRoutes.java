@@ -1,0 +1,126 @@
+package tessera.client;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the server that one session asks about each board.
+ *
+ * <p>A route starts from the shared {@link RoutingTable}, and then follows only this session's
+ * answers. Servers can thus spread the sessions of a busy board over its members, and one refusal
+ * does not move every session of a process at once.
+ */
+final class SessionRoutes {
+  /** Beyond this many routes, the one that was used least recently is forgotten. */
+  private static final int MAX_ROUTES = 1 << 14;
+
+  /** A session spreads the boards whose rosters it does not know over this many servers. */
+  private static final int ENTRY_SERVERS = 8;
+
+  /** For this long, hints do not lead a board back to the overloaded server that it left. */
+  private static final long AVOID_NANOS = SECONDS.toNanos(2);
+
+  private static final class Route {
+    ServerHealth server;
+    @Nullable ServerHealth overloaded;
+    long overloadedAtNanos;
+
+    Route(ServerHealth server) {
+      this.server = server;
+    }
+  }
+
+  private final RoutingTable table;
+  private final Map<String, Route> routes = new LinkedHashMap<>(4, 0.75f, true);
+
+  /** A random number that makes different sessions choose differently. */
+  private final int offset;
+
+  SessionRoutes(RoutingTable table, int offset) {
+    this.table = table;
+    this.offset = offset;
+  }
+
+  ServerHealth serverFor(String board, long nowNanos) {
+    Route route = routeOf(board);
+    if (route.server.isSuspected(nowNanos)) {
+      ServerHealth next = RoutingTable.nextUnsuspected(route.server, table.roster(board), nowNanos);
+      if (next != null) {
+        route.server = next;
+      } else if (!board.equals(RoutingTable.ANY_BOARD)) {
+        // The route stays on the roster, so that the board returns there after an outage.
+        table.markStale();
+        return serverFor(RoutingTable.ANY_BOARD, nowNanos);
+      }
+    }
+    return route.server;
+  }
+
+  /** Returns the board's followers that seem to be up, in this session's order of preference. */
+  List<ServerHealth> followersOf(String board, long nowNanos) {
+    var followers = new ArrayList<>(table.followers(board));
+    followers.removeIf(server -> server.isSuspected(nowNanos));
+    Collections.rotate(followers, offset);
+    return followers;
+  }
+
+  /** Switches the board to its next server. Requests that fail together switch it only once. */
+  void moveOn(String board, ServerHealth failed, long nowNanos) {
+    Route route = routeOf(board);
+    if (route.server.equals(failed)) {
+      route.server = table.after(failed, board, nowNanos);
+    } else if (route.server.isSuspected(nowNanos) && !board.equals(RoutingTable.ANY_BOARD)) {
+      moveOn(RoutingTable.ANY_BOARD, failed, nowNanos);
+    }
+  }
+
+  void leaveOverloaded(String board, ServerHealth overloaded, long nowNanos) {
+    moveOn(board, overloaded, nowNanos);
+    Route route = routeOf(board);
+    route.overloaded = overloaded;
+    route.overloadedAtNanos = nowNanos;
+  }
+
+  /** Follows an answer's {@code try}. */
+  void prefer(String board, String name, long nowNanos) {
+    ServerHealth server = table.named(name);
+    if (server == null) {
+      table.markStale();
+    } else if (!server.isSuspected(nowNanos) && !board.equals(RoutingTable.ANY_BOARD)) {
+      Route route = routeOf(board);
+      if (!server.equals(route.overloaded) || nowNanos - route.overloadedAtNanos > AVOID_NANOS) {
+        route.server = server;
+        table.recommend(board, server);
+      }
+    }
+  }
+
+  void onLeaving(ServerHealth server, long nowNanos) {
+    table.onLeaving(server, nowNanos);
+    routes.forEach(
+        (board, route) -> {
+          if (route.server.equals(server)) {
+            route.server = table.after(server, board, nowNanos);
+          }
+        });
+  }
+
+  private Route routeOf(String board) {
+    Route route = routes.get(board);
+    if (route == null) {
+      if (routes.size() >= MAX_ROUTES) {
+        routes.remove(routes.keySet().iterator().next());
+      }
+      int entry = offset + Math.floorMod(board.hashCode(), ENTRY_SERVERS);
+      route = new Route(table.firstChoice(board, entry));
+      routes.put(board, route);
+    }
+    return route;
+  }
+}

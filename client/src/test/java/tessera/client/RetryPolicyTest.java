@@ -1,0 +1,267 @@
+package tessera.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import tessera.client.ScriptedEnvironment.Request;
+
+/** Tests how much a session sends, and to whom, when servers are late, refusing or gone. */
+final class RetryPolicyTest {
+  private static final Edit EAST = Edit.on("east", "[1]");
+
+  private final ScriptedEnvironment world = new ScriptedEnvironment();
+  private final Session session = world.session;
+
+  @Test
+  void theServersDelayIsHonouredWhateverTheReason() {
+    var unused = session.edit(EAST);
+    world.next().answer("'status':'refused','reason':'catching_up','retryAfterMs':700");
+    long refusedAt = world.millis;
+
+    world.next();
+
+    assertThat(world.millis - refusedAt).isBetween(700L, 750L);
+  }
+
+  @Test
+  void aLongOutageIsProbedByOneEditEveryFewSeconds() {
+    var outcomes = unordered(1_000);
+    world.pass(5);
+    assertThat(world.requests).hasSize(8);
+    takeAll().forEach(request -> request.fail("unknown", "no_outcome"));
+
+    assertThat(refuseFor(10_000)).isLessThan(25);
+    assertThat(refuseFor(20_000)).isBetween(6, 14);
+
+    world.next().confirm("east", 1);
+    int roundTrips = 0;
+    for (world.pass(2); !world.requests.isEmpty(); world.pass(2), roundTrips++) {
+      takeAll().forEach(request -> request.confirm("east", 1));
+    }
+    assertThat(roundTrips).isLessThan(12);
+    assertThat(outcomes).allMatch(outcome -> outcome.getNow(null) instanceof Outcome.Confirmed);
+  }
+
+  @Test
+  void aShortOutageIsProlongedByAThirdAtMost() {
+    var unused = session.edit(EAST);
+
+    refuseFor(2_000);
+    world.next();
+
+    assertThat(world.millis).isLessThan(2_700);
+  }
+
+  @Test
+  void aBacklogStaysInTheClientWhileAnswersAreSlow() {
+    unordered(1_000);
+
+    for (int round = 0; round < 10; round++) {
+      world.pass(300);
+      assertThat(world.requests).hasSize(8);
+      takeAll().forEach(request -> request.confirm("east", 1));
+    }
+  }
+
+  @Test
+  void aMoveThatCannotProceedHoldsUpNoEditOfItsFirstBoard() {
+    var unused = session.editUnordered(EAST.and("north", "[2]"));
+    world.next().fail("refused", "in_doubt");
+
+    unordered(3);
+
+    assertThat(world.requests).hasSize(3);
+  }
+
+  @Test
+  void failedResendsAreHeldToAFloorAndRequestsStillEndOnTime() {
+    var reads = Stream.generate(() -> session.read("east")).limit(500).toList();
+
+    int resends = refuseFor(ScriptedEnvironment.PATIENCE.toMillis() + 500) - reads.size();
+
+    assertThat(resends).isBetween(150, 210);
+    assertThat(reads).allMatch(CompletableFuture::isCompletedExceptionally);
+  }
+
+  @Test
+  void resendsThatSucceedDoNotExhaustTheBudget() {
+    var reads = Stream.generate(() -> session.read("east")).limit(2_000).toList();
+    world.pass(5);
+    world.requests.clear();
+
+    world.server("s1").kill();
+    for (int roundTrip = 0; roundTrip < 15; roundTrip++) {
+      world.pass(2);
+      takeAll().forEach(request -> request.answer("'board':'east','seq':1"));
+    }
+
+    assertThat(reads).allMatch(read -> read.isDone() && !read.isCompletedExceptionally());
+  }
+
+  @Test
+  void closingEndsTheEditsThatWaitForTheWindowOrTheBudget() {
+    var outcomes = new ArrayList<>(unordered(20_000));
+    for (int board = 0; board < 200; board++) {
+      outcomes.add(session.editUnordered(Edit.on("b" + board, "[1]")));
+    }
+    refuseFor(1_000);
+
+    session.close();
+
+    assertThat(outcomes).allMatch(CompletableFuture::isDone);
+  }
+
+  @Test
+  void reconnectingBacksOff() {
+    world.servers.forEach(ScriptedEnvironment.FakeServer::kill);
+
+    for (int i = 0; i < 3_000; i++) {
+      var unused = session.read("east");
+      world.pass(10);
+    }
+
+    assertThat(connections(world)).isLessThan(80);
+  }
+
+  @Test
+  void aFullSessionKeepsItsConnectionsWhileEveryServerRefuses() {
+    var full = new ScriptedEnvironment(2);
+    var unused = full.session.edit(EAST);
+
+    while (full.millis < 20_000) {
+      full.next().fail("refused", "no_majority");
+    }
+
+    assertThat(connections(full)).isLessThanOrEqualTo(2 + 4);
+  }
+
+  @Test
+  void aFullSessionReturnsToItsBoardsServerAfterAFault() {
+    var full = new ScriptedEnvironment(2);
+    full.server("s1").kill();
+    var unused = full.session.edit(Edit.on("south", "[1]"));
+    full.next().confirm("south", 1);
+    String server = "";
+
+    for (int i = 0; i < 100; i++) {
+      unused = full.session.edit(EAST);
+      Request request = full.next();
+      server = request.server();
+      request.answer("'status':'confirmed','seqs':{'east':1},'try':'s1'");
+      full.server("s1").down = false;
+      full.pass(60);
+    }
+
+    assertThat(server).isEqualTo("s1");
+  }
+
+  @Test
+  void aLatePingResendsNothingWhileOtherSessionsHearTheServer() {
+    var late = session.edit(EAST);
+    Request request = world.next();
+    var unused = world.openSession().edit(EAST);
+    world.next();
+
+    request.socket().stuck = true;
+    world.pass(500);
+    request.confirm("east", 1);
+
+    assertThat(world.requests).isEmpty();
+    assertThat(late).isCompleted();
+  }
+
+  @Test
+  void aConnectionThatAloneIsSilentIsLeftWithinASecond() {
+    var unused = session.edit(EAST);
+    Request request = world.next();
+    unused = world.openSession().edit(EAST);
+    world.next();
+
+    request.socket().stuck = true;
+
+    assertThat(world.next().server()).isEqualTo("s2");
+    assertThat(world.millis).isLessThan(1_000);
+  }
+
+  @Test
+  void aHintMovesOnlyTheSessionThatGotIt() {
+    Session other = world.openSession();
+    var unused = other.edit(EAST);
+    world.next().confirm("east", 1);
+    unused = session.edit(EAST);
+    world.next().answer("'status':'confirmed','seqs':{'east':2},'try':'s3'");
+
+    unused = other.edit(EAST);
+
+    assertThat(world.next().server()).isEqualTo("s1");
+  }
+
+  @Test
+  void aSessionLeavesAServerThatStaysOverloadedAndIsNotSentStraightBack() {
+    var unused = session.edit(EAST);
+    world.next().fail("refused", "overloaded");
+    world.next().fail("refused", "overloaded");
+
+    Request third = world.next();
+    third.answer("'status':'confirmed','seqs':{'east':1},'try':'s1'");
+    unused = session.edit(EAST);
+
+    assertThat(third.server()).isEqualTo("s2");
+    assertThat(world.next().server()).isEqualTo("s2");
+  }
+
+  @Test
+  void watchesAreSpreadOverTheFollowers() {
+    var servers = new HashSet<String>();
+
+    for (int i = 0; i < 20; i++) {
+      world.openSession().watch("east", event -> {});
+      Request watch = world.next();
+      watch.answer("'status':'ok'");
+      servers.add(watch.server());
+    }
+
+    assertThat(servers).containsExactlyInAnyOrder("s2", "s3");
+  }
+
+  @Test
+  void newBoardsAreMadeThroughManyServers() {
+    for (int board = 0; board < 20; board++) {
+      var unused = session.createBoard("b" + board, new BoardSpec("json", 3, "{}"));
+    }
+    world.pass(5);
+
+    assertThat(world.requests.stream().map(Request::server).distinct()).hasSize(3);
+  }
+
+  private List<CompletableFuture<Outcome>> unordered(int count) {
+    return Stream.generate(() -> session.editUnordered(EAST)).limit(count).toList();
+  }
+
+  private List<Request> takeAll() {
+    List<Request> all = List.copyOf(world.requests);
+    world.requests.clear();
+    return all;
+  }
+
+  /** Refuses every request for the given time, and returns how many there were. */
+  private int refuseFor(long millis) {
+    int count = 0;
+    for (long until = world.millis + millis; world.millis < until; world.pass(1)) {
+      for (Request request : takeAll()) {
+        request.fail("refused", "no_majority");
+        count++;
+      }
+    }
+    return count;
+  }
+
+  private static int connections(ScriptedEnvironment of) {
+    return of.servers.stream().mapToInt(server -> server.sockets.size()).sum();
+  }
+}
