@@ -225,6 +225,63 @@ describe("resending", () => {
   });
 });
 
+describe("retries", () => {
+  test("wait for `retryAfterMs`, whatever the reason", async () => {
+    script("refused", "served");
+    cluster.tamper = (it) => (it.status === "refused" ? { ...it, retryAfterMs: 700 } : it);
+    const edit = north.edit(book(AURORA));
+    await world.run(690);
+    expect(cluster.requests("edit")).toHaveLength(1);
+    await world.run(100);
+    expect(edit.state.status).toBe("confirmed");
+  });
+
+  test("back off to seconds", async () => {
+    cluster.fate = () => "refused";
+    north.edit(book(AURORA));
+    await world.run(10_000);
+    cluster.received.length = 0;
+    await world.run(15_000);
+    expect(cluster.requests("edit").length).toBeLessThanOrEqual(10);
+  });
+
+  test("that fail are held to a budget, and those that succeed are not", async () => {
+    cluster.fate = () => "refused";
+    const edits = Array.from({ length: 100 }, (_, i) => {
+      cluster.create(`b${i}`, berthPlan, { berths: ["B1"], cranes: ["C1"], calls: {} });
+      return ines.edit({ board: `b${i}`, ops: [book(AURORA)] });
+    });
+    await world.run(10_000);
+    expect(cluster.requests("edit").length).toBeLessThanOrEqual(100 + 50 + 5 * 10);
+
+    script();
+    await world.run(3_500);
+    expect(new Set(edits.map((edit) => edit.state.status))).toEqual(new Set(["confirmed"]));
+  });
+
+  test("share one backoff for reconnecting", async () => {
+    for (let i = 0; i < 30; i++) {
+      cluster.create(`b${i}`, berthPlan, { berths: [], cranes: [], calls: {} });
+      await open(ines, `b${i}`);
+    }
+    setAll("dead");
+    await world.run(20_000);
+    const dial = vi.spyOn(cluster, "accept");
+    await world.run(60_000);
+    expect(dial.mock.calls.length).toBeLessThan(130);
+  });
+
+  test("leave a server that stays overloaded", async () => {
+    cluster.sequencer = "s1";
+    cluster.fate = ({ server }) => (server === "s1" ? "refused" : "served");
+    cluster.tamper = (it) => (it.status === "refused" ? { ...it, reason: "overloaded" } : it);
+    await outcomeOf(north.edit(book(AURORA)));
+    await outcomeOf(north.edit(cancel(shown(north))));
+    const atFirst = cluster.requests("edit").map((edit) => edit.server === "s1");
+    expect(atFirst).toEqual([true, true, false, false]);
+  });
+});
+
 describe("a server that is about to stop", () => {
   test("answers what it has, while watches and later edits go elsewhere", async () => {
     cluster.fate = () => {

@@ -32,29 +32,6 @@ export interface SocketListener {
   onClosed(): void;
 }
 
-const MIN_BACKOFF_MILLIS = 10;
-const MAX_BACKOFF_MILLIS = 500;
-
-/** The first retries are prompt: the likely cause is a failover, which waiting would prolong. */
-const PROMPT_ATTEMPTS = 2;
-
 export function sleep(environment: Environment, millis: number): Promise<void> {
   return new Promise((wake) => environment.after(millis, wake));
-}
-
-/** Exponential backoff with jitter, so that clients that failed together do not retry together. */
-export class Backoff {
-  readonly #environment: Environment;
-  #failures = 0;
-
-  constructor(environment: Environment) {
-    this.#environment = environment;
-  }
-
-  async pause(atLeastMillis = 0): Promise<void> {
-    const spread = Math.min(MAX_BACKOFF_MILLIS, MIN_BACKOFF_MILLIS * 2 ** this.#failures);
-    if (this.#failures++ >= PROMPT_ATTEMPTS || atLeastMillis > 0) {
-      await sleep(this.#environment, atLeastMillis + spread * this.#environment.random());
-    }
-  }
 }

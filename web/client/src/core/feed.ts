@@ -1,6 +1,7 @@
-import { Backoff, sleep } from "./environment.ts";
-import { type Fleet, waitBefore } from "./fleet.ts";
+import { sleep } from "./environment.ts";
+import type { Fleet } from "./fleet.ts";
 import type { Link } from "./link.ts";
+import type { Retries } from "./retry.ts";
 import { type Denial, type Event, isRetryable, type Ok, type Snapshot } from "./wire.ts";
 
 /** A shorter outage is probably a failover, which is not worth showing to the user. */
@@ -42,7 +43,7 @@ export class Feed {
 
   async run(): Promise<void> {
     const { environment } = this.#fleet;
-    let backoff = new Backoff(environment);
+    let retries = this.#fleet.retries();
     let lostAt = environment.now();
     let reloads = 0;
     while (!this.#closed) {
@@ -51,12 +52,13 @@ export class Feed {
       if ("after" in position) {
         reloads = 0;
         why = await this.#watch(position.after, () => {
-          backoff = new Backoff(environment);
+          retries.onAnswer(true);
+          retries = this.#fleet.retries();
           lostAt = Number.NaN;
         });
         if (Number.isNaN(lostAt)) lostAt = environment.now();
       } else {
-        why = await this.#load(position.atLeast);
+        why = await this.#load(position.atLeast, retries);
         // If even a snapshot fails its hash check, an immediate retry would only flood the server.
         if (why === undefined && "atLeast" in this.#owner.position()) {
           await sleep(environment, Math.min(100 * 2 ** reloads++, MAX_RELOAD_GAP_MILLIS));
@@ -65,7 +67,7 @@ export class Feed {
       if (why === undefined || this.#closed) continue;
       if (!isRetryable(why)) return this.#owner.onFailed(why);
       if (environment.now() - lostAt >= STALL_AFTER_MILLIS) this.#stall(why.reason);
-      await backoff.pause(waitBefore(why));
+      await retries.pause(why.retryAfterMs);
     }
   }
 
@@ -82,9 +84,13 @@ export class Feed {
   /**
    * Uses a default read, since a watch's own snapshot could be older than what the user has seen.
    */
-  async #load(atLeast: number): Promise<Denial | undefined> {
+  async #load(atLeast: number, retries: Retries): Promise<Denial | undefined> {
     const board = this.#board;
-    const answer = await this.#fleet.ask<Ok<Snapshot>>(board, { type: "read", board, atLeast });
+    const answer = await this.#fleet.ask<Ok<Snapshot>>(
+      board,
+      { type: "read", board, atLeast },
+      retries,
+    );
     if (answer.status !== "ok") return answer;
     if (!this.#closed) this.#owner.onEvent({ ...answer, type: "snapshot", board });
     return undefined;
@@ -137,14 +143,17 @@ export class Feed {
   /** Routes the board to the majority partition, which alone can answer a default read. */
   async #probe(): Promise<void> {
     const board = this.#board;
+    const retries = this.#fleet.retries();
     this.#probing = true;
     while (this.stalled !== undefined && !this.#closed) {
-      const answer = await this.#fleet.ask<Ok<object>>(board, { type: "read", board });
+      const answer = await this.#fleet.ask<Ok<object>>(board, { type: "read", board }, retries);
       if (answer.status === "ok" && this.stalled !== undefined) {
         this.restart();
         this.#revive();
       } else {
-        await sleep(this.#fleet.environment, PROBE_GAP_MILLIS);
+        await retries.pause(
+          Math.max(PROBE_GAP_MILLIS, (isRetryable(answer) && answer.retryAfterMs) || 0),
+        );
       }
     }
     this.#probing = false;

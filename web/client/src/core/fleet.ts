@@ -1,12 +1,15 @@
 import type { Connection, Server } from "./api.ts";
 import type { Credentials } from "./credentials.ts";
-import { Backoff, type Environment } from "./environment.ts";
+import type { Environment } from "./environment.ts";
 import { Link, type LinkOwner } from "./link.ts";
+import { Backoff, Retries, RetryBudget } from "./retry.ts";
 import { Signal } from "./signal.ts";
 import { type Answer, type Denial, isRetryable, type Ok, type Request } from "./wire.ts";
 
 /** How long a failed server is avoided, as long as there is an alternative. */
 const AVOID_MILLIS = 5_000;
+/** How long hints do not lead back to a server that a board left because it was overloaded. */
+const AVOID_OVERLOADED_MILLIS = 2_000;
 const REDISCOVER_MILLIS = 60_000;
 /** Beyond this many links, a hint to open another is ignored. */
 const MAX_HINTED_LINKS = 16;
@@ -50,6 +53,10 @@ export class Fleet implements LinkOwner {
   readonly #hints = new Map<string, Known>();
   /** Links that are waiting for their last answers. New requests to the same URL get a new link. */
   readonly #leaving = new Set<Link>();
+  readonly #budget: RetryBudget;
+  /** Counts the links that have closed since a server last accepted a hello. */
+  #reconnects: Backoff;
+  #nextDialAt = Number.NEGATIVE_INFINITY;
   #serverMinusLocalMillis: number | undefined;
   #discoveredAt = Number.NEGATIVE_INFINITY;
 
@@ -58,6 +65,8 @@ export class Fleet implements LinkOwner {
     this.environment = environment;
     this.settings = settings;
     this.#credentials = credentials;
+    this.#budget = new RetryBudget(environment);
+    this.#reconnects = new Backoff(environment);
     for (const url of settings.servers) this.#add(url, url.replace(/\/+$/, ""));
     this.connection = new Signal(environment, () => ({
       servers: this.#known().flatMap((it) => (it.link?.health === "ready" ? [it.server] : [])),
@@ -87,26 +96,37 @@ export class Fleet implements LinkOwner {
     return this.#linkTo(route && !this.#isAvoided(route) ? route : this.#best(this.#known()));
   }
 
+  /** Returns the retry state for one request. */
+  retries(deadline?: number): Retries {
+    const isConnected = () => this.#known().some((it) => it.link?.health === "ready");
+    const notBefore = () => (isConnected() ? Number.NEGATIVE_INFINITY : this.#nextDialAt);
+    return new Retries(this.environment, this.#budget, notBefore, deadline);
+  }
+
   /** Makes one attempt, and uses the answer to route the board's next request. */
   async ask<Success extends { status: string }>(
     board: string,
     request: Request,
+    retries: Retries,
   ): Promise<Answer<Success>> {
     if (this.closed) return CLOSED;
     const link = this.linkFor(board);
     const answer = await link.ask<Success>(request);
+    if (answer.status === "refused" && retries.failures > 0)
+      this.#leaveIfOverloaded(board, link, answer as Denial);
     this.heed(board, link, answer);
+    retries.onAnswer(!isRetryable(answer));
     return answer;
   }
 
   /** Retries until an answer is final or `patienceMs` has passed. Use it for reads only. */
   async askWithRetries<Fields>(board: string, request: Request): Promise<Answer<Ok<Fields>>> {
     const deadline = this.environment.now() + this.settings.patienceMs;
-    const backoff = new Backoff(this.environment);
+    const retries = this.retries(deadline);
     for (;;) {
-      const answer = await this.ask<Ok<Fields>>(board, request);
+      const answer = await this.ask<Ok<Fields>>(board, request, retries);
       if (!isRetryable(answer) || this.closed || this.environment.now() > deadline) return answer;
-      await backoff.pause(waitBefore(answer));
+      await retries.pause(answer.retryAfterMs);
     }
   }
 
@@ -133,6 +153,17 @@ export class Fleet implements LinkOwner {
     this.#routes.set(board, ring.find((it) => !this.#isAvoided(it)) ?? this.#best(ring));
   }
 
+  /** One refusal may be a burst. After a second, another server may have more room. */
+  #leaveIfOverloaded(board: string, link: Link, why: Denial): void {
+    const known = this.#byUrl.get(link.server.url);
+    if (why.reason !== "overloaded" || known === undefined) return;
+    known.avoidedUntil = Math.max(
+      known.avoidedUntil,
+      this.environment.now() + AVOID_OVERLOADED_MILLIS,
+    );
+    this.moveOn(board, link);
+  }
+
   async fetch(path: string, init: RequestInit = {}): Promise<Response> {
     const untried = this.#known();
     for (let attempt = 1; ; attempt++) {
@@ -155,12 +186,15 @@ export class Fleet implements LinkOwner {
   close(): void {
     this.closed = true;
     this.#credentials.close();
+    this.#budget.close();
     const links = [...this.#known().map((it) => it.link), ...this.#leaving];
     for (const link of links) link?.close(CLOSED.reason, CLOSED.message);
   }
 
   onHello(link: Link, token: string, answer: Answer): void {
     if (answer.status === "ok") {
+      this.#reconnects = new Backoff(this.environment);
+      this.#nextDialAt = Number.NEGATIVE_INFINITY;
       this.#credentials.onAccepted(token, this.time() ?? 0);
       void this.#discover(link);
     } else if (answer.reason === "unauthorized") {
@@ -179,6 +213,8 @@ export class Fleet implements LinkOwner {
     if (known?.link !== link) return;
     known.avoidedUntil = this.environment.now() + (link.health === "ready" ? 0 : AVOID_MILLIS);
     if (link.health === "closed" || link.health === "leaving") known.link = undefined;
+    if (link.health === "closed")
+      this.#nextDialAt = this.environment.now() + this.#reconnects.onFailure();
     this.connection.invalidate();
   }
 
@@ -235,12 +271,7 @@ export class Fleet implements LinkOwner {
   }
 }
 
-/** Whether the problem is the board's own, so that trying other servers would only add load. */
+/** Whether the problem may be the board's own, so that other servers could only add load. */
 function isBoardProblem(denial: Denial): boolean {
   return denial.reason === "overloaded" || denial.reason === "in_doubt";
-}
-
-/** Returns the retry delay. `retryAfterMs` does not apply if the retry goes to another server. */
-export function waitBefore(denial: Denial): number {
-  return isBoardProblem(denial) ? (denial.retryAfterMs ?? 0) : 0;
 }

@@ -1,6 +1,5 @@
 import type { Applied, Outcome } from "./api.ts";
-import { Backoff } from "./environment.ts";
-import { type Fleet, waitBefore } from "./fleet.ts";
+import type { Fleet } from "./fleet.ts";
 import type { LocalEdit } from "./local-edit.ts";
 import type { Name } from "./store.ts";
 import { type Denial, isRetryable, type Snapshot, type Verdict } from "./wire.ts";
@@ -32,7 +31,7 @@ export async function submit(
   const { environment } = fleet;
   const deadline = environment.now() + fleet.settings.patienceMs;
   const hasPatience = () => environment.now() < deadline;
-  const backoff = new Backoff(environment);
+  const retries = fleet.retries(deadline);
   const decider = edit.boards.toSorted()[0] ?? "";
   const boards = Object.fromEntries(edit.parts.map((part) => [part.board, part.ops]));
 
@@ -44,10 +43,10 @@ export async function submit(
     if (name === undefined) {
       const at = fleet.time();
       if (at === undefined) {
-        const answer = await fleet.ask(decider, { type: "ping" });
+        const answer = await fleet.ask(decider, { type: "ping" }, retries);
         if (!isRetryable(answer)) continue;
         if (!hasPatience()) return ended("failed", answer);
-        await backoff.pause();
+        await retries.pause();
         continue;
       }
       try {
@@ -60,7 +59,7 @@ export async function submit(
     const { client, n, at } = name;
     const settled = names.settledFor(name);
     const request = { client, n, at, settled, timeoutMs: ATTEMPT_MILLIS, boards };
-    const answer = await fleet.ask<Verdict>(decider, { type: "edit", ...request });
+    const answer = await fleet.ask<Verdict>(decider, { type: "edit", ...request }, retries);
 
     if (answer.status === "confirmed") return { status: "confirmed", seqs: answer.seqs };
     if (answer.status === "rejected") {
@@ -72,32 +71,32 @@ export async function submit(
       if (!hasPatience()) return ended("failed", answer);
       name = undefined;
       inDoubt = false;
-      await backoff.pause(answer.retryAfterMs);
+      await retries.pause(answer.retryAfterMs);
     } else if (isRetryable(answer)) {
       // A refusal says nothing about earlier attempts, so it never clears `inDoubt`.
       inDoubt ||= answer.status === "unknown";
       if (!inDoubt && !hasPatience()) return ended("failed", answer);
-      await backoff.pause(waitBefore(answer));
+      await retries.pause(answer.retryAfterMs);
     } else if (!inDoubt) {
       // The timestamp is wrong if this machine has slept, or the servers' clocks have been set,
       // since the client last received the servers' time.
       const isExpired = answer.reason === "expired";
       const mayBeAhead = answer.reason === "malformed";
       if (!(isExpired || mayBeAhead) || !hasPatience()) return ended("failed", answer);
-      await fleet.ask(decider, { type: "ping" });
+      await fleet.ask(decider, { type: "ping" }, retries);
       const isAhead = at - (fleet.time() ?? at) > MAX_AHEAD_MILLIS / 2;
       if (!isExpired && !isAhead) return ended("failed", answer);
       name = undefined;
-      await backoff.pause();
+      await retries.pause();
     } else if (answer.reason === "expired") {
       const outcome = await searchHistory(fleet, edit, name, answer);
       if (outcome !== undefined) return outcome;
-      await backoff.pause();
+      await retries.pause();
     } else {
       // An earlier attempt may have been valid: this server's clock, or the token, may be at fault.
       if (!hasPatience()) return ended("unknown", answer);
       fleet.moveOn(decider, fleet.linkFor(decider));
-      await backoff.pause();
+      await retries.pause();
     }
   }
   return undefined;
