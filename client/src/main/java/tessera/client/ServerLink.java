@@ -292,11 +292,16 @@ final class ServerLink implements Environment.Listener {
       return;
     } else if (isOverdue()) {
       onClosed("it answers pings, but not requests");
-    } else if (++quietTicks > (calls.isEmpty() ? IDLE_TICKS : 1)) {
+    } else if (++quietTicks > ticksBeforePing()) {
       pingedTicks = 0;
       connection.send("{\"type\":\"ping\",\"ref\":" + IGNORED_REF + "}");
     }
     keepTicking();
+  }
+
+  /** A link with only watches has no reason to hurry, unless another link suspects its server. */
+  private int ticksBeforePing() {
+    return calls.isEmpty() && !server.isSuspected(environment.nanos()) ? IDLE_TICKS : 1;
   }
 
   private void awaitPong() {
