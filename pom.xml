@@ -18,8 +18,8 @@
     <module>apps/berth-plan</module>
     <module>apps/json-doc</module>
     <module>core</module>
-    <module>testing/sim</module>
     <module>client</module>
+    <module>testing/sim</module>
     <module>server</module>
     <module>testing/torture</module>
     <module>bench</module>

@@ -20,6 +20,10 @@
       <artifactId>tessera-berth-plan</artifactId>
     </dependency>
     <dependency>
+      <groupId>tessera</groupId>
+      <artifactId>tessera-client</artifactId>
+    </dependency>
+    <dependency>
       <groupId>tools.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
     </dependency>

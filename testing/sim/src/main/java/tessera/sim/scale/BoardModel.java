@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.agrona.collections.LongArrayList;
 import tessera.api.Request;
 
 /**
@@ -21,6 +22,7 @@ final class BoardModel {
   /** The number of calls that are only ever amended. The same number start out cancellable. */
   private static final int PERMANENT_CALLS = 5;
 
+  private static final long UNSEEN = 0;
   private static final long EPOCH_SECONDS = 1_800_000_000;
   private static final int SLOT_SECONDS = 48 * 3_600;
 
@@ -38,19 +40,14 @@ final class BoardModel {
 
   private final ArrayDeque<Integer> cancellable = new ArrayDeque<>();
   private final BitSet confirmed = new BitSet();
+  private final LongArrayList editIdsBySeq = new LongArrayList();
   private int preferredRank;
   private int calls;
-  private long digest;
 
   BoardModel(String name, int port, int replicas) {
     this.name = name;
     this.port = port;
     this.replicas = replicas;
-  }
-
-  /** Returns an edit's contribution to a digest of the mapping from {@code seq} to edit. */
-  static long digestOf(long seq, long n) {
-    return Long.rotateLeft(seq * 0x9E3779B97F4A7C15L, 31) * (2 * n + 1);
   }
 
   SimulatedMachine preferred() {
@@ -105,10 +102,19 @@ final class BoardModel {
     return part("{\"op\":\"cancel\",\"id\":\"c" + cancellable.remove() + "\"}");
   }
 
-  void onConfirmed(long seq, long n) {
+  void onConfirmed(long seq, long editId) {
     require(!confirmed.get((int) seq), "one order", name + " confirmed two edits at one seq");
     confirmed.set((int) seq);
-    digest += digestOf(seq, n);
+    onSeen(seq, editId);
+  }
+
+  /** Checks that all answers and watch events name the same edit for a {@code seq}. */
+  void onSeen(long seq, long editId) {
+    while (editIdsBySeq.size() <= seq) {
+      editIdsBySeq.addLong(UNSEEN);
+    }
+    long earlier = editIdsBySeq.setLong((int) seq, editId);
+    require(earlier == UNSEEN || earlier == editId, "one order", name + " has two edits at a seq");
   }
 
   /** Checks that a retry was confirmed at a {@code seq} that had already been confirmed. */
@@ -124,10 +130,6 @@ final class BoardModel {
     int last = confirmed.length() - 1;
     require(confirmed.cardinality() == last, "exactly once", name + " has an edit of nobody's");
     return last;
-  }
-
-  long digest() {
-    return digest;
   }
 
   private Request.Part part(String ops) {

@@ -1,16 +1,19 @@
 package tessera.sim.scale;
 
 /**
- * What work costs on a machine with one core, in nanoseconds.
+ * The CPU time that work takes on a machine with one core, in nanoseconds.
  *
- * @param packet in the kernel, for each one in or out, also for one that the socket then drops
- * @param wake for a thread that had nothing to do, which is why batches are cheaper
- * @param datagram in the protocol's thread, for each one in or out
- * @param perByte that it receives, for the parsing, logging and applying that follow
- * @param request of a client, half in the gateway and half in the protocol's thread
- * @param view for each that a replica proposes or installs
- * @param coldFactor how much dearer the JVM's work is at a start; that wears off in half a minute
- * @param socket how many datagrams the socket holds
+ * @param packet the kernel's time for each packet in or out, even if the socket then drops it
+ * @param wake the time to wake an idle thread, which is why batches are cheaper
+ * @param datagram the protocol thread's time for each datagram in or out
+ * @param perByte the time to parse, log and apply each byte that it receives
+ * @param request a client's request, half in the gateway and half in the protocol thread
+ * @param event the gateway's time to write an answer or a watch event
+ * @param sync one sync of the log
+ * @param session one handshake, with a peer or a client
+ * @param view each view that a replica proposes or installs
+ * @param coldFactor how many times slower a new JVM is; this falls to 1 in half a minute
+ * @param socket how many datagrams the socket's buffer holds
  */
 record CostModel(
     long packet,
@@ -25,7 +28,10 @@ record CostModel(
     double coldFactor,
     int socket) {
 
-  /** Fitted to one-core virtual machines with an MTU of 1,500, and then multiplied. */
+  /** With the ticks and the CPU time at both ends, this gives a round trip of about 3 ms. */
+  static final long NETWORK_DELAY_NANOS = 1_000_000;
+
+  /** Returns costs that were fitted to one-core virtual machines, multiplied by {@code times}. */
   static CostModel ofOneCore(double times, double coldFactor, int socket) {
     return new CostModel(
         (long) (times * 50_000),

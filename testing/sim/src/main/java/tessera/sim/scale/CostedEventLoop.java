@@ -13,8 +13,9 @@ import tessera.base.Address;
 import tessera.node.Node;
 
 /**
- * A machine's turns when work takes time. They follow the server's {@code ProtocolThread}, limits
- * and all, and share one core with the gateway and the kernel. Nothing leaves before a turn ends.
+ * Models the server's {@code ProtocolThread}, with the same limits, on a machine where work takes
+ * time. The thread shares one core with the gateway and the kernel. Nothing is sent before a turn
+ * ends.
  */
 final class CostedEventLoop {
   private static final int MAX_DATAGRAMS_PER_TURN = 256;
@@ -24,22 +25,27 @@ final class CostedEventLoop {
   private static final long MAX_REQUEST_NANOS_PER_TURN = 5 * MILLIS;
   private static final long COLD_NANOS = 30 * SECONDS;
 
-  /** Beyond this many the network card drops packets, at no cost. */
+  /** The network card drops packets beyond this many, which costs no CPU time. */
   private static final int MAX_PACKETS_WAITING = 2_048;
 
-  /** With a packet waiting on each of so many, further requests and answers share those. */
+  /** The packets of a new connection, other than the hello and its answer. */
+  private static final int HANDSHAKE_PACKETS = 5;
+
+  /**
+   * Once this many connections each have a packet waiting, further messages share those packets.
+   */
   private static final int CONNECTIONS = 128;
 
   private record Datagram(Address from, byte[] bytes) {}
 
   private record Call(long arrivedNanos, Consumer<Service> request) {}
 
-  /** A client's. What is written while an earlier packet waits goes with that one. */
+  /** A client's connection. A message that is written while a packet waits joins that packet. */
   static final class Connection {
     private int unsent;
   }
 
-  /** A figure of the node's, each step of which has a price. */
+  /** One of the node's counters, each increment of which costs CPU time. */
   private static final class Meter {
     final LongSupplier value;
     final long priceNanos;
@@ -102,9 +108,23 @@ final class CostedEventLoop {
     core.run(fromNanos, untilNanos, beginTurn);
   }
 
-  /** For how long the request that is being served has been in the server. */
+  /** Returns how long the request that is being served has been in the server. */
   long waitedNanos() {
     return waitedNanos;
+  }
+
+  /** Serves a new connection's TCP handshake, WebSocket upgrade and hello, in the gateway alone. */
+  void onHandshake(Runnable departure) {
+    core.kernel.add(HANDSHAKE_PACKETS * costs.packet(), () -> {});
+    answerInGateway(costs.session(), departure);
+  }
+
+  void onPing(Runnable departure) {
+    answerInGateway(costs.event(), departure);
+  }
+
+  private void answerInGateway(long nanos, Runnable departure) {
+    segment(false, () -> core.gateway.add(inJvm(nanos), () -> segment(false, departure)));
   }
 
   long dropped() {

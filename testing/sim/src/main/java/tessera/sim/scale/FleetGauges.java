@@ -2,46 +2,57 @@ package tessera.sim.scale;
 
 import static tessera.sim.world.EventQueue.SECONDS;
 
-import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.function.ToLongFunction;
-import org.jspecify.annotations.Nullable;
 
-/** What the machines have spent since the last reading, as the columns of one line. */
+/** Measures what the machines have spent between one reading and the next. */
 final class FleetGauges {
-  static final String HEADING =
-      "busy%  most   out/s  most in  seed in  dropped/s  monitored  suspicions  views";
+  /**
+   * One reading. Counts are totals for the fleet, and rates are per machine.
+   *
+   * @param seedReceivedPerSecond the datagrams that reached a seed server on average, read or not.
+   *     The seeds are the directory's members.
+   */
+  record Reading(
+      double meanCpuPercent,
+      double maxCpuPercent,
+      long ready,
+      long sent,
+      double meanSentPerSecond,
+      double maxReceivedPerSecond,
+      double seedReceivedPerSecond,
+      long dropped,
+      long suspicions,
+      long views) {}
 
   private record Counts(
-      @Nullable CostedEventLoop life,
-      long worked,
+      int restarts,
+      long workedNanos,
       long dropped,
       long sent,
       long received,
       long suspicions,
       long views) {
     static Counts of(SimulatedMachine machine) {
-      CostedEventLoop paid = machine.paid();
       return new Counts(
-          paid,
-          paid == null ? 0 : paid.workedNanos(),
-          paid == null ? 0 : paid.dropped(),
+          machine.restarts(),
+          machine.workedNanos(),
+          machine.datagramsDropped(),
           machine.metric("datagrams_sent_total"),
           machine.datagramsReceived(),
           machine.metric("suspicions_total"),
           machine.metric("views_installed_total"));
     }
 
-    @SuppressWarnings("ReferenceEquality") // A restart begins most counts anew.
     Counts since(Counts then) {
-      return life != then.life
-          ? new Counts(life, worked, dropped, sent, received - then.received, suspicions, views)
+      return restarts != then.restarts
+          ? this // A restart resets the counts.
           : new Counts(
-              life,
-              worked - then.worked,
+              restarts,
+              workedNanos - then.workedNanos,
               dropped - then.dropped,
               sent - then.sent,
               received - then.received,
@@ -51,32 +62,30 @@ final class FleetGauges {
   }
 
   private final LockstepCluster fleet;
-  private final int seeds;
   private final Map<SimulatedMachine, Counts> before = new HashMap<>();
   private long readNanos;
 
-  FleetGauges(LockstepCluster fleet, int seeds) {
+  FleetGauges(LockstepCluster fleet) {
     this.fleet = fleet;
-    this.seeds = seeds;
     this.readNanos = fleet.timeline().nanos();
     fleet.machines().forEach(machine -> before.put(machine, Counts.of(machine)));
   }
 
-  String read() {
-    double seconds = (double) (fleet.timeline().nanos() - readNanos) / SECONDS;
+  Reading read() {
+    double nanos = (double) (fleet.timeline().nanos() - readNanos);
+    double seconds = nanos / SECONDS;
     readNanos = fleet.timeline().nanos();
     List<Counts> spent = fleet.machines().stream().map(this::spentBy).toList();
-    return String.format(
-        Locale.ROOT,
-        "%5.0f %5.0f %7.0f %8.0f %8.0f %10.0f %10d %11.0f %6.0f",
-        of(spent, Counts::worked).getAverage() / seconds / 1e7,
-        of(spent, Counts::worked).getMax() / seconds / 1e7,
+    List<Counts> bySeeds = spent.subList(0, fleet.seeds().size());
+    return new Reading(
+        100 * of(spent, Counts::workedNanos).getAverage() / nanos,
+        100 * of(spent, Counts::workedNanos).getMax() / nanos,
+        fleet.running().stream().filter(one -> one.node().service().isReady()).count(),
+        of(spent, Counts::sent).getSum(),
         of(spent, Counts::sent).getAverage() / seconds,
         of(spent, Counts::received).getMax() / seconds,
-        of(spent.subList(0, seeds), counts -> counts.received + counts.dropped).getAverage()
-            / seconds,
-        of(spent, Counts::dropped).getSum() / seconds,
-        fleet.machines().stream().mapToLong(one -> one.metric("neighbours")).max().orElseThrow(),
+        of(bySeeds, counts -> counts.received + counts.dropped).getAverage() / seconds,
+        of(spent, Counts::dropped).getSum(),
         of(spent, Counts::suspicions).getSum(),
         of(spent, Counts::views).getSum());
   }
@@ -87,7 +96,7 @@ final class FleetGauges {
     return then == null ? now : now.since(then);
   }
 
-  private static DoubleSummaryStatistics of(List<Counts> all, ToLongFunction<Counts> figure) {
-    return all.stream().mapToDouble(figure::applyAsLong).summaryStatistics();
+  private static LongSummaryStatistics of(List<Counts> all, ToLongFunction<Counts> figure) {
+    return all.stream().mapToLong(figure).summaryStatistics();
   }
 }

@@ -1,6 +1,5 @@
 package tessera.sim.scale;
 
-import static tessera.sim.check.Violation.require;
 import static tessera.sim.world.EventQueue.MILLIS;
 import static tessera.sim.world.EventQueue.SECONDS;
 
@@ -8,13 +7,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
-import tessera.api.Service;
 
 /**
  * Runs one fleet at its share of the peak load through four phases: no faults, a paused server, a
@@ -66,7 +62,10 @@ final class FleetTrial {
     this.random = random;
     this.workload =
         new PeakWorkload(plan.servers, plan.boardsPerServer, plan.busiestReplicas, random.split());
-    this.clients = new OpenLoopClients(fleet, workload, random.split());
+    SplittableRandom forClients = random.split();
+    this.clients =
+        new OpenLoopClients(
+            fleet.timeline(), workload, new DirectSender(fleet, forClients), forClients);
   }
 
   /**
@@ -148,26 +147,8 @@ final class FleetTrial {
     fleet.runUntil(
         "every watcher seeing every edit",
         () -> watchers.stream().allMatch(WatchChecker::hasSeenAll));
-    fleet.runUntil("every replica applying every edit", this::areReplicasLevel);
+    ReplicaCheck.awaitAgreement(fleet, workload.boards());
     phases.forEach(TrialPhase::recordLatencies);
-  }
-
-  private boolean areReplicasLevel() {
-    Map<String, List<Service.ReplicaInfo>> byBoard =
-        fleet.running().stream()
-            .flatMap(machine -> machine.replicas().stream())
-            .collect(Collectors.groupingBy(Service.ReplicaInfo::board));
-    for (BoardModel board : workload.boards()) {
-      List<Service.ReplicaInfo> replicas = byBoard.getOrDefault(board.name, List.of());
-      require(2 * replicas.size() > board.replicas, "zones", board.name + " has lost its majority");
-      long seq = board.finalSeq();
-      if (replicas.stream().anyMatch(replica -> replica.seq() != seq)) {
-        return false;
-      }
-      long states = replicas.stream().map(Service.ReplicaInfo::hash).distinct().count();
-      require(states == 1, "one order", "the replicas of " + board.name + " differ");
-    }
-    return true;
   }
 
   private void startWatchers() {

@@ -13,11 +13,14 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import tessera.base.Address;
 import tessera.base.ServerId;
 import tessera.berthplan.BerthPlanApp;
+import tessera.client.InProcessClient;
 import tessera.control.FleetSettings;
 import tessera.group.api.GroupSettings;
 import tessera.log.LogSettings;
@@ -44,6 +47,8 @@ final class LockstepCluster implements AutoCloseable {
   private final List<SimulatedMachine> machines = new ArrayList<>();
   private final Map<ServerId, SimulatedMachine> byId = new HashMap<>();
   private final ForkJoinPool pool;
+  private final int seeds;
+  private @Nullable Throwable failedCheck;
 
   LockstepCluster(FleetTrial.Plan plan, SplittableRandom random) {
     this(plan, ZONES, random);
@@ -51,11 +56,12 @@ final class LockstepCluster implements AutoCloseable {
 
   LockstepCluster(FleetTrial.Plan plan, int seeds, SplittableRandom random) {
     this.pool = new ForkJoinPool(plan.threads());
+    this.seeds = seeds;
     var byAddress = new HashMap<Address, SimulatedMachine>();
     for (int i = 0; i < plan.servers(); i++) {
       var machine =
           new SimulatedMachine(
-              config(i, plan, seeds), to -> requireNonNull(byAddress.get(to)), random);
+              config(i, plan, seeds), to -> requireNonNull(byAddress.get(to)), random, plan.seed());
       machines.add(machine);
       byAddress.put(address(i), machine);
       byId.put(machine.id(), machine);
@@ -69,6 +75,37 @@ final class LockstepCluster implements AutoCloseable {
 
   List<SimulatedMachine> machines() {
     return machines;
+  }
+
+  List<SimulatedMachine> seeds() {
+    return machines.subList(0, seeds);
+  }
+
+  /** Returns a new Java client that knows the seeds' addresses. */
+  InProcessClient newClient(RandomGenerator random) {
+    return newClient(seeds(), random);
+  }
+
+  InProcessClient newClient(List<SimulatedMachine> known, RandomGenerator random) {
+    return new InProcessClient(
+        known.stream().map(machine -> ApiJson.urlOf(machine.id())).toList(),
+        (url, onMessage, onReset) ->
+            new ClientConnection(
+                timeline, machine(new ServerId(url.getHost())), onMessage, onReset),
+        timeline,
+        random);
+  }
+
+  /**
+   * Runs a check in one of the Java client's callbacks. The client would swallow its exception, so
+   * that is thrown at the end of the tick instead.
+   */
+  void runCheck(Runnable check) {
+    try {
+      check.run();
+    } catch (RuntimeException | AssertionError e) {
+      failedCheck = failedCheck == null ? e : failedCheck;
+    }
   }
 
   List<SimulatedMachine> running() {
@@ -108,7 +145,10 @@ final class LockstepCluster implements AutoCloseable {
     List<SimulatedMachine> busy =
         machines.stream().filter(machine -> machine.hasWork(nanos)).toList();
     busy.parallelStream().forEach(machine -> machine.turn(nanos));
-    busy.forEach(SimulatedMachine::deliver);
+    busy.forEach(machine -> machine.deliver(timeline));
+    if (failedCheck != null) {
+      throw new IllegalStateException("a check failed", failedCheck);
+    }
   }
 
   private static NodeConfig config(int index, FleetTrial.Plan plan, int seeds) {

@@ -71,6 +71,12 @@ final class PeakWorkload {
     return cumulativeRates[rank] - (rank == 0 ? 0 : cumulativeRates[rank - 1]);
   }
 
+  /** Adds edits to the busiest board, if it has fewer than the given number a second. */
+  void raiseBusiestTo(double rate) {
+    double extra = Math.max(0, rate - busiestRate());
+    Arrays.setAll(cumulativeRates, rank -> cumulativeRates[rank] + extra);
+  }
+
   double busiestRate() {
     return cumulativeRates[0];
   }

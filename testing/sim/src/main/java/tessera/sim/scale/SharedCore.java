@@ -3,7 +3,7 @@ package tessera.sim.scale;
 import java.util.ArrayDeque;
 import java.util.List;
 
-/** One core, which the threads that have work share equally. */
+/** One CPU core, which is shared equally among the threads that have work (processor sharing). */
 final class SharedCore {
   private static final class Job {
     final Runnable done;
@@ -15,7 +15,7 @@ final class SharedCore {
     }
   }
 
-  /** A thread: it does its jobs in order, and each takes effect when it has been paid for. */
+  /** A thread. It runs its jobs in order, and each takes effect once it has had its CPU time. */
   final class Worker {
     private final ArrayDeque<Job> jobs = new ArrayDeque<>();
     private long idleSinceNanos = -1;
@@ -67,7 +67,7 @@ final class SharedCore {
     return kernel.waiting() + gateway.waiting() + protocol.waiting() > 0;
   }
 
-  /** Works from one moment to another. {@code findWork} is run whenever the protocol has none. */
+  /** Simulates an interval. It calls {@code findWork} whenever the protocol thread is idle. */
   void run(long fromNanos, long untilNanos, Runnable findWork) {
     nowNanos = Math.max(nowNanos, fromNanos);
     while (nowNanos < untilNanos) {

@@ -44,25 +44,30 @@ final class SimulatedMachine {
   private final List<Runnable> output = new ArrayList<>();
   private final Function<Address, SimulatedMachine> peers;
   private final SimulatedDisk disk;
-  private final SplittableRandom lives;
+  private final SplittableRandom faultRandom;
   private Node node;
   private State state = State.RUNNING;
   private boolean isCutOff;
   private long bornNanos;
   private long timerNanos;
   private long received;
+  private int restarts;
+  private double loss;
 
-  /** Null while its work takes no time. */
-  private @Nullable CostedEventLoop paid;
+  /** This is null while the machine's work takes no time. */
+  private @Nullable CostedEventLoop eventLoop;
 
   @SuppressWarnings("NullAway") // The callbacks are first used in a turn.
   SimulatedMachine(
-      NodeConfig config, Function<Address, SimulatedMachine> peers, SplittableRandom random) {
+      NodeConfig config,
+      Function<Address, SimulatedMachine> peers,
+      SplittableRandom random,
+      long seed) {
     this.config = config;
     this.peers = peers;
     this.disk = new SimulatedDisk(random.split(), diskWork::after, config.log());
     this.node = start(random.split());
-    this.lives = new SplittableRandom(config.name().name().hashCode());
+    this.faultRandom = new SplittableRandom(seed + config.name().name().hashCode());
   }
 
   private Node start(SplittableRandom random) {
@@ -80,40 +85,61 @@ final class SimulatedMachine {
         Workers.NONE);
   }
 
-  /** From now on its work takes time. */
-  void pay(CostModel costs, long nanos, boolean isCold) {
+  /** Makes the machine's work take time from now on. */
+  void startCharging(CostModel costs, long nanos, boolean isCold) {
     var turns = new CostedEventLoop(this, costs, nanos, isCold);
     datagrams.forEach(datagram -> turns.onDatagram(datagram.from, datagram.bytes));
     requests.forEach(turns::onRequest);
     datagrams.clear();
     requests.clear();
-    paid = turns;
+    eventLoop = turns;
   }
 
-  @Nullable CostedEventLoop paid() {
-    return paid;
+  long workedNanos() {
+    return eventLoop == null ? 0 : eventLoop.workedNanos();
   }
 
-  /** Comes back from a loss of power, with a cold JVM. */
+  long datagramsDropped() {
+    return eventLoop == null ? 0 : eventLoop.dropped();
+  }
+
+  /** Returns the one-way delay to and from this machine, beyond the tick that any message takes. */
+  long networkDelayNanos() {
+    return eventLoop == null ? 0 : CostModel.NETWORK_DELAY_NANOS;
+  }
+
+  int restarts() {
+    return restarts;
+  }
+
+  /** Sets the probability that a datagram for this machine is lost. */
+  void setLoss(double loss) {
+    this.loss = loss;
+  }
+
+  /** Restarts after a loss of power, with a cold JVM and without the unsynced writes. */
   void restart(CostModel costs, long nanos) {
     disk.crash();
     while (diskWork.step(nanos)) {
-      // What was under way is void.
+      // The crash has cancelled these writes and reads.
     }
     bornNanos = nanos;
     timerNanos = nanos;
-    node = start(lives.split());
+    node = start(faultRandom.split());
     state = State.RUNNING;
-    pay(costs, nanos, true);
+    restarts++;
+    received = 0;
+    startCharging(costs, nanos, true);
   }
 
-  /** Those that are cut off hear each other, but neither the rest nor any client. */
+  /** Machines that are cut off can reach each other, but neither the rest nor any client. */
   void cutOff(boolean isCutOff) {
     this.isCutOff = isCutOff;
   }
 
-  boolean servesClients() {
-    return isRunning() && !isCutOff;
+  /** Whether clients' packets reach the machine's kernel. */
+  boolean isReachable() {
+    return state != State.DEAD && !isCutOff;
   }
 
   ServerId id() {
@@ -151,23 +177,31 @@ final class SimulatedMachine {
     if (state == State.DEAD || isCutOff) {
       return;
     }
-    if (paid != null) {
-      paid.onRequest(request);
+    if (eventLoop != null) {
+      eventLoop.onRequest(request);
     } else {
       requests.add(request);
     }
   }
 
-  /** As the gateway does, it refuses a request that has spent half its time in the queue. */
+  /** Submits a request. The callback runs between ticks. */
   void submit(Request request, long timeoutMillis, Consumer<Reply> client) {
+    submitInTurn(request, timeoutMillis, toClient(client));
+  }
+
+  /**
+   * Submits a request, whose callback runs in one of this machine's turns. As in the gateway, a
+   * request that has spent half its time in the queue is refused.
+   */
+  void submitInTurn(Request request, long timeoutMillis, Consumer<Reply> reply) {
     post(
         service -> {
-          long waitedMillis = paid == null ? 0 : paid.waitedNanos() / MILLIS;
+          long waitedMillis = eventLoop == null ? 0 : eventLoop.waitedNanos() / MILLIS;
           if (waitedMillis > timeoutMillis / 2) {
             var refused = new Answer.Refused(Answer.Refused.Reason.OVERLOADED, "too late", 100);
-            toClient(client).accept(new Reply(refused, null));
+            reply.accept(new Reply(refused, null));
           } else {
-            service.submit(request, timeoutMillis - waitedMillis, toClient(client));
+            service.submit(request, timeoutMillis - waitedMillis, reply);
           }
         });
   }
@@ -175,16 +209,32 @@ final class SimulatedMachine {
   /** Wraps a client's callback, so that it runs between ticks. */
   <T> Consumer<T> toClient(Consumer<T> client) {
     var connection = new CostedEventLoop.Connection();
-    return value -> {
-      if (isCutOff) {
-        return;
-      }
-      if (paid == null) {
-        emit(() -> client.accept(value));
-      } else {
-        paid.tellClient(connection, () -> emit(() -> client.accept(value)));
-      }
-    };
+    return value -> writeToClient(connection, () -> client.accept(value));
+  }
+
+  /** Sends a message from within a turn. Its arrival runs between ticks. */
+  void writeToClient(CostedEventLoop.Connection connection, Runnable arrival) {
+    if (eventLoop == null) {
+      emit(arrival);
+    } else {
+      eventLoop.tellClient(connection, () -> emit(arrival));
+    }
+  }
+
+  void acceptConnection(Runnable helloArrival) {
+    if (eventLoop == null) {
+      post(service -> emit(helloArrival));
+    } else {
+      eventLoop.onHandshake(() -> emit(helloArrival));
+    }
+  }
+
+  void answerPing(Runnable pongArrival) {
+    if (eventLoop == null) {
+      post(service -> emit(pongArrival));
+    } else {
+      eventLoop.onPing(() -> emit(pongArrival));
+    }
   }
 
   boolean hasWork(long nanos) {
@@ -192,7 +242,7 @@ final class SimulatedMachine {
         && (!datagrams.isEmpty()
             || !requests.isEmpty()
             || isDue(nanos)
-            || (paid != null && paid.isBusy()));
+            || (eventLoop != null && eventLoop.isBusy()));
   }
 
   boolean isDue(long nanos) {
@@ -201,8 +251,8 @@ final class SimulatedMachine {
 
   /** Runs one turn, without touching any other machine. */
   void turn(long nanos) {
-    if (paid != null) {
-      paid.run(nanos, nanos + LockstepCluster.TICK_NANOS);
+    if (eventLoop != null) {
+      eventLoop.run(nanos, nanos + LockstepCluster.TICK_NANOS);
       return;
     }
     advance(nanos);
@@ -235,8 +285,13 @@ final class SimulatedMachine {
   }
 
   /** Delivers the last turn's datagrams and answers to their recipients. */
-  void deliver() {
-    output.forEach(Runnable::run);
+  void deliver(EventQueue timeline) {
+    if (eventLoop == null) {
+      output.forEach(Runnable::run);
+    } else if (!output.isEmpty()) {
+      List<Runnable> inFlight = List.copyOf(output);
+      timeline.after(networkDelayNanos(), () -> inFlight.forEach(Runnable::run));
+    }
     output.clear();
   }
 
@@ -259,20 +314,22 @@ final class SimulatedMachine {
 
   private void send(Address to, byte[] bytes) {
     Runnable arrival = () -> peers.apply(to).onDatagram(this, bytes);
-    if (paid == null) {
+    if (eventLoop == null) {
       emit(arrival);
     } else {
-      paid.send(() -> emit(arrival));
+      eventLoop.send(() -> emit(arrival));
     }
   }
 
   private void onDatagram(SimulatedMachine sender, byte[] bytes) {
     Address from = sender.config.advertised();
-    if (state == State.DEAD || sender.isCutOff != isCutOff) {
+    if (state == State.DEAD
+        || sender.isCutOff != isCutOff
+        || (loss > 0 && faultRandom.nextDouble() < loss)) {
       return;
     }
-    if (paid != null) {
-      paid.onDatagram(from, bytes);
+    if (eventLoop != null) {
+      eventLoop.onDatagram(from, bytes);
     } else if (datagrams.size() < MAX_WAITING_DATAGRAMS) {
       datagrams.add(new Datagram(from, bytes));
     }

@@ -13,7 +13,6 @@ final class WatchChecker {
   private SimulatedMachine server;
   private int watches;
   private long seq;
-  private long digest;
   private boolean isRefused;
 
   WatchChecker(BoardModel board) {
@@ -25,7 +24,7 @@ final class WatchChecker {
     int watch = ++watches;
     SimulatedMachine at = server;
     OptionalLong after = OptionalLong.of(seq);
-    isRefused = !at.servesClients();
+    isRefused = false;
     at.post(
         service ->
             service.watch(
@@ -36,23 +35,16 @@ final class WatchChecker {
                 at.toClient(event -> onEvent(watch, event))));
   }
 
-  /** Goes on from where it is at another member, if its own has fallen silent. */
+  /** Resumes the watch at another member if its server refused the watch or is not running. */
   void reconnectIfNeeded() {
-    if (isRefused || !server.servesClients()) {
+    if (isRefused || !server.isRunning()) {
       server = board.roster.get((board.roster.indexOf(server) + 1) % board.roster.size());
       watch();
     }
   }
 
   boolean hasSeenAll() {
-    if (seq < board.finalSeq()) {
-      return false;
-    }
-    require(
-        digest == board.digest(),
-        "one order",
-        board.name + " showed other edits than it confirmed");
-    return true;
+    return seq == board.finalSeq();
   }
 
   private void onReply(int watch, Reply reply) {
@@ -62,7 +54,7 @@ final class WatchChecker {
   private void onEvent(int watch, Event event) {
     if (watch == watches && event instanceof Event.Edit edit) {
       require(edit.seq() == ++seq, "gapless watches", board.name + " skipped or repeated an edit");
-      digest += BoardModel.digestOf(seq, edit.n());
+      board.onSeen(seq, edit.n());
     }
   }
 }

@@ -1,0 +1,23 @@
+package tessera.sim.scale;
+
+/** What happens to a fleet of one-core machines. All but the last two run under the peak load. */
+enum Scene {
+  /** There is no fault. */
+  CALM,
+  /** The busiest board's sequencer loses power for good. */
+  KILL,
+  /** The busiest board's sequencer pauses for 3 s in every 6 s. */
+  PAUSE,
+  /** One datagram in a hundred is lost. */
+  LOSS,
+  /** One zone is cut off from the others and from the clients, and then reconnected. */
+  HEAL,
+  /** All machines lose power, and then restart within 5 s of each other. */
+  POWER,
+  /** The load triples, and then returns to normal. */
+  SURGE,
+  /** All servers start within 5 s, and the cluster is founded 5 s later. */
+  JOIN,
+  /** Many clients create all the boards at once. */
+  BOARDS
+}

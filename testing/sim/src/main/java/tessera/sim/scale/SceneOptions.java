@@ -1,0 +1,82 @@
+package tessera.sim.scale;
+
+import picocli.CommandLine;
+import picocli.CommandLine.Option;
+import tessera.node.NodeConfig;
+
+/** The options of {@code ./tessera simulate starved}, which fully determine a run. */
+final class SceneOptions {
+  @Option(
+      names = "--scene",
+      description = "calm, kill, pause, loss, heal, power, surge, join or boards.")
+  Scene scene = Scene.CALM;
+
+  @Option(names = "--servers", description = "The size of the fleet.")
+  int servers = 30;
+
+  @Option(names = "--load", description = "The share of Harborline's peak load per server.")
+  double load = 1;
+
+  @Option(
+      names = "--busiest-rate",
+      description = "Raises the busiest board to this many edits/s. In a full fleet it has 2000.")
+  double busiestRate;
+
+  @Option(names = "--pipelined", description = "Planners do not wait for their earlier edits.")
+  boolean pipelined;
+
+  @Option(names = "--no-watchers", description = "Leaves out the workload's watches.")
+  boolean noWatchers;
+
+  @Option(names = "--boards-each", description = "Boards per server. Fewer omits the quietest.")
+  int boardsEach = PeakWorkload.BOARDS_PER_SERVER;
+
+  @Option(names = "--idle-boards", description = "Further boards per server, which nobody edits.")
+  int idleBoards;
+
+  @Option(names = "--clients", description = "How many clients create boards, each 512 at a time.")
+  int clients = 26;
+
+  @Option(names = "--cost", description = "Multiplies the cost of all work.")
+  double cost = 1;
+
+  @Option(
+      names = "--seed-cost",
+      description =
+          "Multiplies it again on the seed servers, as if the fleet were that much larger.")
+  double seedCost = 1;
+
+  @Option(names = "--cold", description = "How many times slower a JVM is when it starts.")
+  double cold = 5;
+
+  @Option(names = "--socket", description = "How many datagrams a socket's buffer holds.")
+  int socket = 4_096;
+
+  @Option(names = "--datagram-budget", description = "Each server's, per second.")
+  int datagramBudget = NodeConfig.ONE_CORES_DATAGRAMS;
+
+  @Option(
+      names = "--fault-seconds",
+      description = "How long the pauses, the partition, the outage or the surge last.")
+  int faultSeconds = 20;
+
+  @Option(names = "--seconds", description = "How long to run after the scene's last event.")
+  int seconds = 10;
+
+  @Option(names = "--every", description = "The seconds that one line of output covers.")
+  int every = 5;
+
+  @Option(names = "--seed", description = "It decides the whole run.")
+  long seed = 1;
+
+  @Option(names = "--threads", description = "Their number does not affect the results.")
+  int threads = 4;
+
+  static SceneOptions parse(String commandLine) {
+    var options = new SceneOptions();
+    new CommandLine(options)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .parseArgs(commandLine.split(" +", -1));
+    return options;
+  }
+}

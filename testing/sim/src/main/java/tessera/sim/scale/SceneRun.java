@@ -1,0 +1,303 @@
+package tessera.sim.scale;
+
+import static tessera.sim.world.EventQueue.MILLIS;
+import static tessera.sim.world.EventQueue.SECONDS;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import tessera.api.Answer;
+import tessera.api.Request;
+import tessera.client.Counters;
+import tessera.control.FleetSettings;
+import tessera.sim.check.Violation;
+import tessera.sim.scale.SimulatedMachine.State;
+
+/**
+ * Runs one {@link Scene} on one-core machines. Setting it up costs no CPU time. At the end the load
+ * stops, every edit must be confirmed, and all watchers and replicas must agree with the answers.
+ */
+final class SceneRun {
+  private static final int SEEDS = 5;
+  private static final int BUSIEST_REPLICAS = 3;
+  private static final double BUSY_EDITS_PER_SECOND = 100;
+  private static final double LOSS = 0.01;
+  private static final int SURGE_FACTOR = 3;
+  private static final long PAUSE_NANOS = 3 * SECONDS;
+  private static final long STARTING_NANOS = 5 * SECONDS;
+  private static final long WARM_UP_NANOS = 2 * SECONDS;
+  private static final long FOUNDING_TIMEOUT_MILLIS = 5_000;
+
+  private final SceneOptions options;
+  private final LockstepCluster fleet;
+  private final SplittableRandom random;
+  private final Consumer<String> output;
+  private final PeakWorkload workload;
+  private final PlannerSessions planners;
+  private final OpenLoopClients load;
+  private final BoardCreators creators;
+  private final List<Sample> samples = new ArrayList<>();
+  private FleetGauges gauges;
+  private OpenLoopClients.Latencies latencies;
+  private int second;
+
+  private SceneRun(
+      SceneOptions options,
+      LockstepCluster fleet,
+      SplittableRandom random,
+      Consumer<String> output) {
+    this.options = options;
+    this.fleet = fleet;
+    this.random = random;
+    this.output = output;
+    this.workload =
+        new PeakWorkload(options.servers, options.boardsEach, BUSIEST_REPLICAS, random.split());
+    this.planners = new PlannerSessions(fleet, options.pipelined, random.split());
+    this.load = new OpenLoopClients(fleet.timeline(), workload, planners, random.split());
+    this.creators = new BoardCreators(fleet, workload.boards());
+    this.gauges = new FleetGauges(fleet);
+    this.latencies = load.newLatencies();
+  }
+
+  /** Runs a scene and returns its samples. It throws a {@link Violation} if a promise is broken. */
+  static List<Sample> run(SceneOptions options, Consumer<String> output) {
+    var random = new SplittableRandom(options.seed);
+    var plan =
+        new FleetTrial.Plan(
+            options.servers,
+            options.boardsEach,
+            BUSIEST_REPLICAS,
+            0,
+            options.seed,
+            options.threads,
+            FleetSettings.DEFAULT.keepers(),
+            options.datagramBudget);
+    try (var fleet = new LockstepCluster(plan, SEEDS, random.split())) {
+      var run = new SceneRun(options, fleet, random, output);
+      switch (options.scene) {
+        case JOIN -> run.joinTogether();
+        case BOARDS -> run.createBoards();
+        default -> run.runUnderLoad();
+      }
+      return run.samples;
+    }
+  }
+
+  private void joinTogether() {
+    cutPower();
+    restorePower();
+    fleet.timeline().after(2 * STARTING_NANOS, this::foundCluster);
+    startMeasuring();
+    runFor(options.seconds);
+  }
+
+  private void foundCluster() {
+    fleet
+        .machines()
+        .get(0)
+        .submit(
+            new Request.FoundCluster(),
+            FOUNDING_TIMEOUT_MILLIS,
+            reply -> {
+              Answer answer = reply.answer();
+              if (answer instanceof Answer.Refused || answer instanceof Answer.Unknown) {
+                fleet.timeline().after(100 * MILLIS, this::foundCluster);
+              } else if (!(answer instanceof Answer.Created)) {
+                throw new Violation("true answers", "founding the cluster got " + answer);
+              }
+            });
+  }
+
+  private void createBoards() {
+    new FleetSetup(fleet).foundCluster();
+    fleet.runFor(WARM_UP_NANOS);
+    startCharging(true);
+    startMeasuring();
+    creators.start(options.clients, random.split());
+    runFor(options.seconds);
+    if (creators.created() == workload.boards().size()) {
+      bookFirstCalls();
+      checkAnswers();
+    }
+  }
+
+  private void runUnderLoad() {
+    setUpBoards();
+    startCharging(false);
+    // The load rises in steps, so that the planners do not all connect at once.
+    load.setShare(options.load / 2);
+    load.start();
+    fleet.runFor(WARM_UP_NANOS / 2);
+    load.setShare(options.load);
+    fleet.runFor(WARM_UP_NANOS / 2);
+    startMeasuring();
+    if (options.scene != Scene.CALM) {
+      runFor(options.every);
+      injectFault();
+    }
+    runFor(options.seconds);
+    load.stop();
+    checkAnswers();
+  }
+
+  private void setUpBoards() {
+    workload.raiseBusiestTo(options.busiestRate);
+    List<BoardModel> edited = workload.boards();
+    for (int rank = 0; rank < edited.size(); rank++) {
+      edited.get(rank).isBusy = workload.rateOf(rank) >= BUSY_EDITS_PER_SECOND;
+    }
+    var all = new ArrayList<>(edited);
+    for (int i = 0; i < options.idleBoards * options.servers; i++) {
+      BoardModel like = edited.get(i % edited.size());
+      all.add(new BoardModel("idle-" + i, like.port, like.replicas));
+    }
+    var setup = new FleetSetup(fleet);
+    setup.foundCluster();
+    setup.makeBoards(all);
+    bookFirstCalls();
+    fleet.runFor(WARM_UP_NANOS);
+  }
+
+  private void bookFirstCalls() {
+    planners.learnPlacement();
+    if (!options.noWatchers) {
+      planners.watch(workload.boards());
+    }
+    load.bookFirstCalls();
+    fleet.runUntil("the first calls", load::areAnswered);
+  }
+
+  private void injectFault() {
+    switch (options.scene) {
+      case KILL -> {
+        output.accept("The busiest board's sequencer loses power.");
+        busiestSequencer().become(State.DEAD);
+      }
+      case PAUSE -> pauseRepeatedly(busiestSequencer());
+      case LOSS -> {
+        output.accept("The network begins to lose 1% of datagrams.");
+        fleet.machines().forEach(machine -> machine.setLoss(LOSS));
+      }
+      case HEAL -> during("A zone is cut off.", () -> cutOffZone(true), () -> cutOffZone(false));
+      case POWER -> during("All machines lose power.", this::cutPower, this::restorePower);
+      case SURGE ->
+          during(
+              "The load triples.",
+              () -> load.setShare(SURGE_FACTOR * options.load),
+              () -> load.setShare(options.load));
+      default -> throw new IllegalArgumentException(options.scene + " has no fault");
+    }
+  }
+
+  private void during(String description, Runnable begin, Runnable end) {
+    output.accept(description);
+    begin.run();
+    runFor(options.faultSeconds);
+    output.accept("The fault ends.");
+    end.run();
+  }
+
+  private void pauseRepeatedly(SimulatedMachine machine) {
+    Runnable schedulePauses =
+        () -> {
+          long lastNanos = options.faultSeconds * SECONDS - PAUSE_NANOS;
+          for (long nanos = 0; nanos <= lastNanos; nanos += 2 * PAUSE_NANOS) {
+            fleet.timeline().after(nanos, () -> machine.become(State.PAUSED));
+            fleet.timeline().after(nanos + PAUSE_NANOS, () -> machine.become(State.RUNNING));
+          }
+        };
+    during("The busiest board's sequencer pauses for 3 s in every 6 s.", schedulePauses, () -> {});
+  }
+
+  private SimulatedMachine busiestSequencer() {
+    String board = workload.boards().get(0).name;
+    return fleet.machines().stream()
+        .filter(
+            machine ->
+                machine.replicas().stream()
+                    .anyMatch(
+                        one -> one.board().equals(board) && machine.id().equals(one.sequencer())))
+        .findFirst()
+        .orElse(workload.boards().get(0).preferred());
+  }
+
+  private void cutOffZone(boolean isCutOff) {
+    fleet.machines().stream()
+        .filter(machine -> machine.zone().equals("zone-2"))
+        .forEach(machine -> machine.cutOff(isCutOff));
+  }
+
+  private void cutPower() {
+    fleet.machines().forEach(machine -> machine.become(State.DEAD));
+  }
+
+  private void restorePower() {
+    for (SimulatedMachine machine : fleet.machines()) {
+      Runnable restart = () -> machine.restart(costsOf(machine), fleet.timeline().nanos());
+      fleet.timeline().after(random.nextLong(STARTING_NANOS), restart);
+    }
+  }
+
+  private void startCharging(boolean isCold) {
+    long nanos = fleet.timeline().nanos();
+    fleet.machines().forEach(machine -> machine.startCharging(costsOf(machine), nanos, isCold));
+  }
+
+  private CostModel costsOf(SimulatedMachine machine) {
+    double factor = options.cost * (fleet.seeds().contains(machine) ? options.seedCost : 1);
+    return CostModel.ofOneCore(factor, options.cold, options.socket);
+  }
+
+  private void checkAnswers() {
+    long stoppedNanos = fleet.timeline().nanos();
+    fleet.runUntil("an answer to every edit", load::areAnswered);
+    long drainedMillis = (fleet.timeline().nanos() - stoppedNanos) / MILLIS;
+    fleet.runUntil("every watcher seeing every edit", planners::haveWatchersSeenAll);
+    ReplicaCheck.awaitAgreement(fleet, workload.boards());
+    output.accept(
+        "The last edit was confirmed "
+            + drainedMillis
+            + " ms after the load stopped. All answers, watchers and replicas agree.");
+  }
+
+  private void startMeasuring() {
+    output.accept(Sample.HEADING);
+    gauges = new FleetGauges(fleet);
+    latencies = load.newLatencies();
+  }
+
+  private void runFor(int seconds) {
+    for (int end = second + seconds; second < end; ) {
+      measure(Math.min(options.every, end - second));
+    }
+  }
+
+  private void measure(int seconds) {
+    long resends = sum(Counters::resends);
+    long connections = sum(Counters::connections);
+    long created = creators.created();
+    fleet.runFor(seconds * SECONDS);
+    second += seconds;
+    boolean isCreating = options.scene == Scene.BOARDS;
+    var sample =
+        new Sample(
+            second,
+            seconds,
+            gauges.read(),
+            isCreating ? creators.created() - created : latencies.count(),
+            isCreating ? workload.boards().size() - creators.created() : load.waiting(),
+            sum(Counters::resends) - resends,
+            sum(Counters::connections) - connections,
+            latencies);
+    latencies = load.newLatencies();
+    samples.add(sample);
+    output.accept(sample.toLine());
+  }
+
+  private long sum(ToLongFunction<Counters> counter) {
+    return counter.applyAsLong(planners.counters())
+        + creators.counters().stream().mapToLong(counter).sum();
+  }
+}
