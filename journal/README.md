@@ -42,6 +42,8 @@ system as it is now, and explains its terms.
   guesses about backing off.
 - [A failure detector that reacts within 400 ms and tolerates packet loss](liveness.md). Echoed heartbeats, fast probes,
   and damping of servers that flap.
+- [A late server is not dead, and a zone returns gently](late-is-not-dead.md). Any datagram counts as life, timeouts run only while
+  a server listens, and idle groups get the time left over.
 - [Limiting the datagram rate of a server with one core](datagram-budget.md). Fewer and fuller datagrams, at the price
   of up to 3 ms.
 

@@ -4,6 +4,7 @@
 once an echo is overdue, and suspects the peer after 375 ms. **Commit:** `ef28af0`. **Status:** partly superseded by
 [flush-storms](flush-storms.md) and [demand](demand.md): the timeout now ranges from 200 ms to 1.5 s.
 [tokens-and-steps](tokens-and-steps.md) lengthened the penalty for flapping.
+[late-is-not-dead](late-is-not-dead.md) replaced the echo as the only evidence, the interval, and the grace after a pause.
 
 **The problem.** A dead sequencer must be replaced within a few hundred milliseconds, 5% loss must
 change no view, and an idle server with dozens of neighbours must cost next to nothing.

@@ -83,7 +83,7 @@ final class OutstandingCalls {
     }
   }
 
-  /** Fails the calls to a peer that has stopped answering, become slow or restarted. */
+  /** Fails the calls to a peer that has stopped answering or restarted. */
   void onLost(ServerId peer) {
     String message = peer + " stopped answering";
     for (Call call : new ArrayList<>(openTo(peer).values())) {

@@ -115,7 +115,7 @@ public final class Router {
         rpcServer.onGone(peer);
       }
     } else if (monitoredServers.isSlow(peer)) {
-      calls.onLost(peer);
+      // Its open calls go on. Ending them would send their work to the fleet a second time.
       remoteFeeds.onLost(peer);
     }
   }

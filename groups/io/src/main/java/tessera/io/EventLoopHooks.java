@@ -11,7 +11,7 @@ public interface EventLoopHooks {
   /**
    * Is called after the datagrams and the queued tasks have been handled.
    *
-   * @param isBacklogged whether the turn has reached its limit of datagrams
+   * @param isBacklogged whether the turn stopped reading at its limit of datagrams or of time
    */
   default void afterInput(int datagrams, boolean isBacklogged) {}
 

@@ -42,8 +42,10 @@ public final class GroupServer implements Executor, AutoCloseable {
   private static final int MIN_SECRET_BYTES = 32;
   private static final int MAX_TASKS_PER_TURN = 4096;
   private static final int MAX_DATAGRAMS_PER_TURN = 256;
-  private static final int MAX_DATAGRAMS_AFTER_PAUSE = 1 << 14;
-  private static final long PAUSE_NANOS = MILLISECONDS.toNanos(20);
+
+  /** Nothing is sent while a turn reads, so a server that read for long would seem to be dead. */
+  private static final long MAX_READING_NANOS = MILLISECONDS.toNanos(10);
+
   private static final long MAX_SLEEP_NANOS = MINUTES.toNanos(1);
 
   /** One attempt to create a group lasts for a few seconds, so this keeps one going. */
@@ -145,20 +147,14 @@ public final class GroupServer implements Executor, AutoCloseable {
   public void run(EventLoopHooks hooks) {
     GroupNode node = requireNonNull(this.node, "recover comes first");
     long startNanos = System.nanoTime();
-    long nanos = 0;
     while (!stopping) {
-      long lastTurnNanos = nanos;
-      nanos = System.nanoTime() - startNanos;
-      // The process may have been stopped since it last read the socket. Its timers would then find
-      // every peer silent, though their heartbeats are waiting in the kernel.
-      boolean paused = nanos - lastTurnNanos > PAUSE_NANOS;
-      int maxDatagrams = paused ? MAX_DATAGRAMS_AFTER_PAUSE : MAX_DATAGRAMS_PER_TURN;
-
+      long nanos = System.nanoTime() - startNanos;
       node.advance(nanos, System.currentTimeMillis());
       hooks.beforeInput();
-      int datagrams = socket.receive(maxDatagrams, node::onDatagram);
+      int datagrams = socket.receive(MAX_DATAGRAMS_PER_TURN, MAX_READING_NANOS, node::onDatagram);
+      node.setBacklogged(socket.isBacklogged());
       runTasks();
-      hooks.afterInput(datagrams, datagrams == maxDatagrams);
+      hooks.afterInput(datagrams, socket.isBacklogged());
       long dueNanos = node.endTurn();
       socket.flush();
       hooks.afterOutput(nanos, System.nanoTime() - startNanos);

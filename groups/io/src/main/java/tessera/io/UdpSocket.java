@@ -30,6 +30,7 @@ final class UdpSocket implements Network, Closeable {
   private final DatagramChannel channel;
   private final Selector selector;
   private final DatagramSender sender;
+  private boolean isBacklogged;
 
   UdpSocket(InetSocketAddress address, Executor owner) throws IOException {
     channel = DatagramChannel.open();
@@ -72,20 +73,30 @@ final class UdpSocket implements Network, Closeable {
     sender.flush();
   }
 
-  /** Passes up to {@code max} received datagrams to the receiver, and returns their number. */
-  int receive(int max, BiConsumer<Address, byte[]> receiver) {
+  /**
+   * Passes received datagrams to the receiver until there are no more or a limit is reached, and
+   * returns their number.
+   */
+  int receive(int max, long maxNanos, BiConsumer<Address, byte[]> receiver) {
     try {
+      long startNanos = System.nanoTime();
       int count = 0;
-      while (count < max && channel.receive(arriving.clear()) instanceof InetSocketAddress from) {
+      isBacklogged = false;
+      while (!isBacklogged && channel.receive(arriving.clear()) instanceof InetSocketAddress from) {
         byte[] datagram = new byte[arriving.flip().remaining()];
         arriving.get(datagram);
         receiver.accept(AddressResolver.addressOf(from), datagram);
-        count++;
+        isBacklogged = ++count == max || System.nanoTime() - startNanos >= maxNanos;
       }
       return count;
     } catch (IOException e) {
       throw new IllegalStateException("cannot read the peers' socket", e);
     }
+  }
+
+  /** Returns whether the last call of {@link #receive} ended at one of its limits. */
+  boolean isBacklogged() {
+    return isBacklogged;
   }
 
   /**

@@ -47,11 +47,23 @@ class UdpSocketTest {
     assertThat(receive(1)).containsExactly(2);
   }
 
+  @Test
+  void readingStopsWhenItsTimeIsUp() {
+    socket.send(address, new byte[] {1});
+    socket.send(address, new byte[] {2});
+    socket.flush();
+    socket.await(HOURS.toNanos(1));
+
+    assertThat(socket.receive(256, 0, (from, datagram) -> {})).isOne();
+    assertThat(socket.isBacklogged()).isTrue();
+    assertThat(receive(1)).containsExactly(2);
+  }
+
   private List<Integer> receive(int count) {
     var firstBytes = new ArrayList<Integer>();
     while (firstBytes.size() < count && !Thread.currentThread().isInterrupted()) {
       socket.await(HOURS.toNanos(1));
-      socket.receive(count, (from, datagram) -> firstBytes.add((int) datagram[0]));
+      socket.receive(count, Long.MAX_VALUE, (from, datagram) -> firstBytes.add((int) datagram[0]));
     }
     return firstBytes;
   }

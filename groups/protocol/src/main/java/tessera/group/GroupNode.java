@@ -83,6 +83,14 @@ public final class GroupNode {
   }
 
   /**
+   * Says whether this turn stopped reading before the socket was empty. The failure detector is
+   * more patient while that is so.
+   */
+  public void setBacklogged(boolean isBacklogged) {
+    liveness.setBacklogged(isBacklogged);
+  }
+
+  /**
    * Runs the timers that are due, and sends and writes what the turn has produced.
    *
    * @return when the node wants its next turn, which may be now, or {@link Clock#NEVER}

@@ -85,6 +85,12 @@ public final class DatagramLinks implements Links {
     linkTable.linkTo(peer).offerSignal();
   }
 
+  /** Returns when {@code peer} was last sent a datagram in an active session, or else 0. */
+  public long sentNanos(ServerId peer) {
+    LinkSession session = linkTable.sessionWith(peer);
+    return session == null ? 0 : session.sentNanos();
+  }
+
   /** Returns whether data for {@code peer} is currently delayed by late acks or by congestion. */
   public boolean isBehind(ServerId peer) {
     LinkSession session = linkTable.sessionWith(peer);

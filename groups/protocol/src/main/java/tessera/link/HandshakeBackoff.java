@@ -1,12 +1,20 @@
 package tessera.link;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
-/** Capped exponential backoff for the hellos sent to one destination. */
+/**
+ * Spaces the hellos sent to one destination. The interval doubles at first, and then grows in
+ * proportion to the silence. A long outage thus costs almost nothing, and is prolonged by only a
+ * small share. Senders that began at different times never fall into step.
+ */
 final class HandshakeBackoff {
   private static final long FIRST_NANOS = MILLISECONDS.toNanos(10);
+  private static final long MAX_NANOS = SECONDS.toNanos(2);
+  private static final int SILENCE_DIVISOR = 8;
 
   private long intervalNanos = FIRST_NANOS;
+  private long firstTryNanos;
   private long dueNanos;
 
   /** Returns whether an attempt may be made now, and if so records it. */
@@ -14,7 +22,11 @@ final class HandshakeBackoff {
     if (nowNanos < dueNanos) {
       return false;
     }
-    dueNanos = nowNanos + intervalNanos;
+    if (intervalNanos == FIRST_NANOS) {
+      firstTryNanos = nowNanos;
+    }
+    long shareNanos = Math.min((nowNanos - firstTryNanos) / SILENCE_DIVISOR, MAX_NANOS);
+    dueNanos = nowNanos + Math.max(intervalNanos, shareNanos);
     intervalNanos = Math.min(2 * intervalNanos, RttEstimator.MAX_TIMEOUT_NANOS);
     return true;
   }

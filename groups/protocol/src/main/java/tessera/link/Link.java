@@ -19,9 +19,10 @@ import tessera.runtime.Clock;
 final class Link {
   /**
    * After this long without an answer, hellos are sent along with other traffic. The peer may have
-   * restarted at another address, or behind a proxy that does not pass its prompts back.
+   * restarted at another address, or behind a proxy that does not pass its prompts back. This is
+   * two idle heartbeats, so that one loss or a short pause causes no hello.
    */
-  private static final long UNANSWERED_TIMEOUT_NANOS = MILLISECONDS.toNanos(150);
+  private static final long UNANSWERED_TIMEOUT_NANOS = MILLISECONDS.toNanos(300);
 
   private static final int MAX_RETIRED = 64;
 

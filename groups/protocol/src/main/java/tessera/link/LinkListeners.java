@@ -76,6 +76,12 @@ final class LinkListeners {
     return signal;
   }
 
+  void onHeard(ServerId peer) {
+    if (signals != null) {
+      signals.onHeard(peer);
+    }
+  }
+
   void onSignal(Member from, byte[] signal) {
     if (signals == null) {
       return;

@@ -150,6 +150,11 @@ final class LinkSession {
     return unansweredSinceNanos;
   }
 
+  /** Returns when the last datagram of any kind was sent. */
+  long sentNanos() {
+    return sentNanos;
+  }
+
   /** Returns whether the peer's acks are late, or there is more to send than the path can carry. */
   boolean isBehind(long nowNanos) {
     return lossDetector.oldestSentNanos() <= nowNanos - BEHIND_NANOS
@@ -277,6 +282,7 @@ final class LinkSession {
     if (payload.signal() != null) {
       listeners.onSignal(peer, payload.signal());
     }
+    listeners.onHeard(peer.server());
     for (StreamFrame frame : payload.frames()) {
       receiveBuffer.onFrame(frame);
     }
@@ -332,6 +338,7 @@ final class LinkSession {
     if (signal != Signal.NONE) {
       signal = Signal.NONE;
       writer.signal(listeners.composeSignal(peer));
+      lossDetector.onSignalSent(nowNanos);
     }
     if (ackNow) {
       writer.ackNow();

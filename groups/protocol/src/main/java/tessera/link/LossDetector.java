@@ -76,6 +76,16 @@ final class LossDetector {
     lastSentBytes = bytes;
   }
 
+  /**
+   * Lets a signal take the place of a probe once probes have begun to back off. Its answer
+   * acknowledges it, which shows what was lost before it, so a silent peer is not sent both.
+   */
+  void onSignalSent(long nowNanos) {
+    if (probes > PROBES_BEFORE_BACKOFF) {
+      lastSentNanos = nowNanos;
+    }
+  }
+
   void onAck(Ack ack, long nowNanos) {
     highestAcked = Math.max(highestAcked, ack.highest());
     for (var each = inFlight.iterator(); each.hasNext(); ) {

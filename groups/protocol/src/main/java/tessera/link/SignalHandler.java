@@ -19,6 +19,9 @@ public interface SignalHandler {
   /** Builds a requested signal. It is called at the moment that the signal's datagram is sent. */
   byte[] compose(Member peer);
 
+  /** Called for every authentic datagram, after any signal in it. */
+  default void onHeard(ServerId peer) {}
+
   /** Signals arrive at most once, in any order. */
   void onSignal(Member from, byte[] signal);
 }

@@ -27,26 +27,20 @@ import tessera.runtime.Clock;
  * Monitors a server's neighbours by heartbeats, and the server itself by its disk, using a single
  * timer.
  *
- * <p>A verdict improves as soon as the evidence arrives. It gets worse only on a tick, and only if
- * recent ticks have been on time. Otherwise a server that had itself been paused would suspect all
- * the others.
+ * <p>A verdict improves as soon as the evidence arrives. It gets worse only on a tick, and by the
+ * {@link ListeningClock}. Otherwise a server that had itself been paused would suspect all the
+ * others.
  */
 public final class FailureDetector implements Liveness {
   private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
 
-  private static final long TICK_NANOS = HeartbeatMonitor.INTERVAL_NANOS / 2;
+  private static final long TICK_NANOS = MILLISECONDS.toNanos(50);
 
   /**
-   * The tick interval while a heartbeat is overdue. About nine probes in a row must then fail to
+   * The tick interval while a heartbeat is overdue. About seven probes in a row must then fail to
    * cause a suspicion.
    */
   private static final long PROBING_TICK_NANOS = TICK_NANOS / 2;
-
-  /** A tick this late shows that this server was paused. */
-  private static final long PAUSE_NANOS = MILLISECONDS.toNanos(100);
-
-  /** How long after its own pause this server waits for heartbeats before it suspects anyone. */
-  private static final long LISTEN_NANOS = MILLISECONDS.toNanos(250);
 
   private static final long DISK_STALL_NANOS = SECONDS.toNanos(1);
 
@@ -57,6 +51,7 @@ public final class FailureDetector implements Liveness {
   private final Clock.Timer timer;
   private final Counter suspicions;
   private final Counter pauses;
+  private final ListeningClock listening = new ListeningClock();
   private final FlapDamper own = new FlapDamper();
   private final SlownessDetector slowness = new SlownessDetector();
   private final List<Consumer<ServerId>> listeners = new ArrayList<>();
@@ -68,7 +63,6 @@ public final class FailureDetector implements Liveness {
   private final Set<ServerId> restarted = new LinkedHashSet<>();
   private long tickDueNanos;
   private long tickNanos;
-  private long listeningUntilNanos;
   private boolean hadRoom = true;
   private long ownLoad;
 
@@ -98,6 +92,11 @@ public final class FailureDetector implements Liveness {
   /** Marks this server as slow from the next tick until the process ends. */
   public void leave() {
     slowness.onLeaving();
+  }
+
+  /** Sets whether this turn left datagrams unread. A neighbour's silence may then be our fault. */
+  public void setBacklogged(boolean isBacklogged) {
+    listening.setBacklogged(isBacklogged);
   }
 
   @Override
@@ -209,9 +208,8 @@ public final class FailureDetector implements Liveness {
 
   private void onTick() {
     long nowNanos = clock.nanos();
-    if (nowNanos - tickDueNanos >= PAUSE_NANOS) {
+    if (listening.isPausedAt(nowNanos)) {
       pauses.increment();
-      listeningUntilNanos = nowNanos + LISTEN_NANOS;
     }
     var changed = new LinkedHashSet<>(restarted);
     restarted.clear();
@@ -230,7 +228,7 @@ public final class FailureDetector implements Liveness {
       if (judge(neighbour)) {
         changed.add(neighbour.server());
       }
-      if (neighbour.onTick(nowNanos, PROBING_TICK_NANOS / 2) || selfChanged) {
+      if (neighbour.onTick(nowNanos, links.sentNanos(neighbour.server())) || selfChanged) {
         links.sendSignal(neighbour.server());
       } else {
         links.offerSignal(neighbour.server());
@@ -260,8 +258,7 @@ public final class FailureDetector implements Liveness {
         .lag()
         .observe(
             flapDamper.verdict() == Verdict.ALIVE && links.isBehind(neighbour.server()), tickNanos);
-    boolean becameUnsteady =
-        nowNanos >= listeningUntilNanos && flapDamper.setLate(neighbour.isLate(nowNanos), nowNanos);
+    boolean becameUnsteady = flapDamper.setLate(neighbour.isLate(nowNanos), nowNanos);
     boolean judged =
         neighbour.isMissed(nowNanos)
             ? markMissed(neighbour.server(), flapDamper)
@@ -277,7 +274,7 @@ public final class FailureDetector implements Liveness {
   }
 
   private boolean markMissed(ServerId server, FlapDamper flapDamper) {
-    if (clock.nanos() < listeningUntilNanos || !flapDamper.onMissed(clock.nanos())) {
+    if (!flapDamper.onMissed(clock.nanos())) {
       return false;
     }
     if (flapDamper.verdict() == Verdict.SUSPECTED) {
@@ -290,11 +287,12 @@ public final class FailureDetector implements Liveness {
   private void tickAfter(long delayNanos) {
     tickDueNanos = clock.nanos() + delayNanos;
     tickNanos = delayNanos;
+    listening.onTick(clock.nanos(), delayNanos);
     timer.setAfter(delayNanos);
   }
 
   private HeartbeatMonitor neighbour(ServerId server) {
-    return known.computeIfAbsent(server, HeartbeatMonitor::new);
+    return known.computeIfAbsent(server, unused -> new HeartbeatMonitor(server, listening));
   }
 
   private void announce(ServerId server) {
@@ -331,6 +329,14 @@ public final class FailureDetector implements Liveness {
       return neighbour(peer.server())
           .compose(clock.nanos(), clock.wallMillis(), stalled, disk.hasRoom(), ownLoad, slowness)
           .toBytes();
+    }
+
+    @Override
+    public void onHeard(ServerId peer) {
+      HeartbeatMonitor neighbour = known.get(peer);
+      if (neighbour != null && neighbour.onHeard(clock.nanos())) {
+        links.sendSignal(peer);
+      }
     }
 
     @Override

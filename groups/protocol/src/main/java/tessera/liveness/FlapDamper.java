@@ -35,7 +35,7 @@ final class FlapDamper {
    * Caps the suspicion timeout at 1.5 s, since a server in a minority partition must still find
    * that out in time.
    */
-  private static final int MAX_MISTAKES = 4;
+  private static final int MAX_MISTAKES = 3;
 
   private static final long FORGET_MISTAKE_NANOS = SECONDS.toNanos(10);
 
@@ -57,13 +57,13 @@ final class FlapDamper {
   }
 
   /**
-   * Returns the multiplier for this server's suspicion timeout. On a machine that is short of CPU,
-   * each false suspicion starts view changes, whose work causes the next one. The timeout therefore
+   * Returns a suspicion timeout, extended for this server. On a machine that is short of CPU, each
+   * false suspicion starts view changes, whose work causes the next one. The timeout therefore
    * grows with each mistake after the first, as in Chandra and Toueg's detector, and decays over
    * time.
    */
-  int timeoutMultiplier(long nowNanos) {
-    return Math.max(1, recentMistakes(nowNanos));
+  long extend(long timeoutNanos, long nowNanos) {
+    return timeoutNanos + Math.max(0, recentMistakes(nowNanos) - 1) * timeoutNanos * 3 / 2;
   }
 
   /** Records a restart, which shows that a suspicion was right however soon the server returns. */

@@ -8,7 +8,7 @@ import tessera.base.Encoder;
  *
  * @param stampNanos the sender's monotonic clock, which only the sender can interpret
  * @param echoNanos the recipient's latest stamp that the sender has seen, or {@link #NO_STAMP}
- * @param heldNanos how long ago the sender saw that stamp
+ * @param hearsYou whether the sender has recently received any datagram from the recipient
  * @param complains whether the recipient has long been behind with the data that the sender has for
  *     it
  */
@@ -16,7 +16,7 @@ record Heartbeat(
     Kind kind,
     long stampNanos,
     long echoNanos,
-    long heldNanos,
+    boolean hearsYou,
     long wallMillis,
     boolean diskStalled,
     boolean hasRoom,
@@ -44,7 +44,7 @@ record Heartbeat(
         in.choice(KINDS),
         in.number(),
         in.number(),
-        in.number(),
+        in.flag(),
         in.number(),
         in.flag(),
         in.flag(),
@@ -58,7 +58,7 @@ record Heartbeat(
         .choice(kind)
         .number(stampNanos)
         .number(echoNanos)
-        .number(heldNanos)
+        .flag(hearsYou)
         .number(wallMillis)
         .flag(diskStalled)
         .flag(hasRoom)

@@ -9,26 +9,49 @@ import org.jspecify.annotations.Nullable;
 import tessera.base.ServerId;
 import tessera.liveness.Heartbeat.Kind;
 import tessera.liveness.Liveness.Verdict;
+import tessera.runtime.Clock;
 
 /**
  * Exchanges heartbeats with one server and tracks the evidence that it is alive.
  *
- * <p>The only accepted evidence is an echo of one of our own timestamps. An echo shows that the
- * path works in both directions. It is also dated by our own clock, so a heartbeat that was delayed
- * in a queue cannot be mistaken for a recent one.
+ * <p>Any authentic datagram shows that the server is running, however late it is. Heartbeats add
+ * what data cannot show: whether the server hears us, and how far behind it is. A server fails if
+ * it is silent, if it keeps reporting that we are, or if its echoes of our timestamps are so old
+ * that nobody could work with it. Lesser delays are the business of the {@link LagDetector}.
+ *
+ * <p>Fields whose names end in {@code At} hold times of the {@link ListeningClock}.
  */
 final class HeartbeatMonitor {
-  static final long INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+  /**
+   * A heartbeat gets a datagram of its own at the first tick by which the neighbour has been sent
+   * nothing for this long. On an idle link that is every 150 ms.
+   */
+  private static final long IDLE_NANOS = MILLISECONDS.toNanos(115);
 
-  /** After this long a heartbeat is missing, and probing starts. */
-  static final long OVERDUE_NANOS = MILLISECONDS.toNanos(130);
+  /** After this much silence a heartbeat is missing, and probing starts. */
+  private static final long OVERDUE_NANOS = MILLISECONDS.toNanos(175);
+
+  /**
+   * Probes rule out packet loss as the cause of a silence. A neighbour that answers none of this
+   * many is dead or late, and more would only add to its work.
+   */
+  private static final int MAX_PROBES = 10;
 
   static final long SUSPECT_AFTER_NANOS = MILLISECONDS.toNanos(375);
 
+  /** How long a neighbour may report that it does not hear us, although we answer its probes. */
+  private static final long UNHEARD_NANOS = MILLISECONDS.toNanos(225);
+
   /**
-   * Heartbeats that are piggybacked on data come twice as often. A neighbour whose last few all
-   * came within this gap is <em>punctual</em>: it is busy, so clients depend on it, and neither it
-   * nor the path has had recent delays. Its silence is stronger evidence of failure, so it has a
+   * The longest round trip, including the queues at both ends, over which a neighbour stays alive.
+   * To become alive it must do twice as well, so that its verdict does not oscillate.
+   */
+  private static final long MAX_ECHO_NANOS = MILLISECONDS.toNanos(1_500);
+
+  /**
+   * Heartbeats that are piggybacked on data come at every tick. A neighbour whose last few all came
+   * within this gap is <em>punctual</em>: it is busy, so clients depend on it, and neither it nor
+   * the path has had recent delays. Its silence is stronger evidence of failure, so it has a
    * shorter timeout.
    */
   private static final long PUNCTUAL_GAP_NANOS = MILLISECONDS.toNanos(80);
@@ -38,23 +61,34 @@ final class HeartbeatMonitor {
   private static final long PUNCTUAL_SILENCE_NANOS = MILLISECONDS.toNanos(200);
 
   private final ServerId server;
+  private final ListeningClock listening;
   private final FlapDamper flapDamper = new FlapDamper();
   private final LagDetector lag = new LagDetector();
   private int monitors;
 
-  /** When two-way contact was last proven, or else when monitoring began. */
-  private long inTouchNanos;
+  /** When any datagram last arrived, or else when monitoring began. */
+  private long heardAt;
 
+  /** When we sent the latest timestamp that was echoed, or else when monitoring began. */
+  private long echoedAt;
+
+  /** Since when the neighbour's heartbeats have said that it does not hear us. */
+  private long unheardSinceAt = Clock.NEVER;
+
+  /** Whether two-way contact has been proven since the last session or failure. */
   private boolean hasEvidence;
+
   private boolean hadSession;
   private @Nullable Heartbeat latest;
+  private long latestNanos;
   private long heardNanos;
-  private long sentNanos;
   private boolean probing;
+  private int probes;
   private long punctualSinceNanos;
 
-  HeartbeatMonitor(ServerId server) {
+  HeartbeatMonitor(ServerId server, ListeningClock listening) {
     this.server = server;
+    this.listening = listening;
   }
 
   ServerId server() {
@@ -78,10 +112,13 @@ final class HeartbeatMonitor {
     if (monitors++ > 0) {
       return false;
     }
-    inTouchNanos = nowNanos;
+    heardAt = listening.at(nowNanos);
+    echoedAt = heardAt;
+    unheardSinceAt = Clock.NEVER;
     punctualSinceNanos = nowNanos;
     hasEvidence = false;
     probing = true;
+    probes = 0;
     return true;
   }
 
@@ -119,7 +156,7 @@ final class HeartbeatMonitor {
   OptionalLong wallMillis(long nowNanos) {
     return latest == null
         ? OptionalLong.empty()
-        : OptionalLong.of(latest.wallMillis() + NANOSECONDS.toMillis(nowNanos - heardNanos));
+        : OptionalLong.of(latest.wallMillis() + NANOSECONDS.toMillis(nowNanos - latestNanos));
   }
 
   long latestStampNanos() {
@@ -137,9 +174,21 @@ final class HeartbeatMonitor {
     flapDamper.onRestarted();
     // The stamps of another incarnation's clock must be neither echoed nor compared.
     latest = null;
+    unheardSinceAt = Clock.NEVER;
     hasEvidence = false;
     probing = true;
     return changed;
+  }
+
+  /** Records an authentic datagram. Returns true if the neighbour should be probed at once. */
+  boolean onHeard(long nowNanos) {
+    // Probe back only after a silence. Otherwise two servers on a very slow path would probe each
+    // other forever.
+    boolean probeBack = isMonitored() && !hasEvidence && isOverdue(nowNanos);
+    probing |= probeBack;
+    heardNanos = nowNanos;
+    heardAt = listening.at(nowNanos);
+    return probeBack;
   }
 
   /** Records a heartbeat. Returns true if it should be answered at once. */
@@ -147,63 +196,67 @@ final class HeartbeatMonitor {
     if (latest != null && heartbeat.stampNanos() < latest.stampNanos()) {
       return false;
     }
-    boolean endsSilence = isOverdue(nowNanos);
     if (latest == null
         || heartbeat.kind() != Kind.BEAT
-        || nowNanos - heardNanos > PUNCTUAL_GAP_NANOS) {
+        || nowNanos - latestNanos > PUNCTUAL_GAP_NANOS) {
       punctualSinceNanos = nowNanos;
     }
     latest = heartbeat;
-    heardNanos = nowNanos;
+    latestNanos = nowNanos;
+    long nowAt = listening.at(nowNanos);
+    heardAt = nowAt;
+    unheardSinceAt = heartbeat.hearsYou() ? Clock.NEVER : Math.min(unheardSinceAt, nowAt);
     if (heartbeat.echoNanos() != Heartbeat.NO_STAMP) {
-      // Allow for the neighbour holding our stamp until its next regular heartbeat. A longer delay
-      // means that it has stopped hearing us.
-      long provenNanos = heartbeat.echoNanos() + Math.min(heartbeat.heldNanos(), INTERVAL_NANOS);
-      inTouchNanos = Math.max(inTouchNanos, Math.min(provenNanos, nowNanos));
-      hasEvidence |= nowNanos - provenNanos < suspicionTimeoutNanos(nowNanos);
+      // An echo that has waited in our own socket says nothing about the neighbour's delay.
+      long ageNanos = listening.isBacklogged() ? 0 : Math.max(0, nowNanos - heartbeat.echoNanos());
+      hasEvidence |= heartbeat.hearsYou() && ageNanos < MAX_ECHO_NANOS / 2;
+      echoedAt = hasEvidence ? Math.max(echoedAt, nowAt - ageNanos) : echoedAt;
     }
-    if (!isMonitored()) {
-      return heartbeat.kind() != Kind.ANSWER;
-    }
-    // Probe back only after a silence. Otherwise two servers on a very slow path would probe each
-    // other forever.
-    boolean probeBack = endsSilence && lacksEvidence(nowNanos);
-    probing |= probeBack;
-    return probeBack || heartbeat.kind() == Kind.PROBE;
+    return isMonitored() ? heartbeat.kind() == Kind.PROBE : heartbeat.kind() != Kind.ANSWER;
   }
 
   /** Returns whether the next few heartbeats will decide the verdict. */
   boolean isInQuestion(long nowNanos) {
     Verdict verdict = flapDamper.verdict();
-    return (verdict == Verdict.ALIVE || verdict == Verdict.UNKNOWN) && lacksEvidence(nowNanos);
+    return (verdict == Verdict.ALIVE || verdict == Verdict.UNKNOWN)
+        && lacksEvidence(nowNanos)
+        && probes < MAX_PROBES;
   }
 
   /**
-   * Returns true if a heartbeat must be sent now, allowing for ticks that are off by {@code
-   * slackNanos}.
+   * Returns true if a heartbeat must be sent now.
+   *
+   * @param sentNanos when the neighbour was last sent a datagram of any kind
    */
-  boolean onTick(long nowNanos, long slackNanos) {
+  boolean onTick(long nowNanos, long sentNanos) {
+    hasEvidence &= !isMissed(nowNanos);
     probing = lacksEvidence(nowNanos);
-    return isInQuestion(nowNanos) || nowNanos - sentNanos >= INTERVAL_NANOS - slackNanos;
+    probes = probing ? Math.min(probes + 1, MAX_PROBES) : 0;
+    // A neighbour that speaks but does not hear us can learn of a repair only from our heartbeats.
+    boolean isOneWay = unheardSinceAt != Clock.NEVER && !isOverdue(nowNanos);
+    return isInQuestion(nowNanos)
+        || nowNanos - sentNanos >= (isOneWay ? IDLE_NANOS / 3 : IDLE_NANOS);
   }
 
   boolean isAlive(long nowNanos) {
     return hasEvidence && !isMissed(nowNanos);
   }
 
+  /** Unlike the timeouts, this counts the time for which this server was itself paused. */
   boolean isOverdue(long nowNanos) {
     return latest == null || nowNanos - heardNanos > OVERDUE_NANOS;
   }
 
   boolean isLate(long nowNanos) {
-    return nowNanos - inTouchNanos >= SUSPECT_AFTER_NANOS;
+    return silenceNanos(nowNanos) >= SUSPECT_AFTER_NANOS;
   }
 
   boolean isMissed(long nowNanos) {
-    return nowNanos - inTouchNanos >= suspicionTimeoutNanos(nowNanos)
-        || (isPunctual()
-            && nowNanos - heardNanos
-                >= PUNCTUAL_SILENCE_NANOS * flapDamper.timeoutMultiplier(nowNanos))
+    long nowAt = listening.at(nowNanos);
+    long timeoutNanos = isPunctual() ? PUNCTUAL_SILENCE_NANOS : SUSPECT_AFTER_NANOS;
+    return nowAt - heardAt >= flapDamper.extend(timeoutNanos, nowNanos)
+        || unheardSinceAt <= nowAt - flapDamper.extend(UNHEARD_NANOS, nowNanos)
+        || nowAt - echoedAt >= MAX_ECHO_NANOS
         || (latest != null && latest.diskStalled());
   }
 
@@ -216,14 +269,12 @@ final class HeartbeatMonitor {
       SlownessDetector own) {
     Kind kind = !isMonitored() ? Kind.ANSWER : probing ? Kind.PROBE : Kind.BEAT;
     probing = false;
-    sentNanos = nowNanos;
     long echoNanos = latest == null ? Heartbeat.NO_STAMP : latest.stampNanos();
-    long heldNanos = Math.min(nowNanos - heardNanos, INTERVAL_NANOS);
     return new Heartbeat(
         kind,
         nowNanos,
         echoNanos,
-        heldNanos,
+        silenceNanos(nowNanos) <= OVERDUE_NANOS,
         wallMillis,
         diskStalled,
         hasRoom,
@@ -232,17 +283,17 @@ final class HeartbeatMonitor {
         own.mayComplain() && lag.isChronic());
   }
 
-  private long suspicionTimeoutNanos(long nowNanos) {
-    return SUSPECT_AFTER_NANOS * flapDamper.timeoutMultiplier(nowNanos);
+  private long silenceNanos(long nowNanos) {
+    return listening.at(nowNanos) - heardAt;
   }
 
   private boolean lacksEvidence(long nowNanos) {
     return !hasEvidence
-        || nowNanos - inTouchNanos > OVERDUE_NANOS
-        || (isPunctual() && nowNanos - heardNanos > PUNCTUAL_GAP_NANOS);
+        || unheardSinceAt != Clock.NEVER
+        || silenceNanos(nowNanos) > (isPunctual() ? PUNCTUAL_GAP_NANOS : OVERDUE_NANOS);
   }
 
   private boolean isPunctual() {
-    return latest != null && heardNanos - punctualSinceNanos >= PUNCTUAL_AFTER_NANOS;
+    return latest != null && latestNanos - punctualSinceNanos >= PUNCTUAL_AFTER_NANOS;
   }
 }

@@ -53,12 +53,12 @@ final class FailureDetectorTest {
   }
 
   @Test
-  void idleNeighboursExchangeTenDatagramsASecondEachWay() {
+  void idleNeighboursExchangeSevenDatagramsASecondEachWay() {
     monitorEachOther();
     network.sent.clear();
     network.runMillis(10_000);
 
-    assertThat(network.sent).hasSizeBetween(190, 210);
+    assertThat(network.sent).hasSizeBetween(130, 136);
   }
 
   @Test
@@ -72,6 +72,72 @@ final class FailureDetectorTest {
     }
     assertThat(network.sent).hasSize(2_000);
     assertThat(a.verdictsOn(b)).isEmpty();
+  }
+
+  @Test
+  void aNeighbourThatIsSentSparseDataGetsNoHeartbeatsOfTheirOwn() {
+    monitorEachOther();
+    a.server.send(b.server, 1, new byte[100]);
+    network.runMillis(110);
+    network.sent.clear();
+    for (int i = 0; i < 100; i++) {
+      a.server.send(b.server, 1, new byte[100]);
+      network.runMillis(110);
+    }
+
+    assertThat(network.sent).filteredOn(datagram -> datagram.isFrom(a.server)).hasSize(100);
+  }
+
+  @Test
+  void aServerThatFallsASecondBehindIsNeitherSuspectedNorSentMore() {
+    monitorEachOther();
+    for (int behind = 10; behind <= 1_000; behind += 10) {
+      long nanos = MILLISECONDS.toNanos(behind);
+      network.delayNanos =
+          datagram -> datagram.isFrom(a.server) ? nanos : TestNetwork.ONE_WAY_NANOS;
+      network.runMillis(100);
+    }
+    network.sent.clear();
+    network.runMillis(10_000);
+
+    assertThat(a.verdictsOn(b)).isEmpty();
+    assertThat(b.verdictsOn(a)).isEmpty();
+    assertThat(network.sent).hasSizeLessThan(140);
+  }
+
+  @Test
+  void aSilentServerIsSentHardlyMoreThanAnIdleOne() {
+    monitorEachOther();
+    network.kill(b.server);
+    a.server.send(b.server, 1, new byte[100]);
+    network.runMillis(20_000);
+    network.sent.clear();
+    network.runMillis(10_000);
+
+    assertThat(network.sent).as("heartbeats, probes and hellos").hasSizeLessThan(75);
+  }
+
+  @Test
+  void aServerThatIsBehindWithItsSocketIsPatientButStillFindsTheDead() {
+    monitorEachOther();
+    a.detector.setBacklogged(true);
+    network.kill(b.server);
+
+    assertThat(network.runUntil(() -> a.verdict(b) == SUSPECTED, 1_550)).isGreaterThan(800);
+  }
+
+  @Test
+  void aServerThatIsPausedAgainAndAgainStillFindsTheDead() {
+    monitorEachOther();
+    network.kill(b.server);
+    for (int pause = 0; pause < 40; pause++) {
+      a.server.paused = true;
+      network.runMillis(200);
+      a.server.paused = false;
+      network.runMillis(10);
+    }
+
+    assertThat(a.verdict(b)).isEqualTo(SUSPECTED);
   }
 
   @Test

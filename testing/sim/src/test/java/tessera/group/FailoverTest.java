@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import tessera.api.Answer;
 import tessera.base.ServerId;
 import tessera.group.api.Group;
+import tessera.sim.fleet.FleetLayout;
 
 /** Tests which server failures cause a view change, and how long clients wait. */
 final class FailoverTest extends GroupScenario {
@@ -114,6 +115,22 @@ final class FailoverTest extends GroupScenario {
     assertThat(timeOf(() -> fleet.runUntil(() -> board.hasView(D, E))))
         .isBetween(ofSeconds(10), ofSeconds(20));
     recover();
+  }
+
+  @Test
+  void followersThatVanishTogetherLeaveAndReturnWithoutAViewChange() {
+    begin(FleetLayout.of(10));
+    List<ServerId> zone = board.roster().subList(4, 7);
+    long views = count(VIEWS_INSTALLED);
+
+    network.partition(zone);
+    fleet.runFor(ofSeconds(30));
+    confirmVia(D);
+    network.heal();
+    fleet.runFor(AGES);
+
+    assertThat(board.isCaughtUp()).isTrue();
+    assertThat(count(VIEWS_INSTALLED)).isEqualTo(views);
   }
 
   @Test

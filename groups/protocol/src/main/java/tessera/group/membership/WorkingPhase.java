@@ -338,7 +338,7 @@ public final class WorkingPhase implements MembershipPhase {
    */
   private boolean hasGoneMember() {
     for (GroupPeer peer : peers.all()) {
-      if (peer.isGone() && viewMembers.includes(peer)) {
+      if (peer.isEvictable() && viewMembers.includes(peer)) {
         return true;
       }
     }

@@ -119,6 +119,11 @@ public final class GroupPeer {
     return isClosed || neighbour.verdict() == Liveness.Verdict.GONE;
   }
 
+  /** Returns whether the peer is gone and should be removed from views. */
+  public boolean isEvictable() {
+    return isClosed || neighbour.isEvictable();
+  }
+
   public boolean isOverdue() {
     return neighbour.isOverdue();
   }

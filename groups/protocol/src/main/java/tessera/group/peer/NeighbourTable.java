@@ -15,6 +15,14 @@ import tessera.liveness.Liveness;
  * behalf of all of those groups.
  */
 public final class NeighbourTable {
+  /**
+   * When more neighbours than this are away together, the cause is probably a partition or the loss
+   * of a zone, and none of them is evicted from views. A silent follower costs the majority little,
+   * whereas evicting a zone and admitting it again costs two view changes in nearly every group. If
+   * the servers never return, they leave the views when they leave the rosters.
+   */
+  private static final int MAX_EVICTED_TOGETHER = 2;
+
   private final Member self;
   private final Links links;
   private final Liveness liveness;
@@ -62,6 +70,10 @@ public final class NeighbourTable {
       Liveness.Verdict verdict = neighbour.verdict;
       boolean hadRoom = neighbour.room;
       neighbour.refresh();
+      if (verdict != neighbour.verdict) {
+        neighbour.isEvictable =
+            neighbour.verdict == Liveness.Verdict.GONE && countAway() <= MAX_EVICTED_TOGETHER;
+      }
       boolean isSpeedOnly =
           verdict == neighbour.verdict
               && hadRoom == neighbour.room
@@ -70,12 +82,20 @@ public final class NeighbourTable {
     }
   }
 
+  private long countAway() {
+    return byServer.keySet().stream()
+        .map(liveness::verdict)
+        .filter(each -> each == Liveness.Verdict.SUSPECTED || each == Liveness.Verdict.GONE)
+        .count();
+  }
+
   /** The state of one server. It is cached here because every step of every replica reads it. */
   public final class Neighbour {
     private final ServerId server;
     private final Set<GroupPeer> peers = new LinkedHashSet<>();
     private @Nullable Member incarnation;
     private Liveness.Verdict verdict = Liveness.Verdict.UNKNOWN;
+    private boolean isEvictable;
     private boolean steady;
     private boolean room;
     private boolean slow;
@@ -98,6 +118,10 @@ public final class NeighbourTable {
 
     Liveness.Verdict verdict() {
       return verdict;
+    }
+
+    boolean isEvictable() {
+      return isEvictable;
     }
 
     boolean isSteady() {

@@ -1,5 +1,6 @@
 package tessera.group.schedule;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayDeque;
@@ -9,13 +10,23 @@ import tessera.runtime.Clock;
  * The run queue of the replicas that need a step. One failure-detector verdict affects thousands of
  * replicas, but requests are waiting for only a few of them. Those run first, and the others get a
  * small share of each turn, so that a failover delays neither edits nor heartbeats.
+ *
+ * <p>That share is the time that is left over: it shrinks while turns are long, whether because the
+ * server is busy or because its code is not compiled yet. Every member takes each step of an idle
+ * group's view change through this queue, and a catch-up starts only when the queue is empty, so a
+ * returning server rejoins its groups as fast as the slowest participant can afford.
  */
 public final class StepScheduler {
   // The cost of a step that reviews membership, measured in ordinary steps.
   private static final int FULL_STEP_WORK = 4;
 
-  /** Low-priority work gets a turn's budget divided by this, regardless of other work. */
+  /** Low-priority work gets at most a turn's budget divided by this. */
   private static final int LOW_PRIORITY_DIVISOR = 8;
+
+  /** A turn that takes longer than this halves the next turn's low-priority steps. */
+  private static final long TARGET_TURN_NANOS = MILLISECONDS.toNanos(10);
+
+  private static final int MIN_LOW_PRIORITY_STEPS = 2;
 
   /**
    * This many queued replicas indicate an event that affects a whole server, so more will follow
@@ -32,6 +43,10 @@ public final class StepScheduler {
   private final int workPerTurn;
   private final Clock clock;
   private long floodUntilNanos;
+  private int lowPrioritySteps = MIN_LOW_PRIORITY_STEPS;
+
+  /** When the last run began, if it left low-priority work for the next turn. */
+  private long unfinishedNanos = Clock.NEVER;
 
   public StepScheduler(CatchUpLimiter catchUps, int workPerTurn, Clock clock) {
     this.clock = clock;
@@ -60,8 +75,23 @@ public final class StepScheduler {
 
   /** Runs as many steps as the budget of one turn allows. */
   public void run() {
+    if (unfinishedNanos != Clock.NEVER) {
+      // The event loop does not sleep while work is queued, so this is the length of that turn.
+      adaptTo(clock.nanos() - unfinishedNanos);
+    }
     runHighPriority();
-    for (int work = 0; work <= workPerTurn / LOW_PRIORITY_DIVISOR; work += FULL_STEP_WORK) {
+    runLowPriority();
+    unfinishedNanos = lowPriority.isEmpty() ? Clock.NEVER : clock.nanos();
+  }
+
+  private void adaptTo(long turnNanos) {
+    int wanted = turnNanos > TARGET_TURN_NANOS ? lowPrioritySteps / 2 : lowPrioritySteps + 1;
+    int most = workPerTurn / LOW_PRIORITY_DIVISOR / FULL_STEP_WORK + 1;
+    lowPrioritySteps = Math.min(Math.max(wanted, MIN_LOW_PRIORITY_STEPS), most);
+  }
+
+  private void runLowPriority() {
+    for (int step = 0; step < lowPrioritySteps; step++) {
       if (lowPriority.isEmpty()) {
         catchUps.wakeNext();
       }

@@ -19,8 +19,7 @@ import tessera.node.Node;
  */
 final class CostedEventLoop {
   private static final int MAX_DATAGRAMS_PER_TURN = 256;
-  private static final int MAX_DATAGRAMS_AFTER_PAUSE = 1 << 14;
-  private static final long PAUSE_NANOS = 20 * MILLIS;
+  private static final long MAX_READING_NANOS = 10 * MILLIS;
   private static final int MAX_REQUESTS_PER_CROWDED_TURN = 32;
   private static final long MAX_REQUEST_NANOS_PER_TURN = 5 * MILLIS;
   private static final long COLD_NANOS = 30 * SECONDS;
@@ -189,7 +188,7 @@ final class CostedEventLoop {
   private void beginTurnIfDue() {
     long nanos = core.nanos();
     if (!socket.isEmpty() || !requests.isEmpty() || machine.isDue(nanos)) {
-      unread = nanos - turnNanos > PAUSE_NANOS ? MAX_DATAGRAMS_AFTER_PAUSE : MAX_DATAGRAMS_PER_TURN;
+      unread = MAX_DATAGRAMS_PER_TURN;
       turnNanos = nanos;
       machine.advance(nanos);
       core.protocol.add(inJvm(costs.datagram()), read);
@@ -198,7 +197,11 @@ final class CostedEventLoop {
 
   /** One at a time, so that what arrives meanwhile is read too. */
   private void read() {
+    if (core.nanos() - turnNanos >= MAX_READING_NANOS && unread < MAX_DATAGRAMS_PER_TURN) {
+      unread = 0;
+    }
     if (unread == 0 || socket.isEmpty()) {
+      machine.node().stack().setBacklogged(unread == 0);
       finishTurn();
       return;
     }
