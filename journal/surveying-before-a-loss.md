@@ -37,3 +37,10 @@ Servers that nobody on the asker's side reaches look dead. If the operator names
 A board whose servers are all cut off from the directory can still be deleted while it works. Letting its replicas undo the deletion was
 rejected: the directory has told clients that the board is gone for good, and a disk that turns up months later could not be told from
 a partition that heals. The command's warning, the guide to fleets and the list of what is known to be broken now say so.
+
+## A deletion that waited for the partition to heal
+
+Seed 2112858 at `cb4b262` found a hole. A member of the directory was cut off from every other server, found them all silent, and submitted the
+deletion of a working board. The command ended as `unknown`, but the change stayed in that member's queue, and the directory applied it after the heal.
+A board is now given up only if a majority of the directory's servers answered the survey, so the side that commits the deletion is the side that was asked.
+A read barrier before the survey was the other option, but it leaves a window for a cut between the two.

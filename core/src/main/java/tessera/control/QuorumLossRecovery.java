@@ -167,6 +167,15 @@ final class QuorumLossRecovery {
   }
 
   private void abandon(StalledBoard stall, Command.AcceptLoss loss) {
+    // A server that is itself cut off finds every other silent. Its deletion would wait for the
+    // partition to heal, and then end a board that had worked all along.
+    if (!analysis.hasReachedDirectory()) {
+      refuse(
+          "this server does not reach a majority of the directory, so it cannot tell that board "
+              + loss.board()
+              + " is lost: ask another, or rescue the directory first");
+      return;
+    }
     var report =
         new Report.Rescue(
             loss.isConfirmed(), List.of(loss.board()), LAST_COPY_WARNING.formatted(loss.lost()));

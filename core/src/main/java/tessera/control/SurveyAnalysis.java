@@ -18,6 +18,7 @@ import tessera.directory.Directory;
 import tessera.directory.DirectoryApp;
 import tessera.directory.DirectoryMirror;
 import tessera.group.api.GroupId;
+import tessera.group.api.Roster;
 
 /**
  * Interprets survey findings for the boards that the mirror knows.
@@ -97,6 +98,12 @@ final class SurveyAnalysis {
 
   boolean hasAnswered(ServerId server) {
     return first.hasAnswered(server);
+  }
+
+  /** Says whether a majority of the directory's servers answered the second survey. */
+  boolean hasReachedDirectory() {
+    Roster roster = directory.roster();
+    return roster.servers().stream().filter(second::hasAnswered).count() >= roster.majority();
   }
 
   boolean isTruncated() {

@@ -51,6 +51,23 @@ class QuorumLossSurveyTest extends FleetScenario {
     confirm(board, D);
   }
 
+  /** Seed 2112858: the deletion waited in the asked server, and took effect after the heal. */
+  @Test
+  void aServerThatIsCutOffFromTheDirectoryDoesNotGiveUpABoardOnceItIsReconnected() {
+    begin(4, 4);
+    var board = fleet.createBoard("north", A, B, D);
+    confirm(board, D);
+    fleet.settle();
+    List.of(A, B, D).forEach(server -> fleet.network().cut(C, server));
+    fleet.runFor(Duration.ofMillis(300));
+
+    assertTurnedDown(loss("north", A, B, D), C, NOT_POSSIBLE, "majority of the directory");
+    List.of(A, B, D).forEach(server -> fleet.network().repair(C, server));
+    fleet.runFor(NOTICED);
+
+    confirm(board, D);
+  }
+
   @Test
   void aServerThatAnswersWithACopyIsNotLost() {
     begin(3, 6);
