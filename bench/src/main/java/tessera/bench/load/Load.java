@@ -98,7 +98,8 @@ public final class Load implements AutoCloseable {
             epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     this.urls = urls;
     this.log = log;
-    this.client = open(TesseraClient.builder(urls, () -> token));
+    // With the default of 30 s, edits would be given up during an outage and hide its backlog.
+    this.client = open(TesseraClient.builder(urls, () -> token).patience(Duration.ofMinutes(4)));
     this.observer = TesseraClient.builder(urls, () -> token).build();
     modest.add(client);
   }
