@@ -139,6 +139,8 @@ system as it is now, and explains its terms.
   are adopted.
 - [Recovering the mirror from the server's own replica](mirror-from-own-replica.md). Why the directory's last survivor
   needs no other keeper to take a command.
+- [Bounding the directory's load](directory-load.md). Why 800 servers could neither join nor make boards, and what now
+  limits each kind of request.
 - [Only 64 servers keep the whole directory](excerpts.md). How the other servers manage with a part of it.
 - [Placing boards in cells of up to 30 servers](placement.md). How a server's peers stay bounded, and what growth costs.
 - [Moving and deleting boards, and distributing the directory](moving-boards.md). Who chooses the moves, and who

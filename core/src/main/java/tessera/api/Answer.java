@@ -23,6 +23,7 @@ public sealed interface Answer
         Answer.Watching,
         Answer.Marked,
         Answer.Listing,
+        Answer.Batch,
         Report {
   /** A final outcome: the edit is durable, and was applied at these sequence numbers. */
   record Confirmed(Map<String, Long> seqs) implements Answer {}
@@ -50,6 +51,9 @@ public sealed interface Answer
       IN_DOUBT
     }
   }
+
+  /** The answers to the requests of a {@link Request.Batch}, in their order. */
+  record Batch(List<Answer> answers) implements Answer {}
 
   /** The request may or may not take effect. */
   record Unknown(String message) implements Answer {}

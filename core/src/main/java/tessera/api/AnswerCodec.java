@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
+import tessera.base.MalformedException;
 import tessera.base.ServerId;
 
 /** Encodes and decodes an {@link Answer} for transport between servers. */
@@ -26,7 +27,8 @@ public final class AnswerCodec {
     VERDICT,
     REPORT,
     MARKED,
-    LISTING
+    LISTING,
+    BATCH
   }
 
   private AnswerCodec() {}
@@ -70,6 +72,8 @@ public final class AnswerCodec {
       out.choice(Kind.LISTING).list(listing.boards(), AnswerCodec::writeListed);
       out.list(listing.servers(), ServerId::write)
           .list(listing.apps(), (app, to) -> to.string(app));
+    } else if (answer instanceof Answer.Batch batch) {
+      out.choice(Kind.BATCH).list(batch.answers(), AnswerCodec::write);
     } else {
       invariant(answer instanceof Answer.Watching, "every answer has an encoding");
       out.choice(Kind.WATCHING);
@@ -77,7 +81,20 @@ public final class AnswerCodec {
   }
 
   public static Answer read(Decoder in) {
-    return switch (in.choice(Kind.values())) {
+    return read(in.choice(Kind.values()), in);
+  }
+
+  private static Answer readBatched(Decoder in) {
+    Kind kind = in.choice(Kind.values());
+    if (kind == Kind.BATCH) {
+      throw new MalformedException("batches are not nested");
+    }
+    return read(kind, in);
+  }
+
+  private static Answer read(Kind kind, Decoder in) {
+    return switch (kind) {
+      case BATCH -> new Answer.Batch(in.list(AnswerCodec::readBatched));
       case CONFIRMED -> new Answer.Confirmed(readSeqs(in));
       case REJECTED -> new Answer.Rejected(in.string(), in.number(), in.string(), in.string());
       case REFUSED ->

@@ -81,6 +81,13 @@ public sealed interface Command extends Request {
   /** Asks that the holder's excerpt also include these groups, for which it has data on disk. */
   record Follow(ServerId holder, List<Integer> groups) implements Inquiry {}
 
+  /**
+   * Asks a seed where a server may fill its empty mirror. The answer is the {@link Report.Sites} of
+   * a keeper that will feed it an excerpt, or {@link Answer.Reached} if it may follow the seed's
+   * whole mirror, or a refusal that says when to ask again.
+   */
+  record Join(ServerId server, String zone) implements Inquiry {}
+
   /** Asks for all the {@link Report.Sites}. */
   record ListSites() implements Inquiry {}
 

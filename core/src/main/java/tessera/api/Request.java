@@ -14,6 +14,7 @@ public sealed interface Request
         Request.CreateBoard,
         Request.FoundCluster,
         Request.Referral,
+        Request.Batch,
         Command,
         MultiBoardStep,
         BackupRequest {
@@ -79,6 +80,12 @@ public sealed interface Request
 
   /** Founds the cluster on its seeds, unless it is founded. */
   record FoundCluster() implements Request {}
+
+  /**
+   * Edits and barriers of the directory, which a server passes to its parent in the tree of
+   * keepers. It is sent inside a {@link Referral}, and answered with an {@link Answer.Batch}.
+   */
+  record Batch(List<Request> requests) implements Request {}
 
   /** A request that a server without the whole directory forwards to a keeper, with its timeout. */
   record Referral(Request request, long timeoutMillis) implements Request {

@@ -21,7 +21,8 @@ public final class RequestCodec {
     STEP,
     COMMAND,
     ARCHIVAL,
-    REFERRAL
+    REFERRAL,
+    BATCH
   }
 
   private RequestCodec() {}
@@ -48,6 +49,8 @@ public final class RequestCodec {
       out.choice(Kind.COMMAND).bytes(FleetJson.write(command));
     } else if (request instanceof Request.Referral referral) {
       write(referral.request(), out.choice(Kind.REFERRAL).number(referral.timeoutMillis()));
+    } else if (request instanceof Request.Batch batch) {
+      out.choice(Kind.BATCH).list(batch.requests(), RequestCodec::write);
     } else if (request instanceof MultiBoardStep step) {
       step.write(out.choice(Kind.STEP));
     } else if (request instanceof BackupRequest backup) {
@@ -89,13 +92,25 @@ public final class RequestCodec {
       case STEP -> MultiBoardStep.read(in);
       case COMMAND -> FleetJson.readCommand(in.bytes());
       case REFERRAL -> readReferral(in);
+      case BATCH -> new Request.Batch(in.list(RequestCodec::readBatched));
     };
+  }
+
+  private static Request readBatched(Decoder in) {
+    Kind kind = in.choice(Kind.values());
+    if (kind != Kind.EDIT && kind != Kind.BARRIER) {
+      throw new MalformedException("a batch holds only edits and barriers");
+    }
+    return read(kind, in);
   }
 
   private static Request readReferral(Decoder in) {
     long timeoutMillis = in.number();
     Kind kind = in.choice(Kind.values());
-    if (kind != Kind.CREATE_BOARD && kind != Kind.COMMAND && kind != Kind.ARCHIVAL) {
+    if (kind != Kind.CREATE_BOARD
+        && kind != Kind.COMMAND
+        && kind != Kind.ARCHIVAL
+        && kind != Kind.BATCH) {
       throw new MalformedException("only what needs the whole directory is referred");
     }
     return new Request.Referral(read(kind, in), timeoutMillis);

@@ -8,6 +8,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -48,16 +49,18 @@ public final class BoardBootstrap implements DirectoryMirror.Listener {
   private static final long SWEEP_NANOS = MILLISECONDS.toNanos(100);
 
   /**
-   * After this long, any member performs the sequencer's steps, in case only the sequencer is cut
-   * off from the seeds.
+   * The other members perform the sequencer's steps one after another at this interval, in case
+   * only the sequencer is cut off from the directory.
    */
   private static final long HELP_AFTER_NANOS = SECONDS.toNanos(1);
 
   /**
-   * The timeout for a founding whose founders all appear healthy. Abandoning a slow founding sooner
-   * would add work just when the servers are overloaded.
+   * The timeout for a group that does not form although its founders appear healthy. Only a server
+   * on the roster can tell that from a directory that is slow to record the founding.
    */
   private static final long GIVE_UP_AFTER_NANOS = SECONDS.toNanos(10);
+
+  private static final long MAX_RETRY_NANOS = SECONDS.toNanos(2);
 
   private static final class Founding {
     final GroupId group;
@@ -66,6 +69,9 @@ public final class BoardBootstrap implements DirectoryMirror.Listener {
 
     /** Whether a directory change is in flight, or has already ended this founding. */
     boolean changing;
+
+    long retryNanos = SWEEP_NANOS;
+    long quietUntilNanos;
 
     Founding(GroupId group, long sinceNanos) {
       this.group = group;
@@ -178,27 +184,44 @@ public final class BoardBootstrap implements DirectoryMirror.Listener {
 
   private void step(BoardEntry board, Founding founding) {
     BoardEntry.Founding plan = requireNonNull(board.founding());
-    board.roster().servers().forEach(monitoredServers::use);
+    long ageNanos = clock.nanos() - founding.sinceNanos;
+    int rank = board.roster().rankOf(self.server());
+    if (rank >= 0 || ageNanos > GIVE_UP_AFTER_NANOS) {
+      board.roster().servers().forEach(monitoredServers::use);
+    } else if (ageNanos >= SWEEP_NANOS) {
+      // Most foundings end sooner. One live server on the roster can see to the rest by itself.
+      monitorUntilOneIsUp(board.roster().servers());
+    }
     if (!founding.logged && plan.founders().contains(self)) {
       founding.logged = true;
       groups.found(founding.group, board.roster(), plan.founders());
     }
-    long ageNanos = clock.nanos() - founding.sinceNanos;
     Board replica = boards.get(founding.group);
     boolean working = replica != null && replica.group().status() == Group.Status.MEMBER;
     if (replica != null && working) {
-      if (self.server().equals(replica.group().sequencer()) || ageNanos > HELP_AFTER_NANOS) {
+      if (self.server().equals(replica.group().sequencer())
+          || ageNanos > Math.max(1, rank) * HELP_AFTER_NANOS) {
         if (replica.isBegun()) {
           change(founding, new DirectoryChange.MarkFounded(board.name(), founding.group));
         } else {
           replica.create(board.name(), board.settings().app(), plan.initJson().getBytes(UTF_8));
         }
       }
-    } else if ((ageNanos > GIVE_UP_AFTER_NANOS || lacksFounders(board, plan))
+    } else if (((rank >= 0
+                && ageNanos > GIVE_UP_AFTER_NANOS
+                && (replica == null || !replica.isBegun()))
+            || lacksFounders(board, plan))
         && wouldFareBetter(board)) {
       change(
           founding,
           new DirectoryChange.Refound(board.name(), founding.group, downReporter.serversDown()));
+    }
+  }
+
+  private void monitorUntilOneIsUp(List<ServerId> roster) {
+    monitoredServers.use(roster.get(0));
+    if (monitoredServers.isDown(roster.get(0))) {
+      roster.forEach(monitoredServers::use);
     }
   }
 
@@ -226,7 +249,7 @@ public final class BoardBootstrap implements DirectoryMirror.Listener {
   }
 
   private void change(Founding founding, DirectoryChange change) {
-    if (founding.changing) {
+    if (founding.changing || clock.nanos() < founding.quietUntilNanos) {
       return;
     }
     founding.changing = true;
@@ -238,6 +261,8 @@ public final class BoardBootstrap implements DirectoryMirror.Listener {
               answer instanceof Answer.Confirmed
                   || (answer instanceof Answer.Rejected rejected
                       && rejected.reason().equals(ChangeRejection.STALE.name()));
+          founding.quietUntilNanos = clock.nanos() + founding.retryNanos;
+          founding.retryNanos = Math.min(2 * founding.retryNanos, MAX_RETRY_NANOS);
           if (answer instanceof Answer.Confirmed && change instanceof DirectoryChange.Refound) {
             givenUp.increment();
           }

@@ -7,9 +7,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
@@ -36,6 +38,12 @@ public final class CreateBoardHandler implements DirectoryMirror.Listener {
   /** Beyond this many open requests, new ones are refused. */
   static final int MAX_OPEN = 25_000;
 
+  /**
+   * How many foundings the keepers together may have under way. Each has an equal share, and
+   * further requests wait there for half of their time before they are refused.
+   */
+  private static final int MAX_FOUNDINGS = 512;
+
   static final int MIN_REPLICAS = 3;
   static final int MAX_REPLICAS = 9;
 
@@ -54,6 +62,9 @@ public final class CreateBoardHandler implements DirectoryMirror.Listener {
   private final DownReporter downReporter;
   private final TimeoutQueue deadlines;
   private final Map<String, List<Creation>> byBoard = new HashMap<>();
+
+  private final Set<Creation> underWay = new HashSet<>();
+  private final Set<Creation> queued = new LinkedHashSet<>();
 
   private int open;
 
@@ -99,6 +110,19 @@ public final class CreateBoardHandler implements DirectoryMirror.Listener {
     List<Creation> waiting = byBoard.get(board.name());
     if (waiting != null) {
       new ArrayList<>(waiting).forEach(Creation::step);
+    }
+  }
+
+  private boolean hasRoom() {
+    return underWay.size() < Math.max(1, MAX_FOUNDINGS / Math.max(1, mirror.keepers().size()));
+  }
+
+  private void startQueued() {
+    while (hasRoom() && !queued.isEmpty()) {
+      Creation next = queued.iterator().next();
+      queued.remove(next);
+      underWay.add(next);
+      next.step();
     }
   }
 
@@ -246,9 +270,20 @@ public final class CreateBoardHandler implements DirectoryMirror.Listener {
         deadlines.at(Math.min(patienceNanos, deadlines.nanos() + RETRY_NANOS), this::step);
         return;
       }
-      asking = true;
-      directory.submit(
-          changeFor(request, downReporter.serversDown()), deadlineNanos, this::onOutcome);
+      if (underWay.contains(this) || (queued.isEmpty() && hasRoom())) {
+        underWay.add(this);
+        asking = true;
+        directory.submit(
+            changeFor(request, downReporter.serversDown()), deadlineNanos, this::onOutcome);
+      } else if (queued.add(this)) {
+        deadlines.at(patienceNanos, this::refuseIfQueued);
+      }
+    }
+
+    private void refuseIfQueued() {
+      if (queued.contains(this)) {
+        fail(RoutingRefusals.overloaded("too many boards are being founded"));
+      }
     }
 
     private void onOutcome(Answer outcome) {
@@ -313,6 +348,10 @@ public final class CreateBoardHandler implements DirectoryMirror.Listener {
       done = true;
       deadline.cancel();
       open--;
+      queued.remove(this);
+      if (underWay.remove(this) && !queued.isEmpty()) {
+        deadlines.after(0, CreateBoardHandler.this::startQueued);
+      }
       List<Creation> waiting = requireNonNull(byBoard.get(request.board()));
       waiting.remove(this);
       if (waiting.isEmpty()) {

@@ -2,6 +2,7 @@ package tessera.discovery;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.HashMap;
 import java.util.List;
@@ -32,6 +33,12 @@ public final class BoardResolver {
   /** How long a refusal is held back while the directory is asked whether the route was stale. */
   private static final long RECHECK_NANOS = MILLISECONDS.toNanos(750);
 
+  /**
+   * How often refusals may make this server check its mirror against the directory. In between it
+   * trusts the mirror, so the directory's load does not depend on how many requests are refused.
+   */
+  private static final long VERIFY_NANOS = SECONDS.toNanos(1);
+
   private final DirectoryMirror mirror;
   private final DirectoryClient directory;
   private final BoardLocationCache locations;
@@ -44,6 +51,8 @@ public final class BoardResolver {
    * mirror.
    */
   private final Map<String, GroupId> unlisted = new HashMap<>();
+
+  private long nextVerifyNanos;
 
   public BoardResolver(
       DirectoryMirror mirror,
@@ -185,8 +194,9 @@ public final class BoardResolver {
   }
 
   /**
-   * Works like {@link #resolve}, but consults the directory first, and falls back on the local
-   * route if the directory is unavailable.
+   * Works like {@link #resolve}, for a board whose route may be stale. It consults the directory
+   * first, unless the mirror has just been checked, and falls back on the local route if the
+   * directory is unavailable.
    */
   public void resolveAfresh(
       String name, long deadlineNanos, Consumer<Route> found, Consumer<Answer> failed) {
@@ -199,7 +209,10 @@ public final class BoardResolver {
             failed.accept(failure);
           }
         };
-    if (mirror.isWhole()) {
+    if (mirror.isWhole() && clock.nanos() < nextVerifyNanos) {
+      resolve(name, deadlineNanos, found, failed);
+    } else if (mirror.isWhole()) {
+      nextVerifyNanos = clock.nanos() + VERIFY_NANOS;
       directory.catchUp(deadlineNanos, () -> onCaughtUp(name, found, failed), unlessKnown::accept);
     } else {
       locations.fetch(new Command.Locate(name, true), deadlineNanos, found, unlessKnown);

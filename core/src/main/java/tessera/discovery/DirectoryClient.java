@@ -16,14 +16,9 @@ import tessera.api.Request;
 import tessera.base.Counter;
 import tessera.base.Member;
 import tessera.base.Metrics;
-import tessera.base.ServerId;
 import tessera.directory.DirectoryApp;
 import tessera.directory.DirectoryChange;
 import tessera.directory.DirectoryMirror;
-import tessera.group.api.Roster;
-import tessera.liveness.Liveness;
-import tessera.routing.Route;
-import tessera.routing.Router;
 import tessera.routing.RoutingRefusals;
 import tessera.routing.TimeoutQueue;
 import tessera.runtime.Clock;
@@ -87,10 +82,8 @@ public final class DirectoryClient {
   }
 
   private final Member self;
-  private final MirrorSubscriber mirrorSubscriber;
-  private final Router router;
+  private final DirectoryUplink uplink;
   private final DirectoryMirror mirror;
-  private final Liveness liveness;
   private final TimeoutQueue deadlines;
   private final Clock clock;
   private final Counter requests;
@@ -103,17 +96,14 @@ public final class DirectoryClient {
   public DirectoryClient(
       Member self,
       MirrorSubscriber mirrorSubscriber,
-      Router router,
+      DirectoryUplink uplink,
       DirectoryMirror mirror,
-      Liveness liveness,
       TimeoutQueue deadlines,
       Clock clock,
       Metrics metrics) {
     this.self = self;
-    this.mirrorSubscriber = mirrorSubscriber;
-    this.router = router;
+    this.uplink = uplink;
     this.mirror = mirror;
-    this.liveness = liveness;
     this.deadlines = deadlines;
     this.clock = clock;
     this.requests =
@@ -137,35 +127,21 @@ public final class DirectoryClient {
     requests.increment();
     long n = ++lastEdit;
     openEdits.add(n);
-    Route route = mirrorSubscriber.route();
     var edit =
         new Request.Edit(
             self.server().name(),
             Long.toHexString(self.incarnation()),
             n,
-            latestWallMillis(route.roster()),
+            clock.wallMillis(),
             openEdits.first() - 1,
-            List.of(new Request.Part(route.board(), change.toJson())));
-    router.submit(
-        route,
+            List.of(new Request.Part(DirectoryApp.NAME, change.toJson())));
+    uplink.submit(
         edit,
         deadlineNanos,
-        reply -> {
+        outcome -> {
           openEdits.remove(n);
-          answer.accept(reply.answer());
+          answer.accept(outcome);
         });
-  }
-
-  /**
-   * Returns the latest wall-clock time among this server and the directory's members. Otherwise a
-   * server with a slow clock could not register, because its edits would be rejected as expired.
-   */
-  private long latestWallMillis(Roster roster) {
-    long millis = clock.wallMillis();
-    for (ServerId seed : roster.servers()) {
-      millis = Math.max(millis, liveness.wallMillis(seed).orElse(0));
-    }
-    return millis;
   }
 
   /**
@@ -219,12 +195,10 @@ public final class DirectoryClient {
     if (!served.isEmpty()) {
       barrierUnderWay = true;
       requests.increment();
-      Route route = mirrorSubscriber.route();
-      router.submit(
-          route,
-          new Request.Barrier(route.board()),
+      uplink.submit(
+          new Request.Barrier(DirectoryApp.NAME),
           clock.nanos() + CALL_NANOS,
-          reply -> onBarrier(served, reply.answer()));
+          answer -> onBarrier(served, answer));
     }
   }
 

@@ -23,8 +23,8 @@ import tessera.runtime.Clock;
  */
 public final class DirectoryForwarder {
   /**
-   * How many other keepers are tried after a refusal. The number is limited because each one asked
-   * must be monitored.
+   * How many other keepers are tried after a refusal. None is tried after "overloaded", since that
+   * would multiply the load.
    */
   private static final int MAX_FALLBACK_KEEPERS = 6;
 
@@ -53,7 +53,9 @@ public final class DirectoryForwarder {
         request,
         deadlineNanos,
         first -> {
-          if (first instanceof Answer.Refused && hasTimeUntil(deadlineNanos)) {
+          if (first instanceof Answer.Refused refused
+              && refused.reason() != Answer.Refused.Reason.OVERLOADED
+              && hasTimeUntil(deadlineNanos)) {
             List<ServerId> others =
                 mirrorSubscriber.keepers().stream()
                     .filter(keeper -> !feeder.contains(keeper))

@@ -32,6 +32,9 @@ public final class ExcerptPublisher implements DirectoryMirror.Listener {
   /** How often a subscriber is sent the directory's {@code seq} when no edit concerns it. */
   private static final long PROGRESS_NANOS = MILLISECONDS.toNanos(100);
 
+  /** A member of the directory is everyone's last resort, and feeds only this many servers. */
+  private static final int MAX_FED_BY_MEMBER = 64;
+
   private static final class Follower {
     final ExcerptFilter filter;
     final Consumer<Event> events;
@@ -46,6 +49,7 @@ public final class ExcerptPublisher implements DirectoryMirror.Listener {
     }
   }
 
+  private final ServerId self;
   private final DirectoryMirror mirror;
   private final Clock.Timer news;
   private final Clock.Timer progress;
@@ -53,7 +57,8 @@ public final class ExcerptPublisher implements DirectoryMirror.Listener {
   /** At most one for each server. */
   private final Map<ServerId, Follower> followers = new LinkedHashMap<>();
 
-  public ExcerptPublisher(DirectoryMirror mirror, Clock clock, Metrics metrics) {
+  public ExcerptPublisher(ServerId self, DirectoryMirror mirror, Clock clock, Metrics metrics) {
+    this.self = self;
     this.mirror = mirror;
     this.news = clock.timer(() -> feed(follower -> follower.filter.hasNews()));
     this.progress = clock.timer(() -> feed(follower -> follower.seq < mirror.seq()));
@@ -63,11 +68,14 @@ public final class ExcerptPublisher implements DirectoryMirror.Listener {
 
   /**
    * Subscribes a server. Events start after this call returns. Returns null if this mirror is
-   * empty, partial or suspect.
+   * empty, partial or suspect, or if this server feeds as many as it may.
    */
   public Service.@Nullable Watch follow(
       ServerId server, OptionalLong after, Consumer<Event> events) {
     if (mirror.seq() == 0 || mirror.needsSnapshot() || !mirror.isWhole()) {
+      return null;
+    }
+    if (followers.size() >= MAX_FED_BY_MEMBER && mirror.directory().roster().contains(self)) {
       return null;
     }
     var follower = new Follower(new ExcerptFilter(server, mirror), after.orElse(0), events);

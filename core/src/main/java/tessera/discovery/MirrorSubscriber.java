@@ -3,19 +3,18 @@ package tessera.discovery;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.stream.Stream;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Event;
+import tessera.api.Report;
 import tessera.api.Service;
 import tessera.base.Counter;
 import tessera.base.Metrics;
@@ -36,25 +35,18 @@ import tessera.routing.ServerRequestHandler;
 import tessera.runtime.Clock;
 
 /**
- * Chooses and watches the source of this server's mirror. The keepers form a tree by their numbers:
- * the first few watch the directory's replicas, and each of the others watches its parent's mirror.
- * Every other server gets an excerpt from one keeper. A source that fails is avoided for a while,
- * and the next one is used.
+ * Chooses and watches the source of this server's mirror, which is its parent in the {@link
+ * KeeperTree}. A root watches the directory's replicas, any other keeper watches its parent's
+ * mirror, and a leaf gets an excerpt. A source that fails is avoided for a while, and the next one
+ * is used. A server with an empty mirror first asks a seed where to go.
  */
 public final class MirrorSubscriber implements DirectoryMirror.Listener {
-  /** This many keepers watch the directory directly: four for each of three replicas. */
-  static final int ROOTS = 12;
-
-  static final int FAN_OUT = 4;
-
-  /**
-   * How many keepers are tried in this zone, and again in other zones. There must be time to try
-   * them all before the first becomes eligible again.
-   */
+  /** How many other keepers are tried at a time, when the directory may have moved. */
   private static final int KEEPERS_TRIED = 3;
 
   private static final long WATCH_NANOS = SECONDS.toNanos(5);
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(50);
+  private static final long MAX_RETRY_NANOS = SECONDS.toNanos(1);
   private static final long AVOID_MIRROR_NANOS = SECONDS.toNanos(10);
   private static final long AVOID_REPLICAS_NANOS = SECONDS.toNanos(1);
 
@@ -67,6 +59,10 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
   private final Clock clock;
   private final Clock.Timer chooser;
   private final Counter resyncs;
+  private final KeeperTree tree;
+  private final AddressDistributor addresses;
+  private final JoinClient joinClient;
+  private final Backoff backoff;
 
   /** The time until which each failed source is avoided. Only current sources have entries. */
   private final Map<Route, Long> avoidedUntil = new HashMap<>();
@@ -78,6 +74,12 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
   /** Those of {@link #replicaFailures} that came since the mirror last advanced. */
   private int failuresWithoutProgress;
 
+  /** No source is tried before this time, because the last one failed. */
+  private long pausedUntilNanos;
+
+  /** The sources that a seed has named for an empty mirror, and that have not failed yet. */
+  private final List<Route> introduced = new ArrayList<>();
+
   public MirrorSubscriber(
       ServerId self,
       SeedList seeds,
@@ -85,7 +87,9 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
       Liveness liveness,
       BoardTable boards,
       DirectoryMirror mirror,
+      AddressDistributor addresses,
       Clock clock,
+      RandomGenerator random,
       Metrics metrics) {
     this.self = self;
     this.seeds = seeds;
@@ -94,6 +98,10 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
     this.boards = boards;
     this.mirror = mirror;
     this.clock = clock;
+    this.tree = new KeeperTree(mirror);
+    this.addresses = addresses;
+    this.joinClient = new JoinClient(self, seeds, router, clock, random, this::onAdmitted);
+    this.backoff = new Backoff(RETRY_NANOS, MAX_RETRY_NANOS, random);
     this.chooser = clock.timer(this::choose);
     this.resyncs =
         metrics.counter("mirror_resyncs_total", "Times the mirror disagreed with the directory");
@@ -155,37 +163,62 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
         : List.of();
   }
 
-  /**
-   * Returns the keepers that are not known to be down, ordered by rendezvous hashing. They thus
-   * share the work evenly, and few servers switch when a keeper is added or removed.
-   */
+  /** Returns the keepers that are not known to be down, in the order in which to ask them. */
   List<ServerId> keepers() {
-    return Stream.concat(mirror.keepers().stream(), mirror.directory().roster().servers().stream())
-        .distinct()
-        .filter(keeper -> !keeper.equals(self) && isUp(keeper))
-        .sorted(Comparator.comparingLong(this::weightOf))
-        .toList();
+    return tree.keepersFor(self);
   }
 
-  private long weightOf(ServerId keeper) {
-    return Hashing.xxh3_64().hashLongLongToLong(self.name().hashCode(), keeper.name().hashCode());
+  /**
+   * Returns the routes by which requests may reach the directory, best first. They lead to this
+   * server's parents. Only a keeper, or a server that no parent will feed, goes to the directory
+   * itself.
+   */
+  List<Route> uplinks() {
+    var uplinks = new ArrayList<Route>();
+    boolean isKeeper = isKeeper();
+    for (ServerId parent : isKeeper ? tree.ancestorsOf(self) : parents()) {
+      if (isAvailable(mirrorsOf(List.of(parent))) && isAvailable(excerptFrom(List.of(parent)))) {
+        uplinks.add(mirrorsOf(List.of(parent)));
+      }
+    }
+    if (isKeeper || uplinks.isEmpty()) {
+      uplinks.add(route());
+    }
+    return uplinks;
   }
 
-  private boolean isUp(ServerId server) {
-    FleetPosition position = mirror.directory().position(server);
-    return position != null && !position.isDown();
+  private boolean isAvailable(Route source) {
+    return avoidedUntil.getOrDefault(source, 0L) <= clock.nanos();
   }
 
-  private boolean isInOwnZone(ServerId server) {
-    FleetPosition position = mirror.directory().position(server);
-    return position != null && position.server().zone().equals(seeds.ownZone());
+  /**
+   * A seed keeps the whole directory, to serve servers whose stale mirror lists no remaining
+   * keeper.
+   */
+  private boolean isKeeper() {
+    return mirror.isKeeper(self) || seeds.includeThisServer();
+  }
+
+  private List<ServerId> parents() {
+    return tree.parentsOf(self, seeds.ownZone());
+  }
+
+  private void onAdmitted(ServerId seed, Answer answer) {
+    if (answer instanceof Report.Sites keepers) {
+      for (Report.Site keeper : keepers.sites()) {
+        addresses.learn(keeper);
+        introduced.add(excerptFrom(List.of(keeper.server())));
+      }
+      introduced.add(excerptFrom(List.of(seed)));
+    } else {
+      introduced.add(mirrorsOf(List.of(seed)));
+    }
+    chooser.setWithin(0);
   }
 
   /** Returns the possible sources, best first. */
   private List<Route> sources() {
-    // A seed keeps the whole directory, to serve servers whose stale mirror lists no remaining
-    // keeper.
-    boolean isKeeper = mirror.isKeeper(self) || seeds.includeThisServer();
+    boolean isKeeper = isKeeper();
     var sources = new ArrayList<>(isKeeper ? ancestors() : excerptSources());
     sources.add(isKeeper ? route() : excerptFrom(route().roster().servers()));
     List<ServerId> fallbacks = fallbacks(isKeeper);
@@ -247,27 +280,11 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
     } else if (directory.position(self) == null) {
       return List.of(mirrorsOf(directory.roster().servers()));
     }
-    var ancestors = new ArrayList<Route>();
-    for (int place = mirror.keepers().indexOf(self); place >= ROOTS; ) {
-      place = (place - ROOTS) / FAN_OUT;
-      if (isUp(mirror.keepers().get(place))) {
-        ancestors.add(mirrorsOf(List.of(mirror.keepers().get(place))));
-      }
-    }
-    return ancestors;
+    return tree.ancestorsOf(self).stream().map(keeper -> mirrorsOf(List.of(keeper))).toList();
   }
 
-  /**
-   * Returns the keepers to ask for an excerpt. Those in this zone come first, because they are near
-   * and are unaffected by the loss of another zone.
-   */
   private List<Route> excerptSources() {
-    List<ServerId> keepers = keepers();
-    return Stream.concat(
-            keepers.stream().filter(this::isInOwnZone).limit(KEEPERS_TRIED),
-            keepers.stream().filter(keeper -> !isInOwnZone(keeper)).limit(KEEPERS_TRIED))
-        .map(keeper -> excerptFrom(List.of(keeper)))
-        .toList();
+    return parents().stream().map(keeper -> excerptFrom(List.of(keeper))).toList();
   }
 
   private static Route excerptFrom(List<ServerId> servers) {
@@ -282,6 +299,20 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
     if (watched == null) {
       copyOwnReplica();
     }
+    if (clock.nanos() < pausedUntilNanos) {
+      chooser.setWithin(pausedUntilNanos - clock.nanos());
+    } else if (mirror.seq() > 0 || seeds.includeThisServer()) {
+      chooseSource();
+    } else if (introduced.isEmpty()) {
+      stop();
+      joinClient.start();
+      chooser.setWithin(MAX_RETRY_NANOS); // This server may yet turn out to be a seed.
+    } else {
+      switchTo(introduced.get(0));
+    }
+  }
+
+  private void chooseSource() {
     List<Route> sources = sources();
     avoidedUntil.entrySet().removeIf(entry -> entry.getValue() <= clock.nanos());
     avoidedUntil.keySet().retainAll(sources);
@@ -292,14 +323,13 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
     if (avoidedUntil.size() == new HashSet<>(sources).size() && !sources.contains(route())) {
       avoidedUntil.clear(); // An excerpt has no last resort, so start over.
     }
-    Route best =
-        sources.stream()
-            .filter(source -> !avoidedUntil.containsKey(source))
-            .findFirst()
-            .orElse(route());
-    if (!best.equals(watched)) {
+    switchTo(sources.stream().filter(this::isAvailable).findFirst().orElse(route()));
+  }
+
+  private void switchTo(Route source) {
+    if (!source.equals(watched)) {
       stop();
-      start(best);
+      start(source);
     }
   }
 
@@ -334,7 +364,14 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
             answer -> {
               if (!(answer instanceof Answer.Watching)) {
                 watched = null;
+                // The members' own mirrors cost nobody else anything, and all the others wait for
+                // them.
+                if (!route().roster().contains(self)) {
+                  pausedUntilNanos = clock.nanos() + backoff.next();
+                }
                 avoid(source);
+              } else {
+                backoff.reset();
               }
             },
             event -> {
@@ -346,6 +383,7 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
   }
 
   private void avoid(Route source) {
+    introduced.remove(source);
     if (source.group().equals(DirectoryApp.GROUP)) {
       replicaFailures++;
       failuresWithoutProgress++;

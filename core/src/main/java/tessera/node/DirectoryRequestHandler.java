@@ -13,7 +13,9 @@ import tessera.directory.DirectoryMirror;
 import tessera.discovery.AddressDistributor;
 import tessera.discovery.BoardResolver;
 import tessera.discovery.DirectoryForwarder;
+import tessera.discovery.DirectoryUplink;
 import tessera.discovery.ExcerptPublisher;
+import tessera.discovery.JoinAdmission;
 import tessera.group.api.Roster;
 import tessera.routing.Route;
 import tessera.routing.RoutingRefusals;
@@ -31,7 +33,9 @@ record DirectoryRequestHandler(
     BoardResolver resolver,
     ClusterInspector inspector,
     ExcerptPublisher excerptPublisher,
-    AddressDistributor addresses) {
+    AddressDistributor addresses,
+    DirectoryUplink uplink,
+    JoinAdmission joinAdmission) {
 
   static boolean includes(Request request) {
     return request instanceof Request.CreateBoard
@@ -60,9 +64,13 @@ record DirectoryRequestHandler(
 
   /** Answers a request that another server has forwarded here. It is never forwarded again. */
   void serve(Request request, long deadlineNanos, Consumer<Answer> answer) {
-    if (!mirror.isWhole() || mirror.seq() == 0) {
+    if (request instanceof Command.Join join) {
+      answer.accept(joinAdmission.answer(join));
+    } else if (!mirror.isWhole() || mirror.seq() == 0) {
       answer.accept(
           RoutingRefusals.catchingUp("the server that was asked lacks the whole directory"));
+    } else if (request instanceof Request.Batch batch) {
+      uplink.relay(batch, deadlineNanos, answer);
     } else if (request instanceof Command.Locate locate) {
       Consumer<Route> found = route -> answer.accept(locationOf(route));
       if (locate.isFresh()) {

@@ -47,7 +47,9 @@ import tessera.discovery.ClusterBootstrap;
 import tessera.discovery.DeletedGroups;
 import tessera.discovery.DirectoryClient;
 import tessera.discovery.DirectoryForwarder;
+import tessera.discovery.DirectoryUplink;
 import tessera.discovery.ExcerptPublisher;
+import tessera.discovery.JoinAdmission;
 import tessera.discovery.MirrorPublisher;
 import tessera.discovery.MirrorStore;
 import tessera.discovery.MirrorSubscriber;
@@ -149,20 +151,22 @@ public final class Node {
             deadlines,
             metrics);
 
+    var addresses = new AddressDistributor(mirror, links);
     var mirrorSubscriber =
-        new MirrorSubscriber(name, seeds, router, liveness, boards, mirror, clock, metrics);
+        new MirrorSubscriber(
+            name, seeds, router, liveness, boards, mirror, addresses, clock, random, metrics);
+    var uplink = new DirectoryUplink(mirrorSubscriber, router, liveness, deadlines, clock, random);
     var directory =
-        new DirectoryClient(
-            self, mirrorSubscriber, router, mirror, liveness, deadlines, clock, metrics);
+        new DirectoryClient(self, mirrorSubscriber, uplink, mirror, deadlines, clock, metrics);
 
     var registration =
         new ServerRegistration(
             entry, identity, seeds, links, mirror, directory, clock, stack::stop);
     this.seedBootstrap = new SeedBootstrap(name, identity, seeds, groups, boards);
     this.mirrorPublisher = new MirrorPublisher(mirror, clock, metrics);
-    this.excerptPublisher = new ExcerptPublisher(mirror, clock, metrics);
+    this.excerptPublisher = new ExcerptPublisher(name, mirror, clock, metrics);
     var directoryForwarder = new DirectoryForwarder(mirrorSubscriber, router, clock, metrics);
-    var addresses = new AddressDistributor(mirror, links);
+    var joinAdmission = new JoinAdmission(mirror, addresses, mirrorPublisher::subscribers, clock);
 
     var downReporter = new DownReporter(self, mirror, directory, liveness, clock, random);
     var boardBootstrap =
@@ -234,7 +238,9 @@ public final class Node {
             resolver,
             inspector,
             excerptPublisher,
-            addresses);
+            addresses,
+            uplink,
+            joinAdmission);
     this.stepSender = new StepRouter(resolver, clock);
     this.service =
         new NodeService(

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -30,14 +31,27 @@ public final class MonitoredServers {
 
   private static final long SWEEP_NANOS = LEASE_NANOS / 2;
 
+  /**
+   * How long the answer to a ping counts. A server that has been cut off must refuse edits within
+   * two seconds.
+   */
+  private static final long PING_VALID_NANOS = SECONDS.toNanos(1);
+
   private static final class Lease {
     long untilNanos;
+
+    /** Whether the lease ends with the first answer. */
+    boolean isPing = true;
   }
 
   private final Liveness liveness;
   private final Clock clock;
   private final Clock.Timer sweeper;
+  private final Clock.Timer waker;
   private final Map<ServerId, Lease> leases = new LinkedHashMap<>();
+
+  /** When each server answered a ping, for as long as that answer counts. */
+  private final Map<ServerId, Long> answeredNanos = new HashMap<>();
 
   /**
    * The actions that wait for a verdict. Each open request or watch appears at most once, which
@@ -49,7 +63,40 @@ public final class MonitoredServers {
     this.liveness = liveness;
     this.clock = clock;
     this.sweeper = clock.timer(this::sweep);
-    liveness.addListener(server -> wakeAll());
+    this.waker = clock.timer(this::wakeAll);
+    liveness.addListener(this::onVerdict);
+  }
+
+  long nanos() {
+    return clock.nanos();
+  }
+
+  /**
+   * Returns whether the server is alive or has answered within the last second. It starts no
+   * heartbeats: a server without a verdict is pinged, at most twice a second while it answers.
+   */
+  boolean answeredRecently(ServerId server) {
+    if (isAlive(server) || isDown(server)) {
+      return isAlive(server);
+    }
+    Long answered = answeredNanos.get(server);
+    long ageNanos = answered == null ? Long.MAX_VALUE : clock.nanos() - answered;
+    if (ageNanos > PING_VALID_NANOS / 2) {
+      lease(server, 0);
+    }
+    return ageNanos < PING_VALID_NANOS;
+  }
+
+  private void onVerdict(ServerId server) {
+    Lease lease = leases.get(server);
+    if (isDown(server)) {
+      answeredNanos.remove(server);
+    } else if (lease != null && lease.isPing && isAlive(server)) {
+      answeredNanos.put(server, clock.nanos());
+      leases.remove(server);
+      liveness.release(server);
+    }
+    wakeAll();
   }
 
   /** Starts monitoring the server, or renews its lease. */
@@ -65,6 +112,7 @@ public final class MonitoredServers {
       liveness.monitor(server);
       sweeper.setWithin(SWEEP_NANOS);
     }
+    lease.isPing &= nanos == 0;
     lease.untilNanos = Math.max(lease.untilNanos, clock.nanos() + nanos);
   }
 
@@ -99,6 +147,11 @@ public final class MonitoredServers {
     awaitingVerdict.add(action);
   }
 
+  /** Runs the waiting actions after this delay, even if no verdict has changed. */
+  void wakeWithin(long delayNanos) {
+    waker.setWithin(delayNanos);
+  }
+
   void stopAwaiting(Runnable action) {
     awaitingVerdict.remove(action);
   }
@@ -111,6 +164,7 @@ public final class MonitoredServers {
 
   private void sweep() {
     wakeAll();
+    answeredNanos.values().removeIf(nanos -> clock.nanos() - nanos >= PING_VALID_NANOS);
     for (ServerId server : new ArrayList<>(leases.keySet())) {
       if (requireNonNull(leases.get(server)).untilNanos > clock.nanos()) {
         sweeper.setWithin(SWEEP_NANOS);

@@ -24,6 +24,7 @@ final class OutstandingCalls {
     private final long number;
     private final RpcStream.QueuedMessage queued;
     private final Consumer<Reply> reply;
+    private boolean isMonitoring;
 
     private Call(
         ServerId peer, long number, RpcStream.QueuedMessage queued, Consumer<Reply> reply) {
@@ -62,7 +63,17 @@ final class OutstandingCalls {
    * this call.
    */
   @Nullable Call call(ServerId peer, GroupId group, Request request, Consumer<Reply> reply) {
+    Call call = callUnmonitored(peer, group, request, reply);
+    if (call != null) {
+      call.isMonitoring = true;
+      liveness.monitor(peer); // A call may outlast the lease, and must still end if the peer dies.
+    }
+    return call;
+  }
 
+  /** Like {@link #call}, but the caller must withdraw the call if the peer never answers. */
+  @Nullable Call callUnmonitored(
+      ServerId peer, GroupId group, Request request, Consumer<Reply> reply) {
     long number = ++lastNumber;
     var message = new RpcMessage.Call(number, liveness.latestStampNanos(peer), group, request);
     RpcStream.QueuedMessage queued = rpcStreams.offer(peer, RpcStreams.CALLS, message);
@@ -71,7 +82,6 @@ final class OutstandingCalls {
     }
     var call = new Call(peer, number, queued, reply);
     openTo(peer).put(number, call);
-    liveness.monitor(peer); // A call may outlast the lease, and must still end if the peer dies.
     forwarded.increment();
     return call;
   }
@@ -99,7 +109,7 @@ final class OutstandingCalls {
 
   private @Nullable Call close(ServerId peer, long number) {
     Call call = openTo(peer).remove(number);
-    if (call != null) {
+    if (call != null && call.isMonitoring) {
       liveness.release(peer);
     }
     return call;

@@ -147,12 +147,13 @@ final class RequestForwarder {
             new RosterIterator(route.roster(), likelySequencerRank(route), self, monitoredServers);
       }
       ServerId peer = isLocalUntried ? candidates.nextNotSlow() : candidates.next();
+      boolean needsProbe = request instanceof Request.Edit && !seesMajority();
       while (peer != null
           && request instanceof Request.Edit
           && !replicas.mayTakeEdits(route.group(), peer)) {
         peer = isLocalUntried ? candidates.nextNotSlow() : candidates.next();
       }
-      if (peer != null && request instanceof Request.Edit && !seesMajority()) {
+      if (peer != null && needsProbe) {
         probe(peer);
       } else if (peer != null) {
         forwardTo(peer);
@@ -170,13 +171,13 @@ final class RequestForwarder {
     }
 
     private boolean seesMajority() {
-      int alive = 0;
+      int missing = route.roster().majority();
       for (ServerId server : route.roster().servers()) {
-        if (server.equals(self) || monitoredServers.isAlive(server)) {
-          alive++;
+        if (missing > 0 && (server.equals(self) || monitoredServers.answeredRecently(server))) {
+          missing--;
         }
       }
-      return alive > route.roster().size() / 2;
+      return missing == 0;
     }
 
     /**

@@ -1,5 +1,7 @@
 package tessera.routing;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -16,11 +18,20 @@ import tessera.group.api.Roster;
  * have to answer "unknown" where the contract requires "refused".
  */
 final class RosterIterator {
+  /**
+   * The pass monitors one member at first, and one more after each such delay without an answer. A
+   * healthy roster thus hears from the caller at one member only, and a dead one is still detected
+   * in little more than one timeout.
+   */
+  private static final long HEDGE_NANOS = MILLISECONDS.toNanos(40);
+
+  private final long startNanos;
   private final MonitoredServers monitoredServers;
   private final List<ServerId> untried;
 
   RosterIterator(Roster roster, int firstRank, ServerId self, MonitoredServers monitoredServers) {
     this.monitoredServers = monitoredServers;
+    this.startNanos = monitoredServers.nanos();
     this.untried = new ArrayList<>(roster.size());
     for (int i = 0; i < roster.size(); i++) {
       ServerId server = roster.server((firstRank + i) % roster.size());
@@ -48,9 +59,17 @@ final class RosterIterator {
 
   /** Like {@link #next}, but never returns a slow member. */
   @Nullable ServerId nextNotSlow() {
-    // Monitor all at once, so that a dead roster is detected in one timeout and not one per
-    // member.
-    untried.forEach(monitoredServers::use);
+    long wanted = 1 + (monitoredServers.nanos() - startNanos) / HEDGE_NANOS;
+    for (int i = 0; i < untried.size() && wanted > 0; i++) {
+      ServerId server = untried.get(i);
+      monitoredServers.use(server);
+      if (!monitoredServers.isDown(server) && !monitoredServers.isSlow(server)) {
+        wanted--;
+        if (!monitoredServers.isAlive(server)) {
+          monitoredServers.wakeWithin(HEDGE_NANOS);
+        }
+      }
+    }
     return take(server -> monitoredServers.isAlive(server) && !monitoredServers.isSlow(server));
   }
 

@@ -68,6 +68,20 @@ public final class Router {
   }
 
   /**
+   * Sends a question to one server without monitoring it, so that a server which is late gets no
+   * heartbeats or probes. It answers at most once, after this call, and not at all if the server is
+   * dead.
+   *
+   * @return an action that withdraws the question, which the caller must run when it stops waiting
+   */
+  public Runnable ask(ServerId peer, Request.Referral question, Consumer<Answer> answer) {
+    OutstandingCalls.Call call =
+        calls.callUnmonitored(
+            peer, ServerRequestHandler.GROUP, question, reply -> answer.accept(reply.answer()));
+    return call == null ? () -> {} : call::withdraw;
+  }
+
+  /**
    * Starts a watch. It answers exactly once, by the deadline, and a watch that has begun lasts
    * until it is cancelled.
    *

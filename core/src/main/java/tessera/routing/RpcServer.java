@@ -98,8 +98,11 @@ final class RpcServer {
   private boolean isStale(RpcMessage.Call ask) {
     long ageNanos = clock.nanos() - ask.echoNanos();
     boolean isAgeUnknown = ask.echoNanos() < clock.resumedNanos();
-    return (ask.request() instanceof Request.Edit
-            && (isAgeUnknown || ageNanos > LONGEST_TRANSIT_NANOS))
+    boolean hasEdits =
+        ask.request() instanceof Request.Edit
+            || (ask.request() instanceof Request.Referral referral
+                && referral.request() instanceof Request.Batch);
+    return (hasEdits && (isAgeUnknown || ageNanos > LONGEST_TRANSIT_NANOS))
         || (ask.request() instanceof MultiBoardStep.Ask && ageNanos > LONGEST_VOTE_TRANSIT_NANOS);
   }
 

@@ -83,6 +83,9 @@ class CodecsTest {
             new Request.Referral(new Command.Locate("north", true), 750),
             new Command.Locate("north", false),
             new Command.Follow(S1, List.of(7)),
+            new Command.Join(S1, "a"),
+            new Request.Batch(List.of(new Request.Barrier("north"))),
+            new Request.Referral(new Request.Batch(List.of(new Request.Barrier("north"))), 750),
             new Command.ListSites(),
             new Command.ListRosters("north"),
             new Command.Rescue(List.of(new Command.Rescue.Order(4, 2, SOME))),
@@ -121,6 +124,7 @@ class CodecsTest {
             new Answer.Listing(
                 List.of(new Answer.Listing.Entry(SPEC, SOME)), SERVERS, List.of("json")),
             new Answer.Cut(List.of(SNAPSHOT)),
+            new Answer.Batch(List.of(new Answer.Reached(9), new Answer.Unknown("lost"))),
             new Answer.Voted(5),
             new Report.Accepted("done"),
             new Report.Sites(SITES),

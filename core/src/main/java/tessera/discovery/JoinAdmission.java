@@ -1,0 +1,66 @@
+package tessera.discovery;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.List;
+import java.util.function.IntSupplier;
+import tessera.api.Answer;
+import tessera.api.Command;
+import tessera.api.Report;
+import tessera.base.ServerId;
+import tessera.directory.DirectoryMirror;
+import tessera.runtime.Clock;
+
+/**
+ * A seed's answer to a server that wants to join: which keeper to use, or when to come back. The
+ * times are handed out at a fixed rate, so that the more servers wait, the less often each asks.
+ */
+public final class JoinAdmission {
+  private static final long SLOT_NANOS = MILLISECONDS.toNanos(25);
+
+  /**
+   * Servers do not spread evenly over the seeds, so a longer wait would delay many for nothing. The
+   * largest fleet then asks a thousand times a second, over all its seeds.
+   */
+  private static final long MAX_WAIT_NANOS = SECONDS.toNanos(4);
+
+  /** Until the fleet has all its keepers, a seed itself feeds this many newcomers at a time. */
+  private static final int MAX_NEWCOMERS = 16;
+
+  private final DirectoryMirror mirror;
+  private final AddressDistributor addresses;
+  private final IntSupplier subscribers;
+  private final Clock clock;
+  private long lastSlotNanos;
+
+  public JoinAdmission(
+      DirectoryMirror mirror, AddressDistributor addresses, IntSupplier subscribers, Clock clock) {
+    this.mirror = mirror;
+    this.addresses = addresses;
+    this.subscribers = subscribers;
+    this.clock = clock;
+  }
+
+  public Answer answer(Command.Join join) {
+    if (!mirror.isWhole() || mirror.directory().cluster() == 0) {
+      return comeBack("the seed does not know the cluster yet");
+    } else if (!mirror.isKeeper(join.server())) {
+      List<ServerId> parents = new KeeperTree(mirror).parentsOf(join.server(), join.zone());
+      return new Report.Sites(addresses.sitesOf(parents.stream().limit(1).toList()));
+    }
+    boolean isNewcomer = mirror.directory().position(join.server()) == null;
+    return isNewcomer && subscribers.getAsInt() >= MAX_NEWCOMERS
+        ? comeBack("many servers are joining")
+        : new Answer.Reached(mirror.seq());
+  }
+
+  private Answer comeBack(String reason) {
+    long waitNanos =
+        Math.min(Math.max(0, lastSlotNanos - clock.nanos()) + SLOT_NANOS, MAX_WAIT_NANOS);
+    lastSlotNanos = clock.nanos() + waitNanos;
+    return new Answer.Refused(
+        Answer.Refused.Reason.OVERLOADED, reason, (int) NANOSECONDS.toMillis(waitNanos));
+  }
+}

@@ -1,0 +1,86 @@
+package tessera.discovery;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.random.RandomGenerator;
+import tessera.api.Answer;
+import tessera.api.Command;
+import tessera.api.Report;
+import tessera.api.Request;
+import tessera.base.ServerId;
+import tessera.routing.Router;
+import tessera.runtime.Clock;
+
+/** Asks one seed at a time where this server may fill its empty mirror ({@link JoinAdmission}). */
+final class JoinClient {
+  private static final long MIN_WAIT_NANOS = SECONDS.toNanos(1);
+  private static final long MAX_WAIT_NANOS = SECONDS.toNanos(8);
+  private static final long POLL_NANOS = MILLISECONDS.toNanos(50);
+
+  private final ServerId self;
+  private final SeedList seeds;
+  private final Router router;
+  private final Clock.Timer timer;
+  private final Backoff backoff;
+  private final BiConsumer<ServerId, Answer> admitted;
+  private Runnable withdraw = () -> {};
+  private int turn;
+  private boolean isAsking;
+
+  JoinClient(
+      ServerId self,
+      SeedList seeds,
+      Router router,
+      Clock clock,
+      RandomGenerator random,
+      BiConsumer<ServerId, Answer> admitted) {
+    this.self = self;
+    this.seeds = seeds;
+    this.router = router;
+    this.admitted = admitted;
+    this.timer = clock.timer(this::askNext);
+    this.backoff = new Backoff(MIN_WAIT_NANOS, MAX_WAIT_NANOS, random);
+    this.turn = random.nextInt(1 << 16);
+  }
+
+  /** Starts asking, unless that is under way, and goes on until a seed admits this server. */
+  void start() {
+    if (!isAsking) {
+      isAsking = true;
+      askNext();
+    }
+  }
+
+  private void askNext() {
+    withdraw.run();
+    List<ServerId> answered = seeds.answered().servers();
+    if (answered.isEmpty()) {
+      timer.setAfter(POLL_NANOS);
+      return;
+    }
+    timer.setAfter(backoff.next());
+    ServerId seed = answered.get(Math.floorMod(turn++, answered.size()));
+    withdraw =
+        router.ask(
+            seed,
+            new Request.Referral(
+                new Command.Join(self, seeds.ownZone()), NANOSECONDS.toMillis(MAX_WAIT_NANOS)),
+            answer -> onAnswer(seed, answer));
+  }
+
+  private void onAnswer(ServerId seed, Answer answer) {
+    if (answer instanceof Report.Sites || answer instanceof Answer.Reached) {
+      timer.cancel();
+      isAsking = false;
+      admitted.accept(seed, answer);
+    } else if (answer instanceof Answer.Refused refused
+        && refused.reason() == Answer.Refused.Reason.OVERLOADED) {
+      backoff.reset();
+      timer.setAfter(Math.max(POLL_NANOS, MILLISECONDS.toNanos(refused.retryAfterMillis())));
+    }
+  }
+}

@@ -1,0 +1,57 @@
+# Bounding the directory's load
+
+**Decision:** Requests reach the directory only along the tree of keepers, in batches with one in flight, and a request starts heartbeats to one server at most. **Commit:** "discovery: bound what the directory's members receive". **Status:** still holds.
+
+## The problem
+
+On 800 one-core machines, `init` never succeeded when all servers had started together, and 26 clients made 189 of 20,000 boards.
+Each member of the directory received 10,000 datagrams a second, and still did after the clients had gone.
+`./tessera simulate starved` shows both collapses with 200 servers. There were five causes:
+
+- Any call or watch monitored its whole roster, so every waiting server sent heartbeats and probes to every seed.
+- Every server sent its own changes and barriers straight to the members, with no limit on how many were open.
+- Nothing bounded the foundings under way, and after one second every founder reported each of them.
+- The keeper that had asked for a board could not tell a slow directory from a failed founding, and founded the board again after 10 s.
+- Each refused edit asked the directory for a barrier.
+
+## What was built
+
+- **One member is monitored.** `RosterIterator` monitors the member that it will use, and one more after each 40 ms without an answer.
+  A forwarded edit also needs to see a majority, or else a minority would answer "unknown" where it must refuse. For that the other members
+  are pinged twice a second, and an answer counts for one second, which is within the API's two.
+- **Batches go up the tree** (`DirectoryUplink`). An edit keeps its id on the way, so a retry through another parent gets the first outcome.
+  Only the server at which a request began retries it. The members of the directory are no longer parents in the tree.
+- **A server with an empty mirror asks one seed** (`JoinAdmission`), without monitoring it. The seed names a keeper, or a time to come back.
+- **Foundings are bounded** to 512, in equal shares for the keepers. A request waits for half of its time and is then refused, so that one that
+  starts has time to finish. "Overloaded" is not taken to other keepers. Only a server on the roster gives up a founding for its age.
+- **Refusals** make a keeper check its mirror at most once a second.
+
+## Figures
+
+They are simulated, with cold one-core machines, and from one seed each. "In" is the datagrams that a seed receives in a second.
+
+| scene | before | after |
+| --- | --- | --- |
+| `boards`, 200 servers, 5,000 boards | none made in 20 s; 6,400 in, still after the clients quit | all within 10 s; 1,040 in at most, and 320 afterwards |
+| `boards`, 800 servers, 20,000 boards | not run | all within 25 s; 1,270 in at most, and 330 afterwards; no suspicion |
+| `join`, 200 servers, `--seed-cost 4` | not founded 30 s after `init`; up to 3,900 in | all ready within 10 s of `init`; 800 in at most, and 37 afterwards |
+| `join`, 800 servers | not run | all ready within 5 s of `init`; 2,000 in at most, and 40 afterwards |
+
+The figures for `join` after the change include the backoff of hellos to silent peers.
+
+## Options and wrong guesses
+
+- **Slow heartbeats for every server that is only called** would have delayed the failover of a forwarded edit from 0.4 s to over a second.
+  The one member in use therefore keeps fast heartbeats, which mostly ride on the calls.
+- **No check at all after a refusal** was rejected. A keeper whose parent is cut off from the directory learns only from a barrier that its mirror is behind.
+- **One directory edit for a whole batch** would save more, but each change needs its own outcome. It was not needed.
+- We first let a joining server monitor the seed that it asked. A late seed was then suspected and probed, 500 times in five seconds.
+- We expected that asking less would be enough for `join`. With seeds four times slower, it was not: hellos that never backed off beyond
+  200 ms kept the seeds full. The backoff for silent peers is needed as well.
+- A seed first gave out times up to 30 s ahead. Servers do not spread evenly over the seeds, so 800 took 20 s to join, and not 5 s.
+- A joining server first always began with an excerpt. In a small fleet it then lacked the whole directory for a moment, which a scenario noticed.
+
+## What still grows with the fleet
+
+Each start of a server costs every seed one handshake. A founding that is pinned to dead servers keeps its place in the keeper's share until its request times out.
+The members of the directory also hold boards, like any other server.
