@@ -73,7 +73,9 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
 
   @Override
   void send() {
-    if (!ended) {
+    // A probe may have resumed the watch while this retry waited. Starting again in the middle of
+    // that attempt's answer would deliver the events of both.
+    if (!ended && link == null) {
       super.send();
     }
   }
@@ -206,6 +208,7 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
               (found, failure) -> {
                 if (failure == null && stalled) {
                   followsRoute = true;
+                  leave();
                   send();
                   revive();
                 }

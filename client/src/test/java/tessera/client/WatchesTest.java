@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tessera.client.retry.RetryBudget;
 
 final class WatchesTest {
   private final ScriptedEnvironment world = new ScriptedEnvironment();
@@ -53,6 +54,42 @@ final class WatchesTest {
     assertThat(moved.is("watch")).isTrue();
     assertThat(moved.server()).isEqualTo("s2");
     assertThat(told).containsExactly("Stalled", "Live");
+  }
+
+  /** For some of these delays, the watch's own success releases its overtaken retry. */
+  @Test
+  void aRetryThatAProbeHasOvertakenRepeatsNoEdit() {
+    for (int delayMillis = 0; delayMillis < 1_000; delayMillis += 10) {
+      assertThat(editsSeenWhenAProbeSucceedsAfter(delayMillis)).as("%d ms", delayMillis).isOne();
+    }
+  }
+
+  private static long editsSeenWhenAProbeSucceedsAfter(int delayMillis) {
+    var world = new ScriptedEnvironment();
+    var events = new ArrayList<Event>();
+    world.session.watch("east", 4, events::add);
+    ScriptedEnvironment.Request probe = world.next();
+    for (; probe.is("watch"); probe = world.next()) {
+      probe.fail("refused", "no_majority");
+    }
+    // Other requests use up the retry budget, so the watch's next attempt must wait for it.
+    for (int i = 0; i < RetryBudget.MAX_TOKENS; i++) {
+      var unused = world.session.read("north");
+    }
+    world.pass(2);
+    List.copyOf(world.requests).forEach(read -> read.answer("'status':'unknown'"));
+    world.pass(delayMillis);
+    probe.answer("'board':'east','seq':5");
+    for (world.pass(2); !world.requests.isEmpty(); world.pass(2)) {
+      ScriptedEnvironment.Request request = world.requests.removeFirst();
+      if (request.is("watch")) {
+        request.answer("'status':'ok'");
+        if (request.number("after") == 4) {
+          request.socket().say("'type':'edit','board':'east','seq':5");
+        }
+      }
+    }
+    return events.stream().filter(Event.Applied.class::isInstance).count();
   }
 
   @Test
