@@ -1,6 +1,6 @@
 # Recovering the mirror from the server's own replica
 
-**Decision:** At its start, a server advances its mirror to the state that its own replica of the directory has recovered. **Commit:** "discovery: recover the mirror from this server's own replica of the directory". **Status:** still holds.
+**Decision:** While its mirror has no source, a server advances it to the state of its own replica of the directory. **Commit:** "discovery: recover the mirror from this server's own replica of the directory". **Status:** still holds, but the copy is no longer made only at the start (see the last section).
 
 ## The problem
 
@@ -27,3 +27,10 @@ A replica recovers only entries that its log marks as safe. Its state is thus on
 Nothing is copied from a replica that has logged a forced roster and not yet delivered its view, since its state may hold edits that were never confirmed.
 Nothing can be copied from a replica that stopped before it knew the cluster's founding to be safe. If such a server also has no mirror, and every other keeper is
 lost, the directory counts as having no copy left, and the cluster must be restored from a backup.
+
+## What a review found
+
+[Another change](three-permanent-stalls.md) had solved the same problem at the same time, by copying the replica whenever the mirror has no watch.
+We kept that one (`MirrorSubscriber.copyOwnReplica`), because it also covers a replica that advances after the start, and removed the copy at the start.
+It took over one case from the removed code, an excerpt at the same `seq` as the replica, which no scenario covers yet. An excerpt that is ahead of the replica is
+still not replaced. The scenarios of both changes pass on seeds 1 to 40, and both fail when the remaining copy is switched off.

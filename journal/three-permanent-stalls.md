@@ -66,3 +66,8 @@ fixes, and passed on all 200 with them.
 - `ServerReplacementTest.aNewcomerWhoseDiskHasAlreadyStalledIsNotAdmitted`
 - `QuorumLossRecoveryTest.aSurvivorWhoseMirrorNeverReachedItsDiskStillAcceptsALoss`
 - `MirrorTest.theOnlySeedWithAMirrorFindsTheDirectoryThroughTheOtherServersInIt`
+
+## What a review found
+
+The review found no fault in the three fixes, and their scenarios pass on seeds 1 to 40. The newcomer's wait for its sync ends with the transfer's
+timeout, so a stalled disk does not keep a catch-up permit. The second fix had been [built twice](mirror-from-own-replica.md), and only this one remains.

@@ -5,12 +5,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import tessera.api.Event;
 import tessera.api.EventCodec;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
-import tessera.board.Board;
 import tessera.directory.DirectoryMirror;
 import tessera.log.Ledger;
 import tessera.log.Log;
@@ -63,25 +61,6 @@ public final class MirrorStore implements DirectoryMirror.Listener {
     needsCheckpoint = mirror.seq() == 0;
     ledger.onCheckpointWanted(this::onCheckpointWanted);
     mirror.addListener(this);
-  }
-
-  /**
-   * Advances the mirror to the state that this server's replica of the directory has recovered, if
-   * that shows more. A restarted replica feeds no watch until its group works again, and the
-   * command that makes a stalled directory work again needs a whole mirror.
-   *
-   * <p>This must be called at the start, before any watch feeds the mirror.
-   */
-  public void recoverFrom(@Nullable Board replica) {
-    if (replica == null || !replica.isCreated() || replica.awaitsEra()) {
-      return;
-    }
-    long seq = replica.seq();
-    if (seq > mirror.seq() || (seq == mirror.seq() && !mirror.isWhole())) {
-      mirror.onEvent(
-          new Event.Snapshot(
-              replica.name(), seq, replica.hash(), 0, replica.state().toJson(), List.of()));
-    }
   }
 
   @Override

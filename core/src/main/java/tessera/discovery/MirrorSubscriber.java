@@ -342,7 +342,8 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
     Board replica = boards.get(DirectoryApp.GROUP);
     if (replica != null
         && replica.group().status() == Group.Status.CATCHING_UP
-        && replica.seq() > mirror.seq()
+        && replica.isCreated()
+        && (replica.seq() > mirror.seq() || (replica.seq() == mirror.seq() && !mirror.isWhole()))
         && !replica.awaitsEra()
         && replica.show() instanceof Answer.Found found) {
       mirror.onEvent(found.snapshot());

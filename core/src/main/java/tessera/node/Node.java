@@ -273,10 +273,8 @@ public final class Node {
     metrics.gauge("ready", "1 once it has joined and caught up.", () -> service.isReady() ? 1 : 0);
     metrics.gauge("unstable_bytes", "All memory held for resending", this::unstableBytes);
     if (!stack.isStopped()) {
-      var mirrorStore = new MirrorStore(mirror, log, clock);
-      mirrorStore.recover();
+      new MirrorStore(mirror, log, clock).recover();
       groups.start(decorator.apply(lifecycle));
-      mirrorStore.recoverFrom(boards.get(DirectoryApp.GROUP));
     }
   }
 
