@@ -73,3 +73,11 @@ the same bytes just before the disk was copied. A view does not name its group, 
 
 A view now counts only inside a frame of its own group's ledger (`LoggedView`). This is stricter than before, because the same mistake let one group's
 view complete the majority of another. It also replaces the special case for copies that are set aside. `InstalledRostersTest` shows all three.
+
+## What a third review found
+
+The review covered the changes for seeds 4965 and 1037463. Neither excuses more than it says, but the claim above that a view written anew after the damage
+is still caught held only for a second erasure. A first erasure was excused whenever the server had also synced the view before the damage. It is now
+caught too (`itsWordFallsIfItsFirstErasureIsOfAViewThatItWroteAnewAfterTheDamage`), and seeds 201 to 700 pass with that rule.
+
+One gap remains. Every start on a damaged disk counts as a new bad disk, so damage from before a decree excuses a survivor that restarts after it.

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 import static tessera.sim.check.Violation.require;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -273,8 +274,10 @@ final class InstalledRosters implements Observer {
     if (loss == null || last < loss) {
       return loss != null;
     }
-    if (!writtenAfterDamage.containsKey(new Loss(server, loss))) {
-      return false;
+    List<byte[]> written = writtenAfterDamage.get(new Loss(server, loss));
+    byte[] lastSynced = writesOf(server).get(last);
+    if (written == null || written.stream().anyMatch(bytes -> Arrays.equals(bytes, lastSynced))) {
+      return false; // It read the record from a sound disk, or wrote it anew after the damage.
     }
     Integer earlier = erasures.lower(erasure);
     if (lastSync(server, record, loss) >= requireNonNullElse(earlier, 0)) {

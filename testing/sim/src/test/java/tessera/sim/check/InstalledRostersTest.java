@@ -123,6 +123,17 @@ final class InstalledRostersTest {
   }
 
   @Test
+  void itsWordFallsIfItsFirstErasureIsOfAViewThatItWroteAnewAfterTheDamage() {
+    sync(A, B, C);
+    deliver();
+    damage();
+    checker.onWriting(C, record());
+    sync(C);
+
+    caughtBy(InstalledRosters.class, this::retire);
+  }
+
+  @Test
   void itsWordFallsIfItErasedTheViewBeforeTheDamage() {
     sync(A, B, C);
     retire();
