@@ -53,8 +53,15 @@ sector had been synced. Damaging it on every server would destroy confirmed edit
 ## What a review of CUT_OFF found
 
 The new rule matches the promise. It excuses a 404 only for the board behind the partition, and only if the command was taken. Each of the three
-copies must be a prefix of the longest, which is judged like a last read. The review read the code and did not run torture. Two gaps remain:
+copies must be a prefix of the longest, which is judged like a last read. The review read the code and did not run torture. It found two gaps:
 
 - The same change stopped multi-board edits and late resends for the whole experiment, although only its last part can lose anything. The first two parts
   therefore run under a lighter workload than before.
 - When s1 reaches no replica but other servers do, the promise says that the command is refused. The check requires only that the board survives.
+
+Both gaps are closed. Multi-board edits and late resends run through all three parts again. Every `accept-loss` that must be refused, now including the
+one for `unseen`, needs an explicit refusal, where a timeout used to pass as well.
+
+The restored load needs one exception, because [a loss may leave a multi-board edit half applied](../docs/fleet.md). The erased board may differ from the
+others on an edit that was neither confirmed nor rejected, and that was still being tried after the command was sent. `DoctoredExperimentsTest` shows
+that an earlier edit and a confirmed one are still caught.

@@ -38,6 +38,9 @@ final class AppendHistory {
   /** By board, the {@code seq} of each edit that it holds. */
   private final Map<String, Map<Long, Long>> applied = new TreeMap<>();
 
+  /** By board, when the {@code accept-loss} that erased it was sent. */
+  private final Map<String, Long> erasureOrdered = new HashMap<>();
+
   private AppendHistory(Promise promise, Findings findings) {
     this.promise = promise;
     this.findings = findings;
@@ -57,6 +60,8 @@ final class AppendHistory {
             .add(step.exchange());
       } else if (step.action() == Action.MAKE && step.exchange().is("ok")) {
         made.add(step.board());
+      } else if (step.action() == Action.COMMAND && wasSalvaged(steps, step.board())) {
+        history.erasureOrdered.put(step.board(), step.exchange().sent());
       }
     }
     for (String board : made) {
@@ -72,6 +77,10 @@ final class AppendHistory {
       }
     }
     history.edits.values().forEach(history::checkEdit);
+  }
+
+  private static boolean wasSalvaged(List<Step> steps, String board) {
+    return steps.stream().anyMatch(s -> s.action() == Action.SALVAGE && s.board().equals(board));
   }
 
   /** Returns a board's final reads in time order, or else its salvaged copies, the longest last. */
@@ -164,10 +173,16 @@ final class AppendHistory {
     findings.require(promise, outcomes.count() <= 1, "two outcomes: %s", edit);
     var presence =
         edit.boards.stream()
-            .filter(applied::containsKey)
+            .filter(board -> applied.containsKey(board) && !mayBeHalfApplied(edit, board))
             .map(board -> applied.getOrDefault(board, Map.of()).containsKey(edit.n))
             .distinct();
     findings.require(promise, presence.count() <= 1, "applied on only some boards: %s", edit);
+  }
+
+  /** An {@code accept-loss} that erases a board may interrupt a multi-board edit for good. */
+  private boolean mayBeHalfApplied(Edit edit, String board) {
+    long ordered = erasureOrdered.getOrDefault(board, Long.MAX_VALUE);
+    return edit.outcomes().isEmpty() && edit.attempts.stream().anyMatch(a -> a.got() > ordered);
   }
 
   private static List<Long> listOf(Exchange read) {

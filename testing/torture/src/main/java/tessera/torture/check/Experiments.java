@@ -58,7 +58,11 @@ final class Experiments {
           findings.require(promise, succeeded(answer), "%s is not served: %s", board, answer);
       case WRONG_COMMAND ->
           findings.require(
-              promise, !answer.is("ok"), "accept-loss %s was taken: %s", step.request(), answer);
+              promise,
+              answer.is("invalid") || answer.is("refused"),
+              "accept-loss %s was not refused: %s",
+              step.request(),
+              answer);
       case STATUS -> checkStatus(step, promise, findings);
       case MAKE, EDIT, READ, COMMAND -> {}
     }

@@ -37,7 +37,7 @@ final class AcceptLoss {
       side.make("partly-seen", "s4", "s5", "s6");
       side.make("unseen", "s4", "s5", "s6");
       side.make("isolated", "s4", "s5", "s6");
-      side.client.start(EDIT_PERIOD_MS, false);
+      side.client.start(EDIT_PERIOD_MS, true);
 
       long from = recorder.now();
       var rules = cutOff(firewall, side.servers("s1"), side.servers("s5", "s6"));
@@ -53,7 +53,7 @@ final class AcceptLoss {
       // Now s1 reaches no replica itself, but other servers do.
       from = recorder.now();
       rules = cutOff(firewall, side.servers("s1"), side.servers("s4", "s5", "s6"));
-      command(side, Action.COMMAND, "s1", "unseen", true, "s4", "s5", "s6");
+      command(side, Action.WRONG_COMMAND, "s1", "unseen", true, "s4", "s5", "s6");
       Thread.sleep(PHASE_MS);
       firewall.remove(rules);
       side.recordFault("s1 cut off from all three replicas", from);

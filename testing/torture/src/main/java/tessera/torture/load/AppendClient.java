@@ -143,8 +143,8 @@ public final class AppendClient implements AutoCloseable {
   /**
    * Starts the background load.
    *
-   * @param lossless whether no edit can be lost, so that multi-board edits and late copies of
-   *     confirmed edits are safe to send
+   * @param lossless whether no board goes on after losing edits, so that multi-board edits and late
+   *     copies of confirmed edits are safe to send
    */
   public void start(int periodMs, boolean lossless) {
     var unused =

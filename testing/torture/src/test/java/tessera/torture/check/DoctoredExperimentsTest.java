@@ -169,7 +169,43 @@ class DoctoredExperimentsTest extends DoctoredRecordFixture {
   void aLossThatIsAcceptedOfAWorkingBoard() {
     begin(CUT_OFF);
     step(Action.WRONG_COMMAND, 200, json("{'applied':true}"));
-    caught(CUT_OFF, "was taken");
+    caught(CUT_OFF, "was not refused");
+  }
+
+  @Test
+  void aLossOfAWorkingBoardThatIsNeverAnswered() {
+    begin(CUT_OFF);
+    step(Action.WRONG_COMMAND, 0, answer("lost", ""));
+    caught(CUT_OFF, "was not refused");
+  }
+
+  @Test
+  void anEditThatAnErasureLeftHalfAppliedPasses() {
+    begin(CUT_OFF);
+    step(Action.COMMAND, 200, json("{'applied':true}"));
+    send(1, 504, answer("unknown", ""), "a", "b");
+    salvageWithoutB();
+    var checker = new Checker(s.write(folder), true);
+    assertThat(checker.passed()).as(checker.report()).isTrue();
+  }
+
+  @Test
+  void anEditThatWasHalfAppliedBeforeAnErasureWasOrdered() {
+    begin(CUT_OFF);
+    send(1, 504, answer("unknown", ""), "a", "b");
+    s.now += SECOND;
+    step(Action.COMMAND, 200, json("{'applied':true}"));
+    salvageWithoutB();
+    caught(CUT_OFF, "only some boards");
+  }
+
+  @Test
+  void aConfirmedEditThatAnErasureLeftHalfApplied() {
+    begin(CUT_OFF);
+    step(Action.COMMAND, 200, json("{'applied':true}"));
+    send(1, 200, json("{'status':'confirmed','seqs':{'a':1,'b':1}}"), "a", "b");
+    salvageWithoutB();
+    caught(CUT_OFF, "only some boards");
   }
 
   @Test
@@ -207,6 +243,14 @@ class DoctoredExperimentsTest extends DoctoredRecordFixture {
   private void begin(Promise promise) {
     experiment = new Experiment(Experiment.Kind.valueOf(promise.name()), s.now);
     step(Action.MAKE, 201, json("{}"));
+  }
+
+  /** The salvaged copy of {@code a} holds edit 1, and the board {@code b} does not. */
+  private void salvageWithoutB() {
+    var made = s.exchange("s1", 201, json("{}"));
+    s.run.add(new Entry.Step(experiment, Action.MAKE, "b", json("{}"), made));
+    step(Action.SALVAGE, 200, json("{'state':{'list':[1]}}"));
+    readBack("b", "b", "[]");
   }
 
   /** Confirms three edits, of which a survivor holds so many. */
