@@ -32,3 +32,11 @@ With this change alone the seed runs as before until D refuses the group, and th
 ## A wrong guess
 
 We first read the failure as one of the directory's own group. It was the first board's, and the deletion showed only in the trace.
+
+## What a review found
+
+The review found no fault in the design. The record precedes the erasure in the log, and a damaged record counts as a lost disk.
+Both scenarios fail when `DeletedGroups` remembers nothing, so the changed one still reaches the invitation that it used to wait for. It now also requires that edits were sent.
+
+Three parts could be removed without failing the scenarios for excerpts and deletions. `ErasedGroupsTest` now covers two: the checkpoint of `DeletedGroups`, and the promise
+that `TombstoneStore` keeps for an erased group, which the changed scenario no longer reaches. No test yet takes a deletion back.

@@ -94,3 +94,7 @@ leaves a healthy disk without room for one tick of the failure detector.
 
 Both changes to the system have a scenario of their own that fails without them. For seed 140 we first let a stranded token wait 500 ms, as a starved sequencer does.
 That broke the limit of 100 ms in `aTokenIsNotLostWithATakerWhoseDiskFillsAsItIsPassed`, so we took it back.
+
+A review found no fault in these three changes. A sequencer without room orders nothing, so the member that is not slow catches up and takes the token.
+A taker that has ordered an entry holds the token and can pass it on itself. The changed arrangement only waits for the state that its scenarios always assumed.
+The two new scenarios and `aJoinerIsServedByAFollowerAndEntersOnlyWhenItIsLevel` pass on seeds 1 to 40.

@@ -152,7 +152,7 @@ class ExcerptTest extends FleetScenario {
     fleet.runFor(Duration.ofSeconds(3));
 
     stopEditing();
-    assertThat(edits).noneMatch(Submission::isConfirmed);
+    assertThat(edits).isNotEmpty().noneMatch(Submission::isConfirmed);
     assertThat(ask(READ_NORTH, D)).isInstanceOf(Answer.Refused.class);
     fleet.network().heal();
     await(() -> Stream.of(D, E, G, H, I).allMatch(server -> replicasOn(server) == 0));
