@@ -223,7 +223,13 @@ public final class Board implements Application, WatchedBoard, ParticipatingBoar
    */
   public Service.Watch watch(OptionalLong after, Consumer<Event> events) {
     lender.recall();
+    group.onObserved();
     return watchers.add(after, events);
+  }
+
+  @Override
+  public boolean isObserved() {
+    return watchers.size() > 0 || reads.awaitHolds() || participant.awaitsTurns();
   }
 
   /** Tells every present watcher that its stream has ended. */

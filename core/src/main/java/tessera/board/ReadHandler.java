@@ -63,6 +63,7 @@ final class ReadHandler {
                 reconsider();
                 if (!behindHolds.isEmpty()) {
                   counters.readsBehindHolds().increment();
+                  board.group().onObserved();
                 }
               },
               () -> finish(id, BoardRefusals.noMajority(board.group())));
@@ -89,6 +90,10 @@ final class ReadHandler {
         read.then().accept(result -> finish(read.id(), result));
       }
     }
+  }
+
+  boolean awaitHolds() {
+    return !behindHolds.isEmpty();
   }
 
   private boolean isHeldUp(BehindHolds read) {

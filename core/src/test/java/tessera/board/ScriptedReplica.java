@@ -306,6 +306,9 @@ final class ScriptedReplica implements Group {
   }
 
   @Override
+  public void onObserved() {}
+
+  @Override
   public void readMessage(long at, Consumer<byte @Nullable []> done) {
     diskReads.add(() -> done.accept(logged.get(at)));
   }

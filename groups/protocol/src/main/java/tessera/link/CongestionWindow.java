@@ -36,10 +36,16 @@ final class CongestionWindow {
   /** The loss rate is a moving average over about this many datagrams. */
   private static final int LOSS_RATE_DATAGRAMS = 64;
 
+  /** The average decays to this about 320 datagrams after a single loss. */
+  private static final double NEGLIGIBLE_LOSS_RATE = 0.0001;
+
   private long limitBytes = LIGHT_LOSS_FLOOR_BYTES;
   private long slowStartEndBytes = MAX_BYTES;
   private long inFlightBytes;
-  private double lossRate;
+
+  /** A new link counts as lossy until about 45 datagrams have shown that it is not. */
+  private double lossRate = 2 * NEGLIGIBLE_LOSS_RATE;
+
   private long gapNanos;
   private long newestSent;
   private long newestAtDecrease;
@@ -65,6 +71,10 @@ final class CongestionWindow {
   /** Returns whether the window is full, or the datagrams that it admits are being lost. */
   boolean isCongested() {
     return !hasRoom() || (inFlightBytes > 0 && lossRate >= HEAVY_LOSS_RATE);
+  }
+
+  boolean hasLostRecently() {
+    return lossRate > NEGLIGIBLE_LOSS_RATE;
   }
 
   boolean wouldFill(int bytes) {

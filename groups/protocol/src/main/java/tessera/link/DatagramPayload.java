@@ -11,7 +11,6 @@ import tessera.base.MalformedException;
  * items.
  *
  * @param cluster repeated here because a session can begin before either end knows its cluster
- * @param ackNow whether the sender is waiting for the ack, so that it should not be delayed
  * @param gapMicros the minimum interval between datagrams that the sender's {@link DatagramPacer}
  *     requests
  */
@@ -20,7 +19,7 @@ record DatagramPayload(
     Ack ack,
     List<StreamFrame> frames,
     byte @Nullable [] signal,
-    boolean ackNow,
+    AckUrgency ackUrgency,
     int gapMicros) {
 
   /** The tag before each item. */
@@ -29,7 +28,8 @@ record DatagramPayload(
     PARTIAL_FRAME,
     SIGNAL,
     ACK_NOW,
-    GAP
+    GAP,
+    ACK_SOON
   }
 
   private static final Item[] ITEMS = Item.values();
@@ -41,22 +41,23 @@ record DatagramPayload(
     Ack ack = readAck(in);
     var frames = new ArrayList<StreamFrame>();
     byte[] signal = null;
-    boolean ackNow = false;
+    AckUrgency ackUrgency = AckUrgency.LAZY;
     int gapMicros = 0;
     while (in.remaining() > 0) {
       switch (in.choice(ITEMS)) {
         case LAST_FRAME -> frames.add(readFrame(in, bytes, true));
         case PARTIAL_FRAME -> frames.add(readFrame(in, bytes, false));
         case SIGNAL -> signal = in.bytes();
-        case ACK_NOW -> ackNow = true;
+        case ACK_NOW -> ackUrgency = AckUrgency.NOW;
+        case ACK_SOON -> ackUrgency = AckUrgency.SOON;
         case GAP -> gapMicros = in.int31();
       }
     }
-    return new DatagramPayload(cluster, ack, frames, signal, ackNow, gapMicros);
+    return new DatagramPayload(cluster, ack, frames, signal, ackUrgency, gapMicros);
   }
 
   boolean callsForAck() {
-    return ackNow || !frames.isEmpty();
+    return ackUrgency == AckUrgency.NOW || !frames.isEmpty();
   }
 
   private static Ack readAck(Decoder in) {

@@ -23,6 +23,7 @@ final class DeficitRoundRobin {
   private final ArrayDeque<ScheduledChannel> round = new ArrayDeque<>();
 
   private @Nullable Supplier<DeficitRoundRobin> successor;
+  private boolean isPrompt;
 
   DeficitRoundRobin(Runnable onWake) {
     this.onWake = onWake;
@@ -38,6 +39,16 @@ final class DeficitRoundRobin {
 
   boolean isIdle() {
     return urgent.isEmpty() && round.isEmpty();
+  }
+
+  /** Returns whether the awake channels are to be served now, because not all of them are lazy. */
+  boolean isPrompt() {
+    return isPrompt;
+  }
+
+  /** Ends the wait of the lazy channels. */
+  void expedite() {
+    isPrompt = true;
   }
 
   /**
@@ -70,6 +81,7 @@ final class DeficitRoundRobin {
         channel.joinRound();
       }
     }
+    isPrompt = false;
     return null;
   }
 
@@ -94,6 +106,12 @@ final class DeficitRoundRobin {
 
     @Override
     public void wake() {
+      wakeLazily();
+      scheduler.expedite();
+    }
+
+    @Override
+    public void wakeLazily() {
       followSuccessor();
       awake = true;
       if (!inUrgent && !inRound) {
@@ -111,6 +129,7 @@ final class DeficitRoundRobin {
         deficitBytes = QUANTUM_BYTES;
         scheduler.urgent.addLast(this);
       }
+      scheduler.expedite();
       scheduler.onWake.run();
     }
 

@@ -45,6 +45,7 @@ final class LinkSession {
   private final LossDetector lossDetector = new LossDetector(window);
   private final ReceiveBuffer receiveBuffer;
   private final SendBuffer sendBuffer;
+  private final DeficitRoundRobin scheduler;
 
   private List<SessionCipher> ciphers;
   private long peerCluster;
@@ -55,6 +56,7 @@ final class LinkSession {
   private long sentNanos;
   private long peersGapNanos;
   private long gapEndNanos = Clock.NEVER;
+  private long lazyDueNanos = Clock.NEVER;
   private Signal signal = Signal.NONE;
 
   LinkSession(
@@ -74,6 +76,7 @@ final class LinkSession {
     this.ciphers = ciphers;
     this.endpoint = endpoint;
     this.listeners = listeners;
+    this.scheduler = scheduler;
     this.nextNumber = from.nextNumber();
     this.highestPrompted = from.highestPrompted();
     this.replayWindow = new ReplayWindow(from.highestArrived());
@@ -157,7 +160,7 @@ final class LinkSession {
 
   /** Returns whether the peer's acks are late, or there is more to send than the path can carry. */
   boolean isBehind(long nowNanos) {
-    return lossDetector.oldestSentNanos() <= nowNanos - BEHIND_NANOS
+    return lossDetector.oldestAckDueNanos() <= nowNanos - BEHIND_NANOS
         || window.isCongested()
         || heldUntilNanos != Clock.NEVER;
   }
@@ -166,7 +169,7 @@ final class LinkSession {
   long dueNanos() {
     return Math.min(
         Math.min(replayWindow.ackDueNanos(), lossDetector.dueNanos()),
-        Math.min(heldUntilNanos, gapEndNanos));
+        Math.min(heldUntilNanos, Math.min(gapEndNanos, lazyDueNanos)));
   }
 
   void ask(Signal wanted) {
@@ -218,13 +221,21 @@ final class LinkSession {
 
   /**
    * Sends all that the congestion window has room for, and any probe, signal or ack that is due.
+   * The messages of lazy channels go with any of these.
    */
   void flush(long nowNanos) {
-    gapEndNanos = sentNanos + Math.max(endpoint.pacer.gapNanos(), peersGapNanos);
+    boolean isPrompt = scheduler.isPrompt() || lossDetector.hasRetransmissions();
+    if (isPrompt) {
+      gapEndNanos = sentNanos + Math.max(endpoint.pacer.gapNanos(), peersGapNanos);
+    } else if (!scheduler.isIdle()) {
+      lazyDueNanos = Math.min(lazyDueNanos, nowNanos + Links.MAX_LAZY_NANOS);
+    }
     if (signal != Signal.DUE && dueNanos() > nowNanos) {
       return; // Nothing is overdue, so pending data waits for a fuller batch.
     }
     gapEndNanos = Clock.NEVER;
+    lazyDueNanos = Clock.NEVER;
+    scheduler.expedite();
     lossDetector.detectLosses(nowNanos);
     heldUntilNanos = Clock.NEVER;
     while (window.hasRoom()) {
@@ -236,11 +247,7 @@ final class LinkSession {
       if (frames.isEmpty()) {
         break;
       }
-      // If this datagram fills the window, ask for an immediate ack.
-      send(
-          frames,
-          window.wouldFill(endpoint.writer.size() + DatagramHeader.MIN_DATAGRAM_BYTES),
-          nowNanos);
+      send(frames, ackUrgency(isPrompt), nowNanos);
     }
     if (lossDetector.isProbeDue(nowNanos)) {
       probe(nowNanos);
@@ -250,7 +257,7 @@ final class LinkSession {
         endpoint.metrics.acksSent.increment();
       }
       begin(nowNanos);
-      send(List.of(), false, nowNanos);
+      send(List.of(), AckUrgency.LAZY, nowNanos);
     }
   }
 
@@ -276,7 +283,7 @@ final class LinkSession {
     unansweredSinceNanos = Clock.NEVER;
     peersGapNanos =
         Math.min(MICROSECONDS.toNanos(payload.gapMicros()), DatagramPacer.MAX_GAP_NANOS);
-    replayWindow.add(number, payload.callsForAck(), payload.ackNow(), nowNanos);
+    replayWindow.add(number, payload.callsForAck(), payload.ackUrgency(), nowNanos);
     lossDetector.onAck(payload.ack(), nowNanos);
     sendBuffer.release(payload.ack().framesBelow());
     if (payload.signal() != null) {
@@ -310,6 +317,14 @@ final class LinkSession {
     return frames;
   }
 
+  /** Chooses how soon the datagram that has just been filled is to be acknowledged. */
+  private AckUrgency ackUrgency(boolean isPrompt) {
+    if (window.wouldFill(endpoint.writer.size() + DatagramHeader.MIN_DATAGRAM_BYTES)) {
+      return AckUrgency.NOW;
+    }
+    return isPrompt && window.hasLostRecently() ? AckUrgency.SOON : AckUrgency.LAZY;
+  }
+
   private void probe(long nowNanos) {
     PayloadWriter writer = begin(nowNanos);
     var frames = new ArrayList<Sent>();
@@ -321,7 +336,7 @@ final class LinkSession {
       }
     }
     endpoint.metrics.probesSent.increment();
-    send(frames, true, nowNanos);
+    send(frames, AckUrgency.NOW, nowNanos);
   }
 
   private PayloadWriter begin(long nowNanos) {
@@ -330,9 +345,9 @@ final class LinkSession {
     return endpoint.writer;
   }
 
-  private void send(List<Sent> frames, boolean ackNow, long nowNanos) {
+  private void send(List<Sent> frames, AckUrgency urgency, long nowNanos) {
     PayloadWriter writer = endpoint.writer;
-    if (ackNow || signal != Signal.NONE || !frames.isEmpty()) {
+    if (urgency == AckUrgency.NOW || signal != Signal.NONE || !frames.isEmpty()) {
       unansweredSinceNanos = Math.min(unansweredSinceNanos, nowNanos);
     }
     if (signal != Signal.NONE) {
@@ -340,9 +355,7 @@ final class LinkSession {
       writer.signal(listeners.composeSignal(peer));
       lossDetector.onSignalSent(nowNanos);
     }
-    if (ackNow) {
-      writer.ackNow();
-    }
+    writer.ackUrgency(urgency);
     if (endpoint.pacer.gapNanos() > 0) {
       writer.gap(endpoint.pacer.gapNanos());
     }
@@ -350,7 +363,7 @@ final class LinkSession {
     long number = nextNumber++;
     byte[] datagram = writer.seal(ciphers.get(0), number);
     if (!frames.isEmpty()) {
-      lossDetector.onSent(number, datagram.length, frames, ackNow, nowNanos);
+      lossDetector.onSent(number, datagram.length, frames, urgency, nowNanos);
     }
     replayWindow.onAckSent();
     endpoint.send(address, datagram);

@@ -1,5 +1,7 @@
 package tessera.link;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import org.jspecify.annotations.Nullable;
 import tessera.base.Decoder;
 import tessera.base.Member;
@@ -38,6 +40,14 @@ public interface Links {
 
     /** Like {@link #wake}, but this channel is served before those woken with normal priority. */
     void wakeUrgently();
+
+    /**
+     * Like {@link #wake}, for a message that nobody is waiting for. It is piggybacked on the next
+     * datagram to the peer, and causes one only after {@link #MAX_LAZY_NANOS}.
+     */
+    default void wakeLazily() {
+      wake();
+    }
   }
 
   /** Receives one protocol's messages. */
@@ -63,6 +73,9 @@ public interface Links {
   }
 
   int MAX_MESSAGE_BYTES = 1 << 20;
+
+  /** How long an ack or a lazy message waits for a datagram that is sent for another reason. */
+  long MAX_LAZY_NANOS = MILLISECONDS.toNanos(50);
 
   void register(Protocol protocol, Receiver receiver);
 

@@ -58,20 +58,21 @@ final class LossDetector {
   }
 
   /**
-   * Returns when the oldest datagram in flight was sent, or {@link Clock#NEVER} if there is none.
+   * Returns when the ack for the oldest datagram in flight would be due on a path without delay, or
+   * {@link Clock#NEVER} if there is none.
    */
-  long oldestSentNanos() {
-    return inFlight.isEmpty() ? Clock.NEVER : inFlight.getFirst().sentNanos();
+  long oldestAckDueNanos() {
+    return inFlight.isEmpty() ? Clock.NEVER : inFlight.getFirst().sentNanos() + ackDelayNanos;
   }
 
   long highestAcked() {
     return highestAcked;
   }
 
-  void onSent(long number, int bytes, List<Sent> frames, boolean ackNow, long nowNanos) {
+  void onSent(long number, int bytes, List<Sent> frames, AckUrgency urgency, long nowNanos) {
     inFlight.addLast(new SentDatagram(number, nowNanos, bytes, frames));
     window.onSent(number, bytes);
-    ackDelayNanos = ackNow ? 0 : ReplayWindow.MAX_ACK_DELAY_NANOS;
+    ackDelayNanos = urgency.delayNanos();
     lastSentNanos = nowNanos;
     lastSentBytes = bytes;
   }

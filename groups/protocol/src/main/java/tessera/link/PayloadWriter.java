@@ -67,8 +67,10 @@ final class PayloadWriter {
     bytes(signal, 0, signal.length);
   }
 
-  void ackNow() {
-    number(Item.ACK_NOW.ordinal());
+  void ackUrgency(AckUrgency urgency) {
+    if (urgency != AckUrgency.LAZY) {
+      number((urgency == AckUrgency.NOW ? Item.ACK_NOW : Item.ACK_SOON).ordinal());
+    }
   }
 
   void gap(long nanos) {

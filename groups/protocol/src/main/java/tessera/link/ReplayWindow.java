@@ -1,6 +1,5 @@
 package tessera.link;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.util.ArrayList;
@@ -10,12 +9,6 @@ import tessera.runtime.Clock;
 
 /** Records which datagram numbers have arrived, in order to reject replays and to build acks. */
 final class ReplayWindow {
-  /**
-   * How long an ack may wait to be piggybacked on another datagram. Tail loss is detected this much
-   * later.
-   */
-  static final long MAX_ACK_DELAY_NANOS = MILLISECONDS.toNanos(4);
-
   /** An ack is sent after at most this many datagrams, to keep a bulk sender's window moving. */
   private static final int MAX_UNACKED_DATAGRAMS = 16;
 
@@ -75,7 +68,7 @@ final class ReplayWindow {
   }
 
   /** Records an authentic datagram that {@link #isNew}. */
-  void add(long number, boolean callsForAck, boolean ackNow, long nowNanos) {
+  void add(long number, boolean callsForAck, AckUrgency urgency, long nowNanos) {
     boolean inOrder = number == highest() + 1;
     insert(number);
     lowestNewByAck[nextReport] = Math.min(lowestNewByAck[nextReport], number);
@@ -88,8 +81,8 @@ final class ReplayWindow {
     }
     unacked++;
     // An out-of-order arrival is acknowledged at once, so each new gap causes one prompt ack.
-    boolean urgent = ackNow || !inOrder || unacked >= MAX_UNACKED_DATAGRAMS;
-    ackDueNanos = Math.min(ackDueNanos, urgent ? nowNanos : nowNanos + MAX_ACK_DELAY_NANOS);
+    boolean urgent = !inOrder || unacked >= MAX_UNACKED_DATAGRAMS;
+    ackDueNanos = Math.min(ackDueNanos, urgent ? nowNanos : nowNanos + urgency.delayNanos());
   }
 
   /** Returns when an ack must be sent, even in a datagram of its own. */

@@ -17,7 +17,7 @@ final class ReplayWindowTest {
       long number = 1 + Math.max(0, i - random.nextInt(random.nextInt(10) == 0 ? 5_000 : 20));
       if (replayWindow.isNew(number)) {
         assertThat(accepted.add(number)).isTrue();
-        replayWindow.add(number, true, false, 0);
+        replayWindow.add(number, true, AckUrgency.LAZY, 0);
       } else if (i - number < 20) {
         assertThat(accepted.contains(number)).isTrue();
       }
@@ -31,8 +31,8 @@ final class ReplayWindowTest {
   @Test
   void anOldGapSoonStopsTakingRoomInAcks() {
     var replayWindow = new ReplayWindow(0);
-    replayWindow.add(1, true, false, 0);
-    replayWindow.add(3, true, false, 0);
+    replayWindow.add(1, true, AckUrgency.LAZY, 0);
+    replayWindow.add(3, true, AckUrgency.LAZY, 0);
     assertThat(replayWindow.ack(1, 0).ranges()).containsExactly(3, 3, 1, 1);
 
     for (int i = 0; i < 4; i++) {

@@ -63,6 +63,13 @@ public final class TestServer {
 
   /** Queues a message for the link to poll, and returns the woken channel. */
   public Channel send(TestServer to, int stream, byte[] message) {
+    Channel channel = queue(to, stream, message);
+    channel.wake();
+    return channel;
+  }
+
+  /** Queues a message, and returns its channel without waking it. */
+  Channel queue(TestServer to, int stream, byte[] message) {
     Backlog backlog =
         backlogs.computeIfAbsent(
             new Stream(to.id, stream),
@@ -72,7 +79,6 @@ public final class TestServer {
                   messages, links.channel(to.id, Protocol.GROUP, stream, peer -> messages.poll()));
             });
     backlog.messages().add(message);
-    backlog.channel().wake();
     return backlog.channel();
   }
 

@@ -29,6 +29,16 @@ public interface Application {
     return "";
   }
 
+  /**
+   * Whether anyone on this server is waiting to see other members' messages. While nobody is, they
+   * may be delivered here some 50 ms late, which saves datagrams. The replica's own messages and
+   * barriers are never delayed. The replica asks again after every delivery, and after {@link
+   * Group#onObserved}.
+   */
+  default boolean isObserved() {
+    return true;
+  }
+
   /** A message and its position in the group's order. */
   record Delivered(long position, byte[] message) {}
 

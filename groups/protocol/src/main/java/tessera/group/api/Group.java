@@ -115,6 +115,9 @@ public interface Group {
    */
   void afterBarrier(Runnable action, Runnable stalled);
 
+  /** Reports that {@link Application#isObserved} has become true. */
+  void onObserved();
+
   /**
    * Reads a delivered message back from the log. The callback runs later, and receives null if the
    * log no longer holds the message.

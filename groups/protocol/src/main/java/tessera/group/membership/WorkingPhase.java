@@ -147,8 +147,8 @@ public final class WorkingPhase implements MembershipPhase {
     }
   }
 
-  public void afterDelivery() {
-    multicast.afterDelivery();
+  public void afterDelivery(boolean isObserved) {
+    multicast.afterDelivery(isObserved);
   }
 
   public void shed() {

@@ -9,16 +9,18 @@ import tessera.base.Encoder;
  * order.
  *
  * @param synced the member's acknowledgement: every entry up to this position is on its disk
+ * @param wanted the position up to which it wants to be told at once when entries become safe
  * @param digest the hash of its application's state at {@code delivered}
  */
 public record MemberProgress(
-    int group, long view, long synced, long safe, long delivered, long digest) {
+    int group, long view, long synced, long safe, long wanted, long delivered, long digest) {
   public static MemberProgress read(Decoder in) {
     return new MemberProgress(
-        in.int31(), in.number(), in.number(), in.number(), in.number(), in.fixed64());
+        in.int31(), in.number(), in.number(), in.number(), in.number(), in.number(), in.fixed64());
   }
 
   public void write(Encoder out) {
-    out.number(group).number(view).number(synced).number(safe).number(delivered).fixed64(digest);
+    out.number(group).number(view).number(synced).number(safe).number(wanted);
+    out.number(delivered).fixed64(digest);
   }
 }

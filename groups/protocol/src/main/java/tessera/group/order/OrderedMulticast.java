@@ -19,6 +19,12 @@ import tessera.group.store.GroupLog;
  * what stops the member from acknowledging anything more in the view.
  */
 public final class OrderedMulticast {
+  /**
+   * A member that is observed asks to be told promptly about this many entries beyond its log. Each
+   * acknowledgement renews the request, so it lapses by itself when the observers have gone.
+   */
+  private static final int OBSERVED_ENTRIES = 256;
+
   private final ViewMembers viewMembers;
   private final GroupLog groupLog;
   private final DivergenceDetector divergenceDetector;
@@ -106,8 +112,9 @@ public final class OrderedMulticast {
    * Releases the reads that may proceed, and wakes the link to each member for which there is
    * something to send.
    */
-  public void afterDelivery() {
+  public void afterDelivery(boolean isObserved) {
     reads.step();
+    stability.want(isObserved ? groupLog.last() + OBSERVED_ENTRIES : reads.awaitedPosition());
     stability.announce();
     for (int memberIndex = 0; memberIndex < viewMembers.count(); memberIndex++) {
       if (viewMembers.isListening(memberIndex)

@@ -73,6 +73,11 @@ final class ReadIndexRounds {
     }
   }
 
+  /** Returns the highest position whose delivery a read is waiting for, or 0. */
+  long awaitedPosition() {
+    return confirmed.isEmpty() ? 0 : confirmed.getLast().position();
+  }
+
   boolean hasPendingFor(int memberIndex) {
     return (wasAsked && roundToAnswer[memberIndex] != 0)
         || (answersNeeded > 0 && askedRound[memberIndex] < round);

@@ -22,6 +22,10 @@ import tessera.log.Log;
  *
  * <p>A member acknowledges to the sequencer, which tells every member what is safe. It also
  * acknowledges directly to each message's sender, which saves the waiting client one network hop.
+ *
+ * <p>A report is sent at once only if its reader is waiting for it. The others are lazy: an
+ * acknowledgement of entries that are already safe, and a notice of safe entries to a member that
+ * has no sender, reader or observer waiting for them.
  */
 public final class StabilityTracker implements ProgressBatcher.Reporter {
   /**
@@ -38,7 +42,10 @@ public final class StabilityTracker implements ProgressBatcher.Reporter {
   private static final int AWAITED = 1;
   private static final int TOLD_SYNCED = 2;
   private static final int TOLD_SAFE = 3;
-  private static final int COLUMNS = 4;
+  private static final int SAFE = 4;
+  private static final int WANTED = 5;
+  private static final int TOLD_WANTED = 6;
+  private static final int COLUMNS = 7;
 
   private final int group;
   private final long startPosition;
@@ -75,8 +82,19 @@ public final class StabilityTracker implements ProgressBatcher.Reporter {
 
   void onProgress(int memberIndex, MemberProgress progress) {
     raise(memberIndex, SYNCED, progress.synced());
+    raise(memberIndex, SAFE, progress.safe());
     reach(progress.safe());
     consider(progress.synced());
+    boolean wasWaiting = isWaiting(memberIndex);
+    raise(memberIndex, WANTED, progress.wanted());
+    if (!wasWaiting && isWaiting(memberIndex)) {
+      trigger.nudge();
+    }
+  }
+
+  /** Asks the sequencer to tell this member at once when entries up to the position are safe. */
+  void want(long position) {
+    raise(viewMembers.own(), WANTED, position);
   }
 
   /** Notes that the member wants an acknowledgement when the position is synced here. */
@@ -117,9 +135,16 @@ public final class StabilityTracker implements ProgressBatcher.Reporter {
   }
 
   void announceTo(int memberIndex) {
-    if ((posted & 1 << memberIndex) == 0 && hasPendingFor(memberIndex)) {
+    if (!hasPendingFor(memberIndex)) {
+      return;
+    }
+    ProgressBatcher batcher = viewMembers.neighbour(memberIndex).feed();
+    if ((posted & 1 << memberIndex) == 0) {
       posted |= 1 << memberIndex;
-      viewMembers.neighbour(memberIndex).feed().post(this);
+      batcher.post(this);
+    }
+    if (needsAck(memberIndex) || needsNotice(memberIndex) || needsRequest(memberIndex)) {
+      batcher.expedite();
     }
   }
 
@@ -137,12 +162,15 @@ public final class StabilityTracker implements ProgressBatcher.Reporter {
     if (hasPendingFor(memberIndex)) {
       long synced = syncedBy(viewMembers.own());
       raise(memberIndex, TOLD_SYNCED, synced);
+      long wanted = get(viewMembers.own(), WANTED);
       raise(memberIndex, TOLD_SAFE, safe);
+      raise(memberIndex, TOLD_WANTED, wanted);
       new MemberProgress(
               group,
               viewMembers.viewNumber(),
               synced,
               safe,
+              wanted,
               divergenceDetector.comparablePosition(),
               divergenceDetector.deliveredDigest())
           .write(out);
@@ -166,11 +194,45 @@ public final class StabilityTracker implements ProgressBatcher.Reporter {
     if (isClosed || !viewMembers.isListening(memberIndex)) {
       return false;
     }
-    int sequencer = groupLog.sequencer();
+    return hasAckFor(memberIndex) || hasNoticeFor(memberIndex) || needsRequest(memberIndex);
+  }
+
+  private boolean hasAckFor(int memberIndex) {
     long toldSynced = get(memberIndex, TOLD_SYNCED);
-    boolean listens = memberIndex == sequencer || toldSynced < get(memberIndex, AWAITED);
-    return (listens && toldSynced < syncedBy(viewMembers.own()))
-        || (sequencer == viewMembers.own() && get(memberIndex, TOLD_SAFE) < safe);
+    return (memberIndex == groupLog.sequencer() || toldSynced < get(memberIndex, AWAITED))
+        && toldSynced < syncedBy(viewMembers.own());
+  }
+
+  private boolean hasNoticeFor(int memberIndex) {
+    return groupLog.sequencer() == viewMembers.own() && get(memberIndex, TOLD_SAFE) < safe;
+  }
+
+  /**
+   * Whether this member's acknowledgement may be the one that completes a majority, or is its first
+   * in the token term. What this member knows to be safe does not matter here, because the
+   * sequencer may not know it yet.
+   */
+  private boolean needsAck(int memberIndex) {
+    return hasAckFor(memberIndex)
+        && (syncedBy(viewMembers.own()) > get(groupLog.sequencer(), SAFE)
+            || get(memberIndex, TOLD_SYNCED) < groupLog.tokenPosition());
+  }
+
+  private boolean needsNotice(int memberIndex) {
+    return hasNoticeFor(memberIndex) && isWaiting(memberIndex);
+  }
+
+  /** Whether the member is waiting to hear that the next entry is safe. */
+  private boolean isWaiting(int memberIndex) {
+    long wanted = Math.max(get(memberIndex, AWAITED), get(memberIndex, WANTED));
+    return get(memberIndex, TOLD_SAFE) < Math.max(wanted, groupLog.tokenPosition());
+  }
+
+  /** Whether the member is the sequencer, and does not know that this one is waiting. */
+  private boolean needsRequest(int memberIndex) {
+    return memberIndex == groupLog.sequencer()
+        && get(memberIndex, TOLD_WANTED) <= safe
+        && safe < get(viewMembers.own(), WANTED);
   }
 
   private void onSynced(long position) {
@@ -189,6 +251,7 @@ public final class StabilityTracker implements ProgressBatcher.Reporter {
   private void reach(long safePosition) {
     if (safePosition > safe) {
       safe = safePosition;
+      raise(viewMembers.own(), SAFE, safe);
       trigger.nudge();
     }
   }

@@ -47,13 +47,18 @@ public final class ProgressBatcher implements Links.Source {
     this.channel = links.unorderedChannel(reader.server(), Links.Protocol.PROGRESS, this);
   }
 
+  /** Queues a report, which is sent lazily unless {@link #expedite} is called too. */
   public void post(Reporter view) {
     if (pending.size() >= sweepSize) {
       pending.removeIf(Reporter::isClosed);
       sweepSize = Math.max(MIN_SWEEP_SIZE, 2 * pending.size());
     }
     pending.add(view);
-    // Other members are waiting for these few bytes, so a busy link must not starve them.
+    channel.wakeLazily();
+  }
+
+  /** Sends the queued reports now, and ahead of bulk data, because the reader is waiting for one. */
+  public void expedite() {
     channel.wakeUrgently();
   }
 

@@ -307,7 +307,7 @@ final class GroupReplica implements Group, StepTrigger.Steppable {
 
   private void afterDelivery(@Nullable WorkingPhase working) {
     if (working != null) {
-      working.afterDelivery();
+      working.afterDelivery(application.isObserved());
     }
     release(working);
   }
@@ -451,6 +451,11 @@ final class GroupReplica implements Group, StepTrigger.Steppable {
   public void afterBarrier(Runnable action, Runnable stalled) {
     barriers.add(action, stalled);
     trigger.wake();
+  }
+
+  @Override
+  public void onObserved() {
+    trigger.nudge();
   }
 
   @Override

@@ -93,6 +93,11 @@ record ObservedGroup(World world, ReplicaId copy, Group group) implements Group 
   }
 
   @Override
+  public void onObserved() {
+    group.onObserved();
+  }
+
+  @Override
   public void readMessage(long position, Consumer<byte @Nullable []> done) {
     group.readMessage(position, done);
   }

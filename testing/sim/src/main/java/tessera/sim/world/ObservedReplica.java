@@ -147,6 +147,11 @@ public final class ObservedReplica implements Application {
   }
 
   @Override
+  public boolean isObserved() {
+    return board.isObserved();
+  }
+
+  @Override
   public boolean canWorkAside() {
     return board.canWorkAside();
   }
