@@ -66,6 +66,8 @@ system as it is now, and explains its terms.
   boards spread over servers.
 - [Batching the acknowledgements of many groups in one message](progress-feeds.md). An optimisation that saved less than
   we hoped.
+- [Sending at once only what someone is waiting for](thrifty-ordering.md). Lazy acks and notices, and a bare majority
+  against all members, measured side by side.
 
 ### Roster changes
 

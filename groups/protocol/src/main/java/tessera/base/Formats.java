@@ -8,7 +8,7 @@ import java.util.OptionalInt;
  */
 public final class Formats {
   /** The wire versions that this build supports. Two servers use the newest that both support. */
-  public static final Range WIRE = new Range(3, 3);
+  public static final Range WIRE = new Range(4, 4);
 
   /** The disk versions that this build can read. */
   public static final Range DISK = new Range(6, 7);

@@ -117,9 +117,12 @@ abstract class FleetScenario {
     }
   }
 
-  /** Until the board works on so many servers, none of them these. */
+  /**
+   * Until the board works on so many servers, none of them these. It checks after every event,
+   * because under steady edits a lazy member is level with the others only just after each batch.
+   */
   void awaitRoster(SimulatedBoard board, int size, ServerId... without) {
-    await(
+    fleet.runUntil(
         () ->
             board.roster().size() == size
                 && Collections.disjoint(board.roster(), List.of(without))

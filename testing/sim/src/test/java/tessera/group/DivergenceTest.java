@@ -172,7 +172,7 @@ class DivergenceTest extends GroupScenario {
     begin(THREE.withSmallSettings());
     fleet.crash(F);
     confirmManyVia(D, EDITS_THAT_LAP_THE_LOG);
-    fleet.runFor(MOMENT);
+    fleet.runFor(LAZY_MOMENT);
   }
 
   private void assertOnlyOutvoted(ServerId wrong) {

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import tessera.api.Answer;
 import tessera.base.ServerId;
+import tessera.link.Links;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedFleet;
@@ -30,6 +31,9 @@ abstract class GroupScenario {
 
   /** Long enough for a round trip and a sync, and far too short to raise a suspicion. */
   static final Duration MOMENT = ofMillis(20);
+
+  /** Long enough for a busy sequencer's lazy messages to reach every member and be synced. */
+  static final Duration LAZY_MOMENT = MOMENT.plusNanos(Links.MAX_LAZY_NANOS);
 
   /** Longer than any timer of a view change. What has not happened by then is not going to. */
   static final Duration AGES = ofSeconds(6);

@@ -247,13 +247,16 @@ final class RestartTest extends GroupScenario {
   private void restartWithABitFlippedAmongItsEdits(ServerId member) {
     SimulatedServer server = fleet.server(member);
     var sound = server.disk().image();
+    server.start();
+    // A member that logs in batches may replay far fewer edits than the board has, even undamaged.
+    long soundSeq = board.on(member).seq();
     long seq;
     do {
       server.restoreDisk(sound);
       server.disk().flipBit();
       server.start();
       seq = board.isOn(member) ? board.on(member).seq() : 0;
-    } while (seq == 0 || seq > board.seq() / 2);
+    } while (seq == 0 || seq > soundSeq / 2);
   }
 
   /** The absent member never hears of the edit, unless a view change brings it. */

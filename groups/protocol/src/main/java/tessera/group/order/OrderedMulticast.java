@@ -14,9 +14,9 @@ import tessera.group.store.GroupLog;
 
 /**
  * Totally ordered multicast within one view, for one member. It connects the {@link
- * MulticastSender}, {@link Sequencer}, {@link HoldBackQueue}, {@link StabilityTracker}, {@link
- * GapRepair} and {@link ReadIndexRounds}. It is closed when the member wedges, and closing it is
- * what stops the member from acknowledging anything more in the view.
+ * MulticastSender}, {@link Sequencer}, {@link ThriftyQuorum}, {@link HoldBackQueue}, {@link
+ * StabilityTracker}, {@link GapRepair} and {@link ReadIndexRounds}. It is closed when the member
+ * wedges, and closing it is what stops the member from acknowledging anything more in the view.
  */
 public final class OrderedMulticast {
   /**
@@ -29,6 +29,7 @@ public final class OrderedMulticast {
   private final GroupLog groupLog;
   private final DivergenceDetector divergenceDetector;
   private final MulticastSender sender;
+  private final ThriftyQuorum quorum;
   private final Sequencer sequencer;
   private final HoldBackQueue holdBackQueue;
   private final StabilityTracker stability;
@@ -48,11 +49,13 @@ public final class OrderedMulticast {
     this.groupLog = components.groupLog();
     this.divergenceDetector = components.divergenceDetector();
     this.sender = new MulticastSender(viewMembers, components.pendingMulticasts(), batchBytes);
-    this.sequencer = new Sequencer(viewMembers, groupLog, batchBytes);
+    this.quorum = new ThriftyQuorum(viewMembers, groupLog, components.trigger(), resources);
+    this.sequencer = new Sequencer(viewMembers, groupLog, quorum, batchBytes);
     this.holdBackQueue =
         new HoldBackQueue(
             viewMembers, groupLog, components.pendingMulticasts(), resources.memory());
-    this.stability = new StabilityTracker(startPosition, viewMembers, components, resources.log());
+    this.stability =
+        new StabilityTracker(startPosition, viewMembers, quorum, components, resources.log());
     this.repair =
         new GapRepair(viewMembers, groupLog, components.transferReceiver(), components.trigger());
     this.reads = new ReadIndexRounds(viewMembers, groupLog, components.barriers());
@@ -105,6 +108,7 @@ public final class OrderedMulticast {
       repair.step();
     }
     stability.step();
+    quorum.step(stability::syncedBy);
     return ordered;
   }
 
@@ -117,12 +121,15 @@ public final class OrderedMulticast {
     stability.want(isObserved ? groupLog.last() + OBSERVED_ENTRIES : reads.awaitedPosition());
     stability.announce();
     for (int memberIndex = 0; memberIndex < viewMembers.count(); memberIndex++) {
-      if (viewMembers.isListening(memberIndex)
-          && (sequencer.hasPendingFor(memberIndex)
-              || sender.hasPendingFor(memberIndex)
-              || reads.hasPendingFor(memberIndex))) {
-
+      if (!viewMembers.isListening(memberIndex)) {
+        continue;
+      }
+      if (sequencer.hasUrgentFor(memberIndex)
+          || sender.hasPendingFor(memberIndex)
+          || reads.hasPendingFor(memberIndex)) {
         viewMembers.peer(memberIndex).wake();
+      } else if (sequencer.hasPendingFor(memberIndex)) {
+        viewMembers.peer(memberIndex).wakeLazily();
       }
     }
   }
@@ -197,6 +204,7 @@ public final class OrderedMulticast {
 
   public void close() {
     stability.close();
+    quorum.close();
     shed();
   }
 

@@ -21,6 +21,7 @@ final class Sequencer {
 
   private final ViewMembers viewMembers;
   private final GroupLog groupLog;
+  private final ThriftyQuorum quorum;
   private final int batchBytes;
 
   /**
@@ -32,7 +33,8 @@ final class Sequencer {
   private final long[] announced;
   private long orderedThrough;
 
-  Sequencer(ViewMembers viewMembers, GroupLog groupLog, int batchBytes) {
+  Sequencer(ViewMembers viewMembers, GroupLog groupLog, ThriftyQuorum quorum, int batchBytes) {
+    this.quorum = quorum;
     this.viewMembers = viewMembers;
     this.groupLog = groupLog;
     this.batchBytes = batchBytes;
@@ -72,9 +74,11 @@ final class Sequencer {
           holdsToken() && offer.data().tokenPosition() == groupLog.tokenPosition(),
           "a message is ordered only in the turn that it was offered to");
       for (Multicast message : offer.data().messages()) {
-        order(
+        var entry =
             new LogEntry.Message(
-                groupLog.last() + 1, viewMembers.viewNumber(), offer.sender(), message));
+                groupLog.last() + 1, viewMembers.viewNumber(), offer.sender(), message);
+        order(entry);
+        quorum.onOrdered(entry);
         load += message.audience() == Multicast.Audience.APPLICATION ? 1 : 0;
       }
     }
@@ -91,7 +95,12 @@ final class Sequencer {
    * after the token has been passed on.
    */
   boolean hasPendingFor(int memberIndex) {
-    return nextToAnnounce(memberIndex) <= orderedThrough;
+    return nextToAnnounce(memberIndex) <= lastToAnnounce(memberIndex);
+  }
+
+  /** Whether the member has yet to be sent positions that it is asked to acknowledge promptly. */
+  boolean hasUrgentFor(int memberIndex) {
+    return nextToAnnounce(memberIndex) <= Math.min(orderedThrough, quorum.askedOf(memberIndex));
   }
 
   long announcedTo(int memberIndex) {
@@ -100,8 +109,9 @@ final class Sequencer {
 
   OrderingMessage.Order take(int memberIndex) {
     long first = nextToAnnounce(memberIndex);
+    long last = lastToAnnounce(memberIndex);
     var slots = new ArrayList<OrderingMessage.Slot>();
-    for (int bytes = 0; first + slots.size() <= orderedThrough && bytes < batchBytes; ) {
+    for (int bytes = 0; first + slots.size() <= last && bytes < batchBytes; ) {
       OrderingMessage.Slot slot = slotOf(groupLog.entry(first + slots.size()), memberIndex);
       slots.add(slot);
       bytes += slot.weight();
@@ -127,6 +137,10 @@ final class Sequencer {
    */
   private long nextToAnnounce(int memberIndex) {
     return Math.max(announced[memberIndex] + 1, groupLog.firstInMemory());
+  }
+
+  private long lastToAnnounce(int memberIndex) {
+    return Math.min(orderedThrough, quorum.disclosedTo(memberIndex));
   }
 
   /**

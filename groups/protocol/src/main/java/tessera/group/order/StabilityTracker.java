@@ -50,6 +50,7 @@ public final class StabilityTracker implements ProgressBatcher.Reporter {
   private final int group;
   private final long startPosition;
   private final ViewMembers viewMembers;
+  private final ThriftyQuorum quorum;
   private final GroupLog groupLog;
   private final DivergenceDetector divergenceDetector;
   private final Log log;
@@ -68,7 +69,12 @@ public final class StabilityTracker implements ProgressBatcher.Reporter {
   private boolean isClosed;
 
   StabilityTracker(
-      long startPosition, ViewMembers viewMembers, OrderingComponents components, Log log) {
+      long startPosition,
+      ViewMembers viewMembers,
+      ThriftyQuorum quorum,
+      OrderingComponents components,
+      Log log) {
+    this.quorum = quorum;
     this.startPosition = startPosition;
     this.group = components.id().number();
     this.viewMembers = viewMembers;
@@ -160,7 +166,7 @@ public final class StabilityTracker implements ProgressBatcher.Reporter {
     }
     posted &= ~(1 << memberIndex);
     if (hasPendingFor(memberIndex)) {
-      long synced = syncedBy(viewMembers.own());
+      long synced = ackFor(memberIndex);
       raise(memberIndex, TOLD_SYNCED, synced);
       long wanted = get(viewMembers.own(), WANTED);
       raise(memberIndex, TOLD_SAFE, safe);
@@ -200,7 +206,11 @@ public final class StabilityTracker implements ProgressBatcher.Reporter {
   private boolean hasAckFor(int memberIndex) {
     long toldSynced = get(memberIndex, TOLD_SYNCED);
     return (memberIndex == groupLog.sequencer() || toldSynced < get(memberIndex, AWAITED))
-        && toldSynced < syncedBy(viewMembers.own());
+        && toldSynced < ackFor(memberIndex);
+  }
+
+  private long ackFor(int memberIndex) {
+    return Math.min(syncedBy(viewMembers.own()), quorum.disclosedTo(memberIndex));
   }
 
   private boolean hasNoticeFor(int memberIndex) {
@@ -214,7 +224,7 @@ public final class StabilityTracker implements ProgressBatcher.Reporter {
    */
   private boolean needsAck(int memberIndex) {
     return hasAckFor(memberIndex)
-        && (syncedBy(viewMembers.own()) > get(groupLog.sequencer(), SAFE)
+        && (ackFor(memberIndex) > get(groupLog.sequencer(), SAFE)
             || get(memberIndex, TOLD_SYNCED) < groupLog.tokenPosition());
   }
 
@@ -225,7 +235,7 @@ public final class StabilityTracker implements ProgressBatcher.Reporter {
   /** Whether the member is waiting to hear that the next entry is safe. */
   private boolean isWaiting(int memberIndex) {
     long wanted = Math.max(get(memberIndex, AWAITED), get(memberIndex, WANTED));
-    return get(memberIndex, TOLD_SAFE) < Math.max(wanted, groupLog.tokenPosition());
+    return get(memberIndex, TOLD_SAFE) < Math.max(wanted, quorum.broadcastThrough());
   }
 
   /** Whether the member is the sequencer, and does not know that this one is waiting. */

@@ -295,6 +295,12 @@ public final class GroupPeer {
     }
   }
 
+  public void wakeLazily() {
+    if (channel != null) {
+      channel.wakeLazily();
+    }
+  }
+
   public void close() {
     isClosed = true;
     dropDonation();

@@ -23,6 +23,8 @@ public final class NeighbourTable {
    */
   private static final int MAX_EVICTED_TOGETHER = 2;
 
+  private static final long FIBONACCI_HASH = 0x9e3779b97f4a7c15L;
+
   private final Member self;
   private final Links links;
   private final Liveness liveness;
@@ -93,6 +95,8 @@ public final class NeighbourTable {
   public final class Neighbour {
     private final ServerId server;
     private final Set<GroupPeer> peers = new LinkedHashSet<>();
+    private final long affinity;
+    private long avoidedUntilNanos;
     private @Nullable Member incarnation;
     private Liveness.Verdict verdict = Liveness.Verdict.UNKNOWN;
     private boolean isEvictable;
@@ -103,6 +107,8 @@ public final class NeighbourTable {
 
     private Neighbour(ServerId server) {
       this.server = server;
+      long pair = (long) server.name().hashCode() * self.server().name().hashCode();
+      this.affinity = pair * FIBONACCI_HASH;
       this.incarnation = server.equals(self.server()) ? self : links.sessionWith(server);
       refresh();
     }
@@ -138,6 +144,23 @@ public final class NeighbourTable {
 
     boolean isOverdue() {
       return liveness.isOverdue(server);
+    }
+
+    /**
+     * Returns an arbitrary rank for this pair of servers. It is the same at both ends, so two
+     * servers tend to prefer each other, and their messages in both directions share datagrams.
+     */
+    public long affinity() {
+      return affinity;
+    }
+
+    /** Returns until when sequencers on this server prefer other followers to this one. */
+    public long avoidedUntilNanos() {
+      return avoidedUntilNanos;
+    }
+
+    public void avoidUntil(long nanos) {
+      avoidedUntilNanos = nanos;
     }
 
     public ProgressBatcher feed() {

@@ -57,7 +57,9 @@ public final class ProgressBatcher implements Links.Source {
     channel.wakeLazily();
   }
 
-  /** Sends the queued reports now, and ahead of bulk data, because the reader is waiting for one. */
+  /**
+   * Sends the queued reports now, and ahead of bulk data, because the reader is waiting for one.
+   */
   public void expedite() {
     channel.wakeUrgently();
   }

@@ -35,6 +35,7 @@ import tessera.group.schedule.BurstLimiter;
 import tessera.group.schedule.CatchUpLimiter;
 import tessera.group.schedule.GroupCounters;
 import tessera.group.schedule.GroupResources;
+import tessera.group.schedule.HedgePolicy;
 import tessera.group.schedule.MemoryBudget;
 import tessera.group.schedule.RejoinTracker;
 import tessera.group.schedule.ScrubLimiter;
@@ -106,6 +107,7 @@ public final class ReplicaManager {
             new RejoinTracker(liveness),
             new ScrubLimiter(),
             new SequencerBalancer(settings.busyEntries(), liveness, clock, metrics),
+            new HedgePolicy(),
             new Encoder());
     this.scheduler = new StepScheduler(resources.catchUps(), settings.workPerFlush(), clock);
     metrics.gauge(

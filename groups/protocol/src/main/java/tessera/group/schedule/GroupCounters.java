@@ -17,6 +17,7 @@ public final class GroupCounters {
   public final Counter entriesFetched;
   public final Counter entriesSpilled;
   public final Counter tokensPassed;
+  public final Counter hedges;
   public final Counter rostersProposed;
   public final Counter rostersCarriedOn;
   public final Counter coordinatorsOutdated;
@@ -49,6 +50,10 @@ public final class GroupCounters {
             "entries_stowed_total", "Undelivered entries left to the disk, to free memory.");
     tokensPassed =
         metrics.counter("tokens_passed_total", "Ordering tokens handed on within a view.");
+    hedges =
+        metrics.counter(
+            "order_hedges_total",
+            "Times that a bare majority was late, and all members were asked.");
     retired = metrics.counter("replicas_retired_total", "Replicas erased on leaving a roster.");
     rostersProposed = metrics.counter("rosters_proposed_total", "Views begun with a new roster.");
     rostersCarriedOn =

@@ -29,4 +29,5 @@ public record GroupResources(
     RejoinTracker rejoinTracker,
     ScrubLimiter scrubLimiter,
     SequencerBalancer balancer,
+    HedgePolicy hedgePolicy,
     Encoder scratch) {}

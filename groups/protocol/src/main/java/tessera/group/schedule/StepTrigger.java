@@ -122,6 +122,11 @@ public final class StepTrigger {
     return false;
   }
 
+  /** Returns a timer that nudges the replica, for a deadline that is usually cancelled. */
+  public Clock.Timer newNudgeTimer() {
+    return clock.timer(this::nudge);
+  }
+
   void step() {
     isQueued = false;
     replica.step();

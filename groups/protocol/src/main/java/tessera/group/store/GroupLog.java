@@ -151,6 +151,10 @@ public final class GroupLog {
     safePosition = Math.max(safePosition, Math.min(position, last()));
   }
 
+  public long safePosition() {
+    return safePosition;
+  }
+
   public boolean hasSafeEntry() {
     return isDeliverable(delivered.position() + 1);
   }
