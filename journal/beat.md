@@ -2,7 +2,7 @@
 
 **Decision:** A busy server's threads poll at a fixed interval of 0.4 to 1 ms (called the *beat* here) instead of waking
 each other for every message. A quiet server still reacts at once. **Commit:** `75e952b`, then `01e04f3`. **Status:**
-still holds, with the thresholds of the last section.
+still holds, with the thresholds of the last section. [batching.md](batching.md) extends it to one core.
 
 **The problem.** At 22,500 edits/s on three servers, an edit cost 69 µs of CPU in the gateway (the threads that serve
 clients) and 115 µs on the protocol thread. Nearly half of the gateway's share was system calls: 30% TCP writes, 12%

@@ -1,7 +1,7 @@
 # Limiting the datagram rate of a server with one core
 
 **Decision:** A server that exceeds its budget of datagrams (5,000 a second on one core) leaves up to 3 ms between the
-datagrams of each link, so that more messages share each one. **Commit:** `4a9766b`. **Status:** still holds.
+datagrams of each link, so that more messages share each one. **Commit:** `4a9766b`. **Status:** the gap remains, but [batching.md](batching.md) replaced the budget and its option.
 
 **Problem.** One core can send and receive about 10,000 datagrams a second. Among 800 simulated servers the average
 server sent 2,800 a second, and the busiest sent 19,000. A board's sequencer sends each follower two messages for an

@@ -2,7 +2,7 @@
 
 **Decision:** Excess edits wait in a queue at the server that received them, where they can still be refused. If that
 queue stays long for over a second, the server refuses edits, first those of the users who fill it. **Commit:**
-`5d57b2a`, then `a704b52`. **Status:** still holds. The target of 80% of the best rate is missed on one core.
+`5d57b2a`, then `a704b52`. **Status:** superseded by [admission.md](admission.md).
 
 **The problem.** One event-loop iteration (*turn*) admitted up to 512 client requests but read only 256 datagrams, so
 new edits crowded out the replication of edits that were already admitted. The excess piled up inside the cluster, where

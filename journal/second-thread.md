@@ -51,7 +51,7 @@ Nine servers on a quiet machine, one run of 15 s each, with the worker on whenev
 
 **We expected it to take 28% off the thread, and it takes 15%.** A sequencer's deliveries cost more than a follower's,
 and handing over and back touches the replica twice more. At 75,000/s it also costs 13% more CPU in all. So it works only
-while the protocol's thread is over 65% busy (`LoadMonitor`): a calm server pays nothing, and one with a failover's backlog gains
+while the protocol's thread is over 65% busy (`BatchingPolicy`): a calm server pays nothing, and one with a failover's backlog gains
 a seventh. `-Dtessera.oneThread=true` turns it off. With that and [a longer beat](beat.md), 100,000/s had a p99 of 94 ms.
 
 **This is not a server that scales with its cores.** It uses the protocol's thread, this one, one to send, one to write

@@ -60,7 +60,9 @@ tests:
 
   - interval: 1m
     input_series:
-      - {series: 'tessera_gateway_overloads_total{job="tessera", instance="s1"}', values: '0+600x30'}
+      - {series: 'tessera_gateway_overloads_total{job="tessera", instance="s1"}', values: '0+50x30'}
+      - {series: 'tessera_edits_shed_total{job="tessera", instance="s1"}', values: '0+50x30'}
+      - {series: 'tessera_edits_shed_total{job="tessera", instance="s2"}', values: '0x30'}
       - {series: 'tessera_board_overloads_total{job="tessera", instance="s1"}', values: '0x30'}
       - {series: 'tessera_gateway_overloads_total{job="tessera", instance="s2"}', values: '0 0 50x30'}
       - {series: 'tessera_board_overloads_total{job="tessera", instance="s2"}', values: '0x30'}

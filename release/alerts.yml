@@ -38,7 +38,7 @@ groups:
           summary: "An app on {{ $labels.instance }} broke a hold, and left its board in doubt"
 
       - alert: TesseraOverloaded
-        expr: rate(tessera_gateway_overloads_total[5m]) + rate(tessera_board_overloads_total[5m]) > 1
+        expr: rate(tessera_edits_shed_total[5m]) + rate(tessera_gateway_overloads_total[5m]) + rate(tessera_board_overloads_total[5m]) > 1
         for: 5m
         labels: {severity: page}
         annotations:

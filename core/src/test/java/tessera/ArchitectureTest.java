@@ -125,6 +125,7 @@ class ArchitectureTest {
     "directory, base group app api",
     "presence,  base runtime link api",
     "routing,   base runtime link liveness group api board",
+    "admission, base runtime api routing",
     "discovery, base runtime link liveness log group app api board directory routing",
     "control,   base runtime liveness group guard app api board directory routing discovery",
     "backup,    base runtime log group guard app api board directory routing discovery control",

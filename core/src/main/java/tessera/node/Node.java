@@ -9,6 +9,8 @@ import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tessera.admission.AdmissionQueue;
+import tessera.admission.AdmissionSettings;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Event;
@@ -101,9 +103,9 @@ public final class Node {
   private final CommandHandler commands;
   private final DirectoryRequestHandler directoryRequests;
   private final StepSender stepSender;
+  private final AdmissionQueue admission;
   private final Service service;
   private final GracefulShutdown gracefulShutdown;
-  private final FailureDetector liveness;
 
   /** Recovers this server's boards from the stack's log. */
   public Node(NodeConfig config, GroupNode stack, Workers workers) {
@@ -123,13 +125,12 @@ public final class Node {
     this.clock = stack.clock();
     this.metrics = stack.metrics();
     this.links = stack.links();
-    this.liveness = stack.liveness();
+    FailureDetector liveness = stack.liveness();
     ServerId name = config.name();
     SegmentedLog log = stack.log();
     ServerIdentity identity = stack.identity();
     ReplicaManager groups = stack.groups();
     RandomGenerator random = stack.random();
-    links.setBudget(config.datagramBudget());
     List<App> apps = Stream.concat(config.apps().stream(), Stream.of(new DirectoryApp())).toList();
     var boards = new BoardTable(apps, log, liveness, this::sendStep, workers, clock, metrics);
 
@@ -242,13 +243,24 @@ public final class Node {
             uplink,
             joinAdmission);
     this.stepSender = new StepRouter(resolver, clock);
+    var multiBoard =
+        new MultiBoardRequestHandler(self, resolver, stepSender, new AppRegistry(apps), deadlines);
+    AdmissionQueue.Handler edits =
+        (edit, deadlineNanos, reply) -> {
+          if (edit.parts().size() > 1) {
+            multiBoard.edit(edit, deadlineNanos, reply);
+          } else {
+            resolver.submit(edit.parts().get(0).board(), edit, deadlineNanos, reply);
+          }
+        };
+    this.admission = new AdmissionQueue(AdmissionSettings.DEFAULT, edits, clock, metrics);
     this.service =
         new NodeService(
             name,
             resolver,
             router,
-            new MultiBoardRequestHandler(
-                self, resolver, stepSender, new AppRegistry(apps), deadlines),
+            admission,
+            multiBoard,
             boards,
             directoryRequests,
             (deadlineNanos, answer) ->
@@ -296,8 +308,9 @@ public final class Node {
     return gracefulShutdown;
   }
 
-  public boolean isOutrunningANeighbour() {
-    return liveness.isOutrunningANeighbour();
+  /** Says that this turn has left datagrams unread, so that it admits few of clients' edits. */
+  public void yieldToReplication() {
+    admission.yieldToReplication();
   }
 
   public Metrics metrics() {

@@ -17,7 +17,6 @@ import tessera.log.LogSettings;
  *     include this one
  * @param secret the cluster's secret, from which the links derive their keys
  * @param apps the kinds of board that clients may create
- * @param datagramBudget how many datagrams a second the machine can afford to send, and to receive
  */
 public record NodeConfig(
     ServerId name,
@@ -28,13 +27,7 @@ public record NodeConfig(
     List<App> apps,
     LogSettings log,
     GroupSettings groups,
-    FleetSettings fleet,
-    int datagramBudget) {
-
-  /** A core moves about 10,000 datagrams a second each way, if it does nothing else. */
-  public static final int ONE_CORES_DATAGRAMS = 5_000;
-
-  public static final int NO_BUDGET = Integer.MAX_VALUE;
+    FleetSettings fleet) {
 
   public NodeConfig {
     seeds = seeds.stream().distinct().toList();
@@ -50,8 +43,7 @@ public record NodeConfig(
       List<App> apps,
       LogSettings log,
       GroupSettings groups) {
-    this(
-        name, advertised, zone, seeds, secret, apps, log, groups, FleetSettings.DEFAULT, NO_BUDGET);
+    this(name, advertised, zone, seeds, secret, apps, log, groups, FleetSettings.DEFAULT);
   }
 
   /** Returns the settings that the group layer needs. */
@@ -60,7 +52,6 @@ public record NodeConfig(
   }
 
   public NodeConfig with(FleetSettings other) {
-    return new NodeConfig(
-        name, advertised, zone, seeds, secret, apps, log, groups, other, datagramBudget);
+    return new NodeConfig(name, advertised, zone, seeds, secret, apps, log, groups, other);
   }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import tessera.admission.AdmissionQueue;
 import tessera.api.Answer;
 import tessera.api.BackupRequest;
 import tessera.api.Event;
@@ -35,6 +36,7 @@ final class NodeService implements Service {
   private final ServerId self;
   private final BoardResolver resolver;
   private final Router router;
+  private final AdmissionQueue admission;
   private final MultiBoardRequestHandler multiBoard;
   private final BoardTable boards;
   private final DirectoryRequestHandler directoryRequests;
@@ -49,6 +51,7 @@ final class NodeService implements Service {
       ServerId self,
       BoardResolver resolver,
       Router router,
+      AdmissionQueue admission,
       MultiBoardRequestHandler multiBoard,
       BoardTable boards,
       DirectoryRequestHandler directoryRequests,
@@ -61,6 +64,7 @@ final class NodeService implements Service {
     this.self = self;
     this.resolver = resolver;
     this.router = router;
+    this.admission = admission;
     this.multiBoard = multiBoard;
     this.boards = boards;
     this.directoryRequests = directoryRequests;
@@ -76,11 +80,7 @@ final class NodeService implements Service {
   public void submit(Request request, long timeoutMillis, Consumer<Reply> reply) {
     long deadlineNanos = deadlineAfter(timeoutMillis);
     if (request instanceof Request.Edit edit) {
-      if (edit.parts().size() > 1) {
-        multiBoard.edit(edit, deadlineNanos, latencies.timing(reply));
-      } else {
-        resolver.submit(edit.parts().get(0).board(), edit, deadlineNanos, latencies.timing(reply));
-      }
+      admission.submit(edit, deadlineNanos, latencies.timing(reply));
       return;
     }
     Consumer<Answer> answer = given -> reply.accept(new Reply(given, null));

@@ -17,6 +17,9 @@ import tessera.runtime.Network;
  * dispatch, and calls {@link #flush} at the end of each turn.
  */
 public final class DatagramLinks implements Links {
+  /** An edit crosses about three links, so gaps add at most 15 ms to its latency. */
+  static final long MAX_GAP_NANOS = 5_000_000;
+
   private final Clock clock;
   private final Keyring keys;
   private final LocalEndpoint endpoint;
@@ -46,8 +49,8 @@ public final class DatagramLinks implements Links {
     metrics.gauge("peers_dormant", "Servers whose session has been put away.", linkTable::dormant);
     metrics.gauge(
         "link_gap_nanos",
-        "The gap that keeps datagrams within their budget.",
-        endpoint.pacer::gapNanos);
+        "The least time between two datagrams of a link.",
+        () -> endpoint.gapNanos);
     metrics.gauge("wire_version", "The oldest that is spoken with any peer.", this::oldestVersion);
   }
 
@@ -99,7 +102,6 @@ public final class DatagramLinks implements Links {
 
   /** Handles an untrusted incoming datagram. {@code from} is never used to identify the sender. */
   public void onDatagram(Address from, byte[] datagram) {
-    endpoint.pacer.onReceived(clock.nanos());
     if (datagram.length < DatagramHeader.MIN_DATAGRAM_BYTES
         || datagram.length > Network.MAX_DATAGRAM_BYTES) {
       endpoint.metrics.count(DropReason.MALFORMED);
@@ -116,11 +118,12 @@ public final class DatagramLinks implements Links {
   }
 
   /**
-   * Sets the datagram rate, sent or received, above which busy links send fewer and fuller
-   * datagrams.
+   * Sets the least time between two datagrams of each link, so that busy links send fewer and
+   * fuller ones. Peers are told, and keep the same gap towards this server. Signals, probes and
+   * acknowledgements that are due are sent regardless.
    */
-  public void setBudget(int datagramsPerSecond) {
-    endpoint.pacer.setBudget(datagramsPerSecond);
+  public void setGap(long nanos) {
+    endpoint.gapNanos = Math.min(nanos, MAX_GAP_NANOS);
   }
 
   /** Polls the sources and sends datagrams, only on the links that have pending work. */

@@ -11,8 +11,7 @@ import tessera.base.MalformedException;
  * items.
  *
  * @param cluster repeated here because a session can begin before either end knows its cluster
- * @param gapMicros the minimum interval between datagrams that the sender's {@link DatagramPacer}
- *     requests
+ * @param gapMicros the minimum interval between datagrams that the sender requests
  */
 record DatagramPayload(
     long cluster,

@@ -226,7 +226,7 @@ final class LinkSession {
   void flush(long nowNanos) {
     boolean isPrompt = scheduler.isPrompt() || lossDetector.hasRetransmissions();
     if (isPrompt) {
-      gapEndNanos = sentNanos + Math.max(endpoint.pacer.gapNanos(), peersGapNanos);
+      gapEndNanos = sentNanos + Math.max(endpoint.gapNanos, peersGapNanos);
     } else if (!scheduler.isIdle()) {
       lazyDueNanos = Math.min(lazyDueNanos, nowNanos + Links.MAX_LAZY_NANOS);
     }
@@ -282,7 +282,7 @@ final class LinkSession {
   private void accept(long number, DatagramPayload payload, long nowNanos) {
     unansweredSinceNanos = Clock.NEVER;
     peersGapNanos =
-        Math.min(MICROSECONDS.toNanos(payload.gapMicros()), DatagramPacer.MAX_GAP_NANOS);
+        Math.min(MICROSECONDS.toNanos(payload.gapMicros()), DatagramLinks.MAX_GAP_NANOS);
     replayWindow.add(number, payload.callsForAck(), payload.ackUrgency(), nowNanos);
     lossDetector.onAck(payload.ack(), nowNanos);
     sendBuffer.release(payload.ack().framesBelow());
@@ -356,8 +356,8 @@ final class LinkSession {
       lossDetector.onSignalSent(nowNanos);
     }
     writer.ackUrgency(urgency);
-    if (endpoint.pacer.gapNanos() > 0) {
-      writer.gap(endpoint.pacer.gapNanos());
+    if (endpoint.gapNanos > 0) {
+      writer.gap(endpoint.gapNanos);
     }
     sentNanos = nowNanos;
     long number = nextNumber++;

@@ -9,7 +9,9 @@ final class LocalEndpoint {
   final Member self;
   final Address advertised;
   final LinkMetrics metrics;
-  final DatagramPacer pacer = new DatagramPacer();
+
+  /** The least time between two datagrams of one link. See {@link DatagramLinks#setGap}. */
+  long gapNanos;
 
   // These buffers are shared, because only one datagram is written and one read at a time.
   final PayloadWriter writer = new PayloadWriter();
@@ -49,7 +51,6 @@ final class LocalEndpoint {
   }
 
   private void count(byte[] datagram) {
-    pacer.onSent();
     metrics.datagramsSent.increment();
     metrics.sentBytes.add(datagram.length);
   }

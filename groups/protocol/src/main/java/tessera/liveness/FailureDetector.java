@@ -138,13 +138,6 @@ public final class FailureDetector implements Liveness {
     return neighbour != null ? neighbour.isSlow() : server.equals(self) && slowness.isSlow();
   }
 
-  /**
-   * Returns whether a neighbour is falling behind what this server sends it, and may soon be slow.
-   */
-  public boolean isOutrunningANeighbour() {
-    return slowness.isOutrunning();
-  }
-
   @Override
   public boolean isSwamped() {
     return slowness.isSwamped(clock.nanos());

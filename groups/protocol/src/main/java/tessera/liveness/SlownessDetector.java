@@ -45,7 +45,6 @@ final class SlownessDetector {
   private boolean isSlow;
   private boolean mayComplain;
   private boolean isLeaving;
-  private boolean isOutrunning;
 
   boolean isSlow() {
     return isSlow;
@@ -70,13 +69,6 @@ final class SlownessDetector {
     return mayComplain;
   }
 
-  /**
-   * Returns whether a few neighbours are falling behind but have not yet declared themselves slow.
-   */
-  boolean isOutrunning() {
-    return isOutrunning;
-  }
-
   void onWoken(long nowNanos) {
     awakeNanos = nowNanos + AFTER_PAUSE_NANOS;
   }
@@ -97,15 +89,11 @@ final class SlownessDetector {
   boolean judge(Collection<HeartbeatMonitor> neighbours, long nowNanos) {
     int lagging = 0;
     int complaints = 0;
-    boolean anyFallsBehind = false;
     for (HeartbeatMonitor neighbour : neighbours) {
       lagging += neighbour.lag().isBuilding() ? 1 : 0;
-      anyFallsBehind |=
-          neighbour.lag().isBuilding() && neighbour.isAlive(nowNanos) && !neighbour.isSlow();
       complaints += neighbour.complains() ? 1 : 0;
     }
     mayComplain = lagging <= neighbours.size() / 2;
-    isOutrunning = anyFallsBehind && mayComplain;
     // Once its work has moved away, few neighbours may send it enough to notice a lag.
     int enough = isSheddingWork(nowNanos) ? 1 : Math.max(MIN_COMPLAINTS, neighbours.size() / 4);
     if (complaints >= enough) {

@@ -130,16 +130,6 @@ final class ServerCommand implements Runnable {
   @Option(names = "--gateway-threads", paramLabel = "N", description = "Threads for clients.")
   int gatewayThreads = Math.max(1, Math.min(2, Runtime.getRuntime().availableProcessors() / 2));
 
-  @Option(
-      names = "--datagram-budget",
-      paramLabel = "N",
-      description =
-          "Datagrams a second beyond which busy links batch more; on one core 5000, else no limit.")
-  int datagramBudget =
-      Runtime.getRuntime().availableProcessors() == 1
-          ? NodeConfig.ONE_CORES_DATAGRAMS
-          : NodeConfig.NO_BUDGET;
-
   @Option(names = "--exit-with", paramLabel = "PID", description = "Ends when that process ends.")
   @Nullable Long parentPid;
 
@@ -208,7 +198,6 @@ final class ServerCommand implements Runnable {
     require(
         noticeSeconds >= 0 && noticeSeconds <= MAX_NOTICE_SECONDS,
         "--notice takes 0 to " + MAX_NOTICE_SECONDS + " seconds");
-    require(datagramBudget > 0, "--datagram-budget must be 1 or more");
     return address;
   }
 
@@ -233,8 +222,7 @@ final class ServerCommand implements Runnable {
             LogSettings.DEFAULT,
             GroupSettings.DEFAULT,
             new FleetSettings(
-                SECONDS.toNanos(replaceAfterSeconds), SECONDS.toNanos(spreadAfterSeconds)),
-            datagramBudget);
+                SECONDS.toNanos(replaceAfterSeconds), SECONDS.toNanos(spreadAfterSeconds)));
     Network network =
         devPartition == null
             ? groupServer.network()

@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jctools.queues.MpscArrayQueue;
 import org.jspecify.annotations.Nullable;
-import tessera.api.Request;
+import tessera.admission.BatchingPolicy;
 import tessera.api.Service;
 import tessera.base.Metrics;
 import tessera.io.EventLoopHooks;
@@ -22,7 +22,8 @@ import tessera.runtime.Workers;
  * adds the clients' requests to each turn.
  *
  * <p>An idle server sleeps until something arrives or a timer is due. A busy one starts its turns
- * at the intervals of a {@link ThreadPacer}. Beyond that load, turns get longer and batches grow.
+ * at the interval that the {@link BatchingPolicy} sets. Beyond that load, turns get longer and
+ * batches grow.
  */
 public final class ProtocolThread implements ServiceThread {
   private static final int MAX_WAITING_CALLS = 1 << 15;
@@ -32,30 +33,22 @@ public final class ProtocolThread implements ServiceThread {
 
   private static final long MAX_CALL_NANOS_PER_TURN = TimeUnit.MILLISECONDS.toNanos(5);
 
-  /**
-   * The gateway's pacing interval during overload. Admitted edits wait far longer anyway, and it
-   * batches the refusals' system calls.
-   */
-  private static final long OVERLOADED_PACING_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-
   private final Queue<Consumer<Service>> calls = new MpscArrayQueue<>(MAX_WAITING_CALLS);
-  private final long startNanos = System.nanoTime();
-  private final AdmissionQueue admissionQueue =
-      new AdmissionQueue(() -> System.nanoTime() - startNanos);
   private final List<Runnable> afterTurn = new ArrayList<>();
-  private final LoadMonitor loadMonitor = new LoadMonitor();
+  private final BatchingPolicy batching = new BatchingPolicy(ProcessorTime.ofThisServer());
   private final ThreadPacer pacer = new ThreadPacer();
   private final boolean hasSpareCore =
       Runtime.getRuntime().availableProcessors() > 2 && !Boolean.getBoolean("tessera.oneThread");
   private final WorkerThread worker;
   private final GroupServer server;
   private volatile @Nullable Metrics metrics;
+  private volatile long gatewayIntervalNanos;
 
   /** Makes the calling thread the protocol thread. */
   public ProtocolThread(GroupServer server) {
     Thread.currentThread().setName("protocol");
     this.server = server;
-    this.worker = new WorkerThread(() -> hasSpareCore && loadMonitor.isStrained(), server::wake);
+    this.worker = new WorkerThread(() -> hasSpareCore && batching.isThreadStrained(), server::wake);
   }
 
   public Workers workers() {
@@ -64,7 +57,11 @@ public final class ProtocolThread implements ServiceThread {
 
   /** Runs the event loop for ever. Any exception that the node throws propagates to the caller. */
   public void run(Node node) {
-    admissionQueue.report(node.metrics());
+    node.metrics()
+        .gauge(
+            "turn_interval_nanos",
+            "The interval between paced turns, or 0.",
+            batching::intervalNanos);
     metrics = node.metrics();
     server.run(new ClientWork(node));
   }
@@ -72,7 +69,8 @@ public final class ProtocolThread implements ServiceThread {
   /** Adds the requests of clients, and the results of the worker thread, to each turn. */
   private final class ClientWork implements EventLoopHooks {
     private final Node node;
-    private int inputs;
+    private int datagrams;
+    private int requests;
 
     ClientWork(Node node) {
       this.node = node;
@@ -85,32 +83,40 @@ public final class ProtocolThread implements ServiceThread {
 
     @Override
     public void afterInput(int datagrams, boolean isBacklogged) {
-      inputs = datagrams + runCalls(node.service());
-      inputs += admissionQueue.run(node.service(), isBacklogged, node.isOutrunningANeighbour());
+      if (isBacklogged) {
+        node.yieldToReplication();
+      }
+      this.datagrams = datagrams;
+      requests = runCalls(node.service());
     }
 
     @Override
     public void afterOutput(long turnStartNanos, long turnEndNanos) {
       long beganNanos = System.nanoTime();
       worker.flush();
+      int clientWakeUps = requests + (afterTurn.isEmpty() ? 0 : 1);
       afterTurn.forEach(Runnable::run);
       afterTurn.clear();
       long endNanos = turnEndNanos + System.nanoTime() - beganNanos;
-      loadMonitor.count(inputs, endNanos - turnStartNanos, endNanos);
+      batching.onTurn(datagrams + requests, clientWakeUps, endNanos - turnStartNanos, endNanos);
+      node.stack().links().setGap(batching.linkGapNanos());
+      if (gatewayIntervalNanos != batching.gatewayIntervalNanos()) {
+        gatewayIntervalNanos = batching.gatewayIntervalNanos();
+      }
     }
 
     @Override
     public boolean awaitNextTurn() {
-      boolean isPaced = loadMonitor.pacingNanos() > 0 && !admissionQueue.wasCutShort();
+      boolean isPaced = batching.intervalNanos() > 0 && calls.size() < MAX_CALLS_PER_TURN;
       if (isPaced) {
-        pacer.await(loadMonitor.pacingNanos());
+        pacer.await(batching.intervalNanos());
       }
       return isPaced;
     }
 
     @Override
     public long maxSleepNanos() {
-      return calls.isEmpty() && !worker.hasResults() ? admissionQueue.idleNanos() : 0;
+      return calls.isEmpty() && !worker.hasResults() ? Long.MAX_VALUE : 0;
     }
   }
 
@@ -130,7 +136,7 @@ public final class ProtocolThread implements ServiceThread {
 
   @Override
   public long pacingNanos() {
-    return admissionQueue.isOverloaded() ? OVERLOADED_PACING_NANOS : loadMonitor.pacingNanos();
+    return gatewayIntervalNanos;
   }
 
   @Override
@@ -143,20 +149,6 @@ public final class ProtocolThread implements ServiceThread {
     boolean taken = calls.offer(call);
     server.wake();
     return taken;
-  }
-
-  @Override
-  public boolean offer(Request.Edit edit, Consumer<Service> call) {
-    boolean taken = admissionQueue.offer(edit, call);
-    if (taken) {
-      server.wake();
-    }
-    return taken;
-  }
-
-  @Override
-  public AdmissionQueue admissionQueue() {
-    return admissionQueue;
   }
 
   @Override

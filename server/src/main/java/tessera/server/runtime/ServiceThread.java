@@ -1,7 +1,6 @@
 package tessera.server.runtime;
 
 import java.util.function.Consumer;
-import tessera.api.Request;
 import tessera.api.Service;
 import tessera.base.Metrics;
 
@@ -18,14 +17,6 @@ public interface ServiceThread {
 
   /** Runs a client's call in a coming turn, or returns false if too many are waiting. */
   boolean offer(Consumer<Service> call);
-
-  /**
-   * Like the other overload, for the call that submits an edit, which waits in the {@link
-   * #admissionQueue}.
-   */
-  boolean offer(Request.Edit edit, Consumer<Service> call);
-
-  AdmissionQueue admissionQueue();
 
   /**
    * Runs a task in a coming turn, ahead of clients' calls. Callers must bound the number of their

@@ -15,7 +15,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import tessera.api.Answer;
@@ -33,7 +32,6 @@ import tessera.server.auth.Secret;
 import tessera.server.auth.Tokens;
 import tessera.server.gateway.connection.SecurityConfig;
 import tessera.server.gateway.http.StaticFiles;
-import tessera.server.runtime.AdmissionQueue;
 import tessera.server.runtime.ServiceThread;
 import tessera.server.testing.Http;
 
@@ -58,8 +56,6 @@ final class FakeServer implements Service, ServiceThread, AutoCloseable {
   private final ExecutorService thread = Executors.newSingleThreadExecutor();
   private final List<Runnable> afterTurn = new ArrayList<>();
   private final Metrics metrics = new Metrics();
-  final AtomicLong nanos = new AtomicLong();
-  private final AdmissionQueue admissionQueue = new AdmissionQueue(nanos::get);
   final Tokens tokens;
   private final Gateway gateway;
 
@@ -208,18 +204,6 @@ final class FakeServer implements Service, ServiceThread, AutoCloseable {
             : CompletableFuture.delayedExecutor(queueMillis, TimeUnit.MILLISECONDS, this::execute);
     queue.execute(() -> call.accept(this));
     return true;
-  }
-
-  @Override
-  public boolean offer(Request.Edit edit, Consumer<Service> call) {
-    return !full
-        && admissionQueue.offer(edit, call)
-        && offer(service -> admissionQueue.run(service, false, false));
-  }
-
-  @Override
-  public AdmissionQueue admissionQueue() {
-    return admissionQueue;
   }
 
   @Override

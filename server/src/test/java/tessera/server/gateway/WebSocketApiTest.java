@@ -234,6 +234,26 @@ final class WebSocketApiTest {
   }
 
   @Test
+  void aConnectionWithTooManyOpenRequestsIsReadSlowlyButStillAnswersPings() throws Exception {
+    server.behaviour = (request, reply) -> {};
+    for (int ref = 1; ref <= 2_048; ref++) {
+      socket.send(edit(ref, "[]"));
+    }
+    Await.until("the service has them all", () -> server.requests.size() == 2_048);
+    long startNanos = System.nanoTime();
+
+    // Each of these starts a pause of 100 ms, which the next has to wait out.
+    for (int ref = 2_049; ref <= 2_053; ref++) {
+      socket.send(edit(ref, "[]"));
+      int sent = ref;
+      Await.until("the service has the edit", () -> server.requests.size() == sent);
+    }
+
+    assertThat(System.nanoTime() - startNanos).isGreaterThan(400_000_000);
+    assertThat(socket.ask("{'type':'ping','ref':0}").path("status").asString()).isEqualTo("ok");
+  }
+
+  @Test
   void aSocketEndsWithItsTokenUnlessThatIsRenewed() throws Exception {
     Http brief = server.planner(3000);
     try (var renewed = Socket.to(brief);

@@ -83,26 +83,6 @@ public final class ServiceBridge {
   }
 
   /**
-   * Like the other overload, for a call that submits a request. Edits wait in a separate queue, and
-   * are shed first.
-   */
-  public void call(Request request, Consumer<Service> call, Consumer<Reply> refused) {
-    if (!(request instanceof Request.Edit edit) || !thread.hasStarted()) {
-      call(call, refused);
-    } else if (!thread.offer(edit, call)) {
-      refused.accept(shed());
-    }
-  }
-
-  /**
-   * Returns whether the request must be shed. Call this first: under overload most edits end here,
-   * and should cost nothing more.
-   */
-  public boolean turnsAway(Request request) {
-    return request instanceof Request.Edit edit && thread.admissionQueue().turnsAway(edit);
-  }
-
-  /**
    * Starts the deadline of a read-only call, which may be refused even while the service is working
    * on it.
    */
@@ -133,17 +113,10 @@ public final class ServiceBridge {
    * one answer outstanding at a time.
    */
   public void submit(Request request, long timeoutMillis, Consumer<Reply> reply) {
-    if (turnsAway(request)) {
-      reply.accept(shed());
-      return;
-    }
     PendingCall pendingCall = pendingCall(request, timeoutMillis, reply);
     Consumer<Reply> once = unlessAnswered(pendingCall, reply);
     Consumer<Reply> answer = given -> postCharged(ifAffordable(given), once);
-    call(
-        request,
-        service -> submitInTime(service, request, timeoutMillis, pendingCall, answer),
-        once);
+    call(service -> submitInTime(service, request, timeoutMillis, pendingCall, answer), once);
   }
 
   public static <T> Consumer<T> unlessAnswered(PendingCall pendingCall, Consumer<T> answer) {
@@ -263,24 +236,9 @@ public final class ServiceBridge {
     long waitedMillis = pendingCall.waitedMillis();
     if (waitedMillis > timeoutMillis / 2 || !pendingCall.take()) {
       reply.accept(behind());
-    } else if (!(request instanceof Request.Edit edit)) {
-      service.submit(request, timeoutMillis - waitedMillis, reply);
-    } else if (thread.admissionQueue().isStale(waitedMillis)) {
-      reply.accept(shed());
     } else {
-      service.submit(
-          edit, timeoutMillis - waitedMillis, thread.admissionQueue().admit(edit, reply));
+      service.submit(request, timeoutMillis - waitedMillis, reply);
     }
-  }
-
-  public Reply shed() {
-    resources.overloads.increment();
-    return new Reply(
-        new Answer.Refused(
-            Answer.Refused.Reason.OVERLOADED,
-            "too many edits; send fewer",
-            thread.admissionQueue().retryAfterMillis()),
-        null);
   }
 
   private Reply behind() {

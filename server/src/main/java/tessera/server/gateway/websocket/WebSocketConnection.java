@@ -43,9 +43,8 @@ import tessera.server.gateway.json.RequestJsonReader;
 import tessera.server.gateway.json.ResponseJson;
 
 /**
- * One WebSocket connection. It authenticates the client and dispatches its requests. It never stops
- * reading, so that a ping is answered at once; a request for which there is no room is refused
- * instead.
+ * One WebSocket connection. It authenticates the client and dispatches its requests. A request for
+ * which there is no memory is refused, so that a ping behind it is still answered.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 public // A failed write closes the channel.
@@ -73,6 +72,7 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
   private final ConnectionWatches watches;
   private final PresenceSubscriptions presenceSubscriptions;
   private final StallDetector.Stamper stamper;
+  private final ReadBackpressure backpressure;
   private @Nullable RequestValidator bearer;
   private String token = "";
   private int hellosFailed;
@@ -93,6 +93,7 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
     this.watches = new ConnectionWatches(bridge, sender, resources.watches.newAccount());
     this.presenceSubscriptions = new PresenceSubscriptions(channel, bridge, sender);
     this.stamper = stamper;
+    this.backpressure = new ReadBackpressure(channel, stamper);
     this.deadline = closeIn(HELLO_WITHIN_MILLIS, "unauthorized: send a hello with a good token");
   }
 
@@ -222,25 +223,22 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
       sender.answer(ref, ConnectionDrainer.REFUSAL);
       return;
     }
-    if (bridge.turnsAway(request)) {
-      sender.answer(ref, bridge.shed());
-      return;
-    }
     int bytes = message.bytes + REQUEST_OVERHEAD_BYTES;
     if (!inFlight.hasRoomFor(bytes)) {
       sender.answer(ref, bridge.overloaded("too many requests are in flight; wait for answers"));
       return;
     }
     inFlight.charge(bytes);
+    backpressure.onOpened();
     PendingCall pendingCall =
         bridge.pendingCall(request, timeoutMillis, late -> sender.answer(ref, late));
     Consumer<Reply> postAnswer =
         reply -> {
           inFlight.release(bytes);
+          backpressure.onAnswered();
           sender.postAnswer(ref, pendingCall, reply);
         };
     bridge.call(
-        request,
         service -> {
           if (!(request instanceof Request.Edit) && !sender.hasRoomForBoard()) {
             postAnswer.accept(sender.backlogged());
@@ -251,6 +249,7 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
         refusal -> {
           pendingCall.claimAnswer();
           inFlight.release(bytes);
+          backpressure.onAnswered();
           sender.answer(ref, refusal);
         });
   }

@@ -18,7 +18,6 @@ import io.netty.util.ReferenceCountUtil;
 import java.util.List;
 import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
-import tessera.api.Request;
 import tessera.api.Service;
 import tessera.api.StallDetector;
 import tessera.base.Metrics;
@@ -29,7 +28,6 @@ import tessera.server.gateway.connection.GatewayResources;
 import tessera.server.gateway.connection.SecurityConfig;
 import tessera.server.gateway.http.OriginPolicy;
 import tessera.server.gateway.http.StaticFiles;
-import tessera.server.runtime.AdmissionQueue;
 import tessera.server.runtime.ServiceThread;
 
 /**
@@ -115,8 +113,6 @@ final class FuzzedConnection {
   }
 
   private static final class Starting implements ServiceThread {
-    private final AdmissionQueue admissionQueue = new AdmissionQueue(() -> 0);
-
     @Override
     public boolean hasStarted() {
       return false;
@@ -130,16 +126,6 @@ final class FuzzedConnection {
     @Override
     public boolean offer(Consumer<Service> call) {
       return false;
-    }
-
-    @Override
-    public boolean offer(Request.Edit edit, Consumer<Service> call) {
-      return false;
-    }
-
-    @Override
-    public AdmissionQueue admissionQueue() {
-      return admissionQueue;
     }
 
     @Override

@@ -27,7 +27,6 @@ public record FleetLayout(int servers, int seeds, boolean small, FleetSettings f
   private static final byte[] SECRET = "a secret that only simulated servers share".getBytes(UTF_8);
   private static final int PORT = 7400;
   private static final int ZONES = 3;
-  private static final int SMALL_DATAGRAM_BUDGET = 500;
   private static final int SEGMENT_BYTES = 128 << 10;
 
   public FleetLayout(int servers, int seeds, boolean small) {
@@ -64,9 +63,7 @@ public record FleetLayout(int servers, int seeds, boolean small, FleetSettings f
         List.of(new ObservedApp(new BerthPlanApp())),
         small ? LogSettings.small() : ordinaryLog(),
         small ? GroupSettings.small() : GroupSettings.DEFAULT,
-        fleet,
-        // With small settings, every second server also has a small datagram budget.
-        small && index % 2 == 1 ? SMALL_DATAGRAM_BUDGET : NodeConfig.NO_BUDGET);
+        fleet);
   }
 
   /**

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import tessera.admission.BatchingPolicy;
 import tessera.api.Service;
 import tessera.base.Address;
 import tessera.node.Node;
@@ -20,7 +21,6 @@ import tessera.node.Node;
 final class CostedEventLoop {
   private static final int MAX_DATAGRAMS_PER_TURN = 256;
   private static final long MAX_READING_NANOS = 10 * MILLIS;
-  private static final int MAX_REQUESTS_PER_CROWDED_TURN = 32;
   private static final long MAX_REQUEST_NANOS_PER_TURN = 5 * MILLIS;
   private static final long COLD_NANOS = 30 * SECONDS;
 
@@ -78,6 +78,16 @@ final class CostedEventLoop {
   private final List<Runnable> afterTurn = new ArrayList<>();
   private final Runnable beginTurn = this::beginTurnIfDue;
   private final Runnable read = this::read;
+  private final BatchingPolicy batching = new BatchingPolicy(this::workedNanos);
+
+  /** The gateway's work that waits for the end of its pacing interval. */
+  private final List<Runnable> forGateway = new ArrayList<>();
+
+  private long gatewayRoundNanos;
+  private boolean isInTurn;
+  private int inputs;
+  private int clientWakeUps;
+  private boolean hasToldClients;
   private long turnNanos;
   private int unread;
   private int datagramsWaiting;
@@ -94,17 +104,39 @@ final class CostedEventLoop {
     this.meters =
         List.of(
             new Meter(node, "log_syncs_total", costs.sync()),
+            new Meter(node, "edits_started_total", costs.request() * 4 / 10),
             new Meter(node, "sessions_total", costs.session()),
             new Meter(node, "views_proposed_total", costs.view()),
             new Meter(node, "views_installed_total", costs.view()));
   }
 
   boolean isBusy() {
-    return core.isBusy() || !socket.isEmpty() || !requests.isEmpty();
+    return core.isBusy() || !socket.isEmpty() || !requests.isEmpty() || isPaced();
   }
 
   void run(long fromNanos, long untilNanos) {
+    long intervalNanos = batching.gatewayIntervalNanos();
+    if (fromNanos >= gatewayRoundNanos + intervalNanos) {
+      gatewayRoundNanos = fromNanos;
+      if (intervalNanos > 0) {
+        core.gateway.add(0, () -> {}); // A paced thread wakes even if it has nothing to do.
+      }
+      forGateway.forEach(Runnable::run);
+      forGateway.clear();
+    }
     core.run(fromNanos, untilNanos, beginTurn);
+  }
+
+  private boolean isPaced() {
+    return batching.intervalNanos() > 0 || !forGateway.isEmpty();
+  }
+
+  private void inGateway(long nanos, Runnable done) {
+    if (batching.gatewayIntervalNanos() > 0 || !forGateway.isEmpty()) {
+      forGateway.add(() -> core.gateway.add(nanos, done));
+    } else {
+      core.gateway.add(nanos, done);
+    }
   }
 
   /** Returns how long the request that is being served has been in the server. */
@@ -154,7 +186,7 @@ final class CostedEventLoop {
 
   void onRequest(Consumer<Service> request) {
     Runnable parsed = () -> requests.add(new Call(core.nanos(), request));
-    segment(false, () -> core.gateway.add(inJvm(costs.request() / 2), parsed));
+    segment(false, () -> inGateway(inJvm(costs.request() / 2), parsed));
   }
 
   void send(Runnable departure) {
@@ -171,7 +203,8 @@ final class CostedEventLoop {
           departure.run();
         };
     Runnable written = () -> segment(connection.unsent++ > 0, sent);
-    afterTurn.add(() -> core.gateway.add(inJvm(costs.event()), written));
+    hasToldClients = true;
+    afterTurn.add(() -> inGateway(inJvm(costs.event()), written));
   }
 
   private void segment(boolean hasCompany, Runnable done) {
@@ -187,7 +220,18 @@ final class CostedEventLoop {
 
   private void beginTurnIfDue() {
     long nanos = core.nanos();
-    if (!socket.isEmpty() || !requests.isEmpty() || machine.isDue(nanos)) {
+    if (isInTurn) {
+      batching.onTurn(inputs, clientWakeUps + (hasToldClients ? 1 : 0), nanos - turnNanos, nanos);
+      machine.node().stack().links().setGap(batching.linkGapNanos());
+      inputs = 0;
+      clientWakeUps = 0;
+      hasToldClients = false;
+    }
+    isInTurn =
+        batching.intervalNanos() > 0
+            ? nanos >= turnNanos + batching.intervalNanos()
+            : !socket.isEmpty() || !requests.isEmpty() || machine.isDue(nanos);
+    if (isInTurn) {
       unread = MAX_DATAGRAMS_PER_TURN;
       turnNanos = nanos;
       machine.advance(nanos);
@@ -206,6 +250,7 @@ final class CostedEventLoop {
       return;
     }
     unread--;
+    inputs++;
     Datagram datagram = socket.remove();
     machine.receive(datagram.from, datagram.bytes);
     core.protocol.add(inJvm(costs.datagram() + costs.perByte() * datagram.bytes.length), read);
@@ -214,15 +259,19 @@ final class CostedEventLoop {
   private void finishTurn() {
     machine.finishDiskWork(core.nanos());
     long spentNanos = 0;
-    int most = unread == 0 ? MAX_REQUESTS_PER_CROWDED_TURN : Integer.MAX_VALUE;
-    for (int i = 0; i < most && spentNanos < MAX_REQUEST_NANOS_PER_TURN; i++) {
+    if (unread == 0) {
+      machine.node().yieldToReplication();
+    }
+    while (spentNanos < MAX_REQUEST_NANOS_PER_TURN) {
       Call call = requests.poll();
       if (call == null) {
         break;
       }
+      inputs++;
+      clientWakeUps++;
       waitedNanos = core.nanos() - call.arrivedNanos;
       call.request.accept(machine.node().service());
-      spentNanos += inJvm(costs.request() / 2);
+      spentNanos += inJvm(costs.request() / 10);
     }
     machine.endTurn();
     for (Meter meter : meters) {

@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import tessera.control.FleetSettings;
-import tessera.node.NodeConfig;
 
 /** The command {@code ./tessera simulate fleet}. */
 @Command(
@@ -41,12 +40,6 @@ public final class FleetCommand implements Callable<Integer> {
 
   @Option(names = "--seconds", paramLabel = "N", description = "Simulated, for each phase (2).")
   private int seconds = 2;
-
-  @Option(
-      names = "--datagram-budget",
-      paramLabel = "N",
-      description = "Of each server, a second (5000, as on one core).")
-  private int datagramBudget = NodeConfig.ONE_CORES_DATAGRAMS;
 
   @Option(names = "--seed", paramLabel = "S", description = "It decides the whole run (1).")
   private long seed = 1;
@@ -89,8 +82,7 @@ public final class FleetCommand implements Callable<Integer> {
                   seconds * SECONDS,
                   seed,
                   threads,
-                  FleetSettings.DEFAULT.keepers(),
-                  datagramBudget),
+                  FleetSettings.DEFAULT.keepers()),
               news ->
                   System.err.printf(
                       "%5d s  %s%n", (System.nanoTime() - startNanos) / SECONDS, news));

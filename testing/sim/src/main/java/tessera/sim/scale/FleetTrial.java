@@ -41,8 +41,7 @@ final class FleetTrial {
       long phaseNanos,
       long seed,
       int threads,
-      int keepers,
-      int datagramBudget) {}
+      int keepers) {}
 
   private final Plan plan;
   private final LockstepCluster fleet;

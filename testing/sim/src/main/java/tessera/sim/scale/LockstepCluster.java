@@ -170,8 +170,7 @@ final class LockstepCluster implements AutoCloseable {
             log.reclaimPauseNanos(),
             log.retryNanos()),
         GroupSettings.DEFAULT,
-        FleetSettings.DEFAULT.withKeepers(plan.keepers()),
-        plan.datagramBudget());
+        FleetSettings.DEFAULT.withKeepers(plan.keepers()));
   }
 
   private static Address address(int index) {

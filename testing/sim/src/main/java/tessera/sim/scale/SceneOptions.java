@@ -2,7 +2,6 @@ package tessera.sim.scale;
 
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
-import tessera.node.NodeConfig;
 
 /** The options of {@code ./tessera simulate starved}, which fully determine a run. */
 final class SceneOptions {
@@ -51,9 +50,6 @@ final class SceneOptions {
 
   @Option(names = "--socket", description = "How many datagrams a socket's buffer holds.")
   int socket = 4_096;
-
-  @Option(names = "--datagram-budget", description = "Each server's, per second.")
-  int datagramBudget = NodeConfig.ONE_CORES_DATAGRAMS;
 
   @Option(
       names = "--fault-seconds",

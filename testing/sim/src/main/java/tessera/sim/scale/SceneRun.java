@@ -72,8 +72,7 @@ final class SceneRun {
             0,
             options.seed,
             options.threads,
-            FleetSettings.DEFAULT.keepers(),
-            options.datagramBudget);
+            FleetSettings.DEFAULT.keepers());
     try (var fleet = new LockstepCluster(plan, SEEDS, random.split())) {
       var run = new SceneRun(options, fleet, random, output);
       switch (options.scene) {

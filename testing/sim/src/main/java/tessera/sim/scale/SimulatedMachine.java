@@ -8,6 +8,7 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import tessera.admission.BatchingPolicy;
 import tessera.api.Answer;
 import tessera.api.Reply;
 import tessera.api.Request;
@@ -28,6 +29,9 @@ import tessera.sim.world.SimulatedDisk;
 final class SimulatedMachine {
   /** Models a socket buffer, which drops datagrams when it is full. */
   private static final int MAX_WAITING_DATAGRAMS = 4_096;
+
+  /** A core is saturated by 5,000 datagrams a second each way. */
+  private static final long DATAGRAM_NANOS = 200_000;
 
   enum State {
     RUNNING,
@@ -53,6 +57,11 @@ final class SimulatedMachine {
   private long received;
   private int restarts;
   private double loss;
+  private long sent;
+
+  /** Sets the gap of the links while work takes no time, as if only datagrams loaded the core. */
+  private final BatchingPolicy batching =
+      new BatchingPolicy(() -> Math.max(sent, received) * DATAGRAM_NANOS);
 
   /** This is null while the machine's work takes no time. */
   private @Nullable CostedEventLoop eventLoop;
@@ -261,6 +270,8 @@ final class SimulatedMachine {
     datagrams.clear();
     requests.forEach(request -> request.accept(node.service()));
     requests.clear();
+    batching.onTurn(0, 0, 0, nanos);
+    node.stack().links().setGap(batching.linkGapNanos());
     endTurn();
   }
 
@@ -313,6 +324,7 @@ final class SimulatedMachine {
   }
 
   private void send(Address to, byte[] bytes) {
+    sent++;
     Runnable arrival = () -> peers.apply(to).onDatagram(this, bytes);
     if (eventLoop == null) {
       emit(arrival);

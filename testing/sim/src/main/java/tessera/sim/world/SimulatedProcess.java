@@ -14,14 +14,17 @@ import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import tessera.admission.BatchingPolicy;
 import tessera.api.StallDetector;
 import tessera.base.Address;
+import tessera.base.Metrics;
 import tessera.board.Board;
 import tessera.group.GroupNode;
 import tessera.group.api.Application;
 import tessera.group.api.ApplicationFactory;
 import tessera.group.api.Group;
 import tessera.group.api.GroupId;
+import tessera.group.api.GroupSettings;
 import tessera.group.api.Roster;
 import tessera.log.UnreadableLogException;
 import tessera.node.Node;
@@ -37,6 +40,9 @@ import tessera.sim.check.Violation;
  * during it are batched into the next.
  */
 final class SimulatedProcess {
+  /** A processor that needs this long for a datagram is saturated by 500 a second. */
+  private static final long SLOW_DATAGRAM_NANOS = 2_000_000;
+
   private static final long LONGEST_TURN_NANOS = 40 * MICROS;
 
   /** Models a socket buffer, which drops datagrams when it is full. */
@@ -58,6 +64,7 @@ final class SimulatedProcess {
 
   private final Node node;
   private final StallDetector stalls;
+  private final BatchingPolicy batching;
   private long startNanos;
   private long busyUntilNanos;
   private long timerNanos;
@@ -90,6 +97,13 @@ final class SimulatedProcess {
                 new SplittableRandom(startNanos + server.id().name().hashCode()),
                 this::post),
             this::observe);
+    // With small settings, every second server has a slow processor, and so batches its datagrams.
+    boolean isSlow =
+        config.groups().equals(GroupSettings.small()) && config.name().name().charAt(0) % 2 == 0;
+    Metrics metrics = node.metrics();
+    this.batching =
+        new BatchingPolicy(
+            () -> isSlow ? metrics.value("datagrams_sent_total") * SLOW_DATAGRAM_NANOS : 0);
     this.stalls = new StallDetector(StallDetector.MAX_WAIT_MILLIS, 0, server.wallMillis());
     disk.onRecovered();
     wakeAt(startNanos);
@@ -214,6 +228,8 @@ final class SimulatedProcess {
       }
       datagramsWait = false;
       drain(inbox);
+      batching.onTurn(0, 0, 0, node.stack().clock().nanos());
+      node.stack().links().setGap(batching.linkGapNanos());
       long wantedNanos = node.stack().endTurn();
       timerNanos = wantedNanos == Clock.NEVER ? Clock.NEVER : startNanos + wantedNanos;
     } catch (Violation violation) {

@@ -7,13 +7,14 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tessera.node.NodeConfig;
 
 /**
  * Tests that per-server costs stay flat, by comparing one cell with two at the same load per
  * server. Both runs check every answer. All figures are counts or simulated time.
  */
 class FlatnessTest {
+  private static final int ONE_CORES_DATAGRAMS = 5_000;
+
   private static Figures small;
   private static Figures large;
 
@@ -26,15 +27,7 @@ class FlatnessTest {
   /** With so few keepers that most servers have an excerpt, as in a large fleet. */
   private static Figures run(int servers, int threads) {
     return FleetTrial.run(
-        new FleetTrial.Plan(
-            servers,
-            PeakWorkload.BOARDS_PER_SERVER,
-            3,
-            SECONDS,
-            1,
-            threads,
-            9,
-            NodeConfig.ONE_CORES_DATAGRAMS),
+        new FleetTrial.Plan(servers, PeakWorkload.BOARDS_PER_SERVER, 3, SECONDS, 1, threads, 9),
         news -> {});
   }
 
@@ -57,10 +50,8 @@ class FlatnessTest {
   @ParameterizedTest
   @ValueSource(strings = {"calm", "pause", "death", "zone"})
   void evenTheBusiestServerKeepsToItsBudgetOfDatagrams(String phase) {
-    assertThat(large.get(phase + ".datagrams.worst"))
-        .isLessThan(1.1 * NodeConfig.ONE_CORES_DATAGRAMS);
-    assertThat(large.get(phase + ".received.worst"))
-        .isLessThan(1.1 * NodeConfig.ONE_CORES_DATAGRAMS);
+    assertThat(large.get(phase + ".datagrams.worst")).isLessThan(1.1 * ONE_CORES_DATAGRAMS);
+    assertThat(large.get(phase + ".received.worst")).isLessThan(1.1 * ONE_CORES_DATAGRAMS);
   }
 
   @ParameterizedTest

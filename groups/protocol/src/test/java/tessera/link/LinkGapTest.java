@@ -7,10 +7,13 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
- * Tests one server that has a datagram budget against eight peers that have none. Each link carries
- * one small message per millisecond in each direction.
+ * Tests one server that sets a gap against eight peers that set none. Each link carries one small
+ * message per millisecond in each direction.
  */
-class DatagramPacerTest {
+class LinkGapTest {
+  private static final long GAP_NANOS = 2_000_000;
+
+  /** Eight links that keep the gap carry this many datagrams a second. */
   private static final int BUDGET = 4_000;
 
   private final TestNetwork network = new TestNetwork(1);
@@ -31,7 +34,7 @@ class DatagramPacerTest {
 
   @Test
   void itKeepsToItBothWaysAndLosesNothing() {
-    hub.links.setBudget(BUDGET);
+    hub.links.setGap(GAP_NANOS);
     chatterForASecond();
 
     chatterForASecond();
@@ -42,8 +45,7 @@ class DatagramPacerTest {
   }
 
   @Test
-  void withinItsBudgetNothingWaits() {
-    hub.links.setBudget(4 * BUDGET);
+  void withoutAGapNothingWaits() {
     chatterForASecond();
 
     assertThat(hub.metric("link_gap_nanos")).isZero();

@@ -1,0 +1,157 @@
+package tessera.admission;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.function.LongSupplier;
+
+/**
+ * Decides how long a busy server waits on purpose, so that more work shares each wake-up, datagram
+ * and sync. The closer the server is to saturation, the longer an edit waits in queues anyway, and
+ * the longer the wait that is worth its cost. journal/batching.md has the evidence for each number.
+ *
+ * <p>Either the protocol thread or the processors as a whole can be what is saturated. With spare
+ * cores only the first happens. On one core the gateway, the log and the kernel take most of the
+ * time, and every datagram is paid for by the same core, so there the waits grow further.
+ */
+public final class BatchingPolicy {
+  private static final long WINDOW_NANOS = MILLISECONDS.toNanos(20);
+
+  /** Processor time is counted in ticks of 10 ms, so it is sampled less often. */
+  private static final long PROCESSOR_WINDOW_NANOS = MILLISECONDS.toNanos(100);
+
+  /** Each utilisation is a moving average over about this many of its windows. */
+  private static final int WINDOWS = 5;
+
+  // The interval of the threads grows between these utilisations of the protocol thread.
+  private static final double THREAD_EASY = 0.4;
+  private static final double THREAD_STRAINED = 0.65;
+
+  // An edit is paced about six times, and waits half an interval each time on average.
+  private static final double MIN_INTERVAL_NANOS = 400_000;
+  private static final double STRAINED_INTERVAL_NANOS = 1_000_000;
+
+  // The interval and the gap of the links grow between these utilisations of the processors.
+  private static final double PROCESSORS_EASY = 0.45;
+  private static final double PROCESSORS_FULL = 0.8;
+  private static final double FULL_INTERVAL_NANOS = 3_000_000;
+  private static final double FULL_GAP_NANOS = 5_000_000;
+
+  /**
+   * A paced thread wakes even if nothing has arrived, so pacing pays only if an interval collects
+   * several inputs. A single client that waits for each answer stays below the first figure.
+   */
+  private static final double EASY_BATCH = 5.6;
+
+  private static final double FULL_BATCH = 1.5;
+
+  private final LongSupplier processorNanos;
+  private long windowStartNanos;
+  private long inputs;
+  private long clientWakeUps;
+  private long workedNanos;
+  private double threadUtilisation;
+  private long processorWindowStartNanos = -1;
+  private long processorNanosBefore;
+  private double processorUtilisation;
+  private boolean isThreadStrained;
+  private long intervalNanos;
+  private long gatewayIntervalNanos;
+  private long linkGapNanos;
+
+  /**
+   * Creates a policy that waits for nothing until it has seen load.
+   *
+   * @param processorNanos the time for which the server's processors have been busy, on average
+   */
+  public BatchingPolicy(LongSupplier processorNanos) {
+    this.processorNanos = processorNanos;
+  }
+
+  /**
+   * Records a turn that has just ended.
+   *
+   * @param inputs the datagrams and requests that it read
+   * @param clientWakeUps how often the gateway would have been woken: once for each request, and
+   *     once if the turn had anything for clients
+   * @param turnNanos its elapsed time, including any for which other threads had the processor
+   */
+  public void onTurn(int inputs, int clientWakeUps, long turnNanos, long nowNanos) {
+    this.inputs += inputs;
+    this.clientWakeUps += clientWakeUps;
+    workedNanos += turnNanos;
+    long elapsedNanos = nowNanos - windowStartNanos;
+    if (elapsedNanos >= WINDOW_NANOS) {
+      threadUtilisation = average(threadUtilisation, workedNanos, elapsedNanos);
+      sampleProcessors(nowNanos);
+      decide(elapsedNanos);
+      windowStartNanos = nowNanos;
+      this.inputs = 0;
+      this.clientWakeUps = 0;
+      workedNanos = 0;
+    }
+  }
+
+  private void sampleProcessors(long nowNanos) {
+    long elapsedNanos = nowNanos - processorWindowStartNanos;
+    if (processorWindowStartNanos < 0 || elapsedNanos >= PROCESSOR_WINDOW_NANOS) {
+      long busyNanos = processorNanos.getAsLong();
+      if (processorWindowStartNanos >= 0) {
+        processorUtilisation =
+            average(processorUtilisation, busyNanos - processorNanosBefore, elapsedNanos);
+      }
+      processorWindowStartNanos = nowNanos;
+      processorNanosBefore = busyNanos;
+    }
+  }
+
+  /**
+   * Uses hysteresis, so that the work saved by batching is not mistaken for the end of the load.
+   */
+  private void decide(long elapsedNanos) {
+    double strain = ramp(threadUtilisation, THREAD_EASY, THREAD_STRAINED);
+    double fullness = ramp(processorUtilisation, PROCESSORS_EASY, PROCESSORS_FULL);
+    double wantedNanos =
+        Math.max(
+            between(MIN_INTERVAL_NANOS, STRAINED_INTERVAL_NANOS, strain),
+            fullness * FULL_INTERVAL_NANOS);
+    double intervals = elapsedNanos / wantedNanos;
+    double batch = between(EASY_BATCH, FULL_BATCH, fullness) / (intervalNanos > 0 ? 2 : 1);
+    intervalNanos = inputs >= batch * intervals ? (long) wantedNanos : 0;
+    boolean areClientsBusy = clientWakeUps >= intervals / (gatewayIntervalNanos > 0 ? 2 : 1);
+    gatewayIntervalNanos = areClientsBusy ? intervalNanos : 0;
+    linkGapNanos = (long) (fullness * FULL_GAP_NANOS);
+    isThreadStrained = threadUtilisation >= THREAD_STRAINED * (isThreadStrained ? 0.75 : 1);
+  }
+
+  /** Returns the interval at which the protocol thread starts its turns, or 0 for no pacing. */
+  public long intervalNanos() {
+    return intervalNanos;
+  }
+
+  /** Returns the interval of the gateway's threads. While it is not 0, events are batched too. */
+  public long gatewayIntervalNanos() {
+    return gatewayIntervalNanos;
+  }
+
+  /** Returns the least time between two datagrams of one link, in both directions. */
+  public long linkGapNanos() {
+    return linkGapNanos;
+  }
+
+  /** Returns whether it is worth the cost of handing work to another thread. */
+  public boolean isThreadStrained() {
+    return isThreadStrained;
+  }
+
+  private static double average(double before, long busyNanos, long elapsedNanos) {
+    return before + ((double) busyNanos / elapsedNanos - before) / WINDOWS;
+  }
+
+  private static double ramp(double value, double from, double to) {
+    return Math.min(1, Math.max(0, (value - from) / (to - from)));
+  }
+
+  private static double between(double from, double to, double fraction) {
+    return from + fraction * (to - from);
+  }
+}

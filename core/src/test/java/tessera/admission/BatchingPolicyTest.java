@@ -1,0 +1,79 @@
+package tessera.admission;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+final class BatchingPolicyTest {
+  private static final long MILLI = MILLISECONDS.toNanos(1);
+
+  private long nowNanos;
+  private long processorNanos;
+  private final BatchingPolicy policy = new BatchingPolicy(() -> processorNanos);
+
+  /** Runs one turn in each millisecond of three seconds. The utilisations are fractions. */
+  private void run(int inputs, int requests, double thread, double processors) {
+    for (int i = 0; i < 3_000; i++) {
+      nowNanos += MILLI;
+      processorNanos += (long) (processors * MILLI);
+      policy.onTurn(inputs, requests, (long) (thread * MILLI), nowNanos);
+    }
+  }
+
+  @Test
+  void aBurstOnAQuietServerIsNotPaced() {
+    policy.onTurn(500, 500, 0, 100 * MILLI);
+
+    assertThat(policy.intervalNanos()).isZero();
+  }
+
+  @Test
+  void withSpareCoresPacingSurvivesASmallDipAndEndsWithTheLoad() {
+    run(10, 3, 0.2, 0.1);
+    assertThat(policy.intervalNanos()).isZero();
+
+    run(30, 9, 0.2, 0.1);
+    run(10, 3, 0.2, 0.1);
+    assertThat(policy.intervalNanos()).isPositive();
+    assertThat(policy.gatewayIntervalNanos()).isEqualTo(policy.intervalNanos());
+
+    run(0, 0, 0, 0);
+    assertThat(policy.intervalNanos()).isZero();
+  }
+
+  @Test
+  void aStrainedThreadWithSpareCoresGetsALongerIntervalAndHelpButNoGap() {
+    run(30, 9, 0.2, 0.1);
+    long easyNanos = policy.intervalNanos();
+
+    run(30, 9, 0.9, 0.1);
+    assertThat(policy.intervalNanos()).isGreaterThan(2 * easyNanos).isLessThanOrEqualTo(MILLI);
+    assertThat(policy.linkGapNanos()).isZero();
+    run(30, 9, 0.55, 0.1);
+    assertThat(policy.isThreadStrained()).isTrue();
+
+    run(30, 9, 0.2, 0.1);
+    assertThat(policy.isThreadStrained()).isFalse();
+    assertThat(policy.intervalNanos()).isEqualTo(easyNanos);
+  }
+
+  @Test
+  void aCoreThatOtherThreadsAndTheKernelFillBatchesAtALowRateOfInputs() {
+    run(2, 0, 0.3, 0.97);
+    assertThat(policy.intervalNanos()).isGreaterThan(MILLI);
+    assertThat(policy.linkGapNanos()).isGreaterThan(MILLI);
+    assertThat(policy.gatewayIntervalNanos()).as("an idle gateway does not poll").isZero();
+
+    run(2, 0, 0.1, 0.3);
+    assertThat(policy.intervalNanos()).isZero();
+    assertThat(policy.linkGapNanos()).isZero();
+  }
+
+  @Test
+  void aCoreThatIsFullWithoutInputsDoesNotPoll() {
+    run(0, 0, 0, 1);
+
+    assertThat(policy.intervalNanos()).isZero();
+  }
+}

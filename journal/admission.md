@@ -1,0 +1,43 @@
+# One admission queue in the core
+
+**Decision:** One fair queue in the core admits clients' edits. It limits each board's open edits by their latency, and refuses an edit that has waited too long. **Commit:** admission: replace the load heuristics with one fair queue and one batching policy in the core. **Status:** still holds.
+
+## The problem
+
+[The first admission control](overload.md) had grown to six classes with their own ideas of "busy", on three threads. It lived in the server, so the
+simulator never ran it. Its thresholds, such as a standing queue of 512 edits, suited a server that takes 20,000 edits a second. Nothing
+limited one board below 16,384 open edits, so after a power loss a backlogged board buried its server.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| A fixed limit for the server, or for each subject. | Stalled boards would use it up. |
+| A limit for each board that equals its completions in the last 100 ms. | Edits complete in batches, so just after a batch the limit is never below its size, and it cannot shrink. Not built. |
+| A limit for each board that grows and shrinks with latency. | **Chosen.** A flood that is spread over a thousand boards evades it, so a server that is late as a whole allows each board only one. |
+| Count a board's open edits by their bytes. | Built, and removed. One large edit that waited for a cut-off peer blocked its board, and memory has its own bounds. Bytes count only in the subjects' turns. |
+| Refuse on the gateway's threads, as before. | That needs shared state, which the simulator cannot run. A refusal now costs one hand-off more. |
+| Stop reading a connection until its requests are answered. | One stalled board would block the connection's other boards, and its pings. So a pause ends after 100 ms, and is added to the connection's [stall bound](long-pauses.md). |
+
+`FollowerThrottle` is gone without a successor, because no run had shown that it helped.
+
+## The numbers
+
+These are from `./tessera simulate starved --pipelined --servers 12 --scene surge --load 2`, one seed each. The load goes from 4,500 to 13,400 edits a second for 15 s, which saturates the busiest servers.
+
+| target, least limit | clients | confirmed a second in the surge | the backlog is gone after |
+| --- | --- | ---: | --- |
+| 100 ms, 4 | resend everything | 9,600 | it still grew after 20 s |
+| 250 ms, 16 | resend everything | 11,100 | 20 s |
+| 250 ms, 128 | resend everything | 11,200 | 20 s |
+| no limit | resend everything | 12,700 | 5 s |
+| 250 ms, 16 | the Java client | 12,300 | 10 s |
+| 500 ms, 32 | the Java client | 12,600 | 10 s |
+| no limit | the Java client | 12,600 | 5 s |
+
+**We guessed that a tight limit would be best, and it was the worst.** On one core a saturated server spends its time on clients' packets, which arrive whether or not their edits
+are admitted. Admitting fewer does not lower the latency there, so the limit falls to its minimum and the refusals cause resends. In this scene the limit therefore only costs throughput, 3% with the real client.
+It is there for the cases in which admitted edits are the cost, as in [overload.md](overload.md), where having no limit led to 9,263 view changes. We chose 250 ms because it is below the silence
+after which a server is suspected.
+
+For these runs the cost model charges a refused edit a fifth of an admitted one's time on the protocol thread. It had charged both the same, although refusals then never reached that thread.
