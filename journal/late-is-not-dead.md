@@ -38,6 +38,15 @@ These come from `./tessera simulate starved --pipelined` with 30 servers and see
 
 The backlog of edits after a loss of power did not clear sooner. The membership settles, but the clients' resends remain.
 
+These runs came later, with 21 servers, the real client and its retry budget, and watchers:
+
+| scene | result |
+| --- | --- |
+| kill, and repeated pauses of 3 s, at 60% load | The longest waits were 489 and 478 ms. |
+| 1% loss at full load, cores 84% busy on average and 100% at most | There was no suspicion and no view change. |
+| a zone cut off for 30 s at 80% load, two seeds | Nobody was suspected after the heal, and its views ended within 5 s. The longest waits were 2.1 and 1.7 s. They came 10 to 20 s after the heal, which is when tokens return. |
+| power, at 40% load | The views had all but ended 20 s after the power returned, and the backlog was gone after 25 s. Until then the cold cores were full. |
+
 ## What was tried or rejected
 
 - **Backing link probes off to 2 s** failed `repairEndsSoonAfterARejoin`: on a link that nobody monitors, the probe is the only way to find that a partition has healed.
