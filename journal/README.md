@@ -82,6 +82,9 @@ system as it is now, and explains its terms.
 
 ### Failures under load
 
+- [Busy boards share out their clients, and reserve their servers](busy-boards.md). Hints, tokens and batches instead of
+  moving replicas.
+- [Retries happen at one level](one-level-of-retries.md). What a forwarding server still retries, and deadlines on calls.
 - [Cascading view changes when CPU is short](flush-storms.md). A cluster that never recovered from one wiped server.
 - [After a failure, boards with waiting clients change views first](demand.md). Where the latency of a failover came
   from.

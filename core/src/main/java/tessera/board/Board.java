@@ -43,7 +43,6 @@ import tessera.guard.AppFailure;
  * history, watches, and resends whose outcome it remembers.
  */
 public final class Board implements Application, WatchedBoard, ParticipatingBoard {
-
   private final Group group;
   private final BoardResources resources;
   private final Consumer<Board> listener;
@@ -51,14 +50,12 @@ public final class Board implements Application, WatchedBoard, ParticipatingBoar
   private final PendingRequests pendingRequests;
   private final ReadHandler reads;
   private final CommitParticipant participant;
-
   private final EditHandler edits;
   private final InDoubtResolver inDoubtResolver;
   private final BoardWatchers watchers;
 
   private final StateMachineLender lender;
   private final ChangePublisher publisher;
-
   private final BoardInitializer initializer;
   private boolean sealing;
   private boolean closed;
@@ -73,7 +70,6 @@ public final class Board implements Application, WatchedBoard, ParticipatingBoar
     this.pendingRequests = new PendingRequests(group);
     this.reads = new ReadHandler(this, history, resources.counters());
     this.participant = new CommitParticipant(this, pendingRequests, resources.apps());
-
     this.edits = new EditHandler(this, pendingRequests, participant, resources);
     this.inDoubtResolver =
         new InDoubtResolver(
@@ -351,7 +347,6 @@ public final class Board implements Application, WatchedBoard, ParticipatingBoar
       pendingRequests.abandon("this replica fell behind its group");
     }
     if (isCreated()) {
-
       resources.counters().holdsRestored().add(machine().timestampQueue().pending().count());
       onPreparedEditsChanged();
     }
@@ -396,6 +391,7 @@ public final class Board implements Application, WatchedBoard, ParticipatingBoar
   }
 
   void close() {
+    watchers.flush();
     lender.close();
     closed = true;
     watchers.close();

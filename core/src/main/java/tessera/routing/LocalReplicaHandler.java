@@ -74,6 +74,12 @@ final class LocalReplicaHandler {
     }
   }
 
+  /** Returns the group of the local replica, or null if there is none. */
+  @Nullable Group group(GroupId id) {
+    Board board = boards.get(id);
+    return board == null ? null : board.group();
+  }
+
   /** Returns the local replica if what it has delivered may be shown to a watcher, or else null. */
   @Nullable Board watchable(GroupId group) {
     Board board = boards.get(group);

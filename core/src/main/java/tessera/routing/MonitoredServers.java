@@ -120,6 +120,10 @@ public final class MonitoredServers {
     return liveness.verdict(server) == Verdict.ALIVE;
   }
 
+  boolean hasFullDisk(ServerId server) {
+    return !liveness.hasRoom(server);
+  }
+
   boolean isSlow(ServerId server) {
     return liveness.isSlow(server);
   }

@@ -1,13 +1,17 @@
 package tessera.routing;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
+import tessera.api.MultiBoardStep;
 import tessera.api.Reply;
 import tessera.api.Request;
 import tessera.base.Counter;
@@ -60,10 +64,11 @@ final class OutstandingCalls {
 
   /**
    * Forwards a request, or returns null if the queue to that peer is full. The reply comes after
-   * this call.
+   * this call. The peer does not serve a request that reaches it after {@code leftNanos}.
    */
-  @Nullable Call call(ServerId peer, GroupId group, Request request, Consumer<Reply> reply) {
-    Call call = callUnmonitored(peer, group, request, reply);
+  @Nullable Call call(
+      ServerId peer, GroupId group, Request request, long leftNanos, Consumer<Reply> reply) {
+    Call call = send(peer, group, request, timeoutMillis(peer, request, leftNanos), reply);
     if (call != null) {
       call.isMonitoring = true;
       liveness.monitor(peer); // A call may outlast the lease, and must still end if the peer dies.
@@ -71,11 +76,20 @@ final class OutstandingCalls {
     return call;
   }
 
-  /** Like {@link #call}, but the caller must withdraw the call if the peer never answers. */
+  /**
+   * Like {@link #call}, but without a deadline. The caller must withdraw the call if the peer never
+   * answers.
+   */
   @Nullable Call callUnmonitored(
       ServerId peer, GroupId group, Request request, Consumer<Reply> reply) {
+    return send(peer, group, request, 0, reply);
+  }
+
+  private @Nullable Call send(
+      ServerId peer, GroupId group, Request request, long timeoutMillis, Consumer<Reply> reply) {
     long number = ++lastNumber;
-    var message = new RpcMessage.Call(number, liveness.latestStampNanos(peer), group, request);
+    long echoNanos = liveness.latestStampNanos(peer);
+    var message = new RpcMessage.Call(number, echoNanos, timeoutMillis, group, request);
     RpcStream.QueuedMessage queued = rpcStreams.offer(peer, RpcStreams.CALLS, message);
     if (queued == null) {
       return null;
@@ -84,6 +98,20 @@ final class OutstandingCalls {
     openTo(peer).put(number, call);
     forwarded.increment();
     return call;
+  }
+
+  /**
+   * Expresses a deadline in the peer's own clock, relative to its latest stamp. A step that ends a
+   * hold gets none, because it is useful even when nobody waits for its answer.
+   */
+  private long timeoutMillis(ServerId peer, Request request, long leftNanos) {
+    OptionalLong peerNanos = liveness.nanos(peer);
+    if (peerNanos.isEmpty()
+        || (request instanceof MultiBoardStep && !(request instanceof MultiBoardStep.Ask))) {
+      return 0;
+    }
+    long stampAgeNanos = peerNanos.getAsLong() - liveness.latestStampNanos(peer);
+    return NANOSECONDS.toMillis(stampAgeNanos) + NANOSECONDS.toMillis(Math.max(0, leftNanos)) + 1;
   }
 
   void onResponse(ServerId peer, RpcMessage.Response response) {

@@ -12,21 +12,28 @@ import tessera.api.StallDetector;
 import tessera.base.Counter;
 import tessera.base.Metrics;
 import tessera.base.ServerId;
+import tessera.group.api.Group;
 import tessera.group.api.GroupId;
 import tessera.runtime.Clock;
 
 /**
- * Drives each request to an answer. It tries the local replica first, and then the other members of
- * the roster in turn.
+ * Drives each request to an answer. It tries the local replica first, and then other members.
+ *
+ * <p>Failover belongs to this class: it replaces a member that stops answering. Retrying a board
+ * that refuses belongs to the client, which backs off. Another member's refusal for load therefore
+ * ends the request, and so does a second refusal of any kind from the other members.
  */
 final class RequestForwarder {
   /** Beyond this many open requests, new ones are refused as overloaded. */
   static final int MAX_OPEN = 100_000;
 
+  private static final int MAX_PEER_REFUSALS = 2;
+
   private final ServerId self;
   private final LocalReplicaHandler replicas;
   private final OutstandingCalls calls;
   private final MonitoredServers monitoredServers;
+  private final ClientSpreader spreader;
   private final Clock clock;
   private final TimeoutQueue deadlines;
   private final Counter open;
@@ -50,6 +57,7 @@ final class RequestForwarder {
     this.replicas = replicas;
     this.calls = calls;
     this.monitoredServers = monitoredServers;
+    this.spreader = new ClientSpreader(self, monitoredServers);
     this.clock = clock;
     this.deadlines = deadlines;
     this.open = metrics.counter("requests_open", "Requests that await their answer");
@@ -80,12 +88,14 @@ final class RequestForwarder {
     private final Route route;
     private final Request request;
     private final Consumer<Reply> reply;
+    private final long deadlineNanos;
     private final TimeoutQueue.Deadline deadline;
     private @Nullable RosterIterator candidates;
     private OutstandingCalls.@Nullable Call call;
     private boolean isLocalUntried;
     private boolean withLocalReplica;
     private boolean done;
+    private int peerRefusals;
 
     /** Whether the current call is a {@link #probe}, which cannot put the outcome in doubt. */
     private boolean isProbing;
@@ -100,6 +110,7 @@ final class RequestForwarder {
       this.route = route;
       this.request = request;
       this.reply = reply;
+      this.deadlineNanos = deadlineNanos;
       this.deadline = deadlines.at(deadlineNanos, this::onDeadline);
     }
 
@@ -211,7 +222,8 @@ final class RequestForwarder {
     }
 
     private void send(ServerId peer, Request sent) {
-      call = calls.call(peer, route.group(), sent, remote -> onReply(peer, remote));
+      long leftNanos = deadlineNanos - clock.nanos();
+      call = calls.call(peer, route.group(), sent, leftNanos, remote -> onReply(peer, remote));
       if (call == null) {
         onReply(
             peer, new Reply(RoutingRefusals.overloaded("too much is queued for " + peer), null));
@@ -230,9 +242,8 @@ final class RequestForwarder {
       } else if (answer instanceof Answer.Unknown) {
         inDoubt = true;
         run();
-      } else if (answer instanceof Answer.Refused) {
-        failure = failure == null ? answer : failure;
-        run();
+      } else if (answer instanceof Answer.Refused refused) {
+        onRefused(from, refused);
       } else if (answer instanceof Answer.Invalid invalid) {
         if (invalid.reason() == Answer.Invalid.Reason.GONE) {
           // Another member may still have the history, since each keeps what its disk allows.
@@ -242,12 +253,43 @@ final class RequestForwarder {
           fail(answer);
         }
       } else if (from.equals(self)) {
-        finish(given);
+        Group group = replicas.group(route.group());
+        finish(group == null ? given : new Reply(answer, spreader.hintFor(request, group)));
       } else {
         ServerId sequencer = given.sooner() == null ? from : given.sooner();
         noteSequencer(sequencer);
         finish(new Reply(answer, sequencer.equals(self) ? null : sequencer));
       }
+    }
+
+    private void onRefused(ServerId from, Answer.Refused refused) {
+      failure = failure == null ? refused : failure;
+      // A local refusal may be about this server alone, such as a shortage of memory.
+      if (!isRetriedByClient() || from.equals(self) || isExcused(from)) {
+        run();
+      } else if (refused.reason() == Answer.Refused.Reason.OVERLOADED
+          || refused.reason() == Answer.Refused.Reason.IN_DOUBT) {
+        fail(refused); // It carries the delay that the refusing server asked for.
+      } else if (++peerRefusals < MAX_PEER_REFUSALS) {
+        run();
+      } else if (isLocalUntried) {
+        serveLocally();
+      } else {
+        // The client's next attempt begins with the members that this one did not reach.
+        noteSequencer(
+            route.roster().server((route.roster().rankOf(from) + 1) % route.roster().size()));
+        fail(failure);
+      }
+    }
+
+    /** Edits and reads come in bulk. The fleet's other requests may try every member. */
+    private boolean isRetriedByClient() {
+      return request instanceof Request.Edit || request instanceof Request.Read;
+    }
+
+    /** Whether the member's own failure explains a refusal, which then says nothing of the rest. */
+    private boolean isExcused(ServerId member) {
+      return monitoredServers.isDown(member) || monitoredServers.hasFullDisk(member);
     }
 
     private void noteSequencer(ServerId sequencer) {

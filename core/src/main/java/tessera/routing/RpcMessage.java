@@ -19,8 +19,11 @@ sealed interface RpcMessage {
    *
    * @param echoNanos a reading of the recipient's monotonic clock from before this was sent, which
    *     bounds the call's age
+   * @param timeoutMillis how long after that reading the caller stops waiting, or 0 if the request
+   *     should be served however late it is
    */
-  record Call(long call, long echoNanos, GroupId group, Request request) implements RpcMessage {}
+  record Call(long call, long echoNanos, long timeoutMillis, GroupId group, Request request)
+      implements RpcMessage {}
 
   /** The answer to a {@link Call}, with the group's sequencer if that is another server. */
   record Response(long call, Reply reply) implements RpcMessage {}
@@ -54,6 +57,7 @@ sealed interface RpcMessage {
       out.choice(Kind.ASK)
           .number(call.call())
           .number(call.echoNanos())
+          .number(call.timeoutMillis())
           .number(call.group().number());
       RequestCodec.write(call.request(), out);
     } else if (message instanceof Response response) {
@@ -80,7 +84,12 @@ sealed interface RpcMessage {
   static RpcMessage read(Decoder in) {
     return switch (in.choice(Kind.values())) {
       case ASK ->
-          new Call(in.number(), in.number(), new GroupId(in.int31()), RequestCodec.read(in));
+          new Call(
+              in.number(),
+              in.number(),
+              in.number(),
+              new GroupId(in.int31()),
+              RequestCodec.read(in));
       case TELL ->
           new Response(
               in.number(), new Reply(AnswerCodec.read(in), in.flag() ? ServerId.read(in) : null));

@@ -2,6 +2,7 @@ package tessera.routing;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
@@ -55,6 +56,7 @@ final class RpcServer {
   private final LocalFeeds localFeeds;
   private final ServerRequestHandler serverHandler;
   private final Clock clock;
+  private final Counter callsExpired;
   private final Counter feedsOpen;
   private final Counter feedsOverflowed;
   private final Map<ServerId, Map<Long, Relay>> relays = new HashMap<>();
@@ -75,6 +77,8 @@ final class RpcServer {
     this.localFeeds = localFeeds;
     this.serverHandler = serverHandler;
     this.clock = clock;
+    this.callsExpired =
+        metrics.counter("calls_expired_total", "Forwarded requests that arrived too late to serve");
     this.feedsOpen =
         metrics.counter("feeds_open", "Peers' subscriptions to this server's replicas");
     this.feedsOverflowed =
@@ -84,6 +88,8 @@ final class RpcServer {
   void onCall(Member from, RpcMessage.Call message) {
     long call = message.call();
     if (isStale(message)) {
+      // It is answered all the same, because the caller's estimate of this clock may be behind.
+      callsExpired.increment();
       respond(
           from,
           call,
@@ -97,6 +103,9 @@ final class RpcServer {
 
   private boolean isStale(RpcMessage.Call ask) {
     long ageNanos = clock.nanos() - ask.echoNanos();
+    if (ask.timeoutMillis() > 0 && NANOSECONDS.toMillis(ageNanos) > ask.timeoutMillis()) {
+      return true;
+    }
     boolean isAgeUnknown = ask.echoNanos() < clock.resumedNanos();
     boolean hasEdits =
         ask.request() instanceof Request.Edit

@@ -51,6 +51,7 @@ final class ScriptedReplica implements Group {
   BoardTable boards;
   Board board;
   boolean hasRoom = true;
+  Traffic traffic = Traffic.LIGHT;
 
   private Status status = Status.MEMBER;
   private View view = View.NONE;
@@ -232,6 +233,11 @@ final class ScriptedReplica implements Group {
   @Override
   public GroupId id() {
     return new GroupId(7);
+  }
+
+  @Override
+  public Traffic traffic() {
+    return traffic;
   }
 
   @Override

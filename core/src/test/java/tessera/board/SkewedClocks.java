@@ -75,6 +75,11 @@ final class SkewedClocks implements Liveness {
   }
 
   @Override
+  public OptionalLong nanos(ServerId server) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public long latestStampNanos(ServerId server) {
     throw new UnsupportedOperationException();
   }

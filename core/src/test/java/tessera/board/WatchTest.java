@@ -14,8 +14,10 @@ import tessera.api.Event;
 import tessera.api.MultiBoardStep;
 import tessera.api.Service;
 import tessera.board.history.BoardWatcher;
+import tessera.board.history.BoardWatchers;
 import tessera.board.history.HistoryPageReader;
 import tessera.group.api.Group.Status;
+import tessera.group.api.Group.Traffic;
 
 class WatchTest {
   private final ScriptedReplica replica = ScriptedReplica.created();
@@ -31,6 +33,25 @@ class WatchTest {
     replica.installView();
 
     assertThat(seen).containsExactly("snapshot 1", "edit 2", "view 2");
+  }
+
+  @Test
+  void aBusyBoardsEditsComeInBatchesThatNoOtherEventOvertakes() {
+    var seen = replica.watch(OptionalLong.of(0));
+    replica.settle();
+    replica.traffic = Traffic.MODERATE;
+
+    replica.applyEdits(2, "1");
+    assertThat(seen).isEmpty();
+    replica.pass(Duration.ofNanos(BoardWatchers.BATCH_NANOS));
+    replica.settle();
+    assertThat(seen).containsExactly("edit 1", "edit 2");
+
+    replica.applyEdits(1, "1");
+    replica.traffic = Traffic.LIGHT;
+    replica.applyEdits(1, "1");
+    replica.installView();
+    assertThat(seen).containsExactly("edit 1", "edit 2", "edit 3", "edit 4", "view 2");
   }
 
   @Test

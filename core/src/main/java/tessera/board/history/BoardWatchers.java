@@ -1,18 +1,32 @@
 package tessera.board.history;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tessera.api.Event;
 import tessera.api.Service;
+import tessera.group.api.Group;
 import tessera.runtime.Clock;
 
-/** The watchers of one replica. The layers above bound their number per connection and per peer. */
+/**
+ * The watchers of one replica. The layers above bound their number per connection and per peer.
+ *
+ * <p>Unless the board's traffic is light, its edits are published in batches, because each packet
+ * to a watcher costs more than applying an edit. Any other event first flushes the batch.
+ */
 public final class BoardWatchers {
   /** The history holds no views, so this many are kept for watchers that catch up across them. */
   static final int MAX_RECENT_VIEWS = 4;
+
+  public static final long BATCH_NANOS = MILLISECONDS.toNanos(20);
+
+  /** A batch is published early once its operations have this size. */
+  private static final int MAX_BATCH_BYTES = 64 << 10;
 
   private final WatchedBoard board;
   private final EditHistory history;
@@ -26,6 +40,11 @@ public final class BoardWatchers {
    */
   private List<BoardWatcher> all = List.of();
 
+  private List<Event.Edit> batch = List.of();
+  private int batchBytes;
+  private boolean wasLingering;
+  private Clock.@Nullable Timer batchTimer;
+
   public BoardWatchers(
       WatchedBoard board, EditHistory history, Clock clock, BoardCounters counters) {
     this.board = board;
@@ -35,6 +54,7 @@ public final class BoardWatchers {
   }
 
   public Service.Watch add(OptionalLong after, Consumer<Event> events) {
+    flush();
     var watcher = new BoardWatcher(board, history, recentViews, counters, after, events);
     all = Stream.concat(all.stream(), Stream.of(watcher)).toList();
     clock.timer(watcher::start).setAfter(0);
@@ -58,12 +78,48 @@ public final class BoardWatchers {
   }
 
   public void onEdit(Event.Edit edit) {
+    if (batch.isEmpty()) {
+      if (board.group().traffic() == Group.Traffic.LIGHT) {
+        publish(edit);
+        return;
+      }
+      batch = new ArrayList<>();
+      if (batchTimer == null) {
+        batchTimer = clock.timer(this::flush);
+      }
+      batchTimer.setAfter(BATCH_NANOS);
+    }
+    batch.add(edit);
+    batchBytes += edit.opsJson().length;
+    if (batchBytes >= MAX_BATCH_BYTES) {
+      flush();
+    }
+  }
+
+  /** Publishes the edits that are waiting in the batch. */
+  public void flush() {
+    if (!batch.isEmpty()) {
+      // This call also recalls the worker thread's edits, which must not overtake the batch.
+      boolean canAnswer = board.canAnswer();
+      List<Event.Edit> due = batch;
+      batch = List.of();
+      batchBytes = 0;
+      if (canAnswer) {
+        due.forEach(this::publish);
+      } else {
+        all.forEach(BoardWatcher::reconsider); // They will read these edits from the history.
+      }
+    }
+  }
+
+  private void publish(Event.Edit edit) {
     for (BoardWatcher watcher : all) {
       watcher.onDelivered(edit);
     }
   }
 
   public void onView(Event.View view) {
+    flush();
     if (recentViews.size() == MAX_RECENT_VIEWS) {
       recentViews.remove(0);
     }
@@ -73,20 +129,27 @@ public final class BoardWatchers {
 
   /** The state has changed in a way that no edit describes. */
   public void onStateReplaced() {
+    flush();
     recentViews.clear();
     all.forEach(BoardWatcher::onStateReplaced);
   }
 
   public void onHoldsChecked(boolean isLingering) {
+    if (isLingering || wasLingering) {
+      flush();
+    }
+    wasLingering = isLingering;
     List<Event.Held> pending = isLingering && !all.isEmpty() ? board.pending() : List.of();
     all.forEach(watcher -> watcher.onHoldsChecked(isLingering, pending));
   }
 
   public void onStatusChanged() {
+    flush();
     all.forEach(BoardWatcher::reconsider);
   }
 
   public void close() {
+    flush();
     List<BoardWatcher> last = all;
     all = List.of();
     last.forEach(BoardWatcher::close);

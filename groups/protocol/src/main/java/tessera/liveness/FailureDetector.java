@@ -189,6 +189,12 @@ public final class FailureDetector implements Liveness {
   }
 
   @Override
+  public OptionalLong nanos(ServerId server) {
+    HeartbeatMonitor neighbour = known.get(server);
+    return neighbour == null ? OptionalLong.empty() : neighbour.nanos(clock.nanos());
+  }
+
+  @Override
   public long latestStampNanos(ServerId server) {
     HeartbeatMonitor neighbour = known.get(server);
     return neighbour == null ? 0 : neighbour.latestStampNanos();

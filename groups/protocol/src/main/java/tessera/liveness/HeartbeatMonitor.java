@@ -159,6 +159,13 @@ final class HeartbeatMonitor {
         : OptionalLong.of(latest.wallMillis() + NANOSECONDS.toMillis(nowNanos - latestNanos));
   }
 
+  /** Estimates the neighbour's monotonic clock, if its current incarnation has been heard. */
+  OptionalLong nanos(long nowNanos) {
+    return latest == null
+        ? OptionalLong.empty()
+        : OptionalLong.of(latest.stampNanos() + nowNanos - latestNanos);
+  }
+
   long latestStampNanos() {
     return latest == null ? 0 : latest.stampNanos();
   }

@@ -82,6 +82,12 @@ public interface Liveness {
   long latestStampNanos(ServerId server);
 
   /**
+   * Estimates the server's monotonic clock, if its current incarnation has been heard. The estimate
+   * is behind by the transit time of the last heartbeat.
+   */
+  OptionalLong nanos(ServerId server);
+
+  /**
    * Adds a listener for each change in a server's verdict, steadiness, slowness or disk space
    * status.
    */

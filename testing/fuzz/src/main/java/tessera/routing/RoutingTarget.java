@@ -64,7 +64,7 @@ public final class RoutingTarget implements Target {
             new Report.Boards(List.of(entry)),
             new Report.Findings(List.of(vitals), List.of()));
     return Stream.<Stream<RpcMessage>>of(
-            requests.map(request -> new RpcMessage.Call(1, 2, new GroupId(3), request)),
+            requests.map(request -> new RpcMessage.Call(1, 2, 5_000, new GroupId(3), request)),
             answers.map(answer -> new RpcMessage.Response(1, new Reply(answer, PEER))),
             Stream.of(
                 new RpcMessage.Subscribe(1, new GroupId(3), OptionalLong.of(4)),

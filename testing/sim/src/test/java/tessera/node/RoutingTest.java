@@ -75,6 +75,53 @@ class RoutingTest {
   }
 
   @Test
+  void anAttemptEndsAfterTwoRefusalsAndTheNextOneAsksOtherMembers() {
+    fleet.createBoard("makes-them-neighbours", C, D, E, G, A, B); // G then asks in roster order.
+    SimulatedBoard wide = fleet.createBoard("wide", A, B, C, D, E);
+    await(ines.submit(wide));
+    for (ServerId stalled : List.of(A, B)) {
+      List.of(C, D, E).forEach(other -> fleet.network().cut(stalled, other));
+    }
+    fleet.runFor(Duration.ofSeconds(3));
+
+    assertThat(await(ines.read(wide))).isInstanceOf(Answer.Refused.class);
+    assertThat(await(ines.read(wide))).isInstanceOf(Answer.Found.class);
+  }
+
+  @Test
+  void aRefusalForLoadIsNotTakenToTheOtherMembers() {
+    fleet.createBoard("makes-them-neighbours", E, F, G, D); // G then asks in roster order.
+    await(ines.submit(board));
+    fleet.pause(E, F);
+    long forwardedByD = fleet.server(D).metric("requests_forwarded_total");
+    while (fleet.server(D).metric("requests_forwarded_total") == forwardedByD) {
+      var read = new Request.Read("north", OptionalLong.empty());
+      fleet.server(D).service().submit(read, 5_000, unused -> {});
+    }
+
+    assertThat(await(ines.read(board)))
+        .isInstanceOfSatisfying(
+            Answer.Refused.class,
+            refused -> assertThat(refused.reason()).isEqualTo(Answer.Refused.Reason.OVERLOADED));
+    assertThat(fleet.server(D).metric("suspicions_total")).as("it waited for nobody").isZero();
+  }
+
+  @Test
+  void aForwardedEditThatArrivesAfterItsDeadlineIsNotApplied() {
+    await(ines.submit(board));
+    fleet.network().hold(G, D);
+
+    Submission late = ines.withTimeout(Duration.ofMillis(40)).submit(board);
+    assertThat(await(late)).isInstanceOf(Answer.Unknown.class);
+    fleet.runFor(Duration.ofMillis(40));
+    fleet.heal();
+    fleet.runFor(Duration.ofSeconds(1));
+
+    assertThat(board.seq()).isEqualTo(1);
+    assertThat(fleet.server(D).metric("calls_expired_total")).isEqualTo(1);
+  }
+
+  @Test
   void aReadOfALargeBoardIsCarriedInPieces() {
     for (int call = 0; call < 400; call++) {
       await(

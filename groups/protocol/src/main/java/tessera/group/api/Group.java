@@ -32,7 +32,23 @@ public interface Group {
     DIVERGED
   }
 
+  /**
+   * The rate at which a group delivers messages. Each member measures it for itself, so their
+   * results differ near a boundary. To avoid flapping, act on the two extremes, and change nothing
+   * in between.
+   */
+  enum Traffic {
+    LIGHT,
+    /** At least half the rate of {@link #HEAVY}. */
+    MODERATE,
+    /** Enough to take a large share of a core. The default threshold is 1,000 messages a second. */
+    HEAVY
+  }
+
   GroupId id();
+
+  /** The traffic that this replica has delivered in about the last second. */
+  Traffic traffic();
 
   /** The latest roster that this replica knows to be installed. */
   Roster roster();

@@ -21,7 +21,8 @@ import tessera.runtime.Clock;
  *
  * <p>The token leaves a server that has a full disk, is slow, or is leaving the roster. Otherwise a
  * quiet group's token returns to the preferred sequencer, which is the roster's first server, and a
- * busy group's token goes to the server that the {@link SequencerBalancer} chooses.
+ * busy group's token goes to the server that the {@link SequencerBalancer} chooses. No token
+ * returns to a server while that server is reserved for a group with heavy traffic.
  */
 final class TokenPolicy implements SequencerBalancer.TokenLoad {
   /**
@@ -143,6 +144,9 @@ final class TokenPolicy implements SequencerBalancer.TokenLoad {
 
   private boolean isReturnDue(GroupPeer preferred) {
     StepTrigger trigger = components.trigger();
+    if (trigger.isPast(stayUntilNanos) && resources.balancer().isReserved(preferred.server())) {
+      stayUntilNanos = trigger.nowNanos() + STAY_NANOS;
+    }
     if (!preferred.isSteady() || !trigger.isPast(stayUntilNanos)) {
       returnNanos = Clock.NEVER;
       return false;

@@ -31,6 +31,7 @@ import tessera.group.peer.GroupPeers;
 import tessera.group.peer.NeighbourTable;
 import tessera.group.schedule.GroupResources;
 import tessera.group.schedule.StepTrigger;
+import tessera.group.schedule.TrafficMeter;
 import tessera.group.state.Checkpointer;
 import tessera.group.state.DivergenceDetector;
 import tessera.group.state.SafeDelivery;
@@ -70,9 +71,9 @@ final class GroupReplica implements Group, StepTrigger.Steppable {
   private final MembershipProtocol membership;
   private final ReplicaAvailability availability;
   private final StallEviction stallEviction;
+  private final TrafficMeter trafficMeter;
   private Status status = Status.CATCHING_UP;
   private boolean isDissolved;
-  private boolean isAbsent;
 
   // Cached by the last full step, so that routine steps need not recompute them.
   private @Nullable WorkingPhase routine;
@@ -90,6 +91,7 @@ final class GroupReplica implements Group, StepTrigger.Steppable {
     this.resources = resources;
     this.neighbours = neighbours;
     this.owner = owner;
+    this.trafficMeter = new TrafficMeter(resources.balancer());
     this.trigger = owner.newTrigger(this);
     this.hardState = new HardState(ledger, earlier);
     this.peers = new GroupPeers(hardState.roster(), resources.self(), new Contacts());
@@ -215,7 +217,7 @@ final class GroupReplica implements Group, StepTrigger.Steppable {
 
   void dissolve() {
     isDissolved = true;
-    noteAbsence(false);
+    resources.rejoinTracker().setAbsent(id, false);
     routine = null;
     status = Status.STALLED;
     membership.close();
@@ -280,7 +282,7 @@ final class GroupReplica implements Group, StepTrigger.Steppable {
     WorkingPhase working = membership.working();
     afterDelivery(working);
     majorityHasRoom = peers.isMajority(GroupPeer::hasRoom);
-    noteAbsence(availability.isAbsent());
+    resources.rejoinTracker().setAbsent(id, availability.isAbsent());
     report(availability.assess(working != null && working.isDelivering()));
     routine = status == Status.MEMBER && working != null && working.isRoutine() ? working : null;
     trigger.setSettled(routine != null, isSequencer());
@@ -289,13 +291,6 @@ final class GroupReplica implements Group, StepTrigger.Steppable {
     trigger.noteHighPriority(isHighPriority);
     if (isHighPriority) {
       peers.all().forEach(GroupPeer::raisePriority);
-    }
-  }
-
-  private void noteAbsence(boolean isAbsentNow) {
-    if (isAbsent != isAbsentNow) {
-      isAbsent = isAbsentNow;
-      resources.rejoinTracker().add(isAbsent ? 1 : -1);
     }
   }
 
@@ -308,6 +303,7 @@ final class GroupReplica implements Group, StepTrigger.Steppable {
   private void afterDelivery(@Nullable WorkingPhase working) {
     if (working != null) {
       working.afterDelivery(application.isObserved());
+      trafficMeter.onDelivered(groupLog.deliveredPosition(), trigger.nowNanos());
     }
     release(working);
   }
@@ -374,6 +370,11 @@ final class GroupReplica implements Group, StepTrigger.Steppable {
   @Override
   public GroupId id() {
     return id;
+  }
+
+  @Override
+  public Traffic traffic() {
+    return trafficMeter.traffic(trigger.nowNanos());
   }
 
   @Override

@@ -1,5 +1,8 @@
 package tessera.group.schedule;
 
+import java.util.HashSet;
+import java.util.Set;
+import tessera.group.api.GroupId;
 import tessera.liveness.Liveness;
 
 /**
@@ -11,14 +14,15 @@ public final class RejoinTracker {
   private static final int MANY = 64;
 
   private final Liveness liveness;
-  private int count;
+  private final Set<GroupId> absent = new HashSet<>();
 
   public RejoinTracker(Liveness liveness) {
     this.liveness = liveness;
   }
 
-  public void add(int groups) {
-    count += groups;
-    liveness.announceReturning(count > MANY);
+  public void setAbsent(GroupId group, boolean isAbsent) {
+    if (isAbsent ? absent.add(group) : absent.remove(group)) {
+      liveness.announceReturning(absent.size() > MANY);
+    }
   }
 }

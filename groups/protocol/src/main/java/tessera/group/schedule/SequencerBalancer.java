@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import tessera.base.Metrics;
 import tessera.base.ServerId;
+import tessera.group.api.Group.Traffic;
 import tessera.liveness.Liveness;
 import tessera.runtime.Clock;
 
@@ -17,6 +18,10 @@ import tessera.runtime.Clock;
  * server passes busy tokens to members that would still be clearly less loaded than itself. Every
  * move therefore lowers the higher of two loads, and the placement converges. There is no
  * coordinator, and a server that orders nothing runs no timer.
+ *
+ * <p>A server is <em>reserved</em> while it is a member of a group with heavy traffic, whether or
+ * not it is the sequencer. It passes the other tokens that it uses to members that are not
+ * reserved, and those groups' clients follow the tokens. This needs no view change.
  */
 public final class SequencerBalancer {
   public static final long WINDOW_NANOS = MILLISECONDS.toNanos(500);
@@ -28,10 +33,17 @@ public final class SequencerBalancer {
    */
   private static final int MARGIN_DIVISOR = 5;
 
+  /** Heavy traffic is this many times the rate at which a group counts as busy. */
+  private static final int HEAVY_FACTOR = 5;
+
+  /** A server stays reserved for this many windows after the traffic has become light. */
+  private static final int RESERVED_WINDOWS = 4;
+
   /** A token that can be moved. */
   public interface TokenLoad {
     /**
-     * Is called if the token was busy in the last window. Returns the servers that could take it.
+     * Is called if the token was busy in the last window, or was used at all on a reserved server.
+     * Returns the servers that could take it.
      */
     List<ServerId> onBusy();
 
@@ -43,6 +55,7 @@ public final class SequencerBalancer {
     private final TokenLoad tokenLoad;
     private long window;
     private long entries;
+    private boolean isListed;
 
     private Tally(TokenLoad tokenLoad) {
       this.tokenLoad = tokenLoad;
@@ -53,10 +66,11 @@ public final class SequencerBalancer {
         window = currentWindow;
         entries = 0;
       }
-      if (entries < busyEntries && entries + ordered >= busyEntries) {
+      entries += ordered;
+      if (!isListed && (entries >= busyEntries || isReserved())) {
+        isListed = true;
         busy.add(this);
       }
-      entries += ordered;
       if (windowEntries == 0) {
         timer.setWithin(WINDOW_NANOS);
       }
@@ -75,6 +89,7 @@ public final class SequencerBalancer {
   private long currentWindow;
   private long windowEntries;
   private long load;
+  private long reservedUntilWindow;
 
   public SequencerBalancer(int busyEntries, Liveness liveness, Clock clock, Metrics metrics) {
     this.busyEntries = busyEntries;
@@ -87,6 +102,30 @@ public final class SequencerBalancer {
     return new Tally(tokenLoad);
   }
 
+  /** Whether that server last reported that it is reserved for a group with heavy traffic. */
+  public boolean isReserved(ServerId server) {
+    return liveness.load(server) % 2 == 1;
+  }
+
+  private boolean isReserved() {
+    return currentWindow < reservedUntilWindow;
+  }
+
+  Traffic trafficOf(long entriesInWindow) {
+    long heavyEntries = (long) HEAVY_FACTOR * busyEntries;
+    if (entriesInWindow >= heavyEntries) {
+      return Traffic.HEAVY;
+    }
+    return entriesInWindow >= heavyEntries / 2 ? Traffic.MODERATE : Traffic.LIGHT;
+  }
+
+  void onTraffic(Traffic traffic) {
+    if (traffic == Traffic.HEAVY || (traffic == Traffic.MODERATE && isReserved())) {
+      reservedUntilWindow = currentWindow + RESERVED_WINDOWS;
+      timer.setWithin(WINDOW_NANOS);
+    }
+  }
+
   private void onWindowEnded() {
     load = windowEntries * WINDOWS_PER_SECOND;
     handovers.removeIf(handover -> handover.window() <= currentWindow - 3);
@@ -94,8 +133,9 @@ public final class SequencerBalancer {
     // left here by itself.
     busy.sort(Comparator.comparingLong(tally -> tally.entries));
     busy.forEach(this::tryHandOver);
-    liveness.announceLoad(load);
-    if (windowEntries > 0) {
+    // The lowest bit of the announced figure says whether this server is reserved.
+    liveness.announceLoad(2 * load + (isReserved() ? 1 : 0));
+    if (windowEntries > 0 || isReserved()) {
       timer.setAfter(WINDOW_NANOS);
     }
     busy.clear();
@@ -104,10 +144,13 @@ public final class SequencerBalancer {
   }
 
   private void tryHandOver(Tally token) {
+    token.isListed = false;
     long weight = token.entries * WINDOWS_PER_SECOND;
     token.tokenLoad.onBusy().stream()
-        .min(Comparator.comparingLong(this::loadOf))
-        .filter(taker -> loadOf(taker) + weight <= load - load / MARGIN_DIVISOR)
+        .min(
+            Comparator.<ServerId, Boolean>comparing(this::isReserved)
+                .thenComparingLong(this::loadOf))
+        .filter(taker -> isBetterOff(token, taker, weight))
         .ifPresent(
             taker -> {
               token.tokenLoad.moveTo(taker);
@@ -116,8 +159,16 @@ public final class SequencerBalancer {
             });
   }
 
+  private boolean isBetterOff(Tally token, ServerId taker, long weight) {
+    if (isReserved() != isReserved(taker)) {
+      // All members of a heavy group are reserved, or are about to be.
+      return isReserved() && trafficOf(token.entries) != Traffic.HEAVY;
+    }
+    return token.entries >= busyEntries && loadOf(taker) + weight <= load - load / MARGIN_DIVISOR;
+  }
+
   private long loadOf(ServerId server) {
-    return liveness.load(server)
+    return liveness.load(server) / 2
         + handovers.stream()
             .filter(handover -> handover.taker().equals(server))
             .mapToLong(Handover::load)

@@ -24,6 +24,11 @@ record ObservedGroup(World world, ReplicaId copy, Group group) implements Group 
   }
 
   @Override
+  public Traffic traffic() {
+    return group.traffic();
+  }
+
+  @Override
   public Roster roster() {
     return group.roster();
   }

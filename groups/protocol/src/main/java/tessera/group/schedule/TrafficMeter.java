@@ -1,0 +1,37 @@
+package tessera.group.schedule;
+
+import static tessera.group.schedule.SequencerBalancer.WINDOW_NANOS;
+
+import tessera.group.api.Group.Traffic;
+
+/**
+ * Measures the rate at which one replica delivers entries. It has no timer. It reports the lower of
+ * the last two windows, so that a single burst does not count as heavy traffic.
+ */
+public final class TrafficMeter {
+  private final SequencerBalancer balancer;
+  private long startNanos;
+  private long startPosition;
+  private long lastEntries;
+  private Traffic traffic = Traffic.LIGHT;
+
+  public TrafficMeter(SequencerBalancer balancer) {
+    this.balancer = balancer;
+  }
+
+  public void onDelivered(long position, long nowNanos) {
+    long elapsedNanos = nowNanos - startNanos;
+    if (elapsedNanos >= WINDOW_NANOS) {
+      long entries = (long) ((double) (position - startPosition) * WINDOW_NANOS / elapsedNanos);
+      traffic = balancer.trafficOf(Math.min(entries, lastEntries));
+      lastEntries = entries;
+      startNanos = nowNanos;
+      startPosition = position;
+      balancer.onTraffic(traffic);
+    }
+  }
+
+  public Traffic traffic(long nowNanos) {
+    return nowNanos - startNanos < 2 * WINDOW_NANOS ? traffic : Traffic.LIGHT;
+  }
+}

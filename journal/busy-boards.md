@@ -1,0 +1,44 @@
+# Busy boards share out their clients, and reserve their servers
+
+**Decision:** Above 1,000 messages a second, a board's `try` hints spread its clients over its members, and those servers pass their other tokens away.
+Replicas do not move for load. **Commit:** "routing: spread a busy board's clients over its members, and keep other tokens off them". **Status:** still holds.
+
+## The problem
+
+On one-core machines a packet costs 100 to 200 µs. Every hint named the sequencer, so all 100 planners of a board with 2,000 edits a second used one server, and
+their packets filled its core. That server also ordered its usual share of quiet boards, whose clients waited in the same queues.
+
+## Options
+
+The figures are from `simulate starved --scene calm --pipelined --watchers 11 --servers 48 --cost 0.7`, seed 1, in the second five seconds. Each client followed
+its own hints, and busy boards were watched at followers. At the full cost the whole fleet was saturated before any of these changes, which hid the differences.
+
+| variant | busiest core | p99, all edits | p99, quiet boards | datagrams a second for each server |
+| --- | --- | --- | --- | --- |
+| before | 100% | 82 ms | 39 ms | 2,460 |
+| events in batches | 100% | 101 ms | 51 ms | 2,459 |
+| batches, and other tokens leave | 100% | 101 ms | 6 ms | 2,479 |
+| batches, and clients spread | 98% | 14 ms | 8 ms | 2,496 |
+| **all three** | 98% | 13 ms | 5 ms | 2,524 |
+| all three, with clients at followers only | 99% | 13 ms | 5 ms | 2,534 |
+| all three, from 600 messages a second | 98% | 13 ms | 5 ms | 2,620 |
+
+- **Spreading** gives most of the gain. The assignment is a rendezvous hash of the client's name, so members agree without talking, and a client has one server.
+- **Members measure the rate separately,** so a single threshold would let two of them pass a client back and forth. Instead they send clients away above
+  1,000 a second, send them back below 500, and give no hint in between.
+- **Batches showed no gain here.** The model merges the packets that wait on one connection, so a saturated server batches anyway. We kept them by arithmetic alone:
+  the gateway's rounds of 3 ms allow over 200 packets a second for each watcher, and batches of 20 ms allow 50. They delay a busy board's watchers by 10 ms on average.
+- **Moving replicas by load was not built.** The directory would need rate reports, and clearing a server of 100 quiet replicas takes 200 view changes and
+  100 state transfers, on the servers that have least time and in the middle of the peak. Passing the tokens takes one message each, works within two seconds, and already
+  brought the quiet boards' p99 to 5 ms. The quiet replicas remain, but only as followers without clients.
+
+## Limits
+
+Two heavy boards may still share a server, and nothing separates them. The thresholds are rates and not shares of a core, so a fast machine also spreads
+a heavy board's clients, and those at followers pay one more hop.
+
+## The directory's members
+
+Placement avoids the directory's members once there are 40 active servers for each, which costs at most 2.5% of the fleet. The rule is a preference that ranks below the
+spread over zones, and the rebalancer empties those servers when a fleet grows past that size. `PlacementTest` therefore leaves them out when it compares loads in a large fleet,
+and requires instead that they hold nothing else.
