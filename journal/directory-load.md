@@ -19,6 +19,7 @@ Each member of the directory received 10,000 datagrams a second, and still did a
 - **One member is monitored.** `RosterIterator` monitors the member that it will use, and one more after each 40 ms without an answer.
   A forwarded edit also needs to see a majority, or else a minority would answer "unknown" where it must refuse. For that the other members
   are pinged twice a second, and an answer counts for one second, which is within the API's two.
+  A server whose clients listen to presence likewise monitors only the relay to which it sends updates.
 - **Batches go up the tree** (`DirectoryUplink`). An edit keeps its id on the way, so a retry through another parent gets the first outcome.
   Only the server at which a request began retries it. The members of the directory are no longer parents in the tree.
 - **A server with an empty mirror asks one seed** (`JoinAdmission`), without monitoring it. The seed names a keeper, or a time to come back.
@@ -37,7 +38,11 @@ They are simulated, with cold one-core machines, and from one seed each. "In" is
 | `join`, 200 servers, `--seed-cost 4` | not founded 30 s after `init`; up to 3,900 in | all ready within 10 s of `init`; 800 in at most, and 37 afterwards |
 | `join`, 800 servers | not run | all ready within 5 s of `init`; 2,000 in at most, and 40 afterwards |
 
-The figures for `join` after the change include the backoff of hellos to silent peers.
+The figures for `join` after the change include the backoff of hellos to silent peers. With the real client in the simulator and the new failure
+detector, 800 servers were again ready within 5 s of `init` (930 in at most), and 200 servers made 5,000 boards within 10 s (1,070 in at most).
+
+`LargeCutTest` failed on one seed of 200 after the change, and on none of about 190 before it. The test reads once, straight after 9 MB of writes, and the read was refused as overloaded
+while a follower lagged. We did not find a link to this change, and left the test as it is.
 
 ## Options and wrong guesses
 

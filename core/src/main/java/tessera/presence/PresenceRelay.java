@@ -53,7 +53,8 @@ public final class PresenceRelay {
    * Creates the relay and registers it with the links.
    *
    * @param rosters gives a board's roster, or an empty list if this server does not know the board
-   * @param isUp whether a server may be up, and so is worth sending to
+   * @param isUp whether a server may be up. Asking starts heartbeats to it, so only the relay in
+   *     use is asked about
    */
   public PresenceRelay(
       ServerId self,
@@ -99,7 +100,7 @@ public final class PresenceRelay {
 
   private void listen(String board) {
     for (ServerId relay : rosters.apply(board)) {
-      if (!relay.equals(self) && isUp.test(relay)) {
+      if (!relay.equals(self)) {
         send(relay, PresenceMessage.listen(board));
       }
     }

@@ -28,6 +28,7 @@ class PresenceRelayTest {
   private final Map<String, TestServer> servers = new HashMap<>();
   private final Map<String, PresenceRelay> presenceRelay = new HashMap<>();
   private final Set<ServerId> down = new HashSet<>();
+  private final Set<ServerId> monitored = new HashSet<>();
 
   PresenceRelayTest() {
     List.of("a", "b", "c", "x", "y").forEach(this::start);
@@ -73,6 +74,17 @@ class PresenceRelayTest {
 
     assertThat(omar.heard).containsExactly("ines 1", "ines 2");
     assertThat(server("c").metric("presence_passed_total")).isEqualTo(1);
+  }
+
+  @Test
+  void onlyTheRelayThatIsSentUpdatesIsMonitored() {
+    var ines = new Planner("ines", "x", "north");
+    network.runMillis(5_000);
+    assertThat(monitored).isEmpty();
+
+    ines.say("1");
+
+    assertThat(monitored).containsExactly(new ServerId("c"));
   }
 
   @Test
@@ -145,7 +157,10 @@ class PresenceRelayTest {
             server.id,
             server.links,
             board -> roster,
-            id -> !down.contains(id),
+            id -> {
+              monitored.add(id);
+              return !down.contains(id);
+            },
             server.clock,
             server.metrics));
   }
