@@ -44,3 +44,14 @@ Seed 2112858 at `cb4b262` found a hole. A member of the directory was cut off fr
 deletion of a working board. The command ended as `unknown`, but the change stayed in that member's queue, and the directory applied it after the heal.
 A board is now given up only if a majority of the directory's servers answered the survey, so the side that commits the deletion is the side that was asked.
 A read barrier before the survey was the other option, but it leaves a window for a cut between the two.
+
+## Relays that the wrong survey chose
+
+In seed 2103282, at `cb4b262`, a working board was deleted. A partition had just healed, and the asker still suspected B and D during its first survey,
+so it chose no relays. Both answered the second survey, so neither counted as silent, but nobody had asked them about the board's servers.
+
+The relays now run after the second survey. That survey alone decides who relays and who is silent. This also covers a server that answers the
+first survey and is cut off before the second, which was never tried through a relay. A relay that did not report back was taken for one that had found
+nothing, and now makes `accept-loss` refuse. `QuorumLossSurveyTest` has a scenario for each of the three. The second survey gets half of the time that is
+left instead of two thirds, and the relays get two thirds of the rest. Choosing the first servers to answer would have saved that step, but they are the
+nearest ones, and the directory's servers are better relays because they carry out a deletion. A relay still does not try a server that it suspects itself.

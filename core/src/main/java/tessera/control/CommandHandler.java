@@ -2,10 +2,12 @@ package tessera.control;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.stream.Collectors.toSet;
 
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -299,19 +301,36 @@ public final class CommandHandler {
               .map(board -> new Subject(board.group().number(), board.roster().epoch()))
               .distinct()
               .toList();
-      List<ServerId> relays =
-          Stream.concat(copy.roster().servers().stream(), first.servers().stream())
-              .distinct()
-              .filter(server -> first.hasAnswered(server) && !server.equals(self))
-              .limit(RELAYS)
-              .toList();
-      fleetSurvey.gatherWithRelays(
+      fleetSurvey.gather(
           first.servers(),
           subjects,
-          relays,
-          first.servers().stream().filter(server -> !first.hasAnswered(server)).toList(),
-          surveyMillis(2, 3),
-          findings -> then.accept(first.examined(suspects, findings, mirror)));
+          surveyMillis(1, 2),
+          direct ->
+              relay(
+                  first.servers(),
+                  subjects,
+                  direct,
+                  relayed -> then.accept(first.examined(suspects, relayed, mirror))));
+    }
+
+    /**
+     * Has servers that answered this survey ask those that did not. The first survey cannot choose
+     * either of them, because links fail and recover between the two.
+     */
+    private void relay(
+        List<ServerId> servers,
+        List<Subject> subjects,
+        Report.Findings direct,
+        Consumer<FleetSurvey.Relayed> then) {
+      Set<ServerId> answered = direct.vitals().stream().map(Report.Vitals::server).collect(toSet());
+      List<ServerId> relays =
+          Stream.concat(mirror.directory().roster().servers().stream(), servers.stream())
+              .distinct()
+              .filter(server -> answered.contains(server) && !server.equals(self))
+              .limit(RELAYS)
+              .toList();
+      List<ServerId> silent = servers.stream().filter(id -> !answered.contains(id)).toList();
+      fleetSurvey.gatherThroughRelays(direct, relays, silent, subjects, surveyMillis(2, 3), then);
     }
 
     /**

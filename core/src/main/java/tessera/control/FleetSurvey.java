@@ -36,6 +36,9 @@ public final class FleetSurvey {
   /** Beyond this many in one answer, replicas are left out. */
   private static final int MAX_REPLICAS = 50_000;
 
+  /** The findings of a survey through relays, and the relays that did not report back. */
+  record Relayed(Report.Findings findings, List<ServerId> failedRelays) {}
+
   private final ServerId self;
   private final LocalStatusReporter statusReporter;
   private final Router router;
@@ -64,22 +67,24 @@ public final class FleetSurvey {
   }
 
   /**
-   * Surveys the servers, and at the same time has each relay survey the silent ones among them,
-   * which may be cut off from this server only. A server may thus be reported more than once.
+   * Has each relay survey the silent servers, which may be cut off from this server only, and adds
+   * what they find to the earlier findings. A server may thus be reported more than once.
    */
-  void gatherWithRelays(
-      List<ServerId> servers,
-      List<Subject> subjects,
+  void gatherThroughRelays(
+      Report.Findings earlier,
       List<ServerId> relays,
       List<ServerId> silent,
+      List<Subject> subjects,
       long timeoutMillis,
-      Consumer<Report.Findings> done) {
-    var survey = new Command.Survey(servers, subjects, timeoutMillis, addresses.sitesOf(servers));
-    var pending = new PendingSurvey(survey, done);
+      Consumer<Relayed> done) {
+    var survey = new Command.Survey(silent, subjects, timeoutMillis, addresses.sitesOf(silent));
+    var failed = new ArrayList<ServerId>();
+    var pending = new PendingSurvey(survey, findings -> done.accept(new Relayed(findings, failed)));
+    pending.add(earlier);
     if (!silent.isEmpty()) {
-      relays.forEach(relay -> pending.relay(relay, silent));
+      relays.forEach(relay -> pending.relay(relay, () -> failed.add(relay)));
     }
-    pending.begin();
+    pending.endShare();
   }
 
   /** Whether replicas may have been left out, so that a missing one proves nothing. */
@@ -127,16 +132,17 @@ public final class FleetSurvey {
       endShare();
     }
 
-    void relay(ServerId relay, List<ServerId> share) {
+    void relay(ServerId relay, Runnable onFailure) {
       open++;
-      sitesOf(List.of(relay)).forEach(addresses::learn);
       call(
           List.of(relay),
-          surveyOf(share),
+          surveyOf(survey.servers()),
           deadlineNanos,
           answer -> {
             if (answer instanceof Report.Findings findings) {
               add(findings);
+            } else {
+              onFailure.run();
             }
             endShare();
           });

@@ -146,6 +146,10 @@ final class QuorumLossRecovery {
               + silent
               + ", which may have a copy: start them, or name them as lost");
     }
+    if (!analysis.failedRelays().isEmpty()) {
+      return Optional.of(
+          " may have a copy that only " + analysis.failedRelays() + " can reach: ask again");
+    }
     return analysis.isTruncated()
         ? Optional.of(" is one of too many to survey at once: name it")
         : Optional.empty();

@@ -53,6 +53,7 @@ final class SurveyAnalysis {
   private final Index first;
   private Index second = new Index(Map.of(), Map.of());
   private List<GroupId> examined = List.of();
+  private List<ServerId> failedRelays = List.of();
   private boolean isTruncated;
   private boolean isMirrorCurrent;
 
@@ -72,9 +73,11 @@ final class SurveyAnalysis {
    * current mirror.
    */
   SurveyAnalysis examined(
-      List<BoardEntry> boards, Report.Findings findings, DirectoryMirror mirror) {
+      List<BoardEntry> boards, FleetSurvey.Relayed relayed, DirectoryMirror mirror) {
+    Report.Findings findings = relayed.findings();
     var next = new SurveyAnalysis(mirror.directory(), servers, first);
     next.second = Index.of(findings);
+    next.failedRelays = relayed.failedRelays();
     next.examined = boards.stream().map(BoardEntry::group).toList();
     next.isTruncated = FleetSurvey.isTruncated(findings);
     List<Report.Replica> ofDirectory =
@@ -108,6 +111,11 @@ final class SurveyAnalysis {
 
   boolean isTruncated() {
     return isTruncated;
+  }
+
+  /** Returns the servers that were to ask the silent ones, and did not report back. */
+  List<ServerId> failedRelays() {
+    return failedRelays.stream().sorted().toList();
   }
 
   List<BoardEntry> suspects() {

@@ -13,10 +13,12 @@ import static tessera.sim.fleet.SimulatedFleet.G;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
 import tessera.base.ServerId;
 import tessera.sim.fleet.SimulatedBoard;
+import tessera.sim.fleet.Submission;
 
 /** Tests that a server asks every other server what it has of a board before it accepts a loss. */
 class QuorumLossSurveyTest extends FleetScenario {
@@ -65,6 +67,84 @@ class QuorumLossSurveyTest extends FleetScenario {
     List.of(A, B, D).forEach(server -> fleet.network().repair(C, server));
     fleet.runFor(NOTICED);
 
+    confirm(board, D);
+  }
+
+  /** Seed 2103282. The first survey lasts until A suspects the board's servers. */
+  @Test
+  void aWorkingBoardIsNotGivenUpThroughAServerThatFindsItsRelaysOnlyInTheSecondSurvey() {
+    SimulatedBoard board = beginWithBoard(6);
+    cutFromA(B, C);
+    fleet.runFor(NOTICED);
+    status(A);
+
+    cutFromA(D, E, F);
+    Submission order = giveUpThroughA();
+    List.of(B, C).forEach(server -> fleet.network().repair(A, server));
+
+    assertRefused(order, board, "has a majority");
+  }
+
+  /** The first survey lasts until A suspects G. */
+  @Test
+  void aWorkingBoardIsNotGivenUpThroughAServerThatLosesItBetweenTheSurveys() {
+    SimulatedBoard board = beginWithBoard(7);
+    status(A);
+
+    cutFromA(G);
+    Submission order = giveUpThroughA();
+    cutFromA(D, E, F);
+
+    assertRefused(order, board, "has a majority");
+  }
+
+  @Test
+  void aWorkingBoardIsNotGivenUpThroughAServerWhoseRelaysDoNotReportBack() {
+    SimulatedBoard board = beginWithBoard(6);
+    cutFromA(D, E, F);
+    fleet.runFor(NOTICED);
+    status(A);
+    for (ServerId holder : List.of(D, E, F)) {
+      List.of(B, C).forEach(relay -> fleet.network().delay(holder, relay, 100_000_000));
+    }
+
+    Submission order = giveUpThroughA();
+    cutFromA(B, C);
+    fleet.runFor(Duration.ofMillis(600));
+    fleet.heal();
+
+    assertRefused(order, board, "only [B, C] can reach");
+  }
+
+  private SimulatedBoard beginWithBoard(int servers) {
+    begin(6, servers);
+    var board = fleet.createBoard("north", D, E, F);
+    confirm(board, D);
+    fleet.settle();
+    return board;
+  }
+
+  private void cutFromA(ServerId... servers) {
+    List.of(servers).forEach(server -> fleet.network().cut(A, server));
+  }
+
+  /** Returns once the servers that A reaches have had time to answer it. */
+  private Submission giveUpThroughA() {
+    Submission order =
+        fleet
+            .planner("admin")
+            .withTimeout(Duration.ofSeconds(5))
+            .withAttempts(1)
+            .send(loss("north", D, E, F), A);
+    fleet.runFor(Duration.ofMillis(40));
+    return order;
+  }
+
+  private void assertRefused(Submission order, SimulatedBoard board, String words) {
+    fleet.runUntil(order::isAnswered);
+    assertThat(order.lastAnswer())
+        .isInstanceOfSatisfying(
+            Answer.Invalid.class, invalid -> assertThat(invalid.message()).contains(words));
     confirm(board, D);
   }
 
