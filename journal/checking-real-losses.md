@@ -81,3 +81,21 @@ is still caught held only for a second erasure. A first erasure was excused when
 caught too (`itsWordFallsIfItsFirstErasureIsOfAViewThatItWroteAnewAfterTheDamage`), and seeds 201 to 700 pass with that rule.
 
 One gap remains. Every start on a damaged disk counts as a new bad disk, so damage from before a decree excuses a survivor that restarts after it.
+
+## A false alarm about a survivor that restored a snapshot
+
+Seed 2159115 failed at `cb4b262` with "E goes on from position 12, but A has delivered 14". The check was wrong. The survivors A and E had both delivered 12.
+A restarted from a snapshot, and both then delivered the same message at 14. Position 13 was one of the group's own entries, which no application sees.
+The checker assumed that a replica which has restored a snapshot stands just before its next delivery. So it kept the lost view at 13, and E seemed to fork again.
+
+`AcceptedLosses` now learns the position of each snapshot when it is taken. This is stricter: the old guess also hid the loss of an entry at a position that was
+passed over, even if an unnamed server had delivered it or the survivor had synced it. `AcceptedLossesTest` shows all three. With this change alone
+the seed makes the same deliveries and passes.
+
+## What a third review found
+
+- The excuse for a deleted board (`cd16a74`, `82f1d5d`) covered any successful answer, including a forced reconfiguration. It also depended on the directory's entry, which a
+  deletion removes, so it could miss the case that it was written for. It now takes a deletion that was ordered before the command, the answer that no copy is left, and
+  no replica of that group on any server. It still cannot tell which of the two commands erased a board that the operator wanted deleted.
+- `LoggedView` (`cb4b262`) is stricter than what it replaced, but it could take a frame's index for a key. Any group's record with an index from 256 to 511 looked like
+  the start of a frame of the directory. Such a false frame has zeros for a checksum, and is now skipped (`InstalledRostersTest`).

@@ -36,3 +36,8 @@ rebalances only while none of its servers refuses, and opens at most 6.
 
 A watch stays where a failover put it, even if that server becomes the sequencer. An answer that arrives after its connection was judged
 silent is dropped, and the edit is resent. The TypeScript client does not know rosters, so it does not choose a follower for a watch.
+
+## What a review found
+
+`RenewalTest` was changed because a watch no longer has to go to `s1`. Every server now grants the minute, and the test counts one connection
+over all servers instead of one to `s1`. Its times and its requests are the same, and a second connection to another server now fails it, so it is stricter.

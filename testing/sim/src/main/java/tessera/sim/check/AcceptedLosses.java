@@ -1,5 +1,6 @@
 package tessera.sim.check;
 
+import static java.util.Objects.requireNonNullElse;
 import static tessera.sim.check.Violation.require;
 
 import java.nio.ByteBuffer;
@@ -10,7 +11,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.zip.CRC32C;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.base.ServerId;
@@ -47,6 +50,12 @@ public final class AcceptedLosses implements Observer {
     final Map<ServerId, Long> positions = new TreeMap<>();
     final Map<ServerId, Long> seqs = new HashMap<>();
     final List<Fork> forks = new ArrayList<>();
+
+    /** The positions at which each snapshot was taken, by its checksum. */
+    final Map<Long, Set<Long>> snapshots = new HashMap<>();
+
+    /** The positions that the snapshot which each server restored last may have. */
+    final Map<ServerId, TreeSet<Long>> restored = new HashMap<>();
 
     /** The survivors of a forced reconfiguration whose view has not been delivered yet. */
     List<ServerId> survivors = List.of();
@@ -85,6 +94,28 @@ public final class AcceptedLosses implements Observer {
       }
     }
     return onLostOrder.contains(copy);
+  }
+
+  /** Notes a snapshot, and the position of the last message or view that it includes. */
+  public void onSnapshotTaken(ReplicaId copy, long position, byte[] snapshot) {
+    positionsOf(copy, snapshot).add(position);
+  }
+
+  /**
+   * Notes where a replica resumes. Its next delivery does not tell, because the positions of the
+   * group's own entries are passed over.
+   */
+  public void onSnapshotRestored(ReplicaId copy, byte[] snapshot) {
+    Order order = order(copy.group());
+    order.positions.remove(copy.server());
+    order.restored.put(copy.server(), new TreeSet<>(positionsOf(copy, snapshot)));
+  }
+
+  private Set<Long> positionsOf(ReplicaId copy, byte[] snapshot) {
+    var checksum = new CRC32C();
+    checksum.update(snapshot);
+    long key = (long) snapshot.length << Integer.SIZE | checksum.getValue();
+    return order(copy.group()).snapshots.computeIfAbsent(key, unused -> new TreeSet<>());
   }
 
   /** Returns how often a group has continued without something that it had delivered. */
@@ -150,11 +181,6 @@ public final class AcceptedLosses implements Observer {
   }
 
   @Override
-  public void onRestored(ReplicaId copy) {
-    order(copy.group()).positions.remove(copy.server());
-  }
-
-  @Override
   public void onRetired(ReplicaId copy, Roster installed) {
     order(copy.group()).positions.remove(copy.server());
   }
@@ -195,7 +221,10 @@ public final class AcceptedLosses implements Observer {
   /** Any contradiction that is not excused here is left for the other checkers to find. */
   private boolean isFirstAt(ReplicaId copy, long position, Object content) {
     Order order = order(copy.group());
-    long kept = order.positions.getOrDefault(copy.server(), position - 1);
+    TreeSet<Long> restored = order.restored.remove(copy.server());
+    Long resumed = restored == null ? null : restored.lower(position);
+    long kept =
+        order.positions.getOrDefault(copy.server(), requireNonNullElse(resumed, position - 1));
     Map.Entry<Long, Delivery> next = order.deliveries.higherEntry(kept);
     if (next != null
         && order.survivors.contains(copy.server())

@@ -45,7 +45,9 @@ final class LoggedView {
   /** Searches backwards, because recovery also reads pieces that do not begin with a batch. */
   private boolean isInOwnFrame(ByteBuffer bytes, int at) {
     for (int frame = at - FRAME_HEADER_BYTES; frame >= 0; frame--) {
-      if (bytes.getLong(frame + FRAME_KEY_AT) >>> Byte.SIZE == ledgerKey) {
+      // Another frame's index can look like the key. The zeros of its key are then the checksum.
+      if (bytes.getLong(frame + FRAME_KEY_AT) >>> Byte.SIZE == ledgerKey
+          && bytes.getInt(frame) != 0) {
         long end = (long) frame + bytes.getInt(frame + FRAME_LENGTH_AT);
         if (at + encoded.length() <= end && end <= bytes.limit()) {
           return true;

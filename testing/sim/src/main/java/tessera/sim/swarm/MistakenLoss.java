@@ -9,6 +9,7 @@ import tessera.api.Command;
 import tessera.api.Report;
 import tessera.base.ServerId;
 import tessera.directory.DirectoryApp;
+import tessera.group.api.GroupId;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.world.SimulatedServer;
 
@@ -56,6 +57,8 @@ final class MistakenLoss {
       return;
     }
     String name = board.equals(context.fleet.directory()) ? DirectoryApp.NAME : board.name();
+    GroupId group = board.group().orElseThrow();
+    boolean isBeingDeleted = context.deletions.include(group);
     context
         .fleet
         .order(new Command.AcceptLoss(named, name, true), via, 1)
@@ -63,13 +66,15 @@ final class MistakenLoss {
             order -> {
               Answer answer = order.lastAnswer();
               // An operator's own deletion may have ended the board meanwhile. A server that has
-              // not
-              // heard of that is right to say that no copy is left.
-              boolean wasDeleted =
-                  board.group().filter(context.deletions::include).isPresent()
-                      && board.replicas().isEmpty();
+              // not heard of that is right to say that no copy is left, but nothing else.
+              boolean isExcused =
+                  isBeingDeleted
+                      && answer instanceof Report.Rescue rescue
+                      && rescue.warning().startsWith("No copy is left")
+                      && context.fleet.servers().stream()
+                          .allMatch(server -> server.replica(group).isEmpty());
               require(
-                  wasDeleted || !(answer instanceof Report.Rescue),
+                  isExcused || !(answer instanceof Report.Rescue),
                   "accept-loss is refused for a board that works",
                   "%s, asked to give up %s, said %s",
                   via,

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,10 @@ public final class ObservedReplica implements Application {
   private long believedEpoch = -1;
   private long rememberedEpoch = -1;
   private long position;
+
+  /** The position of the last message or view given to the board since it was last restored. */
+  private OptionalLong handedOver = OptionalLong.empty();
+
   private int snapshotsRestored;
   private boolean tampered;
   private boolean serving;
@@ -140,6 +145,7 @@ public final class ObservedReplica implements Application {
   public void onMessage(long position, byte[] message, long ticket) {
     tellUntold();
     tellMessage(position, message);
+    handedOver = OptionalLong.of(position);
     boolean wasCreated = board.isCreated();
     long seqBefore = board.seq();
     board.onMessage(position, message, ticket);
@@ -169,6 +175,7 @@ public final class ObservedReplica implements Application {
               done.accept(digest);
             });
     if (taken > 0) {
+      handedOver = OptionalLong.of(run.get(taken - 1).position());
       tellMessage(run.get(0).position(), run.get(0).message());
       untold = () -> afterRun(run.subList(0, taken), observed, seqBefore);
     }
@@ -243,6 +250,7 @@ public final class ObservedReplica implements Application {
   public void onView(long position, View view) {
     tellUntold();
     views.add(view);
+    handedOver = OptionalLong.of(position);
     noteProgress(position, 0);
     tellDelivery(observer -> observer.onView(copy, position, view));
     board.onView(position, view);
@@ -255,13 +263,17 @@ public final class ObservedReplica implements Application {
 
   @Override
   public byte[] snapshot() {
-    return board.snapshot();
+    byte[] snapshot = board.snapshot();
+    handedOver.ifPresent(last -> world.losses().onSnapshotTaken(copy, last, snapshot));
+    return snapshot;
   }
 
   @Override
   public void restore(byte[] snapshot) {
     tellUntold();
     snapshotsRestored++;
+    handedOver = OptionalLong.empty();
+    world.losses().onSnapshotRestored(copy, snapshot);
     world.tell(observer -> observer.onRestored(copy));
     board.restore(snapshot);
     noteProgress(0, board.seq());

@@ -100,6 +100,40 @@ class AcceptedLossesTest {
         .hasMessageContaining("does not come back");
   }
 
+  /** Seed 2159115 was blamed for this. Position 2 now holds one of the group's own entries. */
+  @Test
+  void aSurvivorThatRestoresASnapshotGoesOnFromThePositionOfThatSnapshot() {
+    forced(A, B);
+    goOnFromSnapshot();
+
+    assertThat(losses.count()).isOne();
+    tell(each -> each.onOpened(copy(C)));
+    tell(each -> each.onView(copy(C), 1, HandWrittenHistory.view(1, A, B, C)));
+    tell(each -> each.onMessage(copy(C), 3, new byte[1]));
+    assertThat(losses.count()).isOne();
+  }
+
+  @Test
+  void aSnapshotDoesNotHideTheLossOfWhatAnUnnamedServerHolds() {
+    forced(A);
+    assertThatThrownBy(this::goOnFromSnapshot).hasMessageContaining("B has delivered 2");
+  }
+
+  @Test
+  void aSnapshotDoesNotHideTheLossOfWhatTheSurvivorHasSynced() {
+    tell(each -> each.onSynced(C, EDIT));
+    forced(A, B);
+    assertThatThrownBy(this::goOnFromSnapshot).hasMessageContaining("which C has synced");
+  }
+
+  private void goOnFromSnapshot() {
+    byte[] snapshot = {1};
+    losses.onSnapshotTaken(copy(C), 1, snapshot);
+    tell(each -> each.onOpened(copy(C)));
+    losses.onSnapshotRestored(copy(C), snapshot);
+    tell(each -> each.onMessage(copy(C), 3, new byte[1]));
+  }
+
   private void forced(ServerId... named) {
     var loss = new Command.AcceptLoss(List.of(named), HandWrittenHistory.BOARD, true);
     tell(each -> each.onSent(new Call(1, C, loss, 0, 0)));

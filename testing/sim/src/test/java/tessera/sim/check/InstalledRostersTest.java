@@ -79,6 +79,18 @@ final class InstalledRostersTest {
   }
 
   @Test
+  void anIndexThatLooksLikeTheKeyOfTheGroupDoesNotCompleteAMajority() {
+    long key = (long) GROUP << 2 | Log.Namespace.GROUP.ordinal();
+    var batch = ByteBuffer.allocate(16_384).put(frame(Log.Namespace.GROUP, GROUP + 1));
+    batch.putLong(FRAME_HEADER_BYTES - Long.BYTES, key << Byte.SIZE);
+    batch.put(frame(Log.Namespace.GROUP, GROUP + 1));
+    sync(A, B);
+    checker.onSynced(C, batch.array());
+
+    caughtBy(InstalledRosters.class, this::deliver);
+  }
+
+  @Test
   void aCopyThatWasSetAsideDoesNotCompleteAMajority() {
     sync(A, B);
     checker.onSynced(C, frame(Log.Namespace.SERVER, GROUP));
@@ -296,14 +308,14 @@ final class InstalledRostersTest {
     return frame(Log.Namespace.GROUP, GROUP);
   }
 
-  /** Returns a frame of the log that holds the view. Its checksum, flags and index are zero. */
+  /** Returns a frame of the log that holds the view. Its flags and index are zero. */
   private static byte[] frame(Log.Namespace namespace, int ledger) {
     var out = new Encoder();
     JOINT.write(out);
     byte[] view = out.toBytes();
     int length = FRAME_HEADER_BYTES + view.length;
     long key = (long) ledger << 2 | namespace.ordinal();
-    var frame = ByteBuffer.allocate(length).putInt(0).putInt(length).putLong(key << Byte.SIZE);
+    var frame = ByteBuffer.allocate(length).putInt(1).putInt(length).putLong(key << Byte.SIZE);
     return frame.putLong(0).put(view).array();
   }
 
