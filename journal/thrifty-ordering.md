@@ -55,6 +55,9 @@ each such watcher costs one prompt datagram for each edit, and a watcher on the 
 - **A quiet server saves nothing.** Without this rule, the p99 of a lone edit rose from 2.5 to 6.7 ms.
 - **A link that has lost a datagram recently asks for acks within 4 ms,** for the datagrams that someone is waiting for. So does a new link.
   The price is that the first lost tail on a clean link is repaired after about 52 ms instead of 7. The hedge covers that for orders and their acknowledgements, but not for forwarded requests.
+- **A lazy message leaves within 75 ms of the last heartbeat.** Without this rule, lazy followers of a board with 43 edits a second often lost the shorter timeout for
+  punctual neighbours. The failover of five replicas then took 256 ms on average and 362 at worst, against 200 and 207 before, and 190 and 207 with the rule.
+  It was added after the table was measured, and costs 0.1 datagrams for each edit.
 
 ## Wrong guesses
 

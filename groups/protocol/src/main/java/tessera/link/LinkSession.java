@@ -35,6 +35,12 @@ final class LinkSession {
    */
   private static final long BEHIND_NANOS = MILLISECONDS.toNanos(150);
 
+  /**
+   * A lazy message does not wait beyond this long after the last signal. Steady traffic then keeps
+   * the heartbeats punctual even if all of it is lazy, and so keeps the shorter failure timeout.
+   */
+  private static final long SIGNAL_GAP_NANOS = MILLISECONDS.toNanos(75);
+
   private final Member peer;
   private final Address address;
   private final int version;
@@ -54,6 +60,7 @@ final class LinkSession {
   private long unansweredSinceNanos = Clock.NEVER;
   private long heldUntilNanos = Clock.NEVER;
   private long sentNanos;
+  private long signalSentNanos = Long.MIN_VALUE;
   private long peersGapNanos;
   private long gapEndNanos = Clock.NEVER;
   private long lazyDueNanos = Clock.NEVER;
@@ -228,7 +235,7 @@ final class LinkSession {
     if (isPrompt) {
       gapEndNanos = sentNanos + Math.max(endpoint.gapNanos, peersGapNanos);
     } else if (!scheduler.isIdle()) {
-      lazyDueNanos = Math.min(lazyDueNanos, nowNanos + Links.MAX_LAZY_NANOS);
+      lazyDueNanos = Math.min(lazyDueNanos, lazyDeadlineNanos(nowNanos));
     }
     if (signal != Signal.DUE && dueNanos() > nowNanos) {
       return; // Nothing is overdue, so pending data waits for a fuller batch.
@@ -317,6 +324,12 @@ final class LinkSession {
     return frames;
   }
 
+  private long lazyDeadlineNanos(long nowNanos) {
+    long signalDueNanos = signalSentNanos + SIGNAL_GAP_NANOS;
+    long deadlineNanos = nowNanos + Links.MAX_LAZY_NANOS;
+    return nowNanos <= signalDueNanos ? Math.min(deadlineNanos, signalDueNanos) : deadlineNanos;
+  }
+
   /** Chooses how soon the datagram that has just been filled is to be acknowledged. */
   private AckUrgency ackUrgency(boolean isPrompt) {
     if (window.wouldFill(endpoint.writer.size() + DatagramHeader.MIN_DATAGRAM_BYTES)) {
@@ -352,6 +365,7 @@ final class LinkSession {
     }
     if (signal != Signal.NONE) {
       signal = Signal.NONE;
+      signalSentNanos = nowNanos;
       writer.signal(listeners.composeSignal(peer));
       lossDetector.onSignalSent(nowNanos);
     }

@@ -100,6 +100,22 @@ final class ThriftyOrderingTest extends GroupScenario {
         member -> assertThat(board.on(member).appliedEdits()).containsOnlyOnce(edit.id()));
   }
 
+  @Test
+  void lazyFollowersNoticeTheirSequencersPauseAsSoonAsTheOthers() {
+    for (int edits = 80; edits < 120; edits += 4) {
+      begin(FIVE);
+      for (int i = 0; i < edits; i++) {
+        attemptVia(D);
+        fleet.runFor(ofMillis(23));
+      }
+
+      fleet.pause(D);
+
+      assertThat(timeOf(() -> fleet.runUntil(() -> board.hasView(E, F, G, H))))
+          .isLessThan(ofMillis(260));
+    }
+  }
+
   private long datagramsSent() {
     return board.roster().stream()
         .mapToLong(server -> fleet.server(server).metric("datagrams_sent_total"))
