@@ -29,7 +29,7 @@ Each member of the directory received 10,000 datagrams a second, and still did a
 
 ## Figures
 
-They are simulated, with cold one-core machines, and from one seed each. "In" is the datagrams that a seed receives in a second.
+They are simulated, with cold one-core machines, and from seed 1. The last section has a worse run. "In" is the datagrams that a seed receives in a second.
 
 | scene | before | after |
 | --- | --- | --- |
@@ -38,7 +38,7 @@ They are simulated, with cold one-core machines, and from one seed each. "In" is
 | `join`, 200 servers, `--seed-cost 4` | not founded 30 s after `init`; up to 3,900 in | all ready within 10 s of `init`; 800 in at most, and 37 afterwards |
 | `join`, 800 servers | not run | all ready within 5 s of `init`; 2,000 in at most, and 40 afterwards |
 
-The figures for `join` after the change include the backoff of hellos to silent peers. With the real client in the simulator and the new failure
+The figures for `join` after the change include a trial backoff of hellos and link probes to silent peers, of which only the first was kept. With the real client in the simulator and the new failure
 detector, 800 servers were again ready within 5 s of `init` (930 in at most), and 200 servers made 5,000 boards within 10 s (1,070 in at most).
 
 `LargeCutTest` failed on one seed of 200 after the change, and on none of about 190 before it. The test reads once, straight after 9 MB of writes, and the read was refused as overloaded
@@ -58,5 +58,10 @@ while a follower lagged. We did not find a link to this change, and left the tes
 
 ## What still grows with the fleet
 
-Each start of a server costs every seed one handshake. A founding that is pinned to dead servers keeps its place in the keeper's share until its request times out.
+**A cold start of the whole fleet is not yet bounded.** Every server greets every seed, and a link whose question is unanswered sends probes every 200 ms, and hellos too.
+With simulation seed 2, 800 servers filled the seeds for ten seconds (4,000 in), and 767 were ready 5 s after `init`. With `--seed-cost 2` as well, the cluster was not founded
+20 s after `init` (5,000 in). Letting the hellos to seeds double up to 4 s, and waiting 4 s before asking another seed, lowered that to 3,100 and did not cure it, so neither was kept.
+The next thing to try is to back off the probes of a link that carries only such a question. Until then, start a fleet of more than 800 servers in stages.
+
+A founding that is pinned to dead servers keeps its place in the keeper's share until its request times out.
 The members of the directory also hold boards, like any other server.
