@@ -32,6 +32,23 @@ its own hints, and busy boards were watched at followers. At the full cost the w
   100 state transfers, on the servers that have least time and in the middle of the peak. Passing the tokens takes one message each, works within two seconds, and already
   brought the quiet boards' p99 to 5 ms. The quiet replicas remain, but only as followers without clients.
 
+## Measured again, after the datagrams were halved
+
+With the real client, the new admission control and thrifty quorums, the gain is smaller, because no server is saturated. It is mostly headroom on the
+busiest core. These runs used `simulate starved --pipelined --servers 36 --seconds 10`, and show the second five seconds.
+
+| cost, seed | variant | busiest core | p99 quiet / busy / moves | datagrams for each edit |
+| --- | --- | --- | --- | --- |
+| 1, seed 1 | off | 80% | 17 / 23 / 53 ms | 5.0 |
+| | on | 70% | 17 / 24 / 50 ms | 5.2 |
+| 1, seed 2 | off | 79% | 19 / 26 / 55 ms | 5.0 |
+| | on | 72% | 16 / 29 / 53 ms | 5.2 |
+| 1.5, seed 1 | off | 98% | 27 / 34 / 81 ms | 4.8 |
+| | on | 85% | 23 / 34 / 74 ms | 4.9 |
+| | on, and `ThriftyQuorum` asks reserved servers last | 84% | 23 / 35 / 72 ms | 4.8 |
+
+The last variant gained too little to keep.
+
 ## Limits
 
 Two heavy boards may still share a server, and nothing separates them. The thresholds are rates and not shares of a core, so a fast machine also spreads
