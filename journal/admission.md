@@ -40,4 +40,10 @@ are admitted. Admitting fewer does not lower the latency there, so the limit fal
 It is there for the cases in which admitted edits are the cost, as in [overload.md](overload.md), where having no limit led to 9,263 view changes. We chose 250 ms because it is below the silence
 after which a server is suspected.
 
+With a surge of 30 s and another seed, 12,400 edits a second were confirmed throughout, with no suspicion and no view change. The clients kept the excess of 31,000 edits, and working it off took
+just over 10 s, so **the target of 10 s for the p99 is narrowly missed**. After 20 servers lost power for 20 s at the full load (`--scene power`), the backlog of 91,000 edits was gone within 45 s of the restart.
+
+The limit for the whole server first used the same 250 ms. A unit test with a flood over a thousand boards then overshot by 8,000 edits, so it uses 50 ms, as the old limiter did.
+`./tessera bench --workload overload` has not been run on real processes since this change.
+
 For these runs the cost model charges a refused edit a fifth of an admitted one's time on the protocol thread. It had charged both the same, although refusals then never reached that thread.
