@@ -1,0 +1,73 @@
+package tessera.sim.scale;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tessera.sim.world.ScenarioSeed;
+
+/**
+ * A small version of each congestion collapse that was seen on real one-core machines. Where a
+ * scene has too few servers to collapse by itself, its machines are made slower instead. All
+ * figures are counts or simulated time, and every scene also checks the answers.
+ */
+class CollapseTest {
+  @Test
+  void serversThatStartTogetherAreSoonReady() {
+    List<Sample> samples = run("--scene join --servers 90 --seed-cost 3 --seconds 25");
+
+    assertThat(last(samples).machines().ready()).isEqualTo(90);
+    assertThat(samples).allMatch(sample -> sample.machines().seedReceivedPerSecond() < 800);
+  }
+
+  @Test
+  void boardsThatAreAllRequestedAtOnceAreSoonCreated() {
+    List<Sample> samples = run("--scene boards --servers 30 --seed-cost 3 --seconds 20");
+
+    assertThat(last(samples).waiting()).isZero();
+  }
+
+  @Test
+  void theBusiestBoardDoesNotSinkItsServersAtThePeak() {
+    List<Sample> samples =
+        run("--servers 12 --pipelined --busiest-rate 2000 --seconds 4 --every 2");
+
+    Sample last = last(samples);
+    assertThat(last.waiting()).isLessThan(500);
+    assertThat(Sample.percentileMillis(last.latencies().onQuietBoards(), 99)).isLessThan(150);
+    assertThat(Sample.percentileMillis(last.latencies().onBusyBoards(), 99)).isLessThan(250);
+    assertThat(last.datagramsPerEdit()).isLessThan(6);
+    assertThat(samples).allMatch(sample -> sample.machines().views() == 0);
+  }
+
+  @Test
+  void aZoneThatReturnsMakesNoEditWaitLong() {
+    List<Sample> samples =
+        run(
+            "--scene heal --servers 9 --pipelined --load 0.3 --cost 1.7 --idle-boards 150"
+                + " --fault-seconds 20 --seconds 8 --every 4");
+
+    assertThat(samples).allMatch(sample -> sample.longestMillis() < 3_000);
+    assertThat(last(samples).waiting()).isLessThan(100);
+  }
+
+  @Test
+  void theBacklogOfAPowerLossClearsWhileTheLoadGoesOn() {
+    List<Sample> samples =
+        run("--scene power --servers 9 --pipelined --load 0.4 --fault-seconds 10 --seconds 25");
+
+    assertThat(samples).anyMatch(sample -> sample.waiting() > 5_000);
+    assertThat(last(samples).waiting()).isLessThan(100);
+    assertThat(samples.stream().mapToLong(Sample::resends).sum()).isLessThan(50_000);
+  }
+
+  private static List<Sample> run(String options) {
+    String all = options + " --threads 1 --seed " + ScenarioSeed.replacing(7);
+    System.out.println("./tessera simulate starved " + all);
+    return SceneRun.run(SceneOptions.parse(all), System.out::println);
+  }
+
+  private static Sample last(List<Sample> samples) {
+    return samples.get(samples.size() - 1);
+  }
+}
