@@ -219,6 +219,8 @@ system as it is now, and explains its terms.
   before, and exact time limits.
 - [How the benchmark injects faults and judges the results](faults-from-outside.md). The tools for each fault, and two
   figures that would have misled.
+- [A simulator in which work takes time](cost-model.md). The cost model, how close it comes to real machines, and the collapses that the
+  build keeps.
 - [Making the load generator cheaper](generator-speed.md). What an edit costs the generator, and why it ran late.
 - [Measuring many phases of one run on a fleet](fleet-runs.md). Three distortions in the generator, and a log from which
   phases are cut afterwards.
