@@ -58,6 +58,8 @@ each such watcher costs one prompt datagram for each edit, and a watcher on the 
 - **A lazy message leaves within 75 ms of the last heartbeat.** Without this rule, lazy followers of a board with 43 edits a second often lost the shorter timeout for
   punctual neighbours. The failover of five replicas then took 256 ms on average and 362 at worst, against 200 and 207 before, and 190 and 207 with the rule.
   It was added after the table was measured, and costs 0.1 datagrams for each edit.
+- **A lazy batch stays in memory until it is sent,** even for a slow member or when memory is short. The first version dropped it on delivery, so such a member
+  had to fetch every entry. `StateTransferTest.aDistantJoinerCatchesUpThoughALongTailGrowsWhileItsSnapshotIsOnItsWay` showed this as one snapshot after another.
 
 ## Wrong guesses
 

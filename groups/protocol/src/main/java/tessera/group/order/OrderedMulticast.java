@@ -9,6 +9,7 @@ import tessera.group.message.OrderingMessage;
 import tessera.group.message.PrefixSummary;
 import tessera.group.peer.ViewMembers;
 import tessera.group.schedule.GroupResources;
+import tessera.group.schedule.MemoryBudget;
 import tessera.group.state.DivergenceDetector;
 import tessera.group.store.GroupLog;
 
@@ -27,6 +28,7 @@ public final class OrderedMulticast {
 
   private final ViewMembers viewMembers;
   private final GroupLog groupLog;
+  private final MemoryBudget memory;
   private final DivergenceDetector divergenceDetector;
   private final MulticastSender sender;
   private final ThriftyQuorum quorum;
@@ -47,6 +49,7 @@ public final class OrderedMulticast {
     this.noticedThrough = startPosition;
     this.viewMembers = viewMembers;
     this.groupLog = components.groupLog();
+    this.memory = resources.memory();
     this.divergenceDetector = components.divergenceDetector();
     this.sender = new MulticastSender(viewMembers, components.pendingMulticasts(), batchBytes);
     this.quorum = new ThriftyQuorum(viewMembers, groupLog, components.trigger(), resources);
@@ -161,18 +164,25 @@ public final class OrderedMulticast {
    * until every member that is present and keeping up has synced it. A former sequencer keeps the
    * entries that it has yet to announce. Any other need for an entry is served from the log on
    * disk.
+   *
+   * <p>Nothing is kept for a slow member, or when memory is short, except a batch that is about to
+   * be sent lazily. Its entries are delivered before they are sent, so the member would otherwise
+   * have to fetch every one of them.
    */
   public long stablePosition() {
     long stable = Long.MAX_VALUE;
     for (int memberIndex = 0; memberIndex < viewMembers.count(); memberIndex++) {
-      if (memberIndex != viewMembers.own()
-          && viewMembers.isPresent(memberIndex)
-          && !viewMembers.isStraggler(memberIndex)) {
-        if (sequencer.holdsToken()) {
-          stable = Math.min(stable, stability.syncedBy(memberIndex));
-        } else if (sequencer.hasPendingFor(memberIndex)) {
+      if (memberIndex == viewMembers.own() || !viewMembers.isPresent(memberIndex)) {
+        continue;
+      }
+      if (viewMembers.isStraggler(memberIndex) || memory.isSpent()) {
+        if (sequencer.hasShortBatchFor(memberIndex) && !memory.isOverdrawn()) {
           stable = Math.min(stable, sequencer.announcedTo(memberIndex));
         }
+      } else if (sequencer.holdsToken()) {
+        stable = Math.min(stable, stability.syncedBy(memberIndex));
+      } else if (sequencer.hasPendingFor(memberIndex)) {
+        stable = Math.min(stable, sequencer.announcedTo(memberIndex));
       }
     }
     return stable;

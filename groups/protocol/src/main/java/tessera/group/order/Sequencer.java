@@ -103,6 +103,12 @@ final class Sequencer {
     return nextToAnnounce(memberIndex) <= Math.min(orderedThrough, quorum.askedOf(memberIndex));
   }
 
+  /** Whether no more is pending for the member than being lazy explains. */
+  boolean hasShortBatchFor(int memberIndex) {
+    return hasPendingFor(memberIndex)
+        && orderedThrough - announced[memberIndex] <= 2 * ThriftyQuorum.MAX_TRAILING_ENTRIES;
+  }
+
   long announcedTo(int memberIndex) {
     return announced[memberIndex];
   }

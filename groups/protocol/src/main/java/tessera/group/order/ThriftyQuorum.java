@@ -9,6 +9,7 @@ import tessera.group.message.LogEntry;
 import tessera.group.peer.ViewMembers;
 import tessera.group.schedule.GroupResources;
 import tessera.group.schedule.HedgePolicy;
+import tessera.group.schedule.MemoryBudget;
 import tessera.group.schedule.StepTrigger;
 import tessera.group.store.GroupLog;
 import tessera.runtime.Clock;
@@ -29,11 +30,12 @@ final class ThriftyQuorum {
    * A member is also asked when it trails by this many entries. They fill several datagrams, so
    * waiting would save none, and the member stays close enough to take the token.
    */
-  private static final int MAX_TRAILING_ENTRIES = 64;
+  static final int MAX_TRAILING_ENTRIES = 64;
 
   private final ViewMembers viewMembers;
   private final GroupLog groupLog;
   private final StepTrigger trigger;
+  private final MemoryBudget memory;
   private final Counter hedges;
   private final HedgePolicy hedgePolicy;
   private final Clock.Timer hedgeTimer;
@@ -50,6 +52,7 @@ final class ThriftyQuorum {
     this.viewMembers = viewMembers;
     this.groupLog = groupLog;
     this.trigger = trigger;
+    this.memory = resources.memory();
     this.hedges = resources.counters().hedges;
     this.hedgePolicy = resources.hedgePolicy();
     this.hedgeTimer = trigger.newNudgeTimer();
@@ -131,7 +134,9 @@ final class ThriftyQuorum {
     for (int memberIndex = 0; memberIndex < asked.length; memberIndex++) {
       long trailing =
           orderedThrough - Math.max(askedOf(memberIndex), syncedBy.applyAsLong(memberIndex));
-      if (memberIndex == viewMembers.own() || trailing >= MAX_TRAILING_ENTRIES) {
+      // An entry is not kept for a member that may be dead, or when memory is short.
+      boolean isKept = viewMembers.isPresent(memberIndex) && !memory.isSpent();
+      if (memberIndex == viewMembers.own() || !isKept || trailing >= MAX_TRAILING_ENTRIES) {
         asked[memberIndex] = orderedThrough;
       }
     }

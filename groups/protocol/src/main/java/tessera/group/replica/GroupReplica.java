@@ -310,10 +310,7 @@ final class GroupReplica implements Group, StepTrigger.Steppable {
 
   private void release(@Nullable WorkingPhase working) {
     if (groupLog.keepsDelivered()) {
-      groupLog.release(
-          working == null || resources.memory().isSpent()
-              ? Long.MAX_VALUE
-              : working.stablePosition());
+      groupLog.release(working == null ? Long.MAX_VALUE : working.stablePosition());
     }
   }
 
