@@ -43,7 +43,7 @@ The model had 30 servers and ran for a few seconds, on one seed.
 | 90 servers start together | all ready at 25 s | none ready at 30 s | all ready at 15 s |
 | 750 boards are requested at once | all created in 20 s | 17 created | all created in 10 s |
 | the peak, with a board at 2,000 edits/s | busy p99 under 250 ms, no view change | 1,680 to 1,988 ms, over 150 views | 33 to 35 ms, none |
-| a zone is healed | no wait of 3 s | 5.5 s | 1.2 to 1.7 s |
+| a zone is healed | no wait of 3 s | 5.5 s | 1.1 to 1.7 s |
 | all lose power | backlog gone 25 s after the power returns | 20,000 edits and growing, which outlasted the load | gone in 15 to 20 s |
 
 A first version of the two directory scenes made the seeds 10 to 13 times slower, to stand in for 800 servers. That was wrong. It also slows the directory's own
@@ -51,6 +51,10 @@ heartbeats and consensus, so the cured code failed too, although it passes with 
 
 ## What it still shows
 
-With 800 servers starting together, all are ready 5 s after the founding. A seed receives at most 930 datagrams a second, and 38 afterwards.
+In a calm fleet, a seed receives 37 datagrams a second with 800 servers, and also with 3,200. Those runs were light, because the full load is too slow to simulate at that size
+(`--boards-each 1 --load 0.02 --no-watchers --seconds 3`).
+
+A cold start is not level. With 800 servers starting together on seed 1, all were ready 5 s after the founding, and a seed received at most 930 datagrams a second.
+[Seed 2 was worse](directory-load.md).
 With 3,200, none was ready 25 s after the founding was requested, and a seed received 15,000 to 20,000 a second. In a smaller fleet with slower seeds, about half of that traffic
 was hellos and the rest mostly link probes, because every server opens a session with every seed (`SeedProber`) before any admission applies.
