@@ -47,3 +47,12 @@ The limit for the whole server first used the same 250 ms. A unit test with a fl
 `./tessera bench --workload overload` has not been run on real processes since this change.
 
 For these runs the cost model charges a refused edit a fifth of an admitted one's time on the protocol thread. It had charged both the same, although refusals then never reached that thread.
+
+## Review
+
+An independent review of the code found no wrong answer, leaked slot or stall. The queue refuses only edits that it never started, and the stamp of an edit without `at` is checked after the queue.
+The time for which a WebSocket was not read never resets, so after a minute of it in all, an edit without `at` is refused and the connection is closed.
+
+The new tests are not as strict as the deleted ones in every respect, because the behaviour changed. A backlog that drains was never refused, and now an edit is refused after one second.
+Under overload the old tests allowed an edit 100 ms in the queue, and the new ones allow 500 ms until its answer. The tolerances for refusals and for the greedy subject's share grew from 1 or 2% to 7 or 10%.
+The tests of the throttle for a straggler, and of refusals on the gateway's threads, went with those mechanisms. `FlatnessTest` and `LinkGapTest` keep their limits.

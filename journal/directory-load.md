@@ -65,3 +65,10 @@ The next thing to try is to back off the probes of a link that carries only such
 
 A founding that is pinned to dead servers keeps its place in the keeper's share until its request times out.
 The members of the directory also hold boards, like any other server.
+
+## Review
+
+An independent review found one defect. The root stamped a change when it sent it, so a change that had waited in an uplink through a long suspension looked new.
+In the test, a drain was applied 13 minutes late, after the operator had repeated it elsewhere and undone it. Each server now notes when a change reached it, and drops one that it has held for
+over a minute, as it does with [an edit without `at`](long-pauses.md). The test covers the queue. The same check on a batch that waits for its parent has no test of its own.
+Reading the code showed no false "no such board", because a missing name still costs a barrier, and no second founding or leaked place among the foundings. No existing test was changed.

@@ -31,3 +31,7 @@ figure even when they move to another server, so a longer one would slow their f
 Clocks are not synchronised, so the caller states the deadline relative to the latest heartbeat stamp that it has from the recipient. Its estimate of that clock is behind by one transit time,
 which the answer needs anyway. An expired call is refused without touching the board (`calls_expired_total`). It is not dropped silently, because a heartbeat that waited in a queue can make the estimate too early.
 The steps that end a hold carry no deadline, because they are useful however late they come.
+
+## Review
+
+An independent review of the code found no wrong answer. Every new way to end an attempt still answers "unknown" if an earlier member may have taken the edit, and an expired call is refused before it reaches the board.

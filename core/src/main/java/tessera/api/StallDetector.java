@@ -92,12 +92,19 @@ public final class StallDetector {
   }
 
   /**
-   * Whether it is too late to pass on an edit that this server has stamped. The server may have
-   * stalled since, and a board could not tell that from the stamp if this server's clock is fast.
-   * Here the error of that clock cancels out, unless it has been set back in the meantime.
+   * Whether it is too late to pass on an edit that this server has stamped, or a batch with one.
+   * The server may have stalled since, and a board could not tell that from the stamp if this
+   * server's clock is fast. Here the error of that clock cancels out, unless it has been set back
+   * in the meantime.
    */
-  public static boolean hasWaitedTooLong(Request.Edit edit, long wallMillis) {
-    return edit.isStampedHere() && Math.abs(wallMillis - edit.atMillis()) > MAX_WAIT_MILLIS;
+  public static boolean hasWaitedTooLong(Request request, long wallMillis) {
+    if (request instanceof Request.Referral referral
+        && referral.request() instanceof Request.Batch batch) {
+      return batch.requests().stream().anyMatch(each -> hasWaitedTooLong(each, wallMillis));
+    }
+    return request instanceof Request.Edit edit
+        && edit.isStampedHere()
+        && Math.abs(wallMillis - edit.atMillis()) > MAX_WAIT_MILLIS;
   }
 
   /** Returns the length of the stall: the time since the last tick beyond two tick periods. */

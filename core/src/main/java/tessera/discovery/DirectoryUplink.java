@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import tessera.api.Answer;
 import tessera.api.Request;
+import tessera.api.StallDetector;
 import tessera.base.ServerId;
 import tessera.directory.DirectoryApp;
 import tessera.liveness.Liveness;
@@ -160,9 +161,26 @@ public final class DirectoryUplink {
     if (queue.size() >= MAX_QUEUED) {
       answer.accept(RoutingRefusals.overloaded("too many requests wait for the directory"));
     } else {
-      queue.add(new Pending(request, deadlineNanos, attempts, answer));
+      queue.add(new Pending(stampedHere(request), deadlineNanos, attempts, answer));
       schedule();
     }
+  }
+
+  /**
+   * Notes when an edit reached this server. The root stamps it anew, so the directory cannot tell
+   * its age, and each server on the way must drop an edit that it has held through a long stall.
+   */
+  private Request stampedHere(Request request) {
+    return request instanceof Request.Edit edit
+        ? new Request.Edit(
+            edit.subject(),
+            edit.client(),
+            edit.n(),
+            clock.wallMillis(),
+            edit.settled(),
+            edit.parts(),
+            true)
+        : request;
   }
 
   private void schedule() {
@@ -173,6 +191,7 @@ public final class DirectoryUplink {
 
   private void sendBatch() {
     Map<Request, List<Pending>> batch = takeBatch();
+    sender.cancel(); // The caller of a dropped edit may have submitted another.
     if (batch.isEmpty()) {
       return;
     }
@@ -196,6 +215,10 @@ public final class DirectoryUplink {
     while (!queue.isEmpty() && batch.size() < MAX_BATCH && bytes < MAX_BATCH_BYTES) {
       Pending next = queue.iterator().next();
       queue.remove(next);
+      if (StallDetector.hasWaitedTooLong(next.request, clock.wallMillis())) {
+        next.finish(RoutingRefusals.catchingUp("this server was stalled"));
+        continue;
+      }
       next.isInFlight = true;
       batch.computeIfAbsent(next.request, unused -> new ArrayList<>(1)).add(next);
       bytes += next.request instanceof Request.Edit edit ? sizeOf(edit) : 0;

@@ -133,8 +133,7 @@ final class RequestForwarder {
     }
 
     private boolean hasWaitedTooLong() {
-      return request instanceof Request.Edit edit
-          && StallDetector.hasWaitedTooLong(edit, clock.wallMillis());
+      return StallDetector.hasWaitedTooLong(request, clock.wallMillis());
     }
 
     private void serveLocally() {

@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tessera.api.Answer;
+import tessera.api.Command;
 import tessera.api.Request;
 import tessera.base.ServerId;
 import tessera.sim.fleet.FleetLayout;
@@ -151,6 +152,27 @@ class DirectoryLoadTest extends FleetScenario {
     assertThat(sum("requests_forwarded_total", List.of(G)) - before).isLessThanOrEqualTo(51);
     await(() -> reads.stream().allMatch(Submission::isAnswered));
     assertThat(reads).map(Submission::lastAnswer).hasOnlyElementsOfType(Answer.Invalid.class);
+  }
+
+  @Test
+  void aChangeThatWaitedOutASuspensionInTheUplinkIsNotAppliedAsANewOne() {
+    beginWithAllReady(8);
+    Stream.of(A, B, C).forEach(member -> fleet.network().hold(G, member));
+    send(new Request.Read("none", OptionalLong.empty()), G); // Its barrier occupies the uplink.
+    fleet.runFor(Duration.ofMillis(30));
+    fleet.order(new Command.Drain(I), G, 1);
+    fleet.runFor(Duration.ofMillis(30));
+    fleet.server(G).suspend();
+    order(new Command.Drain(I), B);
+    order(new Command.Undrain(I), B);
+    fleet.runFor(Duration.ofMinutes(13));
+
+    fleet.heal();
+    fleet.runFor(Duration.ofSeconds(10));
+
+    Submission put = send(create("needs-an-active-server", D, E, I), B);
+    await(put::isAnswered);
+    assertThat(put.lastAnswer()).isEqualTo(new Answer.Created(true));
   }
 
   private void beginWithAllReady(long seed) {
