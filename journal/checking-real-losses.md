@@ -99,3 +99,5 @@ the seed makes the same deliveries and passes.
   no replica of that group on any server. It still cannot tell which of the two commands erased a board that the operator wanted deleted.
 - `LoggedView` (`cb4b262`) is stricter than what it replaced, but it could take a frame's index for a key. Any group's record with an index from 256 to 511 looked like
   the start of a frame of the directory. Such a false frame has zeros for a checksum, and is now skipped (`InstalledRostersTest`).
+
+A fourth review read the rule for a first erasure. It only turns an excused erasure into one that counts against the server, so it is stricter than before.

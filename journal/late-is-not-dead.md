@@ -60,3 +60,16 @@ These runs came later, with 21 servers, the real client and its retry budget, an
 The price of the longer interval is that an idle server may pause for 225 ms, and no longer 275, before it risks suspicion.
 To make up for that, repeated false suspicions now extend the timeout in two steps (2.5 and 4 times), and not in three.
 `idleNeighboursExchangeSevenDatagramsASecondEachWay` was changed to the new, lower rate.
+
+## What a review found
+
+The slower clock and the extension after false suspicions multiplied. A server that was behind with its socket and had been wrong three times took 5.4 s
+to suspect a silent neighbour, and 3.9 s to suspect one that did not hear it, although the API promises refusals within 2 s. The extension now runs in real time,
+so both take at most 1.6 s (`aServerThatIsBehindAndHasSuspectedWronglyStillFindsSilenceInTime`). Without a backlog, the refusals began within 1.4 s of a full or
+one-way cut, with or without earlier mistakes. The changed test of the idle rate is right, and its range is narrower than before.
+
+Three weaknesses remain:
+
+- A server whose every turn takes 150 ms counts time about ten times slower, and still misses the 2 s. Before this decision it suspected nobody.
+- Whether a neighbour is evicted is decided once, when it is found gone. If three vanish and two return, the third stays in its views until it leaves the rosters.
+- Silence now counts from the last datagram and not from the last heartbeat. Under steady edits the median simulated failover rose from about 190 to about 205 ms.

@@ -55,3 +55,6 @@ first survey and is cut off before the second, which was never tried through a r
 nothing, and now makes `accept-loss` refuse. `QuorumLossSurveyTest` has a scenario for each of the three. The second survey gets half of the time that is
 left instead of two thirds, and the relays get two thirds of the rest. Choosing the first servers to answer would have saved that step, but they are the
 nearest ones, and the directory's servers are better relays because they carry out a deletion. A relay still does not try a server that it suspects itself.
+
+A review found no fault in this rule, and the commit changed no existing test. The majority is that of the roster in the asker's mirror, so a server
+whose mirror is old, and that is cut off together with a majority of that old roster, still passes the check.

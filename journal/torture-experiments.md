@@ -65,3 +65,6 @@ one for `unseen`, needs an explicit refusal, where a timeout used to pass as wel
 The restored load needs one exception, because [a loss may leave a multi-board edit half applied](../docs/fleet.md). The erased board may differ from the
 others on an edit that was neither confirmed nor rejected, and that was still being tried after the command was sent. `DoctoredExperimentsTest` shows
 that an earlier edit and a confirmed one are still caught.
+
+A second review read these changes and found them right. It did not run torture. The rule for refusals is stricter. The exception covers only the erased board and only
+edits that the lighter load never sent, and such an edit must still be on all or none of its other boards.

@@ -82,6 +82,8 @@ final class HeartbeatMonitor {
   private @Nullable Heartbeat latest;
   private long latestNanos;
   private long heardNanos;
+  private long monitoredNanos;
+  private long unheardSinceNanos;
   private boolean probing;
   private int probes;
   private long punctualSinceNanos;
@@ -114,6 +116,7 @@ final class HeartbeatMonitor {
     }
     heardAt = listening.at(nowNanos);
     echoedAt = heardAt;
+    monitoredNanos = nowNanos;
     unheardSinceAt = Clock.NEVER;
     punctualSinceNanos = nowNanos;
     hasEvidence = false;
@@ -212,6 +215,7 @@ final class HeartbeatMonitor {
     latestNanos = nowNanos;
     long nowAt = listening.at(nowNanos);
     heardAt = nowAt;
+    unheardSinceNanos = unheardSinceAt == Clock.NEVER ? nowNanos : unheardSinceNanos;
     unheardSinceAt = heartbeat.hearsYou() ? Clock.NEVER : Math.min(unheardSinceAt, nowAt);
     if (heartbeat.echoNanos() != Heartbeat.NO_STAMP) {
       // An echo that has waited in our own socket says nothing about the neighbour's delay.
@@ -261,8 +265,8 @@ final class HeartbeatMonitor {
   boolean isMissed(long nowNanos) {
     long nowAt = listening.at(nowNanos);
     long timeoutNanos = isPunctual() ? PUNCTUAL_SILENCE_NANOS : SUSPECT_AFTER_NANOS;
-    return nowAt - heardAt >= flapDamper.extend(timeoutNanos, nowNanos)
-        || unheardSinceAt <= nowAt - flapDamper.extend(UNHEARD_NANOS, nowNanos)
+    return hasExpired(timeoutNanos, heardAt, Math.max(heardNanos, monitoredNanos), nowNanos)
+        || hasExpired(UNHEARD_NANOS, unheardSinceAt, unheardSinceNanos, nowNanos)
         || nowAt - echoedAt >= MAX_ECHO_NANOS
         || (latest != null && latest.diskStalled());
   }
@@ -288,6 +292,15 @@ final class HeartbeatMonitor {
         load,
         own.isSlow(),
         own.mayComplain() && lag.isChronic());
+  }
+
+  /**
+   * A timeout runs on the listening clock, but its extension after mistakes runs on the real one.
+   * If the two allowances multiplied, an overloaded server would need 6 s to notice a partition.
+   */
+  private boolean hasExpired(long timeoutNanos, long sinceAt, long sinceNanos, long nowNanos) {
+    return sinceAt <= listening.at(nowNanos) - timeoutNanos
+        && nowNanos - sinceNanos >= flapDamper.extend(timeoutNanos, nowNanos);
   }
 
   private long silenceNanos(long nowNanos) {

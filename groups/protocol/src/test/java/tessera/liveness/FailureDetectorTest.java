@@ -126,6 +126,40 @@ final class FailureDetectorTest {
     assertThat(network.runUntil(() -> a.verdict(b) == SUSPECTED, 1_550)).isGreaterThan(800);
   }
 
+  /**
+   * The API promises refusals within 2 s of a partition, so the two allowances must not multiply.
+   */
+  @Test
+  void aServerThatIsBehindAndHasSuspectedWronglyStillFindsSilenceInTime() {
+    suspectWronglyThreeTimes();
+    a.detector.setBacklogged(true);
+    network.kill(b.server);
+
+    assertThat(network.runUntil(() -> a.verdict(b) == SUSPECTED, 10_000))
+        .isBetween(1_300.0, 1_600.0);
+  }
+
+  @Test
+  void aServerThatIsBehindAndHasSuspectedWronglyStillFindsThatItIsUnheardInTime() {
+    suspectWronglyThreeTimes();
+    a.detector.setBacklogged(true);
+    network.delayNanos =
+        datagram ->
+            datagram.isFrom(a.server) ? MILLISECONDS.toNanos(60_000) : TestNetwork.ONE_WAY_NANOS;
+
+    assertThat(network.runUntil(() -> a.verdict(b) == SUSPECTED, 10_000)).isBetween(900.0, 1_600.0);
+  }
+
+  private void suspectWronglyThreeTimes() {
+    monitorEachOther();
+    for (int mistake = 0; mistake < 3; mistake++) {
+      b.server.paused = true;
+      network.runUntil(() -> a.verdict(b) == SUSPECTED, 2_000);
+      b.server.paused = false;
+      network.runMillis(500);
+    }
+  }
+
   @Test
   void aServerThatIsPausedAgainAndAgainStillFindsTheDead() {
     monitorEachOther();
