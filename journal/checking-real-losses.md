@@ -101,3 +101,7 @@ the seed makes the same deliveries and passes.
   the start of a frame of the directory. Such a false frame has zeros for a checksum, and is now skipped (`InstalledRostersTest`).
 
 A fourth review read the rule for a first erasure. It only turns an excused erasure into one that counts against the server, so it is stricter than before.
+
+During that review seed 600 failed, in another rule. A replica from before a decree notes that it was declared lost, together with a later roster that names it again.
+It crashes before its erasure is synced, and erases itself again after the restart, which is right. `wasDeclaredLost` compares the decree with the roster that the
+replica opened with, which is now the later one, and so reports a violation. The rule has not been corrected yet.
