@@ -17,20 +17,11 @@ import tessera.base.ServerId;
  * entries. The cost of an update depends on the size of a roster, not on the size of the fleet.
  */
 final class LoadIndex {
-  /**
-   * The directory's members are kept free of boards once the fleet has this many active servers for
-   * each of them, which costs at most 2.5% of its capacity.
-   */
-  static final int SERVERS_PER_DEDICATED_MEMBER = 40;
-
   /** The load on one server. */
   static final class Load {
     final ServerId id;
     String zone = "";
     boolean isDown;
-
-    /** Whether the server is a member of the directory that should hold no other board. */
-    boolean isDedicated;
 
     /** Null unless the server is active. */
     @Nullable Cell cell;
@@ -72,7 +63,6 @@ final class LoadIndex {
     final int id;
     private final Map<ServerId, Load> members = new TreeMap<>();
     private long replicas;
-    private int dedicated;
 
     private Cell(int id) {
       this.id = id;
@@ -91,7 +81,7 @@ final class LoadIndex {
     }
 
     double replicasPerServer() {
-      return (double) replicas / Math.max(1, size() - dedicated);
+      return (double) replicas / size();
     }
   }
 
@@ -101,7 +91,6 @@ final class LoadIndex {
       new TreeSet<>(
           Comparator.comparingDouble(Cell::replicasPerServer).thenComparingInt(cell -> cell.id));
   private int active;
-  private List<ServerId> directoryMembers = List.of();
 
   Load of(ServerId server) {
     return byServer.computeIfAbsent(server, Load::new);
@@ -126,7 +115,6 @@ final class LoadIndex {
   }
 
   void update(FleetPosition position) {
-    dedicate(false);
     Load load = of(position.id());
     load.zone = position.server().zone();
     load.isDown = position.isDown();
@@ -142,16 +130,10 @@ final class LoadIndex {
       change(load.cell, load.replicas, cell -> cell.members.put(load.id, load));
       active++;
     }
-    dedicate(true);
   }
 
   /** Adds a board to the servers' loads, or with a {@code sign} of -1 takes it off. */
   void count(BoardEntry board, int sign) {
-    if (board.isDirectory()) {
-      dedicate(false);
-      directoryMembers = sign > 0 ? board.intended() : List.of();
-      dedicate(true);
-    }
     for (Load load : of(board.intended())) {
       load.replicas += sign;
       if (load.cell != null) {
@@ -167,18 +149,6 @@ final class LoadIndex {
         if (one != other) {
           one.shared.merge(other, sign, (had, more) -> had + more == 0 ? null : had + more);
         }
-      }
-    }
-  }
-
-  /** Marks the directory's members as dedicated if the fleet is large, or removes the marks. */
-  private void dedicate(boolean isWanted) {
-    boolean isDedicated =
-        isWanted && active >= SERVERS_PER_DEDICATED_MEMBER * directoryMembers.size();
-    for (Load load : of(directoryMembers)) {
-      if (load.isDedicated != isDedicated && load.cell != null) {
-        load.isDedicated = isDedicated;
-        change(load.cell, 0, cell -> cell.dedicated += isDedicated ? 1 : -1);
       }
     }
   }

@@ -186,8 +186,8 @@ final class RebalancePlanner {
   }
 
   /**
-   * Replaces one server with another, to improve the spread over zones, to free a server that is
-   * dedicated to the directory, or to use a less loaded server.
+   * Replaces one server with another, to improve the spread over zones or to use a less loaded
+   * server.
    */
   private static @Nullable RosterBuilder swapped(List<Load> holders, Cell cell, boolean forLoad) {
     int crowding = new RosterBuilder(holders, holders, MAX_NEIGHBOURS).crowding();
@@ -207,10 +207,9 @@ final class RebalancePlanner {
       Load newcomer = builder.chosen().get(rest.size());
       int relief =
           leaver.replicas - newcomer.replicas - (newcomer.zone.equals(leaver.zone) ? 0 : 1);
-      boolean mayBalance = forLoad && !newcomer.isDedicated;
-      if (builder.crowding() < crowding || (mayBalance && leaver.isDedicated)) {
+      if (builder.crowding() < crowding) {
         return builder;
-      } else if (mayBalance && relief >= Math.max(2, leaver.replicas / 10) && relief > bestRelief) {
+      } else if (forLoad && relief >= Math.max(2, leaver.replicas / 10) && relief > bestRelief) {
         best = builder;
         bestRelief = relief;
       }

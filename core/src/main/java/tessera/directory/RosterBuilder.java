@@ -9,10 +9,7 @@ import tessera.base.ServerId;
 import tessera.directory.LoadIndex.Cell;
 import tessera.directory.LoadIndex.Load;
 
-/**
- * Builds a roster one server at a time, choosing first by zone and then by load. A server that is
- * dedicated to the directory is chosen only if the spread over zones needs it.
- */
+/** Builds a roster one server at a time, choosing first by zone and then by load. */
 final class RosterBuilder {
   private final List<Load> chosen;
 
@@ -45,7 +42,6 @@ final class RosterBuilder {
   RosterBuilder fill(int size, Cell cell, Predicate<Load> isEligible) {
     Comparator<Load> fittest =
         Comparator.<Load>comparingInt(load -> inZoneOf(load))
-            .thenComparing(load -> load.isDedicated)
             .thenComparing(load -> !hasRoomFor(load))
             .thenComparing(load -> !participants.contains(load))
             .thenComparingInt(load -> load.replicas)

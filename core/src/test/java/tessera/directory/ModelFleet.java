@@ -139,7 +139,7 @@ final class ModelFleet {
     return directory.apply(change);
   }
 
-  /** Of the servers that are active and up, and are not dedicated to the directory. */
+  /** Of the servers that are active and up. */
   IntSummaryStatistics loads() {
     var loads = new HashMap<ServerId, Integer>();
     for (BoardEntry board : directory.boards()) {
@@ -147,14 +147,8 @@ final class ModelFleet {
     }
     return servers.stream()
         .filter(id -> seat(id).isActive() && !seat(id).isDown())
-        .filter(id -> !isLarge() || directory.roster().rankOf(id) < 0)
         .mapToInt(id -> loads.getOrDefault(id, 0))
         .summaryStatistics();
-  }
-
-  private boolean isLarge() {
-    return servers.stream().filter(id -> seat(id).isActive()).count()
-        >= (long) LoadIndex.SERVERS_PER_DEDICATED_MEMBER * directory.roster().size();
   }
 
   int neighboursNow() {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IntSummaryStatistics;
-import java.util.List;
 import java.util.Set;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -31,22 +30,6 @@ class PlacementTest {
     assertSound(fleet);
     assertThat(fleet.loads().getMax() - fleet.loads().getMin()).isLessThanOrEqualTo(6);
     assertThat(fleet.step()).as("a new fleet has nothing to even out").isFalse();
-  }
-
-  @Test
-  void inALargeFleetTheDirectorysMembersHoldNoOtherBoard() {
-    var fleet = new ModelFleet(1);
-    fleet.growTo(60);
-    fleet.makeBoards(1_500, 15);
-    List<ServerId> members = fleet.directory.roster().servers();
-    assertThat(members).allMatch(id -> fleet.directory.replicasOn(id) > 50);
-
-    fleet.growTo(200);
-    fleet.settle();
-    fleet.makeBoards(3_500, 50);
-
-    assertSound(fleet);
-    assertThat(members).allMatch(id -> fleet.directory.replicasOn(id) == 1);
   }
 
   /** A board of five takes two servers from two of the zones, so the zones' loads drift apart. */
