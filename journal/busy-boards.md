@@ -64,3 +64,9 @@ and requires instead that they hold nothing else.
 
 An independent review read the batching of events and the hints, and found no defect. It did not read the balancing of tokens. `ModelFleet` now leaves the directory's members out of a large fleet's spread of loads.
 That is right, since they are meant to be empty, and `PlacementTest` requires that they are.
+
+## Removed: keeping boards off the directory's members
+
+Commit `3296c53` also kept other boards off the directory's members once the fleet had 40 servers for each. Commit `b6003ef` removed that, with its test.
+The test failed on about a fifth of the seeds, because the rule did not empty those servers. Worse, placement runs inside the directory's state machine,
+so a large fleet's existing log would have replayed with different rosters. Any later attempt must take effect through an edit in that log.
