@@ -211,6 +211,8 @@ system as it is now, and explains its terms.
 - [Which `unknown` a minority may answer](former-rosters-in-a-minority.md). Seed 97365, where the checker was wrong.
 - [Checking an accepted loss that is real](checking-real-losses.md). What the checkers forgive after `accept-loss`, and
   what they do not.
+- [Two seeds that blamed the system wrongly](two-false-alarms.md). A second old disk, and an erasure that a crash
+  interrupted.
 - [Checking real servers from their clients' records](promise-checker.md). The design of `torture`, and the results of
   its runs.
 - [Checking real servers while rosters change](torturing-rosters.md). How to judge a majority when no client sees the

@@ -83,6 +83,12 @@ final class InstalledRosters implements Observer {
    */
   private final Map<Holder, Set<Roster>> forcedBeforeSpoiling = new HashMap<>();
 
+  /**
+   * The incarnation that learned that its log was declared lost, until the server has a new log.
+   * That knowledge is durable, so after a crash a later incarnation must finish the erasure.
+   */
+  private final Map<Holder, Integer> declaredLostIn = new HashMap<>();
+
   private final ReferenceHistory reference;
 
   InstalledRosters(ReferenceHistory reference) {
@@ -138,6 +144,9 @@ final class InstalledRosters implements Observer {
   public void onView(ReplicaId copy, long position, View view) {
     var link = new Link(copy.group(), view.roster().epoch());
     deliveredEpochs.merge(copy.group(), link.epoch(), Math::max);
+    if (resumesErasure(copy) && view.roster().era() >= copy.roster().era()) {
+      declaredLostIn.remove(new Holder(copy.group(), copy.server())); // This is not the lost log.
+    }
     if (view.configuration().next() == null || installations.containsKey(link)) {
       return;
     }
@@ -180,6 +189,14 @@ final class InstalledRosters implements Observer {
         "%s goes by %s, which no replica has delivered",
         copy,
         installed);
+    if (installed.era() > copy.roster().era() && wasDeclaredLost(copy)) {
+      declaredLostIn.putIfAbsent(new Holder(copy.group(), copy.server()), copy.incarnation());
+    }
+  }
+
+  @Override
+  public void onFlushed(ReplicaId copy) {
+    declaredLostIn.remove(new Holder(copy.group(), copy.server()));
   }
 
   @Override
@@ -207,7 +224,7 @@ final class InstalledRosters implements Observer {
     erased.computeIfAbsent(holder, unused -> new TreeSet<>()).add(writesBefore);
     epochsAtErasure.putIfAbsent(new Erasure(holder, writesBefore), installed.epoch());
     require(
-        !installed.contains(copy.server()) || wasDeclaredLost(copy),
+        !installed.contains(copy.server()) || wasDeclaredLost(copy) || resumesErasure(copy),
         JOINT,
         "%s erased itself, though on %s",
         copy,
@@ -237,6 +254,11 @@ final class InstalledRosters implements Observer {
     return forcedRostersOf(copy.group()).stream()
         .filter(forced -> forced.epoch() > copy.roster().epoch())
         .anyMatch(forced -> !forced.contains(copy.server()) || forgettable.contains(forced));
+  }
+
+  private boolean resumesErasure(ReplicaId copy) {
+    var holder = new Holder(copy.group(), copy.server());
+    return declaredLostIn.getOrDefault(holder, Integer.MAX_VALUE) < copy.incarnation();
   }
 
   private Set<ServerId> holdersOf(GroupId group, View view) {

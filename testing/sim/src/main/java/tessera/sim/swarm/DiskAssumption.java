@@ -212,9 +212,26 @@ final class DiskAssumption implements Observer {
     return allows(server, false);
   }
 
-  /** Like {@link #allowsLosing}, for damage that recovery will detect. An old disk stays old. */
+  /** Like {@link #allowsLosing}, but counts the disk as {@link #damage damaged}. */
   boolean allowsDamaging(ServerId server) {
-    return allows(server, isOld(server));
+    boolean isAllowed = canLose(server);
+    if (isAllowed) {
+      damage(server);
+    }
+    return isAllowed;
+  }
+
+  /** Returns whether the disk may be emptied or damaged now, and counts nothing. */
+  boolean canLose(ServerId server) {
+    return bears(server, false);
+  }
+
+  /**
+   * Counts a disk as lost to damage that recovery will detect. The damage may miss any group's log,
+   * so the disk stays old in each group in which it was old.
+   */
+  void damage(ServerId victim) {
+    spoil(victim, disk -> disk.isOld);
   }
 
   /** If the disk may silently lose synced data now, counts it as old and returns true. */
@@ -262,32 +279,33 @@ final class DiskAssumption implements Observer {
     return !victims.containsAll(soundSeeds);
   }
 
-  /**
-   * Counts a disk as lost beyond what the assumption allows. An operator will have to intervene.
-   */
+  /** Counts a disk as emptied. If the assumption does not allow it, an operator must intervene. */
   void lose(ServerId victim) {
-    spoil(victim, false);
+    spoil(victim, disk -> false);
   }
 
   private boolean allows(ServerId victim, boolean old) {
-    boolean isAllowed =
-        leavesASeed(List.of(victim))
-            && histories.entrySet().stream()
-                .allMatch(
-                    entry -> !matters.test(entry.getKey()) || entry.getValue().bears(victim, old));
+    boolean isAllowed = bears(victim, old);
     if (isAllowed) {
-      spoil(victim, old);
+      spoil(victim, disk -> old);
     }
     return isAllowed;
   }
 
-  private void spoil(ServerId victim, boolean old) {
+  private boolean bears(ServerId victim, boolean old) {
+    return leavesASeed(List.of(victim))
+        && histories.entrySet().stream()
+            .allMatch(
+                entry -> !matters.test(entry.getKey()) || entry.getValue().bears(victim, old));
+  }
+
+  private void spoil(ServerId victim, Predicate<DiskState> isOld) {
     soundSeeds.remove(victim);
     spoiledInIncarnation.put(victim, incarnations.getOrDefault(victim, 1));
     for (RosterHistory history : histories.values()) {
       DiskState disk = history.disk(victim);
       disk.isSpoiled = true;
-      disk.isOld = old;
+      disk.isOld = isOld.test(disk);
       disk.epoch = 0;
       history.wasHalfEmpty |=
           history.rosters.stream()

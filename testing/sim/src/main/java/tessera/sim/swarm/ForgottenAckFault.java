@@ -47,14 +47,17 @@ final class ForgottenAckFault {
         });
   }
 
-  private static void spoil(FaultContext context, SimulatedServer server) {
-    if (!context.disks.allowsLosing(server.id())) {
+  /** Empties or damages the disk, if the assumption allows it. */
+  static void spoil(FaultContext context, SimulatedServer server) {
+    if (!context.disks.canLose(server.id())) {
       return;
     }
     if (context.random.oneIn(2)) {
+      context.disks.lose(server.id());
       server.wipe();
       return;
     }
+    context.disks.damage(server.id());
     server.crash();
     context.fleet.world().fault("flip bits on " + server.id());
     for (int flips = context.random.between(1, MOST_FLIPS); flips > 0; flips--) {

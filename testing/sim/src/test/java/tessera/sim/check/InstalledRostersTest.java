@@ -30,7 +30,12 @@ final class InstalledRostersTest {
           HandWrittenHistory.view(2, A, B, C).members(),
           new Configuration(BEFORE, BEFORE.with(C)));
 
-  private static final Roster DECREE = new Roster(100, List.of(A), true);
+  private static final Roster DECREE = new Roster(1 << 20, List.of(A), true);
+
+  private static final Roster READMITTED = new Roster(DECREE.epoch() + 1, List.of(A, C), false);
+  private static final View READMISSION =
+      new View(4, HandWrittenHistory.view(4, A, C).members(), Configuration.of(READMITTED));
+  private static final ReplicaId RESTARTED = new ReplicaId(C, 2, copy(C).group(), READMITTED);
 
   private final InstalledRosters checker = new InstalledRosters(new ReferenceHistory());
 
@@ -286,6 +291,50 @@ final class InstalledRostersTest {
     forced();
 
     caughtBy(InstalledRosters.class, () -> checker.onRetired(copy(A), DECREE));
+  }
+
+  /** Seed 600 was blamed for this. */
+  @Test
+  void aLogThatWasDeclaredLostMayBeErasedAfterACrash() {
+    forced();
+    checker.onBelieves(copy(C), DECREE);
+    checker.onView(RESTARTED, 1, HandWrittenHistory.view(1, A, B, C));
+
+    checker.onRetired(RESTARTED, READMITTED);
+  }
+
+  @Test
+  void aRestartDoesNotExcuseAnErasureIfNoEarlierReplicaLearnedOfTheLoss() {
+    forced();
+
+    caughtBy(InstalledRosters.class, () -> checker.onRetired(RESTARTED, READMITTED));
+  }
+
+  @Test
+  void theReplicaThatReplacesALostLogMayNotEraseItself() {
+    forced();
+    checker.onBelieves(copy(C), DECREE);
+    var successor = new ReplicaId(C, 1, copy(C).group(), READMITTED);
+
+    caughtBy(InstalledRosters.class, () -> checker.onRetired(successor, READMITTED));
+  }
+
+  @Test
+  void aLossExcusesNoErasureAfterAFlush() {
+    forced();
+    checker.onBelieves(copy(C), DECREE);
+    checker.onFlushed(new ReplicaId(C, 1, copy(C).group(), READMITTED));
+
+    caughtBy(InstalledRosters.class, () -> checker.onRetired(RESTARTED, READMITTED));
+  }
+
+  @Test
+  void aLossDoesNotExcuseErasingALogOfTheNewEra() {
+    forced();
+    checker.onBelieves(copy(C), DECREE);
+    checker.onView(RESTARTED, 4, READMISSION);
+
+    caughtBy(InstalledRosters.class, () -> checker.onRetired(RESTARTED, READMITTED));
   }
 
   private void forced() {

@@ -52,6 +52,17 @@ final class DiskAssumptionTest {
   }
 
   @Test
+  void damageLeavesADiskOldOnlyInTheGroupsThatItHasNotRejoined() {
+    flush(1, A, B, C, D, E);
+    disks.onOpened(new ReplicaId(A, 1, new GroupId(1), new Roster(1, List.of(A, C, D), false)));
+    assertThat(disks.allowsAgeing(A)).isTrue();
+    flush(2, A);
+
+    assertThat(disks.allowsDamaging(A)).isTrue();
+    assertThat(disks.allowsAgeing(B)).isTrue();
+  }
+
+  @Test
   void aDiskCountsUntilALaterLifeHasBeenFlushed() {
     flush(1, A, B, C, D, E);
     assertThat(disks.allowsAgeing(A)).isTrue();
