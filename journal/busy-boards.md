@@ -54,16 +54,9 @@ The last variant gained too little to keep.
 Two heavy boards may still share a server, and nothing separates them. The thresholds are rates and not shares of a core, so a fast machine also spreads
 a heavy board's clients, and those at followers pay one more hop.
 
-## The directory's members
-
-Placement avoids the directory's members once there are 40 active servers for each, which costs at most 2.5% of the fleet. The rule is a preference that ranks below the
-spread over zones, and the rebalancer empties those servers when a fleet grows past that size. `PlacementTest` therefore leaves them out when it compares loads in a large fleet,
-and requires instead that they hold nothing else.
-
 ## Review
 
-An independent review read the batching of events and the hints, and found no defect. It did not read the balancing of tokens. `ModelFleet` now leaves the directory's members out of a large fleet's spread of loads.
-That is right, since they are meant to be empty, and `PlacementTest` requires that they are.
+An independent review read the batching of events and the hints, and found no defect. It did not read the balancing of tokens.
 
 ## Removed: keeping boards off the directory's members
 
