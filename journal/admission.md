@@ -53,6 +53,27 @@ For these runs the cost model charges a refused edit a fifth of an admitted one'
 An independent review of the code found no wrong answer, leaked slot or stall. The queue refuses only edits that it never started, and the stamp of an edit without `at` is checked after the queue.
 The time for which a WebSocket was not read never resets, so after a minute of it in all, an edit without `at` is refused and the connection is closed.
 
-The new tests are not as strict as the deleted ones in every respect, because the behaviour changed. A backlog that drains was never refused, and now an edit is refused after one second.
-Under overload the old tests allowed an edit 100 ms in the queue, and the new ones allow 500 ms until its answer. The tolerances for refusals and for the greedy subject's share grew from 1 or 2% to 7 or 10%.
-The tests of the throttle for a straggler, and of refusals on the gateway's threads, went with those mechanisms. `FlatnessTest` and `LinkGapTest` keep their limits.
+### The limits of the deleted tests
+
+The first new tests were looser than the ones that they replaced. A second review restored every old limit and case that the new queue meets: less than 100 ms in the queue,
+tolerances of 100 edits a second, an advised delay of 290 to 310 ms, 3 s to settle, and the cases of cold code, slow followers, a modest subject and stalled boards.
+`OverloadedGatewayTest` again shows that a refusal reaches HTTP and WebSocket clients with `retryAfterMs`. `FlatnessTest` and `LinkGapTest` keep their limits.
+
+The new queue cannot meet the following. The figures are simulated, at a capacity of 10,000 edits a second. Where a test remains, the last column gives its limit.
+
+| case | old limit | measured now | limit now |
+| --- | --- | --- | --- |
+| A backlog drains after a pause of 2 s, at 90% of capacity. | none refused | 14,848 refused | none refused after a failover of 0.7 s at 20% |
+| Edits of 9 KiB compete with small ones **on another board**. | small ones get over 8 times as many | 3.6 times | over 3 times, and over 8 on one board |
+| The longest time in the queue, just after overload is recognised. | 250 ms | 992 ms | under 1 s |
+| The first refusal at 110% of capacity. | between 5 and 9 s | at 12.9 s | between 5 and 13 s |
+| The excess is refused at once, and not after it has queued. | all of it | none, each waits 50 ms | 50 ms |
+| Refusals after a surge has ended. | none | 965, of edits sent in the surge | none after 50 ms |
+| One stalled board makes the server report overload. | never | the gauge `overloaded` is 1 | not tested |
+| Edits that 100 stalled boards hold open while a healthy one is served. | over 12,288 | 3,202, since each is limited | over 2,048 |
+| An overloaded server slows down for a straggler. | to half | not at all, the throttle is gone | not tested |
+| A refused edit reaches the protocol thread. | never | always | it is never started |
+
+The first two rows are real losses. So is the seventh, if an operator reads the gauge as a statement about the whole server.
+The old fixture's bottleneck was the thread that admits, and the new one's is the replicas. An admitted edit therefore waits about 205 ms more for its answer, which the old tests did not model.
+The old test that an overloaded subject may still read is not restored, because reads bypass the queue in `NodeService`, which the gateway's fixture replaces.

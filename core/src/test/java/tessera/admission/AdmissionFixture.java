@@ -1,10 +1,13 @@
 package tessera.admission;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -32,6 +35,7 @@ final class AdmissionFixture {
   int capacity;
 
   private final List<Subject> subjects = new ArrayList<>();
+  private final Map<Request.Edit, Runnable> onStart = new IdentityHashMap<>();
   private final Queue<Consumer<Reply>> withReplicas = new ArrayDeque<>();
 
   AdmissionFixture(int capacity) {
@@ -49,6 +53,7 @@ final class AdmissionFixture {
     int confirmed;
     int refused;
     int retryAfterMillis;
+    long longestQueuedMillis;
     long slowestMillis;
     long slowestRefusalMillis;
 
@@ -62,11 +67,21 @@ final class AdmissionFixture {
       long sentNanos = clock.nanos();
       for (int i = 0; i < edits; i++) {
         var part = new Request.Part(boards[sent++ % boards.length], ops);
+        var edit = new Request.Edit(name, "c", sent, 0, 0, List.of(part));
+        onStart.put(edit, () -> onStarted(sentNanos));
         queue.submit(
-            new Request.Edit(name, "c", sent, 0, 0, List.of(part)),
+            edit,
             sentNanos + MILLISECONDS.toNanos(timeoutMillis),
-            reply -> onAnswer(reply.answer(), NANOSECONDS.toMillis(clock.nanos() - sentNanos)));
+            reply -> {
+              onStart.remove(edit);
+              onAnswer(reply.answer(), NANOSECONDS.toMillis(clock.nanos() - sentNanos));
+            });
       }
+    }
+
+    private void onStarted(long sentNanos) {
+      longestQueuedMillis =
+          Math.max(longestQueuedMillis, NANOSECONDS.toMillis(clock.nanos() - sentNanos));
     }
 
     private void onAnswer(Answer answer, long tookMillis) {
@@ -95,6 +110,7 @@ final class AdmissionFixture {
     for (Subject subject : subjects) {
       subject.confirmed = 0;
       subject.refused = 0;
+      subject.longestQueuedMillis = 0;
       subject.slowestMillis = 0;
       subject.slowestRefusalMillis = 0;
     }
@@ -111,6 +127,13 @@ final class AdmissionFixture {
     }
   }
 
+  void passUntilOverloaded() {
+    for (int millis = 0; metrics.value("overloaded") == 0; millis++) {
+      assertThat(millis).isLessThan(10_000);
+      pass(1);
+    }
+  }
+
   /** Lets time pass without a turn. */
   void skip(int millis) {
     clock.advance(clock.nanos() + MILLISECONDS.toNanos(millis), 0);
@@ -118,6 +141,7 @@ final class AdmissionFixture {
 
   private void start(Request.Edit edit, long deadlineNanos, Consumer<Reply> reply) {
     started.add(edit);
+    requireNonNull(onStart.get(edit)).run();
     if (!edit.parts().get(0).board().startsWith("sick")) {
       withReplicas.add(reply);
     }

@@ -6,6 +6,7 @@ import static tessera.admission.AdmissionSettings.DEFAULT;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.admission.AdmissionFixture.Subject;
 import tessera.api.Request;
@@ -18,21 +19,27 @@ final class AdmissionQueueTest {
   private final Subject ines = fixture.subject("ines", "north");
 
   private void settleAndMeasureASecond() {
-    fixture.pass(4_000);
+    settleAndMeasureASecond(3_000);
+  }
+
+  private void settleAndMeasureASecond(int settleMillis) {
+    fixture.pass(settleMillis);
     fixture.resetCounts();
     fixture.pass(1_000);
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 30, 1_000})
-  void atThreeTimesItsCapacityItKeepsItsRateAndRefusesTheRestQuickly(int boards) {
+  @CsvSource({"1, 100", "30, 100", "1000, 200"})
+  void atThreeTimesItsCapacityItKeepsItsRateAndRefusesTheRestQuickly(int boards, int tolerance) {
     Subject greedy = fixture.subject("greedy", boards("b", boards));
     greedy.perMilli = 3 * CAPACITY;
 
     settleAndMeasureASecond();
 
     assertThat(greedy.confirmed).isBetween(9_900, 10_100);
-    assertThat(greedy.refused).isBetween(18_000, 22_000);
+    assertThat(greedy.refused).isBetween(20_000 - tolerance, 20_000 + tolerance);
+    assertThat(greedy.longestQueuedMillis).isLessThan(100);
+    assertThat(greedy.retryAfterMillis).isBetween(290, 310);
     assertThat(greedy.slowestRefusalMillis).isLessThanOrEqualTo(50);
     assertThat(greedy.slowestMillis).isLessThan(500);
     assertThat(fixture.metrics.value("overloaded")).isOne();
@@ -53,22 +60,50 @@ final class AdmissionQueueTest {
   @ValueSource(strings = {"north", "south"})
   void aGreedySubjectGetsOnlyWhatTheModestLeave(String greedysBoard) {
     Subject greedy = fixture.subject("greedy", greedysBoard);
+    Subject omar = fixture.subject("omar", "west");
     greedy.perMilli = 10 * CAPACITY;
     ines.perMilli = 3;
+    omar.perMilli = 1;
 
-    fixture.pass(4_000);
-    assertThat(ines.refused).isZero();
+    fixture.pass(3_000);
+    assertThat(ines.refused + omar.refused).isZero();
     fixture.resetCounts();
-    fixture.pass(2_000);
+    fixture.pass(1_000);
 
-    assertThat(ines.refused).isZero();
+    assertThat(ines.refused + omar.refused).isZero();
+    assertThat(ines.longestQueuedMillis).isLessThan(100);
     assertThat(ines.slowestMillis).isLessThan(500);
-    assertThat(greedy.confirmed).isBetween(13_000, 15_000);
+    assertThat(greedy.confirmed).isBetween(5_900, 6_100);
   }
 
   @Test
-  void twoGreedySubjectsGetEqualRatesHoweverMuchEachAsks() {
-    Subject greedier = fixture.subject("greedier", "north");
+  void aModestSubjectDoesNotWaitForOverloadToBeRecognised() {
+    fixture.subject("greedy", "south").perMilli = 10 * CAPACITY;
+    ines.perMilli = 3;
+
+    fixture.passUntilOverloaded();
+
+    assertThat(ines.confirmed).isPositive();
+    assertThat(ines.refused).isZero();
+    assertThat(ines.longestQueuedMillis).isLessThan(100);
+  }
+
+  @Test
+  void whatPiledUpBeforeOverloadWasRecognisedIsShed() {
+    ines.perMilli = 2 * CAPACITY;
+    fixture.passUntilOverloaded();
+    fixture.resetCounts();
+
+    fixture.pass(500);
+
+    assertThat(ines.refused).isGreaterThan(10_000);
+    assertThat(ines.longestQueuedMillis).isLessThan(1_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"north", "south"})
+  void twoGreedySubjectsGetEqualRatesHoweverMuchEachAsks(String greediersBoard) {
+    Subject greedier = fixture.subject("greedier", greediersBoard);
     greedier.perMilli = 10 * CAPACITY;
     ines.perMilli = CAPACITY;
 
@@ -78,16 +113,17 @@ final class AdmissionQueueTest {
     assertThat(greedier.confirmed).isBetween(4_500, 5_500);
   }
 
-  @Test
-  void largeEditsBuyNoLargerShare() {
-    Subject bulky = fixture.subject("bulky", "north");
+  @ParameterizedTest
+  @CsvSource({"north, 8", "south, 3"})
+  void largeEditsBuyNoLargerShare(String bulkysBoard, int leastRatio) {
+    Subject bulky = fixture.subject("bulky", bulkysBoard);
     bulky.bytes = 9 << 10;
     bulky.perMilli = 2 * CAPACITY;
     ines.perMilli = 2 * CAPACITY;
 
     settleAndMeasureASecond();
 
-    assertThat(ines.confirmed).isGreaterThan(8 * bulky.confirmed);
+    assertThat(ines.confirmed).isGreaterThan(leastRatio * bulky.confirmed);
   }
 
   @Test
@@ -95,10 +131,10 @@ final class AdmissionQueueTest {
     ines.perMilli = 3 * CAPACITY;
     fixture.pass(3_000);
     ines.perMilli = CAPACITY / 2;
-    fixture.pass(200);
+    fixture.pass(50);
     fixture.resetCounts();
 
-    fixture.pass(1_300);
+    fixture.pass(1_450);
     ines.send(5_000);
     fixture.pass(2_000);
 
@@ -120,6 +156,52 @@ final class AdmissionQueueTest {
     assertThat(ines.refused).isZero();
     assertThat(fixture.metrics.value("edits_waiting")).isZero();
     assertThat(fixture.started).extracting(Request.Edit::n).isSorted();
+  }
+
+  @Test
+  void aQueueMayGrowForSecondsWhileItIsStillShort() {
+    ines.perMilli = CAPACITY + 1;
+    fixture.pass(5_000);
+    assertThat(ines.refused).isZero();
+
+    fixture.pass(8_000);
+    assertThat(ines.refused).isPositive();
+  }
+
+  @Test
+  void coldCodeHasASecondToGetWarm() {
+    ines.perMilli = CAPACITY / 2;
+
+    fixture.capacity = 1;
+    fixture.pass(1_000);
+    fixture.capacity = CAPACITY;
+    fixture.pass(3_000);
+
+    assertThat(ines.longestQueuedMillis).isGreaterThan(500);
+    assertThat(ines.refused).isZero();
+  }
+
+  @Test
+  void belowItsCapacityNoEditWaits() {
+    ines.perMilli = CAPACITY - 1;
+
+    fixture.pass(5_000);
+
+    assertThat(ines.longestQueuedMillis).isLessThanOrEqualTo(1);
+    assertThat(ines.refused).isZero();
+  }
+
+  @Test
+  void whenTheFollowersFallBehindTheExcessIsRefusedAndNotSentToThem() {
+    Subject wide = fixture.subject("wide", boards("b", 100));
+    fixture.capacity = 3;
+    wide.perMilli = 9;
+
+    settleAndMeasureASecond(5_000);
+
+    assertThat(wide.confirmed).isEqualTo(3_000);
+    assertThat(wide.refused).isBetween(5_900, 6_100);
+    assertThat(fixture.metrics.value("edits_admitted")).isLessThanOrEqualTo(4_096);
   }
 
   @Test
@@ -155,6 +237,40 @@ final class AdmissionQueueTest {
 
     assertThat(ines.refused).isZero();
     assertThat(ines.slowestMillis).isLessThanOrEqualTo(2);
+  }
+
+  @Test
+  void oneStalledBoardDoesNotHoldUpEvenARareEditOfAnother() {
+    fixture.subject("unlucky", "sick").perMilli = 5;
+    fixture.pass(3_000);
+
+    ines.send(1);
+    fixture.pass(2);
+
+    assertThat(ines.confirmed).isOne();
+  }
+
+  @Test
+  void manyStalledBoardsDoNotDelayASteadyHealthyOne() {
+    fixture.subject("unlucky", boards("sick", 100)).perMilli = 5;
+    ines.perMilli = 2;
+
+    fixture.pass(3_000);
+
+    assertThat(fixture.metrics.value("edits_admitted")).isGreaterThan(DEFAULT.serverWindow());
+    assertThat(ines.refused).isZero();
+    assertThat(ines.longestQueuedMillis).isLessThanOrEqualTo(1);
+  }
+
+  @Test
+  void aHealthyBoardOpensAWindowThatStalledBoardsHaveFilled() {
+    fixture.subject("unlucky", boards("sick", 100)).send(4_096);
+    fixture.pass(1_000);
+
+    ines.send(100);
+    fixture.pass(15);
+
+    assertThat(ines.confirmed).isEqualTo(100);
   }
 
   @Test
