@@ -105,3 +105,8 @@ A fourth review read the rule for a first erasure. It only turns an excused eras
 During that review seed 600 failed, in another rule. A replica from before a decree notes that it was declared lost, together with a later roster that names it again.
 It crashes before its erasure is synced, and erases itself again after the restart, which is right. `wasDeclaredLost` compares the decree with the roster that the
 replica opened with, which is now the later one, and so reports a violation. The rule has not been corrected yet.
+
+## What a fourth review found
+
+The changes of `d0b8a69` are at least as strict as what they replaced. A snapshot whose position is unknown, or is one of several, gives a position no later than the old guess,
+so no less is examined. The excuse in `MistakenLoss` is narrower in its timing, its answer and the replicas that it counts. `LoggedView` skips a real frame only if its checksum is zero.

@@ -58,3 +58,12 @@ A cold start is not level. With 800 servers starting together on seed 1, all wer
 [Seed 2 was worse](directory-load.md).
 With 3,200, none was ready 25 s after the founding was requested, and a seed received 15,000 to 20,000 a second. In a smaller fleet with slower seeds, about half of that traffic
 was hellos and the rest mostly link probes, because every server opens a session with every seed (`SeedProber`) before any admission applies.
+
+## What a review found
+
+A percentile of no edits is zero, and so are the datagrams for each of no edits. Several limits in `CollapseTest` therefore held for an interval in which nothing was confirmed.
+The scenes now also require that work was done, and the peak requires over 3,600 edits of busy boards in its last 2 s, which is 90% of what the busiest board alone is sent.
+
+The watchers' check catches a gap, a repeat, a step back, an ended watch, an edit that differs from the confirmed one, and a watcher that never reaches the last edit.
+It does not compare a snapshot's state or hash, and it accepts any number of snapshots, as the contract does. The limit of 3 s after a healed zone covers only the edits
+that were confirmed within the scene. Up to 99 others may still be open at its end, and they are only required to be confirmed afterwards.

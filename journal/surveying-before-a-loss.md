@@ -58,3 +58,5 @@ nearest ones, and the directory's servers are better relays because they carry o
 
 A review found no fault in this rule, and the commit changed no existing test. The majority is that of the roster in the asker's mirror, so a server
 whose mirror is old, and that is cut off together with a majority of that old roster, still passes the check.
+
+An independent review found that `06f7591` only adds scenarios and changes no limit. Each one requires an explicit refusal with its reason, and then a confirmed edit on the board.

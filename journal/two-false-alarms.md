@@ -33,3 +33,11 @@ It now remembers which incarnation learned of the loss, and lets a later one fin
 the later incarnation delivers a view of the new era, which shows that its log is not the lost one. The seed passes on that commit with the fix.
 
 Excusing every server that was ever declared lost would have been simpler, but would hide the erasure of a good log. `InstalledRostersTest` has the seed's history, and four similar ones that must still be caught.
+
+## What a review found
+
+An independent reading found both changes sound. A damaged disk now counts as old wherever it did before the damage, which is the documented assumption, and the fault
+still draws the same random numbers. The excuse for an erasure needs a loss that the existing rule had already accepted, and a later incarnation.
+
+One gap remains. The excuse ends at a flush or at a view of the new era, and not when the erasure is synced. In between, a restarted replica could erase its new log
+unnoticed, but that replica has neither been flushed nor delivered a view of the new era. The review did not run the two seeds again.

@@ -24,6 +24,7 @@ class CollapseTest {
   void boardsThatAreAllRequestedAtOnceAreSoonCreated() {
     List<Sample> samples = run("--scene boards --servers 30 --seed-cost 3 --seconds 20");
 
+    assertThat(samples).anyMatch(sample -> sample.done() > 0);
     assertThat(last(samples).waiting()).isZero();
   }
 
@@ -34,6 +35,8 @@ class CollapseTest {
 
     Sample last = last(samples);
     assertThat(last.waiting()).isLessThan(500);
+    assertThat(last.latencies().onQuietBoards()).isNotEmpty();
+    assertThat(last.latencies().onBusyBoards()).hasSizeGreaterThan(3_600);
     assertThat(Sample.percentileMillis(last.latencies().onQuietBoards(), 99)).isLessThan(150);
     assertThat(Sample.percentileMillis(last.latencies().onBusyBoards(), 99)).isLessThan(250);
     assertThat(last.datagramsPerEdit()).isLessThan(6);
@@ -47,7 +50,7 @@ class CollapseTest {
             "--scene heal --servers 9 --pipelined --load 0.3 --cost 1.7 --idle-boards 150"
                 + " --fault-seconds 20 --seconds 8 --every 4");
 
-    assertThat(samples).allMatch(sample -> sample.longestMillis() < 3_000);
+    assertThat(samples).allMatch(sample -> sample.done() > 0 && sample.longestMillis() < 3_000);
     assertThat(last(samples).waiting()).isLessThan(100);
   }
 
