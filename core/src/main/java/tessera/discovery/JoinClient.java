@@ -21,15 +21,23 @@ final class JoinClient {
   private static final long MAX_WAIT_NANOS = SECONDS.toNanos(8);
   private static final long POLL_NANOS = MILLISECONDS.toNanos(50);
 
+  /**
+   * The wait for an answer if the previous one came within {@link #POLL_NANOS}. Silence then means
+   * a dead seed rather than a busy one, and the failure detector would take as long to suspect it.
+   */
+  private static final long FAILOVER_NANOS = MILLISECONDS.toNanos(375);
+
   private final ServerId self;
   private final SeedList seeds;
   private final Router router;
+  private final Clock clock;
   private final Clock.Timer timer;
   private final Backoff backoff;
   private final BiConsumer<ServerId, Answer> admitted;
   private Runnable withdraw = () -> {};
   private int turn;
   private boolean isAsking;
+  private boolean wasAnswerPrompt;
 
   JoinClient(
       ServerId self,
@@ -42,6 +50,7 @@ final class JoinClient {
     this.seeds = seeds;
     this.router = router;
     this.admitted = admitted;
+    this.clock = clock;
     this.timer = clock.timer(this::askNext);
     this.backoff = new Backoff(MIN_WAIT_NANOS, MAX_WAIT_NANOS, random);
     this.turn = random.nextInt(1 << 16);
@@ -62,17 +71,19 @@ final class JoinClient {
       timer.setAfter(POLL_NANOS);
       return;
     }
-    timer.setAfter(backoff.next());
+    timer.setAfter(wasAnswerPrompt ? FAILOVER_NANOS : backoff.next());
+    wasAnswerPrompt = false;
+    long askedNanos = clock.nanos();
     ServerId seed = answered.get(Math.floorMod(turn++, answered.size()));
     withdraw =
         router.ask(
             seed,
             new Request.Referral(
                 new Command.Join(self, seeds.ownZone()), NANOSECONDS.toMillis(MAX_WAIT_NANOS)),
-            answer -> onAnswer(seed, answer));
+            answer -> onAnswer(seed, answer, clock.nanos() - askedNanos));
   }
 
-  private void onAnswer(ServerId seed, Answer answer) {
+  private void onAnswer(ServerId seed, Answer answer, long tookNanos) {
     if (answer instanceof Report.Sites || answer instanceof Answer.Reached) {
       timer.cancel();
       isAsking = false;
@@ -80,6 +91,7 @@ final class JoinClient {
     } else if (answer instanceof Answer.Refused refused
         && refused.reason() == Answer.Refused.Reason.OVERLOADED) {
       backoff.reset();
+      wasAnswerPrompt = tookNanos < POLL_NANOS;
       timer.setAfter(Math.max(POLL_NANOS, MILLISECONDS.toNanos(refused.retryAfterMillis())));
     }
   }
