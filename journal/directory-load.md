@@ -42,7 +42,9 @@ The figures for `join` after the change include a trial backoff of hellos and li
 detector, 800 servers were again ready within 5 s of `init` (930 in at most), and 200 servers made 5,000 boards within 10 s (1,070 in at most).
 
 `LargeCutTest` failed on one seed of 200 after the change, and on none of about 190 before it. The test reads once, straight after 9 MB of writes, and the read was refused as overloaded
-while a follower lagged. We did not find a link to this change, and left the test as it is.
+while a follower lagged. It still fails on seed 122, and the cause is not in this change. The simulator's log segments have 128 KiB, so a large edit can
+outrun the creation of spare segments for a moment. A heartbeat that is composed in that moment reports a disk without room, and the peers believe it until the next heartbeat.
+When two members have done so, all three refuse the read's fence. This is not fixed.
 
 ## Options and wrong guesses
 
@@ -54,6 +56,11 @@ while a follower lagged. We did not find a link to this change, and left the tes
 - We expected that asking less would be enough for `join`. With seeds four times slower, it was not: hellos that never backed off beyond
   200 ms kept the seeds full. The backoff for silent peers is needed as well.
 - A seed first gave out times up to 30 s ahead. Servers do not spread evenly over the seeds, so 800 took 20 s to join, and not 5 s.
+- A joining server first waited up to a second for the seed that it asked, so a dead seed delayed it twice as long as before (`QuorumLossRecoveryTest`, seed 6).
+  After a prompt answer, the next wait is now the 375 ms in which a monitored seed would be suspected. Using that wait always doubled what slow seeds dropped in the first 15 s of
+  `join` with 200 servers and `--seed-cost 4`. With or without either change, that scene now has no server ready after 30 s (seeds 1 and 2), so its figure above no longer holds.
+- Which member of the directory monitors which root varies from run to run. A member that was cut off from two of its roots refused to delete their board, although the board
+  had a majority (`DeletionTest`, about one seed in eight). It now counts its own suspicions only if a read barrier on the board fails.
 - A joining server first always began with an excerpt. In a small fleet it then lacked the whole directory for a moment, which a scenario noticed.
 
 ## What still grows with the fleet

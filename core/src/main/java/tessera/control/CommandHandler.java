@@ -129,9 +129,7 @@ public final class CommandHandler {
       } else if (command instanceof Command.Resize resize) {
         resize(resize);
       } else if (command instanceof Command.Delete delete) {
-        change(
-            new DirectoryChange.Delete(delete.board(), downReporter.serversDown()),
-            () -> awaitEnd(delete));
+        delete(delete);
       } else if (command instanceof Command.Vouch vouch) {
         rescue(
             vouch.board(),
@@ -163,6 +161,25 @@ public final class CommandHandler {
           () ->
               finish(
                   new Report.Accepted(resize.board() + " is to have " + replicas + " replicas")));
+    }
+
+    /**
+     * Deletion needs a majority of the board. The members that this server suspects may be cut off
+     * from it alone, so its suspicions count only if the board cannot prove a majority.
+     */
+    private void delete(Command.Delete delete) {
+      Consumer<List<ServerId>> submit =
+          down -> change(new DirectoryChange.Delete(delete.board(), down), () -> awaitEnd(delete));
+      BoardEntry board = mirror.directory().board(delete.board());
+      List<ServerId> suspected = downReporter.serversDown();
+      if (board == null || suspected.stream().noneMatch(board.roster()::contains)) {
+        submit.accept(suspected);
+      } else {
+        fleetSurvey.checkMajority(
+            board,
+            surveyMillis(1, 3),
+            hasMajority -> submit.accept(hasMajority ? List.of() : downReporter.serversDown()));
+      }
     }
 
     private void awaitEnd(Command.Delete delete) {

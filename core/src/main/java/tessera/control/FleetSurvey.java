@@ -13,7 +13,9 @@ import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Command.Survey.Subject;
 import tessera.api.Report;
+import tessera.api.Request;
 import tessera.base.ServerId;
+import tessera.directory.BoardEntry;
 import tessera.discovery.AddressDistributor;
 import tessera.group.api.Roster;
 import tessera.routing.Route;
@@ -101,6 +103,15 @@ public final class FleetSurvey {
   void call(List<ServerId> servers, Command command, long deadlineNanos, Consumer<Answer> answer) {
     var route = new Route("the server", ServerRequestHandler.GROUP, new Roster(servers));
     router.submit(route, command, deadlineNanos, reply -> answer.accept(reply.answer()));
+  }
+
+  /** Reports whether the board completes a read barrier within the timeout. */
+  void checkMajority(BoardEntry board, long timeoutMillis, Consumer<Boolean> hasMajority) {
+    router.submit(
+        new Route(board.name(), board.group(), board.roster()),
+        new Request.Barrier(board.name()),
+        deadlines.nanos() + MILLISECONDS.toNanos(timeoutMillis),
+        reply -> hasMajority.accept(reply.answer() instanceof Answer.Reached));
   }
 
   private final class PendingSurvey {
