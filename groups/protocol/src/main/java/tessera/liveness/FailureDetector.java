@@ -36,12 +36,6 @@ public final class FailureDetector implements Liveness {
 
   private static final long TICK_NANOS = MILLISECONDS.toNanos(50);
 
-  /**
-   * The tick interval while a heartbeat is overdue. About seven probes in a row must then fail to
-   * cause a suspicion.
-   */
-  private static final long PROBING_TICK_NANOS = TICK_NANOS / 2;
-
   private static final long DISK_STALL_NANOS = SECONDS.toNanos(1);
 
   private final ServerId self;
@@ -222,7 +216,7 @@ public final class FailureDetector implements Liveness {
     if (selfChanged) {
       changed.add(self);
     }
-    boolean probing = false;
+    long nextTickNanos = TICK_NANOS;
     for (HeartbeatMonitor neighbour : monitored.values()) {
       if (judge(neighbour)) {
         changed.add(neighbour.server());
@@ -232,9 +226,9 @@ public final class FailureDetector implements Liveness {
       } else {
         links.offerSignal(neighbour.server());
       }
-      probing |= neighbour.isInQuestion(nowNanos);
+      nextTickNanos = Math.min(nextTickNanos, neighbour.probeGapNanos(nowNanos));
     }
-    tickAfter(probing ? PROBING_TICK_NANOS : TICK_NANOS);
+    tickAfter(nextTickNanos);
     // Listeners run last, so that they see all of this tick's verdicts and may safely call monitor
     // and release.
     changed.forEach(this::announce);

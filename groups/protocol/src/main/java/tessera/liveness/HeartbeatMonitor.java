@@ -37,6 +37,9 @@ final class HeartbeatMonitor {
    */
   private static final int MAX_PROBES = 10;
 
+  private static final long MIN_PROBE_GAP_NANOS = MILLISECONDS.toNanos(5);
+  private static final long MAX_PROBE_GAP_NANOS = MILLISECONDS.toNanos(25);
+
   static final long SUSPECT_AFTER_NANOS = MILLISECONDS.toNanos(375);
 
   /** How long a neighbour may report that it does not hear us, although we answer its probes. */
@@ -226,8 +229,25 @@ final class HeartbeatMonitor {
     return isMonitored() ? heartbeat.kind() == Kind.PROBE : heartbeat.kind() != Kind.ANSWER;
   }
 
+  /**
+   * Returns how soon the next probe is due, or {@link Clock#NEVER}. The probes for a punctual
+   * neighbour are spread over what is left of its shorter timeout, so that it gets all of them
+   * however late the first tick noticed its silence.
+   */
+  long probeGapNanos(long nowNanos) {
+    if (!isInQuestion(nowNanos)) {
+      return Clock.NEVER;
+    }
+    if (!isPunctual()) {
+      return MAX_PROBE_GAP_NANOS;
+    }
+    long leftNanos = flapDamper.extend(PUNCTUAL_SILENCE_NANOS, nowNanos) - silenceNanos(nowNanos);
+    long gapNanos = leftNanos / (MAX_PROBES - probes) + 1;
+    return Math.max(MIN_PROBE_GAP_NANOS, Math.min(gapNanos, MAX_PROBE_GAP_NANOS));
+  }
+
   /** Returns whether the next few heartbeats will decide the verdict. */
-  boolean isInQuestion(long nowNanos) {
+  private boolean isInQuestion(long nowNanos) {
     Verdict verdict = flapDamper.verdict();
     return (verdict == Verdict.ALIVE || verdict == Verdict.UNKNOWN)
         && lacksEvidence(nowNanos)

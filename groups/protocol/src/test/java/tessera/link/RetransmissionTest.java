@@ -26,6 +26,7 @@ final class RetransmissionTest {
     b.received.clear();
   }
 
+  /** A new link counts as lossy, so it asks for prompt acks and can probe early. */
   @Test
   void aLostTailIsProbedFor() {
     network.loss = 1;
@@ -35,6 +36,27 @@ final class RetransmissionTest {
 
     network.runUntil(() -> b.received.size() == 1, 7);
     assertThat(a.metric("resent_bytes_total")).isEqualTo(200);
+  }
+
+  @Test
+  void theFirstLostTailOnACleanLinkWaitsForALazyAckAndTheNextDoesNot() {
+    for (int i = 0; i < 100; i++) {
+      a.send(b, 0, new byte[1]);
+      network.runMillis(100);
+    }
+
+    assertThat(millisToRepairALostTail()).isBetween(50.0, 53.0);
+    network.runMillis(100);
+    assertThat(millisToRepairALostTail()).isLessThanOrEqualTo(7);
+  }
+
+  private double millisToRepairALostTail() {
+    b.received.clear();
+    network.loss = 1;
+    a.send(b, 1, new byte[200]);
+    network.runMillis(0);
+    network.loss = 0;
+    return network.runUntil(() -> b.received.size() == 1, 1_000);
   }
 
   @Test

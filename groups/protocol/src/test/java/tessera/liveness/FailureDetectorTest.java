@@ -195,6 +195,17 @@ final class FailureDetectorTest {
   }
 
   @Test
+  void aBusyServerIsNotSuspectedWhenEightAnswersInARowAreLost() {
+    monitorEachOther();
+    converse(1_000);
+    int[] answers = {0};
+    network.blocked = datagram -> datagram.isFrom(b.server) && answers[0]++ < 8;
+    network.runMillis(1_000);
+
+    assertThat(a.verdictsOn(b)).isEmpty();
+  }
+
+  @Test
   void trafficThatComesAndGoesThroughFivePercentLossRaisesNoSuspicion() {
     monitorEachOther();
     network.loss = 0.05;
