@@ -226,3 +226,4 @@ system as it is now, and explains its terms.
 - [Making the load generator cheaper](generator-speed.md). What an edit costs the generator, and why it ran late.
 - [Measuring many phases of one run on a fleet](fleet-runs.md). Three distortions in the generator, and a log from which
   phases are cut afterwards.
+- [Probes under packet loss](probes-under-loss.md). Why a busy neighbour was suspected at 5% loss, and why a link stalled at 30%.

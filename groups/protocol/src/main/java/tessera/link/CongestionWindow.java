@@ -70,7 +70,11 @@ final class CongestionWindow {
 
   /** Returns whether the window is full, or the datagrams that it admits are being lost. */
   boolean isCongested() {
-    return !hasRoom() || (inFlightBytes > 0 && lossRate >= HEAVY_LOSS_RATE);
+    return !hasRoom() || (inFlightBytes > 0 && isLossHeavy());
+  }
+
+  boolean isLossHeavy() {
+    return lossRate >= HEAVY_LOSS_RATE;
   }
 
   boolean hasLostRecently() {

@@ -30,6 +30,12 @@ final class LossDetector {
    */
   private static final int PROBES_BEFORE_BACKOFF = 4;
 
+  /**
+   * On a link that is known to lose much, an unanswered probe says little about the peer, so the
+   * timeout doubles only after this many probes.
+   */
+  private static final int PROBES_PER_DOUBLING_IN_HEAVY_LOSS = 3;
+
   /** Enough doublings to take any timeout to its cap. */
   private static final int MAX_DOUBLINGS = 9;
 
@@ -149,7 +155,7 @@ final class LossDetector {
         probes < PROBES_WITH_FRAMES && window.gapNanos() == 0
             ? inFlight.getFirst().frames()
             : List.of();
-    probes = Math.min(probes + 1, PROBES_BEFORE_BACKOFF + MAX_DOUBLINGS);
+    probes = Math.min(probes + 1, PROBES_BEFORE_BACKOFF + MAX_DOUBLINGS * probesPerDoubling());
     lastSentNanos = nowNanos;
     return frames;
   }
@@ -178,8 +184,12 @@ final class LossDetector {
     return oldest.sentNanos() + (farBehind ? 0 : rtt.lossDelayNanos());
   }
 
+  private int probesPerDoubling() {
+    return window.isLossHeavy() ? PROBES_PER_DOUBLING_IN_HEAVY_LOSS : 1;
+  }
+
   private long probeDueNanos() {
-    int doublings = Math.max(0, probes - PROBES_BEFORE_BACKOFF);
+    int doublings = Math.max(0, probes - PROBES_BEFORE_BACKOFF) / probesPerDoubling();
     return inFlight.isEmpty()
         ? Clock.NEVER
         : lastSentNanos + rtt.probeTimeoutNanos(ackDelayNanos + 2 * window.gapNanos(), doublings);
