@@ -198,6 +198,7 @@ final class FailureDetectorTest {
   void aBusyServerIsNotSuspectedWhenEightAnswersInARowAreLost() {
     monitorEachOther();
     converse(1_000);
+    network.runMillis(60); // The last acks arrive, so that only heartbeats follow.
     int[] answers = {0};
     network.blocked = datagram -> datagram.isFrom(b.server) && answers[0]++ < 8;
     network.runMillis(1_000);
