@@ -74,6 +74,8 @@ system as it is now, and explains its terms.
 - [Changing which servers hold a board](roster-changes.md). One server at a time, and the traps on the way.
 - [Model checking roster changes with Spin](roster-model.md). Two counterexamples to the first assumption about disks.
 - [Random roster changes in the simulator](random-roster-changes.md). Six bugs, and a fix that Spin refuted.
+- [Two entries that a member waited for in vain](unsent-and-unreadable-entries.md). One was never sent to a lazy follower, and
+  the only copy of the other was damaged.
 - [Three permanent stalls that random seeds found](three-permanent-stalls.md). A newcomer with a stalled disk, and two
   mirrors that could not find the directory.
 - [Surveying every replica before a loss is accepted](surveying-before-a-loss.md). Seed 80823, and why `accept-loss`

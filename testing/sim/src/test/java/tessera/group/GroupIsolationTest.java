@@ -96,6 +96,28 @@ final class GroupIsolationTest extends GroupScenario {
   @Test
   void aServerThatCannotReadAStowedEntryBackStopsAndRecoversLikeAnyDamagedOne() {
     beginWithASpilledEdit();
+    damageTheSpilledEdit();
+
+    network.repair(D, E);
+    network.repair(D, F);
+    fleet.runFor(AGES);
+    recover();
+
+    assertThat(board.on(D).replica().copy().incarnation()).isEqualTo(2);
+  }
+
+  @Test
+  void aViewChangeDoesNotWaitForeverForASpilledEntryWhoseOnlyCopyIsDamaged() {
+    beginWithASpilledEdit();
+    damageTheSpilledEdit();
+
+    fleet.restart(E, F);
+    recover();
+
+    assertThat(board.on(D).replica().copy().incarnation()).isEqualTo(2);
+  }
+
+  private void damageTheSpilledEdit() {
     var disk = fleet.server(D).disk();
     for (long segment : disk.segments()) {
       int offset =
@@ -104,13 +126,6 @@ final class GroupIsolationTest extends GroupScenario {
         disk.flipBit(segment, offset);
       }
     }
-
-    network.repair(D, E);
-    network.repair(D, F);
-    fleet.runFor(AGES);
-    recover();
-
-    assertThat(board.on(D).replica().copy().incarnation()).isEqualTo(2);
   }
 
   private void cutOffEAndF() {

@@ -9,6 +9,7 @@ import tessera.base.Encoder;
  * order.
  *
  * @param synced the member's acknowledgement: every entry up to this position is on its disk
+ * @param safe the position up to which entries are safe, and can be fetched from this member
  * @param wanted the position up to which it wants to be told at once when entries become safe
  * @param digest the hash of its application's state at {@code delivered}
  */

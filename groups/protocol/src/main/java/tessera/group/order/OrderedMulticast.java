@@ -66,7 +66,9 @@ public final class OrderedMulticast {
 
   public void onProgress(int memberIndex, MemberProgress progress) {
     stability.onProgress(memberIndex, progress);
-    onHeld(memberIndex, Math.max(progress.synced(), progress.delivered()));
+    // The safe position may be the only sign of an entry that the sequencer never sent here.
+    onHeld(
+        memberIndex, Math.max(progress.safe(), Math.max(progress.synced(), progress.delivered())));
     divergenceDetector.onPeerDigest(progress.delivered(), progress.digest());
   }
 

@@ -169,13 +169,14 @@ public final class StabilityTracker implements ProgressBatcher.Reporter {
       long synced = ackFor(memberIndex);
       raise(memberIndex, TOLD_SYNCED, synced);
       long wanted = get(viewMembers.own(), WANTED);
-      raise(memberIndex, TOLD_SAFE, safe);
+      long safeAndHeld = Math.min(safe, groupLog.last());
+      raise(memberIndex, TOLD_SAFE, safeAndHeld);
       raise(memberIndex, TOLD_WANTED, wanted);
       new MemberProgress(
               group,
               viewMembers.viewNumber(),
               synced,
-              safe,
+              safeAndHeld,
               wanted,
               divergenceDetector.comparablePosition(),
               divergenceDetector.deliveredDigest())

@@ -233,16 +233,21 @@ public final class GroupLog {
 
   /**
    * Passes consecutive entries starting at {@code from} to the callback, or an empty list if the
-   * first cannot be read.
+   * first cannot be read. If that entry is spilled, the server stops instead: no snapshot covers
+   * it, and a view change may be waiting for this only copy.
    */
   public void read(long from, long through, int maxBytes, Consumer<List<LogEntry>> done) {
     if (from < entries.first() || (from <= through && hasSpilledAfter(from - 1))) {
+      boolean wasSpilled = spilled.has(from);
       ledger.read(
           from,
           maxBytes,
-          records ->
-              done.accept(
-                  records.stream().limit(through - from + 1).map(GroupLog::entryOf).toList()));
+          records -> {
+            if (wasSpilled && spilled.has(from)) {
+              SpilledEntries.requireReadable(records);
+            }
+            done.accept(records.stream().limit(through - from + 1).map(GroupLog::entryOf).toList());
+          });
       return;
     }
     var run = new ArrayList<LogEntry>();

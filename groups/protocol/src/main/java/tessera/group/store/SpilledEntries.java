@@ -84,13 +84,18 @@ final class SpilledEntries {
     last = Math.min(last, position - 1);
   }
 
-  private void restore(List<byte[]> records, long through) {
+  /** Stops the server if the read of a spilled entry returned nothing. */
+  static void requireReadable(List<byte[]> records) {
     if (records.isEmpty()) {
       // The entry may have been acknowledged. Only recovery can retract that, by starting a new
       // incarnation.
       throw new UnreadableLogException(
           "the disk has damaged an entry that is not in memory; start the server again to mend it");
     }
+  }
+
+  private void restore(List<byte[]> records, long through) {
+    requireReadable(records);
     for (int i = 0; i < records.size() && first <= through; i++, first++) {
       replace(LogEntry.read(new Decoder(records.get(i))));
     }
