@@ -21,3 +21,9 @@ long stalls likely. While the loss rate is 15% or more, the timeout now doubles 
 
 `aLostTailIsProbedFor` sees a repair within 7 ms only because a new link counts as lossy. On a clean link the sender must first wait for a lazy ack, so the repair takes
 about 52 ms. `theFirstLostTailOnACleanLinkWaitsForALazyAckAndTheNextDoesNot` states that bound.
+
+## What a review found
+
+`aBusyServerIsNotSuspectedWhenEightAnswersInARowAreLost` passed with the fix reverted, because its traffic stopped at a lucky point in the tick.
+It now tries ten such points. All pass with the fix, and six fail without it. The wait of 60 ms that `8494e78` added makes it stricter: without that wait none fails.
+The change to `RetransmissionTest` only adds a case.

@@ -34,3 +34,5 @@ B fetches the entry at 2.79 s, and A stops at 1.72 s. These scenarios fail witho
 
 - `UnsentEntryTest.aFollowerThatIsToldOnlyThatTheLastEditIsSafeFetchesIt`
 - `GroupIsolationTest.aViewChangeDoesNotWaitForeverForASpilledEntryWhoseOnlyCopyIsDamaged`
+
+An independent reading found that the tests only add cases. The existing scenario in `GroupIsolationTest` keeps its steps and its assertion.

@@ -10,6 +10,8 @@ import static tessera.liveness.Liveness.Verdict.UNKNOWN;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.base.ServerId;
 import tessera.link.TestNetwork;
 import tessera.link.TestServer;
@@ -194,10 +196,12 @@ final class FailureDetectorTest {
     assertThat(network.runUntil(() -> a.verdict(b) == SUSPECTED, 226)).isGreaterThan(150);
   }
 
-  @Test
-  void aBusyServerIsNotSuspectedWhenEightAnswersInARowAreLost() {
+  /** The number of probes that fit depends on when in a tick the traffic stops. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10, 20, 30, 40, 50, 60, 70, 80, 90})
+  void aBusyServerIsNotSuspectedWhenEightAnswersInARowAreLost(int phaseMillis) {
     monitorEachOther();
-    converse(1_000);
+    converse(1_000 + phaseMillis);
     network.runMillis(60); // The last acks arrive, so that only heartbeats follow.
     int[] answers = {0};
     network.blocked = datagram -> datagram.isFrom(b.server) && answers[0]++ < 8;
