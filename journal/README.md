@@ -213,6 +213,7 @@ system as it is now, and explains its terms.
 - [Which `unknown` a minority may answer](former-rosters-in-a-minority.md). Seed 97365, where the checker was wrong.
 - [Checking an accepted loss that is real](checking-real-losses.md). What the checkers forgive after `accept-loss`, and
   what they do not.
+- [A leftover restart revived a server that had to stay dead](leftover-restart.md). Why seed 3078447 found a dead server in the directory.
 - [Two seeds that blamed the system wrongly](two-false-alarms.md). A second old disk, and an erasure that a crash
   interrupted.
 - [Checking real servers from their clients' records](promise-checker.md). The design of `torture`, and the results of

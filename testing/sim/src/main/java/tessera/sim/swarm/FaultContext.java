@@ -140,6 +140,8 @@ final class FaultContext {
     callOffFaults(Long.MAX_VALUE / 2);
     fleet.heal();
     Terminations.awaitExits(fleet);
+    // Each exit has scheduled a restart, which would revive a server that a later check kills.
+    callOffFaults(Long.MAX_VALUE / 2);
     fleet.heal();
   }
 
