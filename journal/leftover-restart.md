@@ -22,3 +22,5 @@ Both guesses were wrong. The trace shows that the system replaced B in time, and
 because a server that they kill can no longer come back to help. Excusing a running server in the check was rejected, because the check would then have tested nothing in such a run.
 
 With this change on f9857a1, the seed's trace is identical up to 58.13 s, B stays dead, and the seed passes. `TerminationsTest` fails without the change.
+
+An independent reading found the change sound. It acts only after the faults have ended, every server is still brought back, and no check or limit changed.
