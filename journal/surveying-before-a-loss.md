@@ -60,3 +60,19 @@ A review found no fault in this rule, and the commit changed no existing test. T
 whose mirror is old, and that is cut off together with a majority of that old roster, still passes the check.
 
 An independent review found that `06f7591` only adds scenarios and changes no limit. Each one requires an explicit refusal with its reason, and then a confirmed edit on the board.
+
+
+## A relay that the mirror did not list
+
+In seed 4060209, at `d87a5d7`, a working board was forced onto one stale copy. A was cut off from B, C and D, and E registered after that.
+E reached every server, and had a session with A because A is a seed. But A surveyed only the servers in its mirror, so it found no relay,
+and took itself for the sole survivor. The first guess, a relay that suspects a server itself, was wrong: no relay was asked.
+
+The second survey now also asks every server that has a session with the asker and is missing from its mirror. Such a server can report a copy
+and can relay. It does not block the command by being silent, because a session outlives a server that died before it registered.
+
+The other option was to require a majority of the directory for every loss, as for a deletion. It was not built, because `accept-loss` is documented
+to need no directory, and `SetAsideTest` requires a sole survivor to accept one.
+
+One case remains. If the new server has never contacted the asker, the asker sees exactly what a sole survivor sees, and accepts the loss.
+The random fault `MistakenLoss` counts such a server as a relay, so it could still report that case.

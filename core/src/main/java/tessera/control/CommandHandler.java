@@ -318,13 +318,14 @@ public final class CommandHandler {
               .map(board -> new Subject(board.group().number(), board.roster().epoch()))
               .distinct()
               .toList();
+      List<ServerId> servers = fleetSurvey.withUnlistedPeers(first.servers());
       fleetSurvey.gather(
-          first.servers(),
+          servers,
           subjects,
           surveyMillis(1, 2),
           direct ->
               relay(
-                  first.servers(),
+                  servers,
                   subjects,
                   direct,
                   relayed -> then.accept(first.examined(suspects, relayed, mirror))));

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Command.Survey.Subject;
@@ -87,6 +88,14 @@ public final class FleetSurvey {
       relays.forEach(relay -> pending.relay(relay, () -> failed.add(relay)));
     }
     pending.endShare();
+  }
+
+  /**
+   * Adds the servers that are in contact with this one, but are missing from its mirror. A server
+   * that is cut off from the directory does not see them register, and may reach nobody else.
+   */
+  List<ServerId> withUnlistedPeers(List<ServerId> servers) {
+    return Stream.concat(servers.stream(), addresses.unlistedPeers().stream()).distinct().toList();
   }
 
   /** Whether replicas may have been left out, so that a missing one proves nothing. */

@@ -24,6 +24,11 @@ public record AddressDistributor(DirectoryMirror mirror, DatagramLinks links) {
         .toList();
   }
 
+  /** Returns the servers that have a session with this one, but are missing from its mirror. */
+  public List<ServerId> unlistedPeers() {
+    return links.peers().stream().filter(id -> mirror.directory().position(id) == null).toList();
+  }
+
   /**
    * Learns an address from another server, unless the mirror has one. The mirror wins because it is
    * kept up to date.

@@ -78,6 +78,13 @@ public final class DatagramLinks implements Links {
     return linkTable.incarnationOf(peer);
   }
 
+  /**
+   * Returns the servers with which there is a session, even a dormant one, in order of their names.
+   */
+  public List<ServerId> peers() {
+    return linkTable.peers().filter(peer -> sessionWith(peer) != null).sorted().toList();
+  }
+
   /** Sends a signal in this turn. If there is no session, makes one attempt to open one instead. */
   public void sendSignal(ServerId peer) {
     linkTable.linkTo(peer).sendSignal();

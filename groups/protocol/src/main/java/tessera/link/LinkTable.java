@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Address;
@@ -139,6 +140,11 @@ final class LinkTable {
 
   Iterable<Link> all() {
     return byName.values();
+  }
+
+  /** Returns every peer's name, without resuming the dormant links. */
+  Stream<ServerId> peers() {
+    return Stream.concat(byName.keySet().stream(), dormantByName.keySet().stream());
   }
 
   boolean isFull() {

@@ -116,6 +116,22 @@ class QuorumLossSurveyTest extends FleetScenario {
     assertRefused(order, board, "only [B, C] can reach");
   }
 
+  /** Seed 4060209. A has a copy, and reaches only a server that its mirror does not list. */
+  @Test
+  void aWorkingBoardIsNotGivenUpThroughAServerWhoseOnlyRelayJoinedAfterItWasCutOff() {
+    begin(4, 4);
+    var board = fleet.createBoard("north", A, B, D);
+    confirm(board, D);
+    fleet.settle();
+    cutFromA(B, C, D);
+    var newcomer = fleet.addServer();
+    fleet.runUntil(() -> newcomer.service().isReady());
+    fleet.runFor(NOTICED);
+
+    assertTurnedDown(loss("north", B, C, D), A, NOT_POSSIBLE, "has a majority");
+    confirm(board, D);
+  }
+
   private SimulatedBoard beginWithBoard(int servers) {
     begin(6, servers);
     var board = fleet.createBoard("north", D, E, F);
