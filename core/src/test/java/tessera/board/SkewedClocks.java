@@ -57,6 +57,11 @@ final class SkewedClocks implements Liveness {
   }
 
   @Override
+  public boolean isDistant(ServerId server) {
+    return false;
+  }
+
+  @Override
   public boolean isOverdue(ServerId server) {
     return false;
   }

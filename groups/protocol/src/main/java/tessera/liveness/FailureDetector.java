@@ -144,6 +144,12 @@ public final class FailureDetector implements Liveness {
   }
 
   @Override
+  public boolean isDistant(ServerId server) {
+    HeartbeatMonitor neighbour = known.get(server);
+    return neighbour != null && neighbour.isDistant();
+  }
+
+  @Override
   public void announceLoad(long load) {
     ownLoad = load;
   }

@@ -81,6 +81,7 @@ final class HeartbeatMonitor {
   /** Whether two-way contact has been proven since the last session or failure. */
   private boolean hasEvidence;
 
+  private boolean isDistant;
   private boolean hadSession;
   private @Nullable Heartbeat latest;
   private long latestNanos;
@@ -223,6 +224,7 @@ final class HeartbeatMonitor {
     if (heartbeat.echoNanos() != Heartbeat.NO_STAMP) {
       // An echo that has waited in our own socket says nothing about the neighbour's delay.
       long ageNanos = listening.isBacklogged() ? 0 : Math.max(0, nowNanos - heartbeat.echoNanos());
+      isDistant = ageNanos >= SUSPECT_AFTER_NANOS;
       hasEvidence |= heartbeat.hearsYou() && ageNanos < MAX_ECHO_NANOS / 2;
       echoedAt = hasEvidence ? Math.max(echoedAt, nowAt - ageNanos) : echoedAt;
     }
@@ -276,6 +278,10 @@ final class HeartbeatMonitor {
   /** Unlike the timeouts, this counts the time for which this server was itself paused. */
   boolean isOverdue(long nowNanos) {
     return latest == null || nowNanos - heardNanos > OVERDUE_NANOS;
+  }
+
+  boolean isDistant() {
+    return isDistant;
   }
 
   boolean isLate(long nowNanos) {

@@ -58,6 +58,12 @@ public interface Liveness {
    */
   boolean isOverdue(ServerId server);
 
+  /**
+   * Returns whether the latest heartbeat's round trip to the server took longer than the suspicion
+   * timeout. Either end may be the cause, and listeners are not told.
+   */
+  boolean isDistant(ServerId server);
+
   /** Sets the load that this server's heartbeats report, which neighbours use to balance work. */
   void announceLoad(long load);
 

@@ -62,6 +62,21 @@ final class BalancingTest {
     assertThat(sequencersOf(boards)).contains(C).doesNotContain(B);
   }
 
+  /** C cannot reach B, so as a sequencer it would wait for the slow link on every edit. */
+  @Test
+  void aBusyTokenGoesToNoServerBehindASlowLink() {
+    List<SimulatedBoard> boards = boardsAtHomeOnA(3);
+    fleet.network().cutOneWay(C, B);
+    fleet.network().delay(C, A, ofMillis(677).toNanos());
+    fleet.runFor(Duration.ofSeconds(12)); // C becomes steady again.
+
+    for (int second = 0; second < 6; second++) {
+      editFor(Duration.ofSeconds(1), boards);
+      assertThat(sequencersOf(boards)).doesNotContain(C);
+    }
+    assertThat(sequencersOf(boards)).contains(A, B);
+  }
+
   private List<SimulatedBoard> boardsAtHomeOnA(int count) {
     List<SimulatedBoard> boards =
         IntStream.range(0, count).mapToObj(i -> fleet.createBoard("board-" + i, A, B, C)).toList();

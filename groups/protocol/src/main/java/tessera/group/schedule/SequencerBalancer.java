@@ -147,6 +147,8 @@ public final class SequencerBalancer {
     token.isListed = false;
     long weight = token.entries * WINDOWS_PER_SECOND;
     token.tokenLoad.onBusy().stream()
+        // A server behind a slow link looks idle, but would order far less than this one does.
+        .filter(taker -> !liveness.isDistant(taker))
         .min(
             Comparator.<ServerId, Boolean>comparing(this::isReserved)
                 .thenComparingLong(this::loadOf))
