@@ -35,7 +35,7 @@ final class AdmissionFixture {
   int capacity;
 
   private final List<Subject> subjects = new ArrayList<>();
-  private final Map<Request.Edit, Runnable> onStart = new IdentityHashMap<>();
+  private final IdentityHashMap<Request.Edit, Runnable> onStart = new IdentityHashMap<>();
   private final Queue<Consumer<Reply>> withReplicas = new ArrayDeque<>();
 
   AdmissionFixture(int capacity) {
