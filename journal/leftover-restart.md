@@ -24,3 +24,5 @@ because a server that they kill can no longer come back to help. Excusing a runn
 With this change on f9857a1, the seed's trace is identical up to 58.13 s, B stays dead, and the seed passes. `TerminationsTest` fails without the change.
 
 An independent reading found the change sound. It acts only after the faults have ended, every server is still brought back, and no check or limit changed.
+
+A reviewer who did not write the change found it as strict as before: it acts only after the faults have ended and `awaitExits` has checked every exit, the `heal` that follows starts each server whose restart it cancels, and `TerminationsTest` failed without the line and passed with it.

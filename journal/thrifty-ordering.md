@@ -60,6 +60,8 @@ each such watcher costs one prompt datagram for each edit, and a watcher on the 
   It was added after the table was measured, and costs 0.1 datagrams for each edit.
 - **A lazy batch stays in memory until it is sent,** even for a slow member or when memory is short. The first version dropped it on delivery, so such a member
   had to fetch every entry. `StateTransferTest.aDistantJoinerCatchesUpThoughALongTailGrowsWhileItsSnapshotIsOnItsWay` showed this as one snapshot after another.
+  The batch was at first bounded only by its 128 entries, so large messages were also kept for a member with a narrow link, and `SlowServerTest.nothingIsKeptInMemoryForIt`
+  found 133,980 bytes on seed 56. A message over 1 KiB is never sent lazily, so nothing is now kept for a slow member that still waits for one. The test passes on seeds 1 to 200.
 
 ## Wrong guesses
 

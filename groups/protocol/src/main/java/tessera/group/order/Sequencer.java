@@ -32,6 +32,7 @@ final class Sequencer {
 
   private final long[] announced;
   private long orderedThrough;
+  private long lastBulkyPosition;
 
   Sequencer(ViewMembers viewMembers, GroupLog groupLog, ThriftyQuorum quorum, int batchBytes) {
     this.quorum = quorum;
@@ -79,6 +80,9 @@ final class Sequencer {
                 groupLog.last() + 1, viewMembers.viewNumber(), offer.sender(), message);
         order(entry);
         quorum.onOrdered(entry);
+        if (message.isBulky()) {
+          lastBulkyPosition = entry.position();
+        }
         load += message.audience() == Multicast.Audience.APPLICATION ? 1 : 0;
       }
     }
@@ -103,9 +107,13 @@ final class Sequencer {
     return nextToAnnounce(memberIndex) <= Math.min(orderedThrough, quorum.askedOf(memberIndex));
   }
 
-  /** Whether no more is pending for the member than being lazy explains. */
+  /**
+   * Whether no more is pending for the member than being lazy explains. A bulky message is never
+   * sent lazily, so a member that still waits for one is not keeping up.
+   */
   boolean hasShortBatchFor(int memberIndex) {
     return hasPendingFor(memberIndex)
+        && announced[memberIndex] >= lastBulkyPosition
         && orderedThrough - announced[memberIndex] <= 2 * ThriftyQuorum.MAX_TRAILING_ENTRIES;
   }
 
