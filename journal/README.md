@@ -231,4 +231,5 @@ system as it is now, and explains its terms.
 - [Measuring many phases of one run on a fleet](fleet-runs.md). Three distortions in the generator, and a log from which
   phases are cut afterwards.
 - [Probes under packet loss](probes-under-loss.md). Why a busy neighbour was suspected at 5% loss, and why a link stalled at 30%.
+- [Reads through members that reach only their sequencer](delegated-reads.md). Why such a member delegates its reads, and no longer refuses them.
 - [A busy token that moved behind a slow link](distant-token-taker.md). Why the balancer skips a server with a long round trip.

@@ -34,6 +34,7 @@ also goes ahead once fewer than a majority could hold anything beyond what is de
 **A member that reached only its sequencer sat on reads.** It kept up with edits and so counted as
 well, but no majority could answer its read rounds. It now refuses them, and the router asks another
 member. This one came from some 5,000 random runs in which a minority's faults were never ended.
+The refusal has since been replaced by [delegating the round to the sequencer](delegated-reads.md).
 
 **One diverged copy of the directory stopped the servers that mirrored it.** A follower hands an
 edit to its watchers just before it compares digests, and the mirror treated a wrong hash as a broken

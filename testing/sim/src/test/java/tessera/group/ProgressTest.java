@@ -11,6 +11,7 @@ import static tessera.sim.fleet.SimulatedFleet.F;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tessera.api.Answer;
 import tessera.base.ServerId;
 import tessera.group.api.Group;
 import tessera.group.api.GroupSettings;
@@ -132,6 +133,39 @@ class ProgressTest {
     fleet.runFor(Duration.ofMillis(100));
 
     assertThat(read.isFinal()).isTrue();
+  }
+
+  /** Seed 5016739. C reaches a majority, but neither the sequencer nor a member that does. */
+  @Test
+  void aReadIsServedThroughMembersThatReachOnlyTheirSequencer() {
+    SimulatedBoard board = fleet.createBoard("north", A, B, C, D, E);
+    fleet.crash(E);
+    fleet.network().cut(A, C);
+    fleet.network().cut(B, D);
+    fleet.runFor(Duration.ofSeconds(20));
+    assertThat(board.hasView(A, B, D)).isTrue();
+    Submission edit = fleet.planner("ana").via(A).submit(board);
+    fleet.runUntil(edit::isFinal);
+
+    Submission read = fleet.planner("omar").via(C).withAttempts(1).read(board);
+    fleet.runUntil(read::isAnswered);
+
+    assertThat(read.lastAnswer()).isInstanceOf(Answer.Found.class);
+  }
+
+  @Test
+  void aSequencerThatHasJustLostItsMajorityGrantsNoRead() {
+    SimulatedBoard board = fleet.createBoard("north", A, B, C, D, E);
+    List.of(C, D, E).forEach(other -> fleet.network().cut(B, other));
+    fleet.runFor(Duration.ofSeconds(1));
+    Submission granted = fleet.planner("omar").via(B).read(board);
+    fleet.runUntil(granted::isFinal);
+
+    fleet.network().partition(List.of(A, B));
+    Submission read = fleet.planner("omar").via(B).withAttempts(1).read(board);
+    fleet.runUntil(read::isAnswered);
+
+    assertThat(read.lastAnswer()).isInstanceOf(Answer.Refused.class);
   }
 
   @Test

@@ -56,6 +56,10 @@ public sealed interface GroupMessage
           new OrderingMessage.ReadIndexRequest(in.number(), in.number());
       case OrderingMessage.ReadIndexReply.TAG ->
           new OrderingMessage.ReadIndexReply(in.number(), in.number(), in.number());
+      case OrderingMessage.ReadIndexDelegation.TAG ->
+          new OrderingMessage.ReadIndexDelegation(in.number(), in.number());
+      case OrderingMessage.ReadIndexGrant.TAG ->
+          new OrderingMessage.ReadIndexGrant(in.number(), in.number(), in.number());
       case StateTransferMessage.Fetch.TAG ->
           new StateTransferMessage.Fetch(
               in.number(),

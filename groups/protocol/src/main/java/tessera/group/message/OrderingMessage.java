@@ -89,4 +89,27 @@ public sealed interface OrderingMessage extends GroupMessage {
       out.number(TAG).number(view).number(round).number(last);
     }
   }
+
+  /** Asks the sequencer to complete a round of reads for a member that reaches no majority. */
+  record ReadIndexDelegation(long view, long round) implements OrderingMessage {
+    static final int TAG = 22;
+
+    @Override
+    public void write(Encoder out) {
+      out.number(TAG).number(view).number(round);
+    }
+  }
+
+  /**
+   * The reply to a {@link ReadIndexDelegation}. The round's reads may proceed once the position is
+   * delivered.
+   */
+  record ReadIndexGrant(long view, long round, long position) implements OrderingMessage {
+    static final int TAG = 23;
+
+    @Override
+    public void write(Encoder out) {
+      out.number(TAG).number(view).number(round).number(position);
+    }
+  }
 }

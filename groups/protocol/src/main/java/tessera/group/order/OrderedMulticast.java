@@ -85,6 +85,10 @@ public final class OrderedMulticast {
       reads.onRequest(memberIndex, request);
     } else if (message instanceof OrderingMessage.ReadIndexReply reply) {
       reads.onReply(memberIndex, reply);
+    } else if (message instanceof OrderingMessage.ReadIndexDelegation delegation) {
+      reads.onDelegation(memberIndex, delegation);
+    } else if (message instanceof OrderingMessage.ReadIndexGrant grant) {
+      reads.onGrant(grant);
     }
   }
 

@@ -1,6 +1,7 @@
 package tessera.group.order;
 
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 import tessera.group.message.OrderingMessage;
 import tessera.group.peer.ViewMembers;
 import tessera.group.store.GroupLog;
@@ -16,11 +17,18 @@ import tessera.group.store.GroupLog;
  * a read also proceeds once the members that might hold an undelivered entry are too few to have
  * made it safe.
  *
- * <p>A round is identified by the newest barrier that it serves. Only one round is in progress at a
- * time, and it serves all the barriers that arrived during the previous one.
+ * <p>A member that reaches no majority delegates its round to the sequencer, like a follower's read
+ * in Raft. The sequencer completes a round of its own and grants the position that it has then
+ * delivered. Refusing such reads would not do, because a client may reach no better member.
+ *
+ * <p>Only one round is in progress at a time, and it serves all the barriers and delegations that
+ * arrived during the previous one. Rounds are numbered from 1 in each view, since a replica never
+ * returns to a view that it has left.
  */
 final class ReadIndexRounds {
-  private record ReadIndex(long round, long position) {}
+  private record ReadIndex(long round, long barrier, long position) {}
+
+  private static final int NOBODY = -1;
 
   private final ViewMembers viewMembers;
   private final GroupLog groupLog;
@@ -30,8 +38,15 @@ final class ReadIndexRounds {
   private final long[] answeredRound;
   private final long[] answeredLast;
   private final ArrayDeque<ReadIndex> confirmed = new ArrayDeque<>(0);
+  private @Nullable DelegatedReads delegatedHere;
   private boolean wasAsked;
   private long round;
+  private long roundBarrier;
+
+  /** The member to which the current round is delegated, or {@link #NOBODY}. */
+  private int delegate = NOBODY;
+
+  private boolean isDelegationSent;
   private int answersNeeded;
   private long furthest;
 
@@ -58,18 +73,52 @@ final class ReadIndexRounds {
     }
   }
 
+  void onDelegation(int memberIndex, OrderingMessage.ReadIndexDelegation delegation) {
+    if (delegatedHere == null) {
+      delegatedHere = new DelegatedReads(viewMembers.count());
+    }
+    delegatedHere.add(memberIndex, delegation, round + 1);
+  }
+
+  void onGrant(OrderingMessage.ReadIndexGrant grant) {
+    if (grant.round() == round && answersNeeded > 0) {
+      confirm(grant.position());
+    }
+  }
+
   /**
    * Starts a round if one is needed, and releases the reads that may proceed. It is called after
    * delivery.
    */
   void step() {
-    if (answersNeeded == 0 && barriers.latest() > round) {
-      round = barriers.latest();
+    if (answersNeeded == 0 && isRoundNeeded()) {
+      round++;
+      roundBarrier = Math.max(roundBarrier, barriers.latest());
       answersNeeded = viewMembers.majority();
       count(viewMembers.own(), groupLog.last());
     }
+    if (answersNeeded > 0 && !viewMembers.hasMajorityPresent()) {
+      delegateTo(groupLog.sequencer());
+    }
     while (round > 0 && !confirmed.isEmpty() && isDeliveredFor(confirmed.getFirst())) {
-      barriers.passThrough(confirmed.removeFirst().round());
+      ReadIndex completed = confirmed.removeFirst();
+      barriers.passThrough(completed.barrier());
+      if (delegatedHere != null) {
+        delegatedHere.onCompleted(completed.round());
+      }
+    }
+  }
+
+  private boolean isRoundNeeded() {
+    return barriers.latest() > roundBarrier
+        || (delegatedHere != null && delegatedHere.needsRoundAfter(round));
+  }
+
+  /** Delegates the round again if the token has moved, since the former holder may be lost. */
+  private void delegateTo(int sequencer) {
+    if (delegate != sequencer) {
+      delegate = sequencer;
+      isDelegationSent = false;
     }
   }
 
@@ -80,7 +129,9 @@ final class ReadIndexRounds {
 
   boolean hasPendingFor(int memberIndex) {
     return (wasAsked && roundToAnswer[memberIndex] != 0)
-        || (answersNeeded > 0 && askedRound[memberIndex] < round);
+        || (answersNeeded > 0 && askedRound[memberIndex] < round)
+        || (memberIndex == delegate && !isDelegationSent)
+        || (delegatedHere != null && delegatedHere.hasGrantFor(memberIndex));
   }
 
   OrderingMessage take(int memberIndex) {
@@ -90,6 +141,16 @@ final class ReadIndexRounds {
               viewMembers.viewNumber(), roundToAnswer[memberIndex], groupLog.last());
       roundToAnswer[memberIndex] = 0;
       return reply;
+    }
+    if (delegatedHere != null && delegatedHere.hasGrantFor(memberIndex)) {
+      return new OrderingMessage.ReadIndexGrant(
+          viewMembers.viewNumber(),
+          delegatedHere.takeGrant(memberIndex),
+          groupLog.deliveredPosition());
+    }
+    if (memberIndex == delegate && !isDelegationSent) {
+      isDelegationSent = true;
+      return new OrderingMessage.ReadIndexDelegation(viewMembers.viewNumber(), round);
     }
     askedRound[memberIndex] = round;
     return new OrderingMessage.ReadIndexRequest(viewMembers.viewNumber(), round);
@@ -108,7 +169,13 @@ final class ReadIndexRounds {
   private void count(int memberIndex, long last) {
     furthest = Math.max(furthest, last);
     if (viewMembers.votes(memberIndex) && --answersNeeded == 0) {
-      confirmed.add(new ReadIndex(round, furthest));
+      confirm(furthest);
     }
+  }
+
+  private void confirm(long position) {
+    confirmed.add(new ReadIndex(round, roundBarrier, position));
+    answersNeeded = 0;
+    delegate = NOBODY;
   }
 }

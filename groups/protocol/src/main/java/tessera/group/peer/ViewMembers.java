@@ -106,6 +106,10 @@ public final class ViewMembers {
     return Integer.bitCount(memberSet & voters) >= majority();
   }
 
+  public boolean hasMajorityPresent() {
+    return isMajority(present);
+  }
+
   /**
    * Returns whether these members are enough to install the view. A view that changes the roster
    * also needs a majority of the former roster. Coordinators that do not know of the change consult

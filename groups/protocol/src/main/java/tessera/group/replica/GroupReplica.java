@@ -328,9 +328,7 @@ final class GroupReplica implements Group, StepTrigger.Steppable {
       status = assessed;
       application.onStatusChanged();
     }
-    // A member that reaches too few peers still follows the order, but cannot complete a read.
-    boolean isSecluded = peers.self().memberStatus().activity() == MemberStatus.Activity.SECLUDED;
-    if ((status == Status.MEMBER && !isSecluded) || status == Status.CHANGING_VIEW) {
+    if (status == Status.MEMBER || status == Status.CHANGING_VIEW) {
       barriers.runPassed();
     } else {
       barriers.stallAll();
