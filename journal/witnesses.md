@@ -70,3 +70,6 @@ The second failed only 3 of 5,000 seeds while the checker looked at restores alo
   the protocol's thread. Beyond that, a fault that the kept hash misses can reach its disk. Peers refuse that, and it
   is outvoted after a restart; but a member with no other donor waits.
 - Two copies that go wrong in the same way vouch for each other.
+- A roster of one confirms its own state, and may then log a wrong one and give it to newcomers. Only `accept-loss` with a sole survivor leaves a
+  board so, until it has grown again. The random runs do not tamper with such a board. Seed 5028657, at `0106aaa`, did so by mistake between the
+  command and its first view, because the fault judged the size of the old roster and the disks of the forced one. It now judges both by the forced one.

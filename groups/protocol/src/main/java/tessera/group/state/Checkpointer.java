@@ -26,7 +26,8 @@ import tessera.runtime.Clock;
  * <p>A follower's state is confirmed continually by the hashes that its sequencer sends anyway. A
  * member whose state is not confirmed requests a hash comparison, takes a <em>draft</em> snapshot
  * at the position of the request, and logs the draft once a majority agrees with it. A member whose
- * state nobody can confirm still has its last checkpoint and the log after it.
+ * state nobody can confirm still has its last checkpoint and the log after it. In a roster of one,
+ * the only member is the majority, and so confirms its own state.
  */
 public final class Checkpointer {
   /** Checkpoints add at most a quarter to what a group writes. */

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import tessera.base.ServerId;
 import tessera.group.api.GroupId;
 import tessera.group.api.Roster;
@@ -56,6 +57,11 @@ final class DiskAssumption implements Observer {
 
     DiskState disk(ServerId server) {
       return disks.getOrDefault(server, new DiskState());
+    }
+
+    /** Returns the installed roster, unless it is over, and those that may follow it. */
+    Stream<Roster> current() {
+      return rosters.stream().filter(roster -> roster.epoch() >= installed);
     }
 
     void add(Roster roster) {
@@ -253,11 +259,19 @@ final class DiskAssumption implements Observer {
   boolean isSound(GroupId group) {
     RosterHistory history = history(group);
     return history.disks.values().stream().noneMatch(disk -> disk.isOld)
-        && history.rosters.stream()
-            .filter(roster -> roster.epoch() >= history.installed)
+        && history
+            .current()
             .flatMap(roster -> roster.servers().stream())
             .map(history::disk)
             .allMatch(disk -> disk.isFlushed && !disk.isSpoiled);
+  }
+
+  /**
+   * Whether the group is {@link #isSound sound}, and has enough servers to outvote a wrong state. A
+   * forced roster counts from the moment of the command, before any view has brought it in.
+   */
+  boolean canOutvote(GroupId group) {
+    return isSound(group) && history(group).current().allMatch(roster -> roster.size() >= 3);
   }
 
   /** Returns whether the bad and the empty disks have ever made up half of a roster. */

@@ -70,6 +70,6 @@ final class StateCorruptionFault {
 
   /** Until then, the survivors of a loss may be too few to outvote a wrong copy. */
   private static boolean isWholeAgain(FaultContext context, SimulatedBoard board) {
-    return board.roster().size() >= 3 && context.disks.isSound(board.group().orElseThrow());
+    return context.disks.canOutvote(board.group().orElseThrow());
   }
 }

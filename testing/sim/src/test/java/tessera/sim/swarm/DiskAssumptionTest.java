@@ -131,6 +131,20 @@ final class DiskAssumptionTest {
     assertThat(disks.allowsLosing(A)).isTrue();
   }
 
+  /** Seed 5028657. No view has brought in the forced roster yet. */
+  @Test
+  void aSoleSurvivorIsSoundButCannotOutvoteAWrongState() {
+    flush(1, A, B, C, D, E);
+    assertThat(disks.canOutvote(DIRECTORY)).isTrue();
+
+    var forced = new Roster(7, List.of(A), true);
+    disks.onBelieves(new ReplicaId(A, 1, DIRECTORY, new Roster(FIVE)), forced);
+    remember(forced.epoch(), A, B, C, D, E);
+
+    assertThat(disks.isSound(DIRECTORY)).isTrue();
+    assertThat(disks.canOutvote(DIRECTORY)).isFalse();
+  }
+
   private Roster install(Roster former, Roster next) {
     disks.onView(
         new ReplicaId(A, 1, DIRECTORY, former),
