@@ -11,8 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The claims that an identity provider's tokens must have, and how they grant rights. Rights come
- * from roles named {@code tessera:admin}, {@code tessera:read:GLOB} and {@code tessera:write:GLOB}.
- * A provider serves other applications too, so a bare claim such as {@code admin} is ignored.
+ * from roles named {@code tessera:admin}, {@code tessera:metrics}, {@code tessera:backup}, {@code
+ * tessera:read:GLOB}, {@code tessera:write:GLOB} and {@code tessera:create:GLOB}. A provider serves
+ * other applications too, so a bare claim such as {@code admin} is ignored.
  *
  * @param rolesClaim the claim that lists the roles; dots select nested objects
  */
@@ -23,6 +24,9 @@ public record Issuer(String name, String audience, String rolesClaim) {
   private static final String ADMIN = "tessera:admin";
   private static final String READ = "tessera:read:";
   private static final String WRITE = "tessera:write:";
+  private static final String CREATE = "tessera:create:";
+  private static final String METRICS = "tessera:metrics";
+  private static final String BACKUP = "tessera:backup";
 
   /**
    * Maps claims to rights. The caller has checked the signature, and that there is a subject and an
@@ -50,6 +54,9 @@ public record Issuer(String name, String audience, String rolesClaim) {
         roles.contains(ADMIN),
         globs(roles, READ),
         globs(roles, WRITE),
+        globs(roles, CREATE),
+        roles.contains(METRICS),
+        roles.contains(BACKUP),
         claims.getExpirationTime().toInstant().toEpochMilli());
   }
 

@@ -7,11 +7,39 @@ import java.util.List;
  *
  * @param read globs of the boards that it may read, in which {@code *} matches anything
  * @param write globs of the boards that it may edit and read
+ * @param create globs of the boards that it may make, which gives no right to their contents
+ * @param metrics whether it may read the servers' metrics
+ * @param backup whether it may take backups, which hold the contents of every board
  */
 public record Rights(
-    String subject, boolean admin, List<String> read, List<String> write, long expiresAtMillis) {
+    String subject,
+    boolean admin,
+    List<String> read,
+    List<String> write,
+    List<String> create,
+    boolean metrics,
+    boolean backup,
+    long expiresAtMillis) {
 
   public static final int MAX_SUBJECT_CHARS = 256;
+
+  /** Creates the rights of an admin, or of a user who only reads and edits boards. */
+  public Rights(
+      String subject, boolean admin, List<String> read, List<String> write, long expiresAtMillis) {
+    this(subject, admin, read, write, List.of(), false, false, expiresAtMillis);
+  }
+
+  public boolean mayCreate(String board) {
+    return admin || Globs.anyMatches(create, board);
+  }
+
+  public boolean mayReadMetrics() {
+    return admin || metrics;
+  }
+
+  public boolean mayBackUp() {
+    return admin || backup;
+  }
 
   public boolean mayWrite(String board) {
     return admin || Globs.anyMatches(write, board);

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Issues and verifies the cluster's own JWTs (HS256), with the claims {@code sub, exp, admin, read,
- * write}, and verifies those of the operator's identity provider.
+ * write, create, metrics, backup}, and verifies those of the operator's identity provider.
  */
 public final class Tokens {
   private static final String PURPOSE = "tessera token v1";
@@ -102,6 +102,9 @@ public final class Tokens {
                 .claim("admin", rights.admin())
                 .claim("read", rights.read())
                 .claim("write", rights.write())
+                .claim("create", rights.create())
+                .claim("metrics", rights.metrics())
+                .claim("backup", rights.backup())
                 .build());
     try {
       token.sign(new MACSigner(secrets.current().keyFor(PURPOSE)));
@@ -142,9 +145,12 @@ public final class Tokens {
       JWTClaimsSet claims = claimsOf(jwt);
       return new Rights(
           claims.getSubject(),
-          Boolean.TRUE.equals(claims.getBooleanClaim("admin")),
+          isTrue(claims, "admin"),
           globs(claims, "read"),
           globs(claims, "write"),
+          globs(claims, "create"),
+          isTrue(claims, "metrics"),
+          isTrue(claims, "backup"),
           claims.getExpirationTime().toInstant().toEpochMilli());
     } catch (ParseException | JOSEException | RuntimeException e) {
       // Nimbus throws unchecked exceptions for some garbage, such as a header of `null`.
@@ -170,6 +176,10 @@ public final class Tokens {
       throw new BadTokenException("the token needs the claims `sub` and `exp`");
     }
     return claims;
+  }
+
+  private static boolean isTrue(JWTClaimsSet claims, String name) throws ParseException {
+    return Boolean.TRUE.equals(claims.getBooleanClaim(name));
   }
 
   private static List<String> globs(JWTClaimsSet claims, String name) throws ParseException {

@@ -162,7 +162,8 @@ public final class HttpCluster implements ClusterClient, AutoCloseable {
         return status == HttpURLConnection.HTTP_UNAUTHORIZED
                 || status == HttpURLConnection.HTTP_FORBIDDEN
             ? new Answer.Invalid(
-                Answer.Invalid.Reason.FORBIDDEN, why + ": it needs an admin's token")
+                Answer.Invalid.Reason.FORBIDDEN,
+                why + ": a backup takes a token made with --backup, and a restore an admin's")
             : new Answer.Unknown(why);
       }
       try (InputStream in = http.getInputStream()) {

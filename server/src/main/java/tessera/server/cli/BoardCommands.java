@@ -110,10 +110,19 @@ public final class BoardCommands {
 
   @Command(
       description = "Deletes a board and its history. `tessera salvage` can export it for 7 days.")
-  void delete(@Parameters(paramLabel = "BOARD") String board, @Mixin RemoteOptions remote)
+  void delete(
+      @Parameters(paramLabel = "BOARD") String board,
+      @Option(names = "--yes", description = "Does not ask, even on a terminal.") boolean yes,
+      @Mixin RemoteOptions remote)
       throws InterruptedException {
-    remote.say(
-        remote.send("DELETE", pathOf(board), RemoteOptions.object()), board + " is deleted.");
+    String path = pathOf(board);
+    if (!yes) {
+      Confirmation.onTerminal(
+          "This deletes %s and its history from the cluster at %s, and its name can never be used again."
+              .formatted(board, remote.url()),
+          board);
+    }
+    remote.say(remote.send("DELETE", path, RemoteOptions.object()), board + " is deleted.");
   }
 
   @Command(

@@ -41,7 +41,7 @@ final class RemoteOptions {
   @Option(
       names = "--token",
       defaultValue = "${env:TESSERA_TOKEN}",
-      description = "An admin's token, in place of the secret; or set TESSERA_TOKEN.")
+      description = "A token with the right, in place of the secret; or set TESSERA_TOKEN.")
   @Nullable String token;
 
   @Mixin CaFile authorities = new CaFile();
@@ -85,7 +85,7 @@ final class RemoteOptions {
     } else if (token != null) {
       return token;
     }
-    throw new StartupException("give --secret-file, or an admin's --token");
+    throw new StartupException("give --secret-file, or a --token");
   }
 
   JsonNode get(String path) throws InterruptedException {

@@ -60,7 +60,7 @@ final class SecurityOptions {
   @Option(
       names = "--token-roles",
       paramLabel = "CLAIM",
-      description = "Their claim with tessera:admin, :read:GLOB and :write:GLOB; roles.")
+      description = "Their claim with roles such as tessera:write:GLOB; roles.")
   String rolesClaim = "roles";
 
   private record Pem(String chain, String key) {}

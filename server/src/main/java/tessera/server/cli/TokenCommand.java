@@ -24,7 +24,7 @@ final class TokenCommand implements Runnable {
   @Option(names = "--subject", required = true, paramLabel = "NAME", description = "Whose it is.")
   String subject;
 
-  @Option(names = "--admin", description = "May do everything, and alone may make boards.")
+  @Option(names = "--admin", description = "May do everything.")
   boolean admin;
 
   @Option(names = "--read", paramLabel = "GLOB", description = "Boards to read; * is anything.")
@@ -32,6 +32,15 @@ final class TokenCommand implements Runnable {
 
   @Option(names = "--write", paramLabel = "GLOB", description = "Boards to edit and read.")
   List<String> write = new ArrayList<>();
+
+  @Option(names = "--create", paramLabel = "GLOB", description = "Boards to make, and no more.")
+  List<String> create = new ArrayList<>();
+
+  @Option(names = "--metrics", description = "May read /metrics.")
+  boolean metrics;
+
+  @Option(names = "--backup", description = "May take backups, which hold every board.")
+  boolean backup;
 
   @Option(names = "--ttl", paramLabel = "SECONDS", description = "How long it lasts; a day.")
   long ttlSeconds = Duration.ofDays(1).toSeconds();
@@ -44,8 +53,8 @@ final class TokenCommand implements Runnable {
     if (ttlSeconds < 1 || ttlSeconds > MAX_TTL_SECONDS) {
       throw new StartupException("--ttl is in seconds, from 1 to a hundred years");
     }
-    var rights =
-        new Rights(subject, admin, read, write, System.currentTimeMillis() + ttlSeconds * 1000);
+    long expiresAtMillis = System.currentTimeMillis() + ttlSeconds * 1000;
+    var rights = new Rights(subject, admin, read, write, create, metrics, backup, expiresAtMillis);
     System.out.println(new Tokens(secretFile.read()).issue(rights));
   }
 

@@ -63,6 +63,19 @@ final class IdentityProviderTest {
   }
 
   @Test
+  void theNarrowRightsAreRolesToo() throws Exception {
+    trust("roles", LONG_REST);
+
+    Rights job = rightsOf(sign(key, claims("tessera:metrics", "tessera:create:north*")));
+    Rights archivist = rightsOf(sign(key, claims("tessera:backup").claim("metrics", true)));
+
+    assertThat(List.of(job.mayReadMetrics(), job.mayCreate("north-1"), archivist.mayBackUp()))
+        .containsOnly(true);
+    assertThat(List.of(job.mayBackUp(), job.mayCreate("south"), archivist.mayReadMetrics()))
+        .containsOnly(false);
+  }
+
+  @Test
   void rolesMayBeNestedOrInOneString() throws Exception {
     trust("realm.roles", LONG_REST);
 

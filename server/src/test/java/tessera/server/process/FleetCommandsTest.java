@@ -1,5 +1,6 @@
 package tessera.server.process;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -47,7 +48,11 @@ class FleetCommandsTest {
 
       assertThat(fail("board create north")).contains("was deleted");
       assertThat(sendMove().code()).isEqualTo(404);
-      run("board delete south");
+      assertThat(onTerminal("board delete south", "y")).contains("Type south", "nothing was done");
+      backUpWithTheLeastRight();
+      assertThat(onTerminal("board delete south", "south")).contains("south is deleted.");
+      run("board create west");
+      assertThat(onTerminal("board delete west --yes", "")).contains("west is deleted.");
       run("board create east");
       assertThat(edit("east", 3)).isOne();
       loseTwoOfThree();
@@ -83,6 +88,30 @@ class FleetCommandsTest {
     assertThat(run("board accept-loss --lost s2,s3 --yes")).contains("Done for .directory, east");
   }
 
+  private void backUpWithTheLeastRight() throws Exception {
+    String token = "--token=" + cluster.token("--subject=nightly", "--backup");
+    LaunchedProcess backup = LaunchedProcess.in(cluster.dir, "backup", "file", url(), token);
+    assertThat(backup.exitCode()).as(backup.err()).isZero();
+    assertThat(backup.out()).contains("Backed up 1 boards");
+  }
+
+  /** Runs a command on a pseudo-terminal, types one line, and returns what the terminal shows. */
+  private String onTerminal(String command, String typed) throws Exception {
+    String line =
+        "'%s' %s %s --secret-file='%s'"
+            .formatted(LaunchedProcess.LAUNCHER, command, url(), cluster.secret);
+    Process script = new ProcessBuilder("script", "-qc", line, "/dev/null").start();
+    try (var keyboard = script.getOutputStream()) {
+      keyboard.write((typed + "\n").getBytes(UTF_8));
+      keyboard.flush();
+      return new String(script.getInputStream().readAllBytes(), UTF_8);
+    }
+  }
+
+  private String url() {
+    return "--url=http://127.0.0.1:" + cluster.server("s1").port;
+  }
+
   private Http.Response sendMove() throws Exception {
     return cluster
         .server("s1")
@@ -114,7 +143,7 @@ class FleetCommandsTest {
 
   private LaunchedProcess start(String command) throws IOException {
     var args = new ArrayList<>(List.of(command.split(" ", -1)));
-    args.add("--url=http://127.0.0.1:" + cluster.server("s1").port);
+    args.add(url());
     args.add("--secret-file=" + cluster.secret);
     return LaunchedProcess.in(cluster.dir, args.toArray(String[]::new));
   }

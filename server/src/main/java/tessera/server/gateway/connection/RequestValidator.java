@@ -150,7 +150,9 @@ public record RequestValidator(Rights rights) {
   }
 
   public Request.CreateBoard create(ClientRequest message) {
-    requireAdmin("make boards");
+    if (!rights.mayCreate(String.valueOf(message.board))) {
+      throw forbidden("make that board", "--create or --admin");
+    }
     String board = boardId(message.board);
     String app = message.app;
     if (app == null || !NameSyntax.isValid(app)) {
@@ -189,6 +191,18 @@ public record RequestValidator(Rights rights) {
   public void requireAdmin(String action) {
     if (!rights.admin()) {
       throw forbidden(action, "--admin");
+    }
+  }
+
+  public void requireMetricsRight() {
+    if (!rights.mayReadMetrics()) {
+      throw forbidden("read metrics", "--metrics or --admin");
+    }
+  }
+
+  public void requireBackupRight() {
+    if (!rights.mayBackUp()) {
+      throw forbidden("back up the cluster", "--backup or --admin");
     }
   }
 

@@ -25,6 +25,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
+import tessera.api.BackupRequest;
 import tessera.api.Command;
 import tessera.api.Reply;
 import tessera.api.Request;
@@ -256,9 +257,15 @@ public final class HttpRoutes {
     }
 
     void archival() {
-      bearer().requireAdmin("back up or restore the cluster");
+      RequestValidator bearer = bearer();
+      bearer.requireBackupRight();
+      BackupRequest request = CommandParser.archival(body);
+      if (!(request instanceof BackupRequest.ListBoards
+          || request instanceof BackupRequest.Export)) {
+        bearer.requireAdmin("restore a backup");
+      }
       bridge.submit(
-          CommandParser.archival(body),
+          request,
           RequestValidator.timeoutMillis(fromUrl()),
           reply -> respond.accept(HttpResponses.encoded(reply.answer())));
     }
@@ -320,7 +327,7 @@ public final class HttpRoutes {
     }
 
     void metrics() {
-      bearer().requireAdmin("read metrics");
+      bearer().requireMetricsRight();
       inspect(
           service -> PrometheusFormat.service(bridge.thread().metrics()),
           text ->
