@@ -19,3 +19,6 @@ We first suspected thrifty ordering, the failure detector's probes and the log's
 
 **Evidence.** With the fix on `d87a5d7` the seed passes, and its trace first differs at the token pass at 14.04 s, after the last fault.
 `BalancingTest.aBusyTokenGoesToNoServerBehindASlowLink` fails without the fix. No checker or limit was changed.
+
+**Review.** A server that was behind with its socket took every echo's age for zero, and so forgot that a neighbour was distant just when it was busiest.
+It now keeps its last finding (`FailureDetectorTest.aDistantNeighbourStaysDistant…`).

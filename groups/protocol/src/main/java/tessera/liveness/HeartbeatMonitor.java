@@ -224,7 +224,7 @@ final class HeartbeatMonitor {
     if (heartbeat.echoNanos() != Heartbeat.NO_STAMP) {
       // An echo that has waited in our own socket says nothing about the neighbour's delay.
       long ageNanos = listening.isBacklogged() ? 0 : Math.max(0, nowNanos - heartbeat.echoNanos());
-      isDistant = ageNanos >= SUSPECT_AFTER_NANOS;
+      isDistant = listening.isBacklogged() ? isDistant : ageNanos >= SUSPECT_AFTER_NANOS;
       hasEvidence |= heartbeat.hearsYou() && ageNanos < MAX_ECHO_NANOS / 2;
       echoedAt = hasEvidence ? Math.max(echoedAt, nowAt - ageNanos) : echoedAt;
     }

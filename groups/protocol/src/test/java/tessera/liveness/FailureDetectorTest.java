@@ -152,6 +152,20 @@ final class FailureDetectorTest {
     assertThat(network.runUntil(() -> a.verdict(b) == SUSPECTED, 10_000)).isBetween(900.0, 1_600.0);
   }
 
+  @Test
+  void aDistantNeighbourStaysDistantWhileThisServerIsBehindWithItsSocket() {
+    network.delayNanos = datagram -> MILLISECONDS.toNanos(250);
+    a.detector.monitor(b.id);
+    b.detector.monitor(a.id);
+    network.runMillis(5_000);
+    assertThat(a.detector.isDistant(b.id)).isTrue();
+
+    a.detector.setBacklogged(true);
+    network.runMillis(500);
+
+    assertThat(a.detector.isDistant(b.id)).isTrue();
+  }
+
   private void suspectWronglyThreeTimes() {
     monitorEachOther();
     for (int mistake = 0; mistake < 3; mistake++) {
