@@ -76,3 +76,6 @@ to need no directory, and `SetAsideTest` requires a sole survivor to accept one.
 
 One case remains. If the new server has never contacted the asker, the asker sees exactly what a sole survivor sees, and accepts the loss.
 The random fault `MistakenLoss` counts such a server as a relay, so it could still report that case.
+
+A review added two scenarios, in which a server that cannot register is running or has died. Neither keeps a sole survivor from going on.
+It noted that unlisted servers come last among the three relays, so one is not asked to relay if three listed servers have answered.

@@ -132,6 +132,37 @@ class QuorumLossSurveyTest extends FleetScenario {
     confirm(board, D);
   }
 
+  @Test
+  void aReplacementServerThatCannotRegisterYetDoesNotKeepASoleSurvivorFromGoingOn() {
+    begin(4, 3);
+    var board = fleet.createBoard("north", A, B, C);
+    confirm(board, A);
+    fleet.settle();
+    fleet.crash(B, C);
+    fleet.addServer();
+    fleet.runFor(NOTICED);
+
+    order(loss("north", B, C), A);
+
+    confirm(board, A);
+  }
+
+  @Test
+  void aServerThatDiedBeforeItRegisteredDoesNotKeepASoleSurvivorFromGoingOn() {
+    begin(4, 3);
+    var board = fleet.createBoard("north", A, B, C);
+    confirm(board, A);
+    fleet.settle();
+    fleet.crash(B, C);
+    var newcomer = fleet.addServer();
+    fleet.runFor(NOTICED);
+    fleet.crash(newcomer.id());
+
+    order(loss("north", B, C), A);
+
+    confirm(board, A);
+  }
+
   private SimulatedBoard beginWithBoard(int servers) {
     begin(6, servers);
     var board = fleet.createBoard("north", D, E, F);
