@@ -62,6 +62,7 @@ each such watcher costs one prompt datagram for each edit, and a watcher on the 
   had to fetch every entry. `StateTransferTest.aDistantJoinerCatchesUpThoughALongTailGrowsWhileItsSnapshotIsOnItsWay` showed this as one snapshot after another.
   The batch was at first bounded only by its 128 entries, so large messages were also kept for a member with a narrow link, and `SlowServerTest.nothingIsKeptInMemoryForIt`
   found 133,980 bytes on seed 56. A message over 1 KiB is never sent lazily, so nothing is now kept for a slow member that still waits for one. The test passes on seeds 1 to 200.
+  A review found that a member that had missed one such message could go on fetching every later entry for seconds, because only what it had been sent was counted. What it has synced now counts too.
 
 ## Wrong guesses
 

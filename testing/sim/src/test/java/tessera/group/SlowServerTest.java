@@ -12,6 +12,7 @@ import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
 import static tessera.sim.fleet.SimulatedFleet.H;
 import static tessera.sim.world.EventQueue.MILLIS;
+import static tessera.sim.world.RarePath.TAIL_ENTRIES_FETCHED;
 import static tessera.sim.world.RarePath.TOKENS_PASSED;
 import static tessera.sim.world.RarePath.VIEWS_INSTALLED;
 
@@ -136,6 +137,26 @@ final class SlowServerTest extends GroupScenario {
   }
 
   @Test
+  void itIsSentSmallEditsAgainOnceItHasFetchedTheLargeOnesThatItMissed() {
+    beginWithNarrow(F);
+    network.heal();
+    sendSmallEdits(ofSeconds(1));
+
+    network.hold(D, F);
+    network.hold(E, F);
+    for (int edit = 0; edit < 30; edit++) {
+      confirmVia(D, annotate("aurora", 3_900));
+    }
+    network.heal();
+    sendSmallEdits(ofSeconds(1));
+    long fetched = count(F, TAIL_ENTRIES_FETCHED);
+    sendSmallEdits(ofSeconds(1));
+
+    assertThat(fleet.server(F).metric("slow")).isOne();
+    assertThat(count(F, TAIL_ENTRIES_FETCHED)).isEqualTo(fetched);
+  }
+
+  @Test
   void itsSendersDoNotFloodIt() {
     beginWithNarrow(D);
     long before = resentBytes();
@@ -222,6 +243,13 @@ final class SlowServerTest extends GroupScenario {
     confirmVia(D, book("aurora", "B1", 0, 10));
     network.narrow(server, NARROW_BYTES);
     keepBusy(ofSeconds(4));
+  }
+
+  private void sendSmallEdits(Duration duration) {
+    for (long i = 0; i < duration.dividedBy(GAP); i++) {
+      attemptVia(D);
+      fleet.runFor(GAP);
+    }
   }
 
   private void keepBusy(Duration duration) {

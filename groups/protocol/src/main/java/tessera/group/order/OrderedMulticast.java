@@ -182,8 +182,10 @@ public final class OrderedMulticast {
         continue;
       }
       if (viewMembers.isStraggler(memberIndex) || memory.isSpent()) {
-        if (sequencer.hasShortBatchFor(memberIndex) && !memory.isOverdrawn()) {
-          stable = Math.min(stable, sequencer.announcedTo(memberIndex));
+        if (sequencer.hasShortBatchFor(memberIndex, syncedBy(memberIndex))
+            && !memory.isOverdrawn()) {
+          stable =
+              Math.min(stable, Math.max(sequencer.announcedTo(memberIndex), syncedBy(memberIndex)));
         }
       } else if (sequencer.holdsToken()) {
         stable = Math.min(stable, stability.syncedBy(memberIndex));

@@ -110,11 +110,14 @@ final class Sequencer {
   /**
    * Whether no more is pending for the member than being lazy explains. A bulky message is never
    * sent lazily, so a member that still waits for one is not keeping up.
+   *
+   * @param synced the end of the member's log, which is beyond what it was sent if it has fetched
    */
-  boolean hasShortBatchFor(int memberIndex) {
+  boolean hasShortBatchFor(int memberIndex, long synced) {
+    long held = Math.max(announced[memberIndex], synced);
     return hasPendingFor(memberIndex)
-        && announced[memberIndex] >= lastBulkyPosition
-        && orderedThrough - announced[memberIndex] <= 2 * ThriftyQuorum.MAX_TRAILING_ENTRIES;
+        && held >= lastBulkyPosition
+        && orderedThrough - held <= 2 * ThriftyQuorum.MAX_TRAILING_ENTRIES;
   }
 
   long announcedTo(int memberIndex) {
