@@ -233,3 +233,4 @@ system as it is now, and explains its terms.
 - [Probes under packet loss](probes-under-loss.md). Why a busy neighbour was suspected at 5% loss, and why a link stalled at 30%.
 - [Reads through members that reach only their sequencer](delegated-reads.md). Why such a member delegates its reads, and no longer refuses them.
 - [A busy token that moved behind a slow link](distant-token-taker.md). Why the balancer skips a server with a long round trip.
+- [Waiting for a spare segment](waiting-for-a-spare.md). Why a burst that outruns the log is not reported as a full disk.

@@ -44,7 +44,7 @@ detector, 800 servers were again ready within 5 s of `init` (930 in at most), an
 `LargeCutTest` failed on one seed of 200 after the change, and on none of about 190 before it. The test reads once, straight after 9 MB of writes, and the read was refused as overloaded
 while a follower lagged. It still fails on seed 122, and the cause is not in this change. The simulator's log segments have 128 KiB, so a large edit can
 outrun the creation of spare segments for a moment. A heartbeat that is composed in that moment reports a disk without room, and the peers believe it until the next heartbeat.
-When two members have done so, all three refuse the read's fence. This is not fixed.
+When two members have done so, all three refuse the read's fence. This was [fixed later](waiting-for-a-spare.md).
 
 ## Options and wrong guesses
 

@@ -62,6 +62,7 @@ Over 3,000 random seeds, whose loads are light, batches took 1.2 GB and padding 
 - **A slow creation.** Our first version stalled for good in 24 runs of three full-disk scenarios on 200 seeds. The log used up its reserve while the
   creation of a spare was under way, and learned only then that the disk was full, with nothing left for reclaiming. That race was there before, but
   padding uses the reserve faster. The log now has no room for edits while it is more than one segment into its reserve (`SegmentAllocator.isOutrun`).
+  Edits were at first refused in that state, and [now wait](waiting-for-a-spare.md).
 - **A restart** reads at most the budget, as before, but a quiet server reaches that size sooner. Its time goes mostly to records, of which
   there are then fewer, and zeros are skipped many at a time. We have not timed it.
 

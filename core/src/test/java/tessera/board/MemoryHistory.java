@@ -90,6 +90,16 @@ final class MemoryHistory implements Log, Ledger {
   }
 
   @Override
+  public boolean isExhausted() {
+    return !hasRoom();
+  }
+
+  @Override
+  public void afterRoom(Runnable action) {
+    later.add(action);
+  }
+
+  @Override
   public boolean hasRoom() {
     throw new UnsupportedOperationException();
   }

@@ -171,7 +171,7 @@ public final class GroupNode {
 
       @Override
       public boolean hasRoom() {
-        return log.hasRoom();
+        return !log.isExhausted();
       }
     };
   }

@@ -36,8 +36,22 @@ public interface Log {
   void afterSync(Runnable action);
 
   /**
-   * Returns false while the disk is full or has a large backlog. Changes are still accepted, using
-   * a reserve that is meant for view changes and checkpoints, but new edits must wait.
+   * Returns false while the log {@link #isExhausted}, and while it waits for a spare segment after
+   * a burst. Changes are still accepted, using a reserve that is meant for view changes and
+   * checkpoints, but new edits must wait.
    */
   boolean hasRoom();
+
+  /**
+   * Returns whether the disk is full or has a large backlog, so that work should be refused or go
+   * to another server. A wait for a spare segment does not count, because like a sync it ends by
+   * itself.
+   */
+  boolean isExhausted();
+
+  /**
+   * Runs the action once the log has room, and never within this call. An action that is already
+   * waiting keeps its place and runs only once.
+   */
+  void afterRoom(Runnable action);
 }

@@ -18,10 +18,12 @@ final class SegmentAllocator {
   private final int segmentBytes;
   private final LogSettings settings;
   private final Runnable onCreationEnded;
+  private final Clock clock;
   private final Clock.Timer retry;
   private long oldest;
   private long reached;
   private long end;
+  private long waitingSinceNanos;
   private boolean creating;
   private boolean full;
   private boolean starved;
@@ -37,6 +39,7 @@ final class SegmentAllocator {
     this.segmentBytes = tail.segmentBytes();
     this.settings = settings;
     this.onCreationEnded = onCreationEnded;
+    this.clock = clock;
     this.retry = clock.timer(this::createSpare);
     this.oldest = tail.oldestSegment();
     this.end = tail.endSegment();
@@ -47,6 +50,9 @@ final class SegmentAllocator {
     invariant(
         segment - oldest < FrameLocation.MAX_SEGMENTS - SegmentReclaimer.SWEEP_SEGMENTS - 1,
         "the index can tell all segments apart");
+    if (!isOutrun()) {
+      waitingSinceNanos = clock.nanos();
+    }
     reached = segment;
     createSpare();
   }
@@ -54,6 +60,7 @@ final class SegmentAllocator {
   private void createSpare() {
     if (!creating && !retry.isSet() && lacksSpare()) {
       creating = true;
+      waitingSinceNanos = clock.nanos();
       disk.create(end, segmentBytes, this::onCreated);
     }
   }
@@ -136,6 +143,11 @@ final class SegmentAllocator {
   boolean isOutrun() {
     boolean hasHadReserve = end > settings.spareSegments();
     return hasHadReserve && end < reached + settings.spareSegments();
+  }
+
+  /** Returns how long the creation in flight has kept the log outrun, or 0 if it has not. */
+  long outrunForNanos() {
+    return creating && !full && isOutrun() ? clock.nanos() - waitingSinceNanos : 0;
   }
 
   /**

@@ -1,6 +1,8 @@
 package tessera.log;
 
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.agrona.collections.Long2ObjectHashMap;
 import tessera.base.Metrics;
@@ -18,6 +20,7 @@ public final class SegmentedLog implements Log {
   /** Every ledger that was recovered or requested, by key. */
   private final Long2ObjectHashMap<StoredLedger> ledgers = new Long2ObjectHashMap<>();
 
+  private final Set<Runnable> roomWaiters = new LinkedHashSet<>();
   private final SegmentPins pins = new SegmentPins();
   private final SegmentAllocator segments;
   private final GroupCommitWriter writer;
@@ -106,25 +109,44 @@ public final class SegmentedLog implements Log {
 
   @Override
   public boolean hasRoom() {
-    return !segments.isFull()
-        && !segments.isOutrun()
-        && writer.backlogBytes() <= settings.backlogBytes();
+    return !isExhausted() && !segments.isOutrun();
+  }
+
+  @Override
+  public boolean isExhausted() {
+    return segments.isFull() || writer.backlogBytes() > settings.backlogBytes();
+  }
+
+  @Override
+  public void afterRoom(Runnable action) {
+    roomWaiters.add(action);
   }
 
   /** Runs the callbacks that are due, and starts a write if one is needed and none is in flight. */
   public void flush() {
     reader.flush();
     writer.flush();
+    if (hasDueRoomWaiters()) {
+      List<Runnable> due = List.copyOf(roomWaiters);
+      roomWaiters.clear();
+      due.forEach(Runnable::run);
+    }
   }
 
   /** Returns whether {@link #flush} has work to do now. */
   public boolean wantsFlush() {
-    return reader.wantsFlush() || writer.wantsFlush();
+    return reader.wantsFlush() || writer.wantsFlush() || hasDueRoomWaiters();
   }
 
-  /** Returns how long the write in flight has taken so far, or 0 if there is none. */
+  private boolean hasDueRoomWaiters() {
+    return !roomWaiters.isEmpty() && hasRoom();
+  }
+
+  /**
+   * Returns how long the log has been waiting for a write or a spare segment, or 0 if it is not.
+   */
   public long pendingForNanos() {
-    return writer.pendingForNanos();
+    return Math.max(writer.pendingForNanos(), segments.outrunForNanos());
   }
 
   private void wakeReclaimer() {

@@ -72,7 +72,7 @@ class ProgressTest {
   }
 
   @Test
-  void aTakerThatHasUsedTheTokenIsNotReplacedWhenABurstBrieflyTakesItsRoom() {
+  void aTakerThatHasUsedTheTokenIsNotReplacedWhenItsDiskFills() {
     SimulatedBoard board = fleet.createBoard("north", D, E, F);
     SimulatedBoard busy = fleet.createBoard("busy", A, B, D);
     fleet.restart(D);
@@ -82,11 +82,12 @@ class ProgressTest {
     long proposed = viewsProposed();
 
     // D orders an edit before it has synced the pass, and hears of nobody who could take over.
-    fleet.server(D).stallDisk(true);
+    fleet.server(D).disk().stallWrites(true);
     fleet.runUntil(() -> D.equals(board.on(D).replica().group().sequencer()));
     fleet.network().hold(E, D);
     fleet.network().hold(F, D);
     fleet.planner("ines").via(D).submit(board);
+    fleet.server(D).fillDisk(true);
     for (int edit = 0; edit < 20; edit++) {
       fleet.runUntil(
           fleet.planner("bulk").via(A).submit(busy, Ops.annotate("none", 3_000))::isFinal);
@@ -95,6 +96,7 @@ class ProgressTest {
 
     assertThat(busy.on(D).replica().group().hasRoom()).isFalse();
     assertThat(viewsProposed()).isEqualTo(proposed);
+    fleet.server(D).disk().stallWrites(false);
     fleet.heal();
     fleet.settle();
   }

@@ -191,6 +191,12 @@ final class StateTransferTest extends GroupScenario {
   @Test
   void aTailOfTwentyBatchesTakesAFewRoundTripsAndNotTwenty() {
     begin(THREE.withSmallSettings());
+    // This edit's record tells F after its restart that the board's first entries are safe. The
+    // tail
+    // then stays within the longest that a donor sends, even if a hash comparison follows the
+    // edits.
+    confirmVia(D);
+    fleet.runFor(LAZY_MOMENT);
     fleet.crash(F);
     for (int edit = 0; edit < 20; edit++) {
       confirmVia(D, book("aurora", "B1", 0, 10), annotate("aurora", 400), cancel("aurora"));

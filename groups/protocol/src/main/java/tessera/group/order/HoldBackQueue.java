@@ -62,11 +62,10 @@ final class HoldBackQueue {
     }
   }
 
-  void onOrder(OrderingMessage.Order order) {
+  void onOrder(OrderingMessage.Order order, boolean mayLog) {
     long position = order.firstPosition();
     for (OrderingMessage.Slot slot : order.slots()) {
-      LogEntry entry =
-          position == groupLog.last() + 1 && viewMembers.hasRoom() ? entryAt(position, slot) : null;
+      LogEntry entry = position == groupLog.last() + 1 && mayLog ? entryAt(position, slot) : null;
       if (entry != null) {
         groupLog.append(entry);
       } else if (slots.putIfAbsent(position, slot) == null) {

@@ -12,6 +12,7 @@ import tessera.group.schedule.GroupResources;
 import tessera.group.schedule.MemoryBudget;
 import tessera.group.state.DivergenceDetector;
 import tessera.group.store.GroupLog;
+import tessera.log.Log;
 
 /**
  * Totally ordered multicast within one view, for one member. It connects the {@link
@@ -28,6 +29,8 @@ public final class OrderedMulticast {
 
   private final ViewMembers viewMembers;
   private final GroupLog groupLog;
+  private final Log log;
+  private final Runnable resume;
   private final MemoryBudget memory;
   private final DivergenceDetector divergenceDetector;
   private final MulticastSender sender;
@@ -49,6 +52,8 @@ public final class OrderedMulticast {
     this.noticedThrough = startPosition;
     this.viewMembers = viewMembers;
     this.groupLog = components.groupLog();
+    this.log = resources.log();
+    this.resume = components.trigger()::nudge;
     this.memory = resources.memory();
     this.divergenceDetector = components.divergenceDetector();
     this.sender = new MulticastSender(viewMembers, components.pendingMulticasts(), batchBytes);
@@ -74,7 +79,7 @@ public final class OrderedMulticast {
 
   public void onMessage(int memberIndex, OrderingMessage message) {
     if (message instanceof OrderingMessage.Order order) {
-      holdBackQueue.onOrder(order);
+      holdBackQueue.onOrder(order, mayLog());
       onHeld(memberIndex, order.firstPosition() + order.slots().size() - 1);
     } else if (message instanceof OrderingMessage.Data data) {
       holdBackQueue.onData(memberIndex, data);
@@ -98,7 +103,7 @@ public final class OrderedMulticast {
    */
   public long beforeDelivery() {
     invariant(groupLog.lastView() == viewMembers.viewNumber(), "a member's log ends in its view");
-    boolean hasRoom = viewMembers.hasRoom();
+    boolean hasRoom = mayLog();
     if (hasRoom) {
       holdBackQueue.assemble();
     }
@@ -224,6 +229,21 @@ public final class OrderedMulticast {
     stability.close();
     quorum.close();
     shed();
+  }
+
+  /**
+   * Returns whether messages may be logged now. If the log lacks room, the replica takes a step
+   * when it has some again, because the failure detector reports only a lack that lasts.
+   */
+  private boolean mayLog() {
+    if (!viewMembers.hasRoom()) {
+      return false;
+    }
+    if (!log.hasRoom()) {
+      log.afterRoom(resume);
+      return false;
+    }
+    return true;
   }
 
   private void onHeld(int memberIndex, long position) {

@@ -434,7 +434,7 @@ final class GroupReplica implements Group, StepTrigger.Steppable {
 
   @Override
   public boolean hasRoom() {
-    return pendingMulticasts.hasRoom() && resources.log().hasRoom() && majorityHasRoom;
+    return pendingMulticasts.hasRoom() && !resources.log().isExhausted() && majorityHasRoom;
   }
 
   @Override

@@ -35,6 +35,7 @@ public final class StateTransferReceiver {
   private final SafeDelivery delivery;
   private final GroupResources resources;
   private final StepTrigger trigger;
+  private final Runnable resume;
   private @Nullable Transfer transfer;
   private long lastId;
   private int failures;
@@ -54,6 +55,7 @@ public final class StateTransferReceiver {
     this.delivery = delivery;
     this.resources = resources;
     this.trigger = trigger;
+    this.resume = trigger::wake;
   }
 
   /** Returns whether a transfer may begin. If not, the replica takes a step when one may. */
@@ -95,7 +97,9 @@ public final class StateTransferReceiver {
    * Fetches delivered entries in the background. A diverged replica fetches a snapshot this way.
    */
   public void catchUp(List<GroupPeer> donors) {
-    if (!donors.isEmpty() && resources.catchUps().tryAcquire(trigger)) {
+    if (!resources.log().hasRoom()) {
+      resources.log().afterRoom(resume);
+    } else if (!donors.isEmpty() && resources.catchUps().tryAcquire(trigger)) {
       begin(donors, StateTransferMessage.Fetch.DELIVERED, delivery.needsSnapshot()).hasPermit =
           true;
     }

@@ -213,6 +213,12 @@ public final class SimulatedDisk implements Disk {
     queues.forEach(OperationQueue::start);
   }
 
+  /** Stalls only writes and their syncs. */
+  public void stallWrites(boolean stalled) {
+    writes.isStalled = stalled;
+    writes.start();
+  }
+
   /** Stalls only the creation and deletion of segments. Writes and reads go on. */
   public void stallDirectory(boolean stalled) {
     directory.isStalled = stalled;
