@@ -22,4 +22,5 @@ clients had edits confirmed and reads refused for as long as the fault lasted. N
 ## What checks it
 
 `ProgressTest` has the seed's situation, which failed before the change. A second scenario requires that a sequencer which has just lost its majority grants nothing.
-With the change, the seed's trace is the same up to the first read that had been refused, and that read is served.
+With the change, the seed's trace is the same up to the first read that had been refused, and that read is served. Seeds 6000001 to 6004000 passed.
+The planted bug `grant-without-round` is first caught by seed 609, as a stale read.

@@ -61,6 +61,8 @@ failure (`FAILURES=1`), and each of these seeds passes without the bug. Any chan
 | `fence-past-holds` | 2,158 | no default read shows half a move |
 | `ignore-damage` | 2,939 | promise 2, all replicas apply one order |
 
+`grant-without-round` was added later, with [delegated reads](delegated-reads.md). Seed 609 caught it at `c696c5b`.
+
 **`look-while-away` has become much harder to catch.** It failed 3 of 18 seeds at `6a7a74d`, and now fails 1 of 700. We suspected
 a weaker checker, but the old failures were crashes. In the one that we traced, the planted bug led into a real one: `reconsider`,
 now in `ReadHandler`, was re-entered and read an empty queue. `731d549` fixed that, so now the bug must change a board's state to be seen.

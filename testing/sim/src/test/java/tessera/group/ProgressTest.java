@@ -161,7 +161,8 @@ class ProgressTest {
     List.of(C, D, E).forEach(other -> fleet.network().cut(B, other));
     fleet.runFor(Duration.ofSeconds(1));
     Submission granted = fleet.planner("omar").via(B).read(board);
-    fleet.runUntil(granted::isFinal);
+    fleet.runFor(Duration.ofMillis(100));
+    assertThat(granted.isFinal()).isTrue();
 
     fleet.network().partition(List.of(A, B));
     Submission read = fleet.planner("omar").via(B).withAttempts(1).read(board);
