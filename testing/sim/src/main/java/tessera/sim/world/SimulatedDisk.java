@@ -316,9 +316,10 @@ public final class SimulatedDisk implements Disk {
   public void truncate(long segment, int size) {
     damaged.add(segment);
     File file = file(segment);
+    int cut = Math.max(0, file.size - size);
+    file.put(size, new byte[cut], 0, cut);
     file.size = size;
     file.syncedEnd = Math.min(file.syncedEnd, size);
-    file.bytes = Arrays.copyOf(file.bytes, Math.min(file.bytes.length, size));
   }
 
   /** Whether any damage is still there. */
@@ -403,35 +404,57 @@ public final class SimulatedDisk implements Disk {
     }
   }
 
-  /** A segment's bytes. The zeros at its end take no memory. */
+  /**
+   * A segment's bytes. Pages of zeros take no memory, which matters in a large fleet because most
+   * of a log of small writes is padding.
+   */
   private static final class File {
+    private static final int PAGE_BYTES = 256;
+    private static final byte[] ZEROS = new byte[PAGE_BYTES];
+
     int size;
     int syncedEnd;
     final BitSet written = new BitSet();
-    byte[] bytes = new byte[0];
+    private final List<byte[]> pages = new ArrayList<>();
 
     File(int size) {
       this.size = size;
     }
 
     void put(int offset, byte[] source, int from, int length) {
-      if (bytes.length < offset + length) {
-        bytes = Arrays.copyOf(bytes, Math.min(size, 2 * (offset + length)));
+      for (int done = 0; done < length; ) {
+        int index = (offset + done) / PAGE_BYTES;
+        int start = (offset + done) % PAGE_BYTES;
+        int count = Math.min(length - done, PAGE_BYTES - start);
+        while (pages.size() <= index) {
+          pages.add(ZEROS);
+        }
+        byte[] page = pages.get(index);
+        if (!Arrays.equals(page, start, start + count, source, from + done, from + done + count)) {
+          page = page.clone(); // Pages are shared, so they never change.
+          System.arraycopy(source, from + done, page, start, count);
+          pages.set(index, page);
+        }
+        done += count;
       }
-      System.arraycopy(source, from, bytes, offset, length);
     }
 
     byte[] get(int offset, int length) {
-      return offset < bytes.length
-          ? Arrays.copyOfRange(bytes, offset, offset + length)
-          : new byte[length];
+      byte[] bytes = new byte[length];
+      for (int done = 0; done < length && (offset + done) / PAGE_BYTES < pages.size(); ) {
+        int start = (offset + done) % PAGE_BYTES;
+        int count = Math.min(length - done, PAGE_BYTES - start);
+        System.arraycopy(pages.get((offset + done) / PAGE_BYTES), start, bytes, done, count);
+        done += count;
+      }
+      return bytes;
     }
 
     File copy() {
       var copy = new File(size);
       copy.syncedEnd = syncedEnd;
       copy.written.or(written);
-      copy.bytes = bytes.clone();
+      copy.pages.addAll(pages);
       return copy;
     }
   }
