@@ -56,6 +56,16 @@ final class SceneOptions {
       description = "How long the pauses, the partition, the outage or the surge last.")
   int faultSeconds = 20;
 
+  @Option(
+      names = "--start-seconds",
+      description = "The time over which the machines start. A founding is requested 5 s later.")
+  int startSeconds = 5;
+
+  @Option(
+      names = "--first-packet-millis",
+      description = "In join, the longest delay of the first datagrams between two machines.")
+  int firstPacketMillis;
+
   @Option(names = "--seconds", description = "How long to run after the scene's last event.")
   int seconds = 10;
 

@@ -26,7 +26,7 @@ final class SceneRun {
   private static final double LOSS = 0.01;
   private static final int SURGE_FACTOR = 3;
   private static final long PAUSE_NANOS = 3 * SECONDS;
-  private static final long STARTING_NANOS = 5 * SECONDS;
+  private static final long FOUNDING_DELAY_NANOS = 5 * SECONDS;
   private static final long WARM_UP_NANOS = 2 * SECONDS;
   private static final long FOUNDING_TIMEOUT_MILLIS = 5_000;
 
@@ -87,7 +87,15 @@ final class SceneRun {
   private void joinTogether() {
     cutPower();
     restorePower();
-    fleet.timeline().after(2 * STARTING_NANOS, this::foundCluster);
+    if (options.firstPacketMillis > 0) {
+      var delay =
+          new FirstPacketDelay(
+              fleet.timeline(), options.firstPacketMillis * MILLIS, random.split());
+      fleet.machines().forEach(machine -> machine.setFirstPacketDelay(delay));
+    }
+    fleet
+        .timeline()
+        .after(options.startSeconds * SECONDS + FOUNDING_DELAY_NANOS, this::foundCluster);
     startMeasuring();
     runFor(options.seconds);
   }
@@ -235,7 +243,7 @@ final class SceneRun {
   private void restorePower() {
     for (SimulatedMachine machine : fleet.machines()) {
       Runnable restart = () -> machine.restart(costsOf(machine), fleet.timeline().nanos());
-      fleet.timeline().after(random.nextLong(STARTING_NANOS), restart);
+      fleet.timeline().after(random.nextLong(options.startSeconds * SECONDS), restart);
     }
   }
 

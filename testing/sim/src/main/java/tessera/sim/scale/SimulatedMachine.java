@@ -58,6 +58,7 @@ final class SimulatedMachine {
   private int restarts;
   private double loss;
   private long sent;
+  private @Nullable FirstPacketDelay firstPacketDelay;
 
   /** Sets the gap of the links while work takes no time, as if only datagrams loaded the core. */
   private final BatchingPolicy batching =
@@ -124,6 +125,10 @@ final class SimulatedMachine {
   /** Sets the probability that a datagram for this machine is lost. */
   void setLoss(double loss) {
     this.loss = loss;
+  }
+
+  void setFirstPacketDelay(FirstPacketDelay delay) {
+    firstPacketDelay = delay;
   }
 
   /** Restarts after a loss of power, with a cold JVM and without the unsynced writes. */
@@ -325,11 +330,19 @@ final class SimulatedMachine {
 
   private void send(Address to, byte[] bytes) {
     sent++;
-    Runnable arrival = () -> peers.apply(to).onDatagram(this, bytes);
+    Runnable arrival = () -> arriveAt(peers.apply(to), bytes);
     if (eventLoop == null) {
       emit(arrival);
     } else {
       eventLoop.send(() -> emit(arrival));
+    }
+  }
+
+  private void arriveAt(SimulatedMachine peer, byte[] bytes) {
+    if (firstPacketDelay == null) {
+      peer.onDatagram(this, bytes);
+    } else {
+      firstPacketDelay.pass(id(), peer.id(), () -> peer.onDatagram(this, bytes));
     }
   }
 
