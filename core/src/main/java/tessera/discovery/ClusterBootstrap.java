@@ -56,6 +56,7 @@ public final class ClusterBootstrap {
   }
 
   public void step() {
+    seeds.hurry();
     if (mirror.directory().cluster() != 0) {
       directory.catchUp(deadlineNanos, this::awaitSeeds, refused -> retry(refused.message()));
     } else if (!seeds.foreign().isEmpty()) {

@@ -21,10 +21,10 @@ public final class JoinAdmission {
   private static final long SLOT_NANOS = MILLISECONDS.toNanos(25);
 
   /**
-   * Servers do not spread evenly over the seeds, so a longer wait would delay many for nothing. The
-   * largest fleet then asks a thousand times a second, over all its seeds.
+   * Five seeds have a slot for each of 3,200 servers within this time. Servers do not spread evenly
+   * over the seeds, so a longer wait would delay many for nothing.
    */
-  private static final long MAX_WAIT_NANOS = SECONDS.toNanos(4);
+  private static final long MAX_WAIT_NANOS = SECONDS.toNanos(16);
 
   /** Until the fleet has all its keepers, a seed itself feeds this many newcomers at a time. */
   private static final int MAX_NEWCOMERS = 16;

@@ -66,15 +66,15 @@ final class JoinClient {
 
   private void askNext() {
     withdraw.run();
-    List<ServerId> answered = seeds.answered().servers();
-    if (answered.isEmpty()) {
+    List<ServerId> met = seeds.met();
+    if (met.isEmpty()) {
       timer.setAfter(POLL_NANOS);
       return;
     }
     timer.setAfter(wasAnswerPrompt ? FAILOVER_NANOS : backoff.next());
     wasAnswerPrompt = false;
     long askedNanos = clock.nanos();
-    ServerId seed = answered.get(Math.floorMod(turn++, answered.size()));
+    ServerId seed = met.get(Math.floorMod(turn++, met.size()));
     withdraw =
         router.ask(
             seed,

@@ -42,6 +42,7 @@ public final class SeedBootstrap {
    */
   public Answer tryFounding() {
     if (identity.cluster() == 0 && !seeds.knowOfACluster()) {
+      seeds.hurry();
       Roster roster = seeds.answered();
       if (!seeds.silent().isEmpty() || roster.rankOf(self) < 0) {
         return RoutingRefusals.noMajority(self + " waits for the seeds at " + seeds.silent());

@@ -3,6 +3,7 @@ package tessera.discovery;
 import java.util.List;
 import java.util.Objects;
 import tessera.base.Address;
+import tessera.base.ServerId;
 import tessera.directory.ServerEntry;
 import tessera.group.api.Roster;
 import tessera.link.DatagramLinks;
@@ -20,7 +21,17 @@ public final class SeedList {
     this.self = self;
     this.addresses = addresses;
     this.links = links;
+    links.greetInTurn(addresses);
+  }
+
+  /** Greets all seeds at once, because the cluster cannot be founded without any of them. */
+  void hurry() {
     addresses.forEach(links::greet);
+  }
+
+  /** Returns the seeds with which there is a session. */
+  List<ServerId> met() {
+    return answered().servers().stream().filter(seed -> links.sessionWith(seed) != null).toList();
   }
 
   /**

@@ -168,9 +168,18 @@ public final class DatagramLinks implements Links {
     return occupant != null && occupant.cluster() != 0;
   }
 
-  /** Keeps trying to open a session with whichever server is at a seed address. */
+  /**
+   * Keeps trying to open a session with whichever server is at each seed address. Unless this
+   * server is one of them, it tries one at a time, at a pace that a whole fleet may keep up.
+   */
+  public void greetInTurn(List<Address> addresses) {
+    addresses.forEach(seeds::add);
+  }
+
+  /** Like {@link #greetInTurn}, but from now on all seeds are tried at once, and often. */
   public void greet(Address seed) {
     seeds.add(seed);
+    seeds.hurry();
   }
 
   /**
@@ -237,7 +246,7 @@ public final class DatagramLinks implements Links {
       statelessReset.onUnknownSession(from, datagram);
     } else {
       link.onSealed(datagram);
-      handshakes.endIfForeign(link);
+      handshakes.onSealed(link);
     }
   }
 

@@ -10,7 +10,8 @@ enum DropReason {
   UNKNOWN_SESSION("belonged to no present session"),
   SUPERSEDED("came from an incarnation that another has replaced"),
   FOREIGN("came from another cluster"),
-  TOO_MANY_PEERS("came from a new peer when the table of peers was full");
+  TOO_MANY_PEERS("came from a new peer when the table of peers was full"),
+  TOO_MANY_GREETINGS("greeted this seed while it was meeting as many servers as it may");
 
   private final String description;
 

@@ -54,8 +54,9 @@ final class HandshakeProtocol {
     this.clock = clock;
     this.linkTable =
         new LinkTable(random.nextLong(), clock, this::open, this::sessionWith, listeners);
-    this.seeds = new SeedProber(clock, this::isMet, this::greet);
-    seeds.onOwnAddress(endpoint.advertised, endpoint.self.server());
+    this.seeds =
+        new SeedProber(
+            endpoint.self.server(), endpoint.advertised, clock, random, this::isMet, this::greet);
   }
 
   LinkTable linkTable() {
@@ -87,6 +88,15 @@ final class HandshakeProtocol {
     }
   }
 
+  /** Takes note of the cluster that a peer has reported within its session. */
+  void onSealed(Link link) {
+    LinkSession session = link.session();
+    if (session != null && endpoint.cluster() == 0 && session.peerCluster() != 0) {
+      seeds.onCluster(session.peer().server(), session.peerCluster());
+    }
+    endIfForeign(link);
+  }
+
   /** Ends a session whose two ends have since learned that they belong to different clusters. */
   void endIfForeign(Link link) {
     LinkSession session = link.session();
@@ -99,6 +109,8 @@ final class HandshakeProtocol {
     Link link = linkTable.find(hello.sender().server());
     if (hello.sender().equals(endpoint.self)) {
       seeds.onAnswer(hello, hello.greeting());
+    } else if (!seeds.mayAnswer(hello)) {
+      endpoint.metrics.count(DropReason.TOO_MANY_GREETINGS);
     } else if (hello.sharedVersion().isEmpty()) {
       onIncompatibleHello(hello);
     } else if (endpoint.isForeign(hello.cluster())) {

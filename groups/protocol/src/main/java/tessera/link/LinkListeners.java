@@ -76,6 +76,11 @@ final class LinkListeners {
     return signal;
   }
 
+  /** Without a failure detector, the link cannot tell, and assumes that somebody is waiting. */
+  boolean isMonitoring(ServerId peer) {
+    return signals == null || signals.isMonitoring(peer);
+  }
+
   void onHeard(ServerId peer) {
     if (signals != null) {
       signals.onHeard(peer);

@@ -350,6 +350,9 @@ final class LinkSession {
     }
     endpoint.metrics.probesSent.increment();
     send(frames, AckUrgency.NOW, nowNanos);
+    if (!listeners.isMonitoring(peer.server())) {
+      lossDetector.deferProbe(nowNanos - unansweredSinceNanos, nowNanos);
+    }
   }
 
   private PayloadWriter begin(long nowNanos) {

@@ -1,6 +1,7 @@
 package tessera.link;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayDeque;
 import java.util.List;
@@ -39,6 +40,9 @@ final class LossDetector {
   /** Enough doublings to take any timeout to its cap. */
   private static final int MAX_DOUBLINGS = 9;
 
+  /** The longest time between two probes to a peer that nobody monitors. */
+  private static final long MAX_DEFERRAL_NANOS = SECONDS.toNanos(8);
+
   private record SentDatagram(long number, long sentNanos, int bytes, List<Sent> frames) {}
 
   private final CongestionWindow window;
@@ -58,6 +62,7 @@ final class LossDetector {
   private int lastSentBytes;
   private long ackDelayNanos;
   private int probes;
+  private long deferredUntilNanos;
 
   LossDetector(CongestionWindow window) {
     this.window = window;
@@ -94,6 +99,7 @@ final class LossDetector {
   }
 
   void onAck(Ack ack, long nowNanos) {
+    deferredUntilNanos = 0;
     highestAcked = Math.max(highestAcked, ack.highest());
     for (var each = inFlight.iterator(); each.hasNext(); ) {
       SentDatagram datagram = each.next();
@@ -160,6 +166,15 @@ final class LossDetector {
     return frames;
   }
 
+  /**
+   * Puts off the next probe for twice as long as the peer has been silent, unless it is heard. Any
+   * number of servers may have asked one peer a question, and they must not keep it busy once it is
+   * late.
+   */
+  void deferProbe(long silenceNanos, long nowNanos) {
+    deferredUntilNanos = nowNanos + Math.min(2 * silenceNanos, MAX_DEFERRAL_NANOS);
+  }
+
   long dueNanos() {
     return Math.min(lossDueNanos(), probeDueNanos());
   }
@@ -190,8 +205,9 @@ final class LossDetector {
 
   private long probeDueNanos() {
     int doublings = Math.max(0, probes - PROBES_BEFORE_BACKOFF) / probesPerDoubling();
+    long timeoutNanos = rtt.probeTimeoutNanos(ackDelayNanos + 2 * window.gapNanos(), doublings);
     return inFlight.isEmpty()
         ? Clock.NEVER
-        : lastSentNanos + rtt.probeTimeoutNanos(ackDelayNanos + 2 * window.gapNanos(), doublings);
+        : Math.max(deferredUntilNanos, lastSentNanos + timeoutNanos);
   }
 }

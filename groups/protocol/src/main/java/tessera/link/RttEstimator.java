@@ -5,7 +5,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /** Estimates a link's round-trip time and derives timeouts from it (RFC 9002, sections 5 and 6). */
 final class RttEstimator {
-  /** Probes never back off beyond this, so a link is used again soon after a partition heals. */
+  /**
+   * Probes to a monitored peer back off only this far, so a link recovers soon after a partition.
+   */
   static final long MAX_TIMEOUT_NANOS = MILLISECONDS.toNanos(200);
 
   private static final long INITIAL_NANOS = MILLISECONDS.toNanos(3);

@@ -1,5 +1,6 @@
 package tessera.link;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Address;
 import tessera.base.ServerId;
@@ -16,6 +18,12 @@ import tessera.runtime.Clock;
 /**
  * Sends hellos to seed addresses, whose servers are not yet known by name, and records which server
  * answered at each.
+ *
+ * <p>A whole fleet may start at once, and all of it has the same few seeds. A server therefore
+ * greets one seed at a time, with one exponential backoff for all of them, and a seed answers only
+ * so many greetings in a second. The exception is a server that is <em>in a hurry</em>, because it
+ * is a seed itself or is founding the cluster. There are few of those, and each greets all seeds at
+ * once.
  */
 final class SeedProber {
   /** The server that answered at an address. */
@@ -27,6 +35,17 @@ final class SeedProber {
    * How long after it starts a server insists that a majority of its seeds agree on the cluster id.
    */
   private static final long GRACE_NANOS = SECONDS.toNanos(1);
+
+  private static final long FIRST_PAUSE_NANOS = MILLISECONDS.toNanos(100);
+  private static final long MAX_PAUSE_NANOS = SECONDS.toNanos(4);
+
+  /** A server that has met one seed can join, so it gives way to those that have met none. */
+  private static final long MAX_PAUSE_AFTER_MEETING_NANOS = SECONDS.toNanos(16);
+
+  /** This many handshakes take about a seventh of one core in a JVM that has just started. */
+  private static final int MAX_GREETINGS_PER_PERIOD = 32;
+
+  private static final long PERIOD_NANOS = MILLISECONDS.toNanos(500);
 
   private final List<Seed> seeds = new ArrayList<>();
   private final Map<Address, Occupant> occupants = new HashMap<>();
@@ -41,23 +60,60 @@ final class SeedProber {
   private final Clock.Timer timer;
   private final Predicate<Occupant> isMet;
   private final ObjIntConsumer<Address> sayHello;
+  private final ServerId self;
+  private final RandomGenerator random;
+  private final RateLimit greetings = new RateLimit(MAX_GREETINGS_PER_PERIOD, PERIOD_NANOS);
+  private boolean isInHurry;
+  private long pauseNanos = FIRST_PAUSE_NANOS;
+  private int turn;
+
+  /** How many seeds have had their turn, counting each time. The latest may yet answer. */
+  private long turnsTaken;
 
   /**
    * Creates a prober that sends hellos, tagged with the seed's number, to each seed until its
    * occupant satisfies {@code isMet}.
    */
-  SeedProber(Clock clock, Predicate<Occupant> isMet, ObjIntConsumer<Address> sayHello) {
+  SeedProber(
+      ServerId self,
+      Address advertised,
+      Clock clock,
+      RandomGenerator random,
+      Predicate<Occupant> isMet,
+      ObjIntConsumer<Address> sayHello) {
+    this.self = self;
+    this.random = random;
     this.clock = clock;
     this.isMet = isMet;
     this.sayHello = sayHello;
     this.timer = clock.timer(this::greetUnmet);
+    occupants.put(advertised, new Occupant(self, 0));
   }
 
   void add(Address address) {
     if (seeds.stream().noneMatch(seed -> seed.address().equals(address))) {
       seeds.add(new Seed(address, new HandshakeBackoff()));
+      turn = random.nextInt(seeds.size());
       review();
     }
+  }
+
+  /** Greets all seeds at once from now on. */
+  void hurry() {
+    if (!isInHurry) {
+      isInHurry = true;
+      review();
+    }
+  }
+
+  /**
+   * Returns whether to answer a hello. Only greetings are limited, and not those of other seeds, so
+   * a crowd of starting servers delays neither the founding nor any group.
+   */
+  boolean mayAnswer(Hello hello) {
+    return hello.greeting() == 0
+        || seeds.stream().anyMatch(seed -> seed.address().equals(hello.advertised()))
+        || greetings.tryNow(clock.nanos());
   }
 
   /** Checks the seeds again. Call this when the session with a seed's server may have ended. */
@@ -75,20 +131,34 @@ final class SeedProber {
    */
   void onAnswer(Hello hello, int greeting) {
     var occupant = new Occupant(hello.sender().server(), hello.cluster());
+    boolean isForSeed = greeting >= 1 && greeting <= seeds.size();
+    if (isForSeed && !occupants.containsKey(seeds.get(greeting - 1).address())) {
+      // A seed's first answer lets the next one be greeted at once, with no longer a pause.
+      pauseNanos = Math.max(FIRST_PAUSE_NANOS, pauseNanos / 2);
+      review();
+    }
     if (occupants.size() < LinkTable.MAX_PEERS || occupants.containsKey(hello.advertised())) {
       occupants.put(hello.advertised(), occupant);
       clusters.put(occupant.server(), occupant.cluster());
     }
-    if (greeting >= 1 && greeting <= seeds.size()) {
+    if (isForSeed) {
       occupants.put(seeds.get(greeting - 1).address(), occupant);
     }
   }
 
   /**
+   * Records the cluster that a server reports within its session. A seed that was met before the
+   * founding sends no further hello, and its vote is needed to meet any other server.
+   */
+  void onCluster(ServerId server, long cluster) {
+    clusters.replace(server, cluster);
+  }
+
+  /**
    * Returns whether a server that does not know its cluster may join this one. Every cluster
    * numbers its groups in the same way, so a stray data folder from another cluster would fill an
-   * empty disk with the wrong replicas. A majority of the seeds decides. After the grace period, a
-   * plurality of those that answered is enough.
+   * empty disk with the wrong replicas. A majority of the seeds decides. After the grace period,
+   * and once every seed has had time to answer, a plurality of those that did is enough.
    */
   boolean acceptsCluster(long cluster) {
     var votes = new HashMap<Long, Integer>();
@@ -104,23 +174,58 @@ final class SeedProber {
     int against = votes.values().stream().max(Integer::compare).orElse(0);
     return seeds.isEmpty()
         || inFavour > seeds.size() / 2
-        || (inFavour > against && clock.nanos() >= GRACE_NANOS);
+        || (inFavour > against && clock.nanos() >= GRACE_NANOS && hasAskedAll());
   }
 
-  void onOwnAddress(Address address, ServerId self) {
-    occupants.put(address, new Occupant(self, 0));
+  private boolean hasAskedAll() {
+    return isInHurry
+        || turnsTaken > seeds.size()
+        || seeds.stream().allMatch(seed -> occupants.containsKey(seed.address()));
   }
 
   private void greetUnmet() {
+    isInHurry |= seeds.stream().anyMatch(this::isSelf);
+    if (isInHurry) {
+      greetAll();
+    } else {
+      greetNext();
+    }
+  }
+
+  private void greetAll() {
     for (int i = 0; i < seeds.size(); i++) {
       Seed seed = seeds.get(i);
-      Occupant occupant = occupants.get(seed.address());
-      if (occupant == null || !isMet.test(occupant)) {
+      if (!isMet(seed)) {
         if (seed.hellos().tryNow(clock.nanos())) {
           sayHello.accept(seed.address(), i + 1);
         }
         timer.setWithin(seed.hellos().dueNanos() - clock.nanos());
       }
     }
+  }
+
+  private void greetNext() {
+    for (int i = 0; i < seeds.size(); i++) {
+      turn = (turn + 1) % seeds.size();
+      turnsTaken++;
+      if (!isMet(seeds.get(turn))) {
+        sayHello.accept(seeds.get(turn).address(), turn + 1);
+        timer.setAfter(random.nextLong(pauseNanos / 2, pauseNanos));
+        boolean hasMetOne = seeds.stream().anyMatch(this::isMet);
+        pauseNanos =
+            Math.min(2 * pauseNanos, hasMetOne ? MAX_PAUSE_AFTER_MEETING_NANOS : MAX_PAUSE_NANOS);
+        return;
+      }
+    }
+  }
+
+  private boolean isMet(Seed seed) {
+    Occupant occupant = occupants.get(seed.address());
+    return occupant != null && isMet.test(occupant);
+  }
+
+  private boolean isSelf(Seed seed) {
+    Occupant occupant = occupants.get(seed.address());
+    return occupant != null && occupant.server().equals(self);
   }
 }

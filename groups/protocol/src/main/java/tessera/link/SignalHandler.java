@@ -22,6 +22,12 @@ public interface SignalHandler {
   /** Called for every authentic datagram, after any signal in it. */
   default void onHeard(ServerId peer) {}
 
+  /**
+   * Returns whether either end monitors the other. If neither does, the link is in no hurry to find
+   * out whether a silent peer is back.
+   */
+  boolean isMonitoring(ServerId peer);
+
   /** Signals arrive at most once, in any order. */
   void onSignal(Member from, byte[] signal);
 }

@@ -19,8 +19,7 @@ final class StatelessReset {
   private final Keyring keys;
   private final LinkTable linkTable;
   private final Clock clock;
-  private long periodEndNanos;
-  private int sentInPeriod;
+  private final RateLimit prompts = new RateLimit(MAX_PER_PERIOD, PERIOD_NANOS);
 
   StatelessReset(LocalEndpoint endpoint, Keyring keys, LinkTable linkTable, Clock clock) {
     this.endpoint = endpoint;
@@ -31,12 +30,7 @@ final class StatelessReset {
 
   void onUnknownSession(Address from, byte[] datagram) {
     endpoint.metrics.count(DropReason.UNKNOWN_SESSION);
-    if (clock.nanos() >= periodEndNanos) {
-      periodEndNanos = clock.nanos() + PERIOD_NANOS;
-      sentInPeriod = 0;
-    }
-    if (sentInPeriod < MAX_PER_PERIOD) {
-      sentInPeriod++;
+    if (prompts.tryNow(clock.nanos())) {
       byte[] prompt =
           DatagramHeader.allocate(
               DatagramHeader.PROMPT,

@@ -331,6 +331,12 @@ public final class FailureDetector implements Liveness {
     }
 
     @Override
+    public boolean isMonitoring(ServerId peer) {
+      HeartbeatMonitor neighbour = known.get(peer);
+      return neighbour != null && (neighbour.isMonitored() || !neighbour.isOverdue(clock.nanos()));
+    }
+
+    @Override
     public void onHeard(ServerId peer) {
       HeartbeatMonitor neighbour = known.get(peer);
       if (neighbour != null && neighbour.onHeard(clock.nanos())) {

@@ -39,6 +39,22 @@ final class FailureDetectorTest {
   }
 
   @Test
+  void aSilentServerThatNobodyMonitorsIsRarelyProbedUntilSomebodyDoes() {
+    a.server.links.greet(b.server.address);
+    network.runMillis(100);
+    network.loss = 1;
+    network.sent.clear();
+
+    a.server.send(b.server, 0, new byte[1]);
+    network.runMillis(10_000);
+    assertThat(network.sent).hasSizeLessThan(15);
+
+    network.loss = 0;
+    a.detector.monitor(b.id);
+    network.runUntil(() -> b.server.received.size() == 1, 5);
+  }
+
+  @Test
   void monitoringIsCountedAndItsEndSilencesTheLink() {
     a.detector.monitor(b.id);
     a.detector.monitor(b.id);

@@ -21,6 +21,14 @@ class CollapseTest {
   }
 
   @Test
+  void serversThatStartTogetherDoNotSwampSlowSeeds() {
+    List<Sample> samples = run("--scene join --servers 150 --seed-cost 5 --seconds 20");
+
+    assertThat(last(samples).machines().ready()).isEqualTo(150);
+    assertThat(samples).allMatch(sample -> sample.machines().seedReceivedPerSecond() < 500);
+  }
+
+  @Test
   void boardsThatAreAllRequestedAtOnceAreSoonCreated() {
     List<Sample> samples = run("--scene boards --servers 30 --seed-cost 3 --seconds 20");
 
