@@ -4,7 +4,7 @@ import fc from "fast-check";
 import jsonPatch from "fast-json-patch";
 import { describe, expect, test } from "vitest";
 import type { Model } from "../src/index.ts";
-import { berthPlan, type Plan } from "../src/models/berth-plan/index.ts";
+import { berthPlan, type Plan, type PlanOp } from "../src/models/berth-plan/index.ts";
 import { type Json, json, type PatchOp } from "../src/models/json/index.ts";
 import { DOCUMENT, patches, planOps, QUAY } from "./support/arbitraries.ts";
 
@@ -73,11 +73,24 @@ function laws<State, Op>(
 }
 
 describe("a berth plan", () => {
-  laws(berthPlan, QUAY, planOps, planJson, ({ berths, cranes, calls }) => [
-    new Set(berths),
-    new Set(cranes),
+  laws(berthPlan, QUAY, planOps, planJson, ({ berths, cranes, timeZone, calls }) => [
+    berths,
+    cranes,
+    timeZone,
     new Set([...calls.values()].map((call) => ({ ...call, version: 0 }))),
   ]);
+
+  test("is undone around the equipment that others have changed since", () => {
+    const copy = berthPlan.load({ ...QUAY, berths: ["A", "B", "C"] });
+    const own: PlanOp[] = [{ op: "equip", removeBerths: ["A"], addBerths: ["D"] }];
+    const inverse = copy.inverse(own);
+    copy.apply(own, 1);
+    copy.apply([{ op: "equip", removeBerths: ["B"], addBerths: ["E"], addCranes: ["C3"] }], 2);
+
+    copy.apply(inverse(copy.state()) as PlanOp[], 3);
+
+    expect(copy.state()).toMatchObject({ berths: ["A", "C", "E"], cranes: ["C1", "C2", "C3"] });
+  });
 });
 
 describe("a JSON document", () => {

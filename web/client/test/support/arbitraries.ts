@@ -16,6 +16,7 @@ const fields = {
   cranes: fc.uniqueArray(crane, { maxLength: 2 }),
   vessel: fc.string({ unit: "binary", maxLength: 8 }),
   note: fc.string({ unit: "binary", maxLength: 400, size: "max" }),
+  fields: fc.dictionary(id, fc.string({ unit: "binary", maxLength: 8 }), { maxKeys: 3 }),
 };
 const ifVersion = fc.option(fc.nat(6), { nil: undefined, freq: 2 });
 const names = (name: fc.Arbitrary<string>) =>
@@ -44,6 +45,7 @@ export const planOps: fc.Arbitrary<PlanOp[]> = fc.array(
       removeBerths: names(berth),
       addCranes: names(crane),
       removeCranes: names(crane),
+      timeZone: fc.constantFrom(undefined, undefined, "", "UTC", "Asia/Singapore"),
     }),
   ),
   { minLength: 1, maxLength: 2 },

@@ -13,6 +13,7 @@ export class Draft {
   /** The calls that the edit names, as it leaves them; undefined if absent. */
   readonly calls = new Map<string, Call | undefined>();
   readonly equipment: Record<conflicts.Kind, readonly string[]>;
+  timeZone: string | undefined;
   /** The conflict of the first operation that failed. */
   readonly failure: Conflict | undefined;
 
@@ -21,6 +22,7 @@ export class Draft {
   constructor(plan: Plan, ops: readonly PlanOp[], seq: number) {
     this.#plan = plan;
     this.equipment = { berth: plan.berths, crane: plan.cranes };
+    this.timeZone = plan.timeZone;
     this.failure = firstOf(ops, (op) => this.#run(op, seq));
   }
 
@@ -59,6 +61,7 @@ export class Draft {
   }
 
   #equip(op: Equip): Conflict | undefined {
+    if (op.timeZone !== undefined) this.timeZone = op.timeZone || undefined;
     return (
       this.#change("berth", op.addBerths ?? [], op.removeBerths ?? []) ??
       this.#change("crane", op.addCranes ?? [], op.removeCranes ?? [])
@@ -122,7 +125,9 @@ export class Draft {
 export function completed(call: NewCall, version: number): Call {
   const { id, berth, start, end } = call;
   const [vessel, cranes, note] = [call.vessel ?? "", call.cranes ?? [], call.note ?? ""];
-  return { id, vessel, berth, cranes, start, end, note, version };
+  const whole = { id, vessel, berth, cranes, start, end, note, version };
+  const { fields } = call;
+  return fields && Object.keys(fields).length > 0 ? { ...whole, fields } : whole;
 }
 
 function given<T extends object>(fields: T): Partial<T> {

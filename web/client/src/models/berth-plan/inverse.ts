@@ -1,32 +1,43 @@
-import type { Inverse } from "../../core/model.ts";
+import type { Conflict, Inverse } from "../../core/model.ts";
 import * as conflicts from "./conflicts.ts";
 import type { Draft } from "./draft.ts";
-import { amend, book, type Call, cancel, type Equip, type Plan, type PlanOp } from "./plan.ts";
+import {
+  amend,
+  book,
+  type Call,
+  cancel,
+  changesBetween,
+  type Plan,
+  type PlanOp,
+  reequip,
+} from "./plan.ts";
 
-const FIELDS = ["vessel", "berth", "cranes", "start", "end", "note"] as const;
+type Quay = Omit<Plan, "calls">;
+
+interface Change<T> {
+  readonly before: T;
+  readonly after: T;
+}
 
 /**
  * Builds the inverse of an edit. The inverse compares values, not versions: it restores the fields
  * that the edit changed if they still have the values that it wrote. Several edits of one call can
- * therefore be undone in a row, and undoing a drag keeps another planner's note. Restored
- * equipment goes at the end of its list.
+ * therefore be undone in a row, and undoing a drag keeps another planner's note. Equipment that
+ * others have added since goes at the end of its list.
  */
 export function inverseOf(plan: Plan, draft: Draft): Inverse<Plan, PlanOp> {
   const changes = [...draft.calls].map(([id, after]) => ({ before: plan.calls.get(id), after }));
   const { berth, crane } = draft.equipment;
-  const equipment = {
-    addBerths: without(plan.berths, berth),
-    removeBerths: without(berth, plan.berths),
-    addCranes: without(plan.cranes, crane),
-    removeCranes: without(crane, plan.cranes),
-  };
-  return undoing(changes, equipment);
+  return undoing(changes, {
+    before: { berths: plan.berths, cranes: plan.cranes, timeZone: plan.timeZone },
+    after: { berths: berth, cranes: crane, timeZone: draft.timeZone },
+  });
 }
 
 /** A separate function, so that the closure retains only the changed calls and not whole plans. */
 function undoing(
-  changes: readonly { before: Call | undefined; after: Call | undefined }[],
-  equipment: Record<Exclude<keyof Equip, "op">, string[]>,
+  changes: readonly Change<Call | undefined>[],
+  quay: Change<Quay>,
 ): Inverse<Plan, PlanOp> {
   return (now) => {
     const ops: PlanOp[] = [];
@@ -37,24 +48,32 @@ function undoing(
       }
       const current = now.calls.get(after.id);
       if (!current) return conflicts.missing("call", after.id);
-      const fields = before ? differing(before, after) : FIELDS;
-      if (differing(current, after).some((field) => fields.includes(field))) {
+      const set = before && changesBetween(after, before);
+      if (Object.keys(changesBetween(after, current)).some((name) => !set || name in set)) {
         return conflicts.changed(after.id, "has been changed since");
       }
-      if (!before) ops.push(cancel(current));
-      else if (fields.length > 0) {
-        ops.push(amend(current, Object.fromEntries(fields.map((field) => [field, before[field]]))));
-      }
+      if (!set) ops.push(cancel(current));
+      else if (Object.keys(set).length > 0) ops.push(amend(current, set));
     }
-    const equips = Object.values(equipment).some((names) => names.length > 0);
-    return equips ? [...ops, { op: "equip", ...equipment }] : ops;
+    const equips = restoring(quay, now);
+    return Array.isArray(equips) ? [...ops, ...equips] : equips;
   };
 }
 
-function differing(a: Call, b: Call): readonly (typeof FIELDS)[number][] {
-  return FIELDS.filter((field) => JSON.stringify(a[field]) !== JSON.stringify(b[field]));
+function restoring({ before, after }: Change<Quay>, now: Quay): PlanOp[] | Conflict {
+  const ops = reequip(now, {
+    berths: restored(before.berths, after.berths, now.berths),
+    cranes: restored(before.cranes, after.cranes, now.cranes),
+  });
+  if (before.timeZone === after.timeZone) return ops;
+  return now.timeZone === after.timeZone
+    ? [...ops, { op: "equip", timeZone: before.timeZone ?? "" }]
+    : { reason: "changed", message: "the time zone has been changed since", hit: [] };
 }
 
-function without(names: readonly string[], others: readonly string[]): string[] {
-  return names === others ? [] : names.filter((name) => !others.includes(name));
+/** Returns the list from before an edit, with what others have added and removed since. */
+function restored(before: readonly string[], after: readonly string[], now: readonly string[]) {
+  if (before === after) return now;
+  const kept = before.filter((name) => now.includes(name) || !after.includes(name));
+  return [...new Set([...kept, ...now.filter((name) => !after.includes(name))])];
 }

@@ -10,15 +10,17 @@ export const berthPlan: Model<Plan, PlanOp> = {
   idempotent: true,
   explain,
   load(json) {
-    const state = json as { berths: string[]; cranes: string[]; calls: Record<string, Call> };
-    const { berths, cranes } = state;
+    const state = json as Omit<Plan, "calls"> & { calls: Record<string, Call> };
+    const { berths, cranes, timeZone } = state;
     const calls = new Map<string, Call>();
-    let sum = hashOfList("berth", berths).plus(hashOfList("crane", cranes));
+    let sum = hashOfList("berth", berths)
+      .plus(hashOfList("crane", cranes))
+      .plus(hashOfTimeZone(timeZone));
     for (const call of Object.values(state.calls)) {
       calls.set(call.id, completed(call, call.version));
       sum = sum.plus(hashOfCall(call));
     }
-    return new PlanCopy({ berths, cranes, calls }, sum);
+    return new PlanCopy({ berths, cranes, calls, timeZone }, sum);
   },
 };
 
@@ -51,7 +53,13 @@ class PlanCopy implements Copy<Plan, PlanOp> {
     const { berth: berths, crane: cranes } = draft.equipment;
     this.#rehash("berth", this.#plan.berths, berths);
     this.#rehash("crane", this.#plan.cranes, cranes);
-    this.#plan = { berths, cranes, calls };
+    const { timeZone } = draft;
+    if (timeZone !== this.#plan.timeZone) {
+      this.#sum = this.#sum
+        .minus(hashOfTimeZone(this.#plan.timeZone))
+        .plus(hashOfTimeZone(timeZone));
+    }
+    this.#plan = { berths, cranes, calls, timeZone };
     this.#ownCalls = calls;
   }
 
@@ -82,6 +90,13 @@ function hashOfList(kind: Kind, names: readonly string[]): Sum {
   return names.reduce((sum, name, i) => sum.plus(hashOf(kind, names[i - 1] ?? "", name)), Sum.ZERO);
 }
 
-function hashOfCall({ id, vessel, berth, cranes, start, end, note, version }: Call): Sum {
-  return hashOf("call", id, vessel, berth, cranes.length, ...cranes, start, end, note, version);
+function hashOfTimeZone(name: string | undefined): Sum {
+  return name ? hashOf("timeZone", name) : Sum.ZERO;
+}
+
+function hashOfCall({ id, vessel, berth, cranes, start, end, note, fields, version }: Call): Sum {
+  return Object.entries(fields ?? {}).reduce(
+    (sum, [name, value]) => sum.plus(hashOf("field", id, name, value)),
+    hashOf("call", id, vessel, berth, cranes.length, ...cranes, start, end, note, version),
+  );
 }

@@ -8,6 +8,8 @@ export interface Call {
   readonly start: number;
   readonly end: number;
   readonly note: string;
+  /** The operator's own fields, such as an IMO number. An amendment replaces all of them. */
+  readonly fields?: Readonly<Record<string, string>>;
   /**
    * The `seq` of the edit that last wrote it, or a negative number while that edit is pending. Both
    * serve as `ifVersion`: the client puts in the `seq` once it is known.
@@ -20,6 +22,8 @@ export interface Plan {
   readonly berths: readonly string[];
   readonly cranes: readonly string[];
   readonly calls: ReadonlyMap<string, Call>;
+  /** The port's IANA time zone, such as `Europe/Amsterdam`. The servers do not check the name. */
+  readonly timeZone?: string | undefined;
 }
 
 export type NewCall = Pick<Call, "id" | "berth" | "start" | "end"> & Partial<Call>;
@@ -42,6 +46,8 @@ export interface Equip {
   readonly removeBerths?: readonly string[];
   readonly addCranes?: readonly string[];
   readonly removeCranes?: readonly string[];
+  /** Sets the plan's time zone. The empty string removes it. */
+  readonly timeZone?: string;
 }
 
 export function book(call: NewCall): PlanOp {
@@ -56,4 +62,45 @@ export function amend(call: Call, set: Amendment): PlanOp {
 /** Rejected as `changed` if someone else has written the call since it was read. */
 export function cancel(call: Call): PlanOp {
   return { op: "cancel", id: call.id, ifVersion: call.version };
+}
+
+/** Returns the amendment that turns one version of a call into another. */
+export function changesBetween(before: Call, after: Call): Amendment {
+  const changed = AMENDABLE.filter((name) => textOf(before, name) !== textOf(after, name));
+  return Object.fromEntries(changed.map((name) => [name, after[name] ?? {}]));
+}
+
+const AMENDABLE = ["vessel", "berth", "cranes", "start", "end", "note", "fields"] as const;
+
+function textOf(call: Call, name: (typeof AMENDABLE)[number]): string {
+  if (name !== "fields") return JSON.stringify(call[name]);
+  return JSON.stringify(Object.entries(call.fields ?? {}).sort(([a], [b]) => (a < b ? -1 : 1)));
+}
+
+type Quay = Pick<Plan, "berths" | "cranes">;
+
+/**
+ * Returns the operations that turn one pair of lists into another, order included. New equipment
+ * goes last, so whatever is out of order is removed and added again. Its calls are unaffected,
+ * since an edit is checked only after its last operation.
+ */
+export function reequip(before: Quay, after: Quay): Equip[] {
+  const [removeBerths, addBerths] = toRelist(before.berths, after.berths);
+  const [removeCranes, addCranes] = toRelist(before.cranes, after.cranes);
+  const ops: Equip[] = [];
+  if (removeBerths.length + removeCranes.length > 0) {
+    ops.push({ op: "equip", removeBerths, removeCranes });
+  }
+  if (addBerths.length + addCranes.length > 0) ops.push({ op: "equip", addBerths, addCranes });
+  return ops;
+}
+
+function toRelist(before: readonly string[], after: readonly string[]): [string[], string[]] {
+  const removed: string[] = [];
+  let kept = 0;
+  for (const name of before) {
+    if (name === after[kept]) kept++;
+    else removed.push(name);
+  }
+  return [removed, after.slice(kept)];
 }

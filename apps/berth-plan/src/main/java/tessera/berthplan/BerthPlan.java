@@ -19,6 +19,15 @@ final class BerthPlan implements State {
   private final Equipment cranes = new Equipment(EquipmentKind.CRANE, calls);
   private int jsonBytes = PlanJson.EMPTY_BYTES;
 
+  /**
+   * The name of the port's time zone, or empty. It is not looked up in the JDK's list of zones,
+   * which may differ between replicas.
+   */
+  private Utf8Text timeZone = Utf8Text.EMPTY;
+
+  /** The time zone's part of the hash, or null if there is no time zone. */
+  private @Nullable StateHash timeZoneHash;
+
   @SuppressWarnings("UnusedVariable") // See Prefetch.
   private int prefetched;
 
@@ -80,12 +89,14 @@ final class BerthPlan implements State {
 
   @Override
   public StateHash hash() {
-    return calls.hash().plus(berths.hash()).plus(cranes.hash());
+    StateHash hash = calls.hash().plus(berths.hash()).plus(cranes.hash());
+    return timeZoneHash == null ? hash : hash.plus(timeZoneHash);
   }
 
   @Override
   public byte[] toJson() {
-    return PlanJson.write(berths.inOrder(), cranes.inOrder(), calls.inOrderOfId(), jsonBytes);
+    return PlanJson.write(
+        berths.inOrder(), cranes.inOrder(), calls.inOrderOfId(), timeZone, jsonBytes);
   }
 
   Calls calls() {
@@ -98,6 +109,15 @@ final class BerthPlan implements State {
 
   Equipment cranes() {
     return cranes;
+  }
+
+  Utf8Text timeZone() {
+    return timeZone;
+  }
+
+  void setTimeZone(Utf8Text name) {
+    timeZone = Utf8Text.of(name.toString()); // The argument points into an edit's bytes.
+    timeZoneHash = name.length() == 0 ? null : PartHash.ofTimeZone(name);
   }
 
   /** Returns the size of the plan's JSON, as {@link PlanJson} counts it. */

@@ -6,6 +6,7 @@ import java.util.List;
  * A port call: a ship's stay, which occupies its berth and cranes over {@code [start, end)}, in
  * Unix seconds.
  *
+ * @param fields the operator's own fields, sorted by name
  * @param version the {@code seq} of the edit that last wrote it
  */
 record Call(
@@ -16,9 +17,10 @@ record Call(
     long start,
     long end,
     Utf8Text note,
+    List<CustomField> fields,
     long version) {
   Call withVersion(long seq) {
-    return new Call(id, vessel, berth, cranes, start, end, note, seq);
+    return new Call(id, vessel, berth, cranes, start, end, note, fields, seq);
   }
 
   /** Returns whether the two calls' time windows overlap. */
@@ -26,7 +28,7 @@ record Call(
     return start < other.end && other.start < end;
   }
 
-  /** Returns the total length of its strings in bytes. */
+  /** Returns the total length of its strings in bytes, without the operator's fields. */
   int textBytes() {
     int bytes = id.length() + vessel.length() + berth.length() + note.length();
     for (Utf8Text crane : cranes) {

@@ -19,12 +19,13 @@ final class Calls {
   private static final int VERSION = 16;
   private static final int VALUE_BYTES = 24;
   private static final int CRANE_COUNT = 28;
+  private static final int FIELD_COUNT = 30;
 
   /**
-   * The offset of the strings: the vessel, the berth and each crane, each after a length byte, and
-   * then the note.
+   * The offset of the strings: the vessel, the berth, each crane, and each custom field's name and
+   * value, each after a length byte, and then the note.
    */
-  private static final int TEXTS = 30;
+  private static final int TEXTS = 31;
 
   private final PackedHashTable table = new PackedHashTable();
 
@@ -93,9 +94,17 @@ final class Calls {
       cranes.add(crane);
       at = crane.end();
     }
+    int fieldCount = bytes[value + FIELD_COUNT];
+    List<CustomField> fields = fieldCount == 0 ? List.of() : new ArrayList<>(fieldCount);
+    for (int i = 0; i < fieldCount; i++) {
+      Utf8Text name = nameAt(bytes, at);
+      Utf8Text text = nameAt(bytes, name.end());
+      fields.add(new CustomField(name, text));
+      at = text.end();
+    }
     var note = new Utf8Text(bytes, at, value + Bytes.getInt(bytes, value + VALUE_BYTES) - at);
     long version = Bytes.getLong(bytes, value + VERSION);
-    return new Call(id, vessel, berth, cranes, startOf(slot), endOf(slot), note, version);
+    return new Call(id, vessel, berth, cranes, startOf(slot), endOf(slot), note, fields, version);
   }
 
   /**
@@ -153,7 +162,11 @@ final class Calls {
   }
 
   private static int valueBytes(Call call) {
-    return TEXTS + 2 + call.cranes().size() + call.textBytes() - call.id().length();
+    int bytes = TEXTS + 2 + call.cranes().size() + call.textBytes() - call.id().length();
+    for (int i = 0; i < call.fields().size(); i++) {
+      bytes += 2 + call.fields().get(i).textBytes();
+    }
+    return bytes;
   }
 
   private static void write(Call call, StateHash hash, byte[] bytes, int value) {
@@ -166,6 +179,11 @@ final class Calls {
     for (Utf8Text crane : call.cranes()) {
       at = putName(bytes, at, crane);
     }
+    bytes[value + FIELD_COUNT] = (byte) call.fields().size();
+    for (int i = 0; i < call.fields().size(); i++) {
+      CustomField field = call.fields().get(i);
+      at = putName(bytes, putName(bytes, at, field.name()), field.value());
+    }
     at = call.note().copyTo(bytes, at);
     Bytes.putInt(bytes, value + VALUE_BYTES, at - value);
   }
@@ -176,6 +194,6 @@ final class Calls {
   }
 
   private static Utf8Text nameAt(byte[] bytes, int at) {
-    return new Utf8Text(bytes, at + 1, bytes[at]);
+    return new Utf8Text(bytes, at + 1, Byte.toUnsignedInt(bytes[at]));
   }
 }

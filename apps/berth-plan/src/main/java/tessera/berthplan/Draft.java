@@ -47,6 +47,9 @@ final class Draft {
   /** The slots of the plan's calls that the edit names. */
   private final BitSet superseded = new BitSet(256);
 
+  /** The new time zone, or null if the edit sets none. */
+  private @Nullable Utf8Text timeZone;
+
   private int grownCalls;
   private int grownCallBytes;
   private SizeDelta peak = SizeDelta.NONE;
@@ -118,6 +121,9 @@ final class Draft {
   }
 
   private Optional<Rejection> equip(Op.Equip equip) {
+    if (equip.timeZone() != null) {
+      timeZone = equip.timeZone();
+    }
     return berths
         .change(equip.addBerths(), equip.removeBerths())
         .or(() -> cranes.change(equip.addCranes(), equip.removeCranes()));
@@ -149,7 +155,10 @@ final class Draft {
   }
 
   private int grownBytes() {
-    return grownCallBytes + berths.grownBytes() + cranes.grownBytes();
+    int bytes = grownCallBytes + berths.grownBytes() + cranes.grownBytes();
+    return timeZone == null
+        ? bytes
+        : bytes + PlanJson.bytesOfTimeZone(timeZone) - PlanJson.bytesOfTimeZone(plan.timeZone());
   }
 
   private Optional<Rejection> checkRoom() {
@@ -203,6 +212,9 @@ final class Draft {
       }
     }
     plan.growBy(grownBytes());
+    if (timeZone != null) {
+      plan.setTimeZone(timeZone);
+    }
   }
 
   SizeDelta peak() {

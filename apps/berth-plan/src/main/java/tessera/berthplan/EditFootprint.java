@@ -8,12 +8,18 @@ import java.util.List;
  *
  * @param ids the calls that its operations name
  * @param equipped the equipment that it adds or removes
+ * @param setsTimeZone whether it sets the time zone, whose length counts towards the plan's size
  * @param before those calls before the edit
  * @param after those calls after the edit
  * @param peak the most that the plan has grown after any one operation
  */
 record EditFootprint(
-    List<Utf8Text> ids, List<Piece> equipped, List<Call> before, List<Call> after, SizeDelta peak) {
+    List<Utf8Text> ids,
+    List<Piece> equipped,
+    boolean setsTimeZone,
+    List<Call> before,
+    List<Call> after,
+    SizeDelta peak) {
   /** One berth or crane. */
   record Piece(EquipmentKind kind, Utf8Text name) {
     static List<Piece> neededBy(Call call) {
@@ -36,15 +42,18 @@ record EditFootprint(
   static EditFootprint of(List<Op> ops, Draft draft) {
     var ids = new ArrayList<Utf8Text>(ops.size());
     var equipped = new ArrayList<Piece>();
+    boolean setsTimeZone = false;
     for (Op op : ops) {
       if (op instanceof Op.OnCall onCall) {
         ids.add(onCall.id());
       } else if (op instanceof Op.Equip equip) {
         addAll(equipped, EquipmentKind.BERTH, equip.addBerths(), equip.removeBerths());
         addAll(equipped, EquipmentKind.CRANE, equip.addCranes(), equip.removeCranes());
+        setsTimeZone |= equip.timeZone() != null;
       }
     }
-    return new EditFootprint(ids, equipped, draft.replaced(), draft.written(), draft.peak());
+    return new EditFootprint(
+        ids, equipped, setsTimeZone, draft.replaced(), draft.written(), draft.peak());
   }
 
   private static void addAll(

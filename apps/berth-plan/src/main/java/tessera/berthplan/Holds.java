@@ -26,6 +26,7 @@ final class Holds {
   private final Set<EditFootprint.Piece> equipped = new HashSet<>();
   private final Map<EditFootprint.Piece, List<Call>> windows = new HashMap<>();
   private SizeDelta reserved = SizeDelta.NONE;
+  private boolean holdsTimeZone;
   private int count;
 
   int count() {
@@ -34,6 +35,7 @@ final class Holds {
 
   void add(EditFootprint part) {
     count++;
+    holdsTimeZone |= part.setsTimeZone();
     reserved = reserved.plus(part.peak(), 1);
     ids.addAll(part.ids());
     equipped.addAll(part.equipped());
@@ -44,6 +46,7 @@ final class Holds {
 
   void remove(EditFootprint part) {
     count--;
+    holdsTimeZone &= !part.setsTimeZone();
     reserved = reserved.plus(part.peak(), -1);
     part.ids().forEach(ids::remove);
     part.equipped().forEach(equipped::remove);
@@ -68,6 +71,9 @@ final class Holds {
       if (equipped.contains(piece) || windows.containsKey(piece)) {
         return Rejections.held(piece.toString());
       }
+    }
+    if (holdsTimeZone && edit.setsTimeZone()) {
+      return Rejections.held("the time zone");
     }
     for (Call call : edit.after()) {
       for (EditFootprint.Piece piece : EditFootprint.Piece.neededBy(call)) {

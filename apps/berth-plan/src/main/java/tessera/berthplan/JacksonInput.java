@@ -71,7 +71,7 @@ final class JacksonInput implements JsonInput {
   }
 
   @Override
-  public @Nullable Utf8Text nextKey() {
+  public @Nullable Utf8Text nextKey(Utf8Text previous) {
     String key = nextName();
     if (key == null) {
       return null;

@@ -24,8 +24,12 @@ sealed interface JsonInput permits PlainInput, JacksonInput {
   /** Moves to the next field's value and returns its name, or null at the end of the object. */
   @Nullable JsonKeyword nextField();
 
-  /** Like {@link #nextField}, but for an object whose names are data rather than keywords. */
-  @Nullable Utf8Text nextKey();
+  /**
+   * Like {@link #nextField}, but for an object whose names are data rather than keywords.
+   *
+   * @param previous the object's previous key, or the empty string before the first
+   */
+  @Nullable Utf8Text nextKey(Utf8Text previous);
 
   <T> List<T> list(Function<JsonInput, T> item);
 

@@ -27,6 +27,8 @@ enum JsonKeyword {
   REMOVE_BERTHS("removeBerths"),
   ADD_CRANES("addCranes"),
   REMOVE_CRANES("removeCranes"),
+  TIME_ZONE("timeZone"),
+  FIELDS("fields"),
   /** Any name that is none of these. */
   OTHER("");
 

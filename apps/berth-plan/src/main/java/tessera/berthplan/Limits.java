@@ -4,6 +4,8 @@ package tessera.berthplan;
 final class Limits {
   static final int MAX_NAME_BYTES = 64;
   static final int MAX_NOTE_BYTES = 4_096;
+  static final int MAX_CUSTOM_FIELDS = 16;
+  static final int MAX_CUSTOM_VALUE_BYTES = 255;
   static final int MAX_CALLS = 10_000;
 
   /** The limit on berths, and separately on cranes. */

@@ -24,12 +24,17 @@ sealed interface Op {
 
   record Cancel(Utf8Text id, OptionalLong ifVersion) implements OnCall {}
 
-  /** Adds and removes equipment. The four lists take effect in this order. */
+  /**
+   * Adds and removes equipment. The four lists take effect in this order.
+   *
+   * @param timeZone the port's new time zone, empty for none, or null to leave it as it is
+   */
   record Equip(
       List<Utf8Text> addBerths,
       List<Utf8Text> removeBerths,
       List<Utf8Text> addCranes,
-      List<Utf8Text> removeCranes)
+      List<Utf8Text> removeCranes,
+      @Nullable Utf8Text timeZone)
       implements Op {}
 
   /** The fields of a call that were given. */
@@ -41,6 +46,7 @@ sealed interface Op {
       @Nullable Long start,
       @Nullable Long end,
       @Nullable Utf8Text note,
+      @Nullable List<CustomField> fields,
       @Nullable Long version) {
     Call over(Call call, long seq) {
       return new Call(
@@ -51,6 +57,7 @@ sealed interface Op {
           start == null ? call.start() : start,
           end == null ? call.end() : end,
           requireNonNullElse(note, call.note()),
+          fields == null ? call.fields() : fields,
           seq);
     }
   }

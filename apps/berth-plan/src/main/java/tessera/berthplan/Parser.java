@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
@@ -23,6 +24,11 @@ final class Parser {
       return new Form(List.of(fields), Arrays.stream(fields).mapToInt(JsonKeyword::bit).sum());
     }
 
+    /** Also accepts a field beyond those of the first API, which the error message lists. */
+    Form extendedBy(JsonKeyword field) {
+      return new Form(fields, bits | field.bit());
+    }
+
     void check(JsonInput in, int given) {
       if ((given & ~bits) != 0) {
         JsonKeyword stray = JsonKeyword.values()[Integer.numberOfTrailingZeros(given & ~bits)];
@@ -38,11 +44,12 @@ final class Parser {
       Form.of(JsonKeyword.OP, JsonKeyword.ID, JsonKeyword.IF_VERSION);
   private static final Form EQUIP_FORM =
       Form.of(
-          JsonKeyword.OP,
-          JsonKeyword.ADD_BERTHS,
-          JsonKeyword.REMOVE_BERTHS,
-          JsonKeyword.ADD_CRANES,
-          JsonKeyword.REMOVE_CRANES);
+              JsonKeyword.OP,
+              JsonKeyword.ADD_BERTHS,
+              JsonKeyword.REMOVE_BERTHS,
+              JsonKeyword.ADD_CRANES,
+              JsonKeyword.REMOVE_CRANES)
+          .extendedBy(JsonKeyword.TIME_ZONE);
 
   private Parser() {}
 
@@ -66,22 +73,24 @@ final class Parser {
     List<Utf8Text> berths = List.of();
     List<Utf8Text> cranes = List.of();
     List<Call> calls = List.of();
+    Utf8Text timeZone = null;
     in.beginObject();
     for (JsonKeyword field = in.nextField(); field != null; field = in.nextField()) {
       switch (field) {
         case BERTHS -> berths = in.list(JsonInput::name);
         case CRANES -> cranes = in.list(JsonInput::name);
         case CALLS -> calls = callsById(in, keepVersions);
+        case TIME_ZONE -> timeZone = in.text(Limits.MAX_NAME_BYTES);
         default -> throw in.error("is unknown; a plan has berths, cranes and calls");
       }
     }
-    return new Contents(new Op.Equip(berths, List.of(), cranes, List.of()), calls);
+    return new Contents(new Op.Equip(berths, List.of(), cranes, List.of(), timeZone), calls);
   }
 
   private static List<Call> callsById(JsonInput in, boolean keepVersions) {
     var calls = new ArrayList<Call>();
     in.beginObject();
-    for (Utf8Text id = in.nextKey(); id != null; id = in.nextKey()) {
+    for (Utf8Text id = in.nextKey(Utf8Text.EMPTY); id != null; id = in.nextKey(id)) {
       Call call = call(in);
       if (!call.id().equals(id)) {
         throw in.error("must have its key as its id");
@@ -105,6 +114,7 @@ final class Parser {
     List<Utf8Text> removeBerths = List.of();
     List<Utf8Text> addCranes = List.of();
     List<Utf8Text> removeCranes = List.of();
+    Utf8Text timeZone = null;
     int given = 0;
     in.beginObject();
     for (JsonKeyword field = in.nextField(); field != null; field = in.nextField()) {
@@ -119,6 +129,7 @@ final class Parser {
         case REMOVE_BERTHS -> removeBerths = in.list(JsonInput::name);
         case ADD_CRANES -> addCranes = in.list(JsonInput::name);
         case REMOVE_CRANES -> removeCranes = in.list(JsonInput::name);
+        case TIME_ZONE -> timeZone = in.text(Limits.MAX_NAME_BYTES);
         default -> throw in.error("is no field of any operation; check its spelling, or remove it");
       }
     }
@@ -137,7 +148,7 @@ final class Parser {
       }
       case EQUIP -> {
         EQUIP_FORM.check(in, given);
-        return new Op.Equip(addBerths, removeBerths, addCranes, removeCranes);
+        return new Op.Equip(addBerths, removeBerths, addCranes, removeCranes, timeZone);
       }
       default ->
           throw in.error("has the op '" + in.spelling() + "'; use book, amend, cancel or equip");
@@ -155,6 +166,7 @@ final class Parser {
         required(in, "start", given.start()),
         required(in, "end", given.end()),
         requireNonNullElse(given.note(), Utf8Text.EMPTY),
+        requireNonNullElse(given.fields(), List.of()),
         requireNonNullElse(given.version(), 0L));
   }
 
@@ -174,6 +186,7 @@ final class Parser {
     Long start = null;
     Long end = null;
     Utf8Text note = null;
+    List<CustomField> custom = null;
     Long version = null;
     in.beginObject();
     for (JsonKeyword field = in.nextField(); field != null; field = in.nextField()) {
@@ -185,12 +198,30 @@ final class Parser {
         case START -> start = in.integer();
         case END -> end = in.integer();
         case NOTE -> note = in.text(Limits.MAX_NOTE_BYTES);
+        case FIELDS -> custom = customFields(in);
         case VERSION -> version = in.integer();
         default ->
             throw in.error("is unknown; a call has id, vessel, berth, cranes, start, end and note");
       }
     }
-    return new Op.Fields(id, vessel, berth, cranes, start, end, note, version);
+    return new Op.Fields(id, vessel, berth, cranes, start, end, note, custom, version);
+  }
+
+  /** Reads the operator's own fields, and sorts them so that equal plans are written alike. */
+  private static List<CustomField> customFields(JsonInput in) {
+    var fields = new ArrayList<CustomField>(2);
+    in.beginObject();
+    for (Utf8Text name = in.nextKey(Utf8Text.EMPTY); name != null; name = in.nextKey(name)) {
+      if (name.length() == 0 || name.length() > Limits.MAX_NAME_BYTES) {
+        throw in.error("must have a name of 1 to " + Limits.MAX_NAME_BYTES + " bytes");
+      }
+      if (fields.size() == Limits.MAX_CUSTOM_FIELDS) {
+        throw in.error("is one too many; a call has up to " + Limits.MAX_CUSTOM_FIELDS + " fields");
+      }
+      fields.add(new CustomField(name, in.text(Limits.MAX_CUSTOM_VALUE_BYTES)));
+    }
+    fields.sort(Comparator.comparing(CustomField::name));
+    return fields;
   }
 
   private static List<Utf8Text> distinctNames(JsonInput in) {

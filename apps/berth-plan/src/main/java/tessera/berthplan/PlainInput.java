@@ -14,8 +14,8 @@ import tessera.app.BadInputException;
  * would accept whatever it accepts, with the same result.
  */
 final class PlainInput implements JsonInput {
-  /** The deepest nesting of objects: a plan, its calls, and a call. */
-  private static final int MAX_DEPTH = 3;
+  /** The deepest nesting of objects: a plan, its calls, a call, and its fields. */
+  private static final int MAX_DEPTH = 4;
 
   /** The number of digits in {@link Limits#MAX_INTEGER}. */
   private static final int MAX_DIGITS = 16;
@@ -30,7 +30,6 @@ final class PlainInput implements JsonInput {
   private final int[] fieldsSeen = new int[MAX_DEPTH];
 
   private int depth;
-  private Utf8Text lastKey = Utf8Text.EMPTY;
 
   private PlainInput(byte[] json) {
     this.json = json;
@@ -71,13 +70,12 @@ final class PlainInput implements JsonInput {
    * duplicates.
    */
   @Override
-  public @Nullable Utf8Text nextKey() {
+  public @Nullable Utf8Text nextKey(Utf8Text previous) {
     if (!hasMember()) {
       return null;
     }
     Utf8Text key = name();
-    require(lastKey.compareTo(key) < 0);
-    lastKey = key;
+    require(previous.compareTo(key) < 0);
     take(':');
     return key;
   }

@@ -6,7 +6,8 @@ import java.util.stream.Stream;
 
 /**
  * Writes a plan as compact JSON, and says what each part adds to its size without writing it. Every
- * part is counted with a comma, so a whole plan's count is up to three bytes too high.
+ * part is counted with a comma, so a whole plan's count is up to three bytes too high. The time
+ * zone and a call's custom fields are left out where there are none.
  */
 final class PlanJson {
   static final int EMPTY_BYTES = "{'berths':[],'cranes':[],'calls':{}}".length();
@@ -26,6 +27,8 @@ final class PlanJson {
   private static final Utf8Text CALL_END = syntax(",'end':");
   private static final Utf8Text CALL_NOTE = syntax(",'note':");
   private static final Utf8Text CALL_VERSION = syntax(",'version':");
+  private static final Utf8Text CALL_FIELDS = syntax(",'fields':{");
+  private static final Utf8Text TIME_ZONE = syntax(",'timeZone':");
 
   private static final long[] POWERS_OF_TEN =
       LongStream.iterate(1, power -> 10 * power).limit(19).toArray();
@@ -38,14 +41,22 @@ final class PlanJson {
   }
 
   static byte[] write(
-      List<Utf8Text> berths, List<Utf8Text> cranes, List<Call> calls, int countedBytes) {
+      List<Utf8Text> berths,
+      List<Utf8Text> cranes,
+      List<Call> calls,
+      Utf8Text timeZone,
+      int countedBytes) {
     long spareCommas = Stream.of(berths, cranes, calls).filter(list -> !list.isEmpty()).count();
     var out = new PlanJson(countedBytes - (int) spareCommas);
     out.put(BERTHS).names(berths).put(CRANES).names(cranes).put(CALLS);
     for (int i = 0; i < calls.size(); i++) {
       out.commaBefore(i).call(calls.get(i));
     }
-    out.put('}').put('}');
+    out.put('}');
+    if (timeZone.length() > 0) {
+      out.put(TIME_ZONE).string(timeZone);
+    }
+    out.put('}');
     if (out.at != out.json.length) {
       throw new IllegalStateException("a plan's JSON has the size that was counted");
     }
@@ -56,6 +67,10 @@ final class PlanJson {
     return JsonStrings.bytesOf(name) + "'',".length();
   }
 
+  static int bytesOfTimeZone(Utf8Text name) {
+    return name.length() == 0 ? 0 : TIME_ZONE.length() + JsonStrings.bytesOf(name) + "''".length();
+  }
+
   static int bytesOf(Call call) {
     int bytes = CALL_FRAME_BYTES + 2 * JsonStrings.bytesOf(call.id());
     for (Utf8Text crane : call.cranes()) {
@@ -63,8 +78,23 @@ final class PlanJson {
     }
     bytes -= call.cranes().isEmpty() ? 0 : ",".length();
     bytes += JsonStrings.bytesOf(call.vessel()) + JsonStrings.bytesOf(call.berth());
-    bytes += JsonStrings.bytesOf(call.note());
+    bytes += JsonStrings.bytesOf(call.note()) + bytesOf(call.fields());
     return bytes + bytesOf(call.start()) + bytesOf(call.end()) + bytesOf(call.version());
+  }
+
+  private static int bytesOf(List<CustomField> fields) {
+    if (fields.isEmpty()) {
+      return 0;
+    }
+    int bytes = CALL_FIELDS.length();
+    for (CustomField field : fields) {
+      // The closing brace takes the place of the last comma.
+      bytes +=
+          JsonStrings.bytesOf(field.name())
+              + JsonStrings.bytesOf(field.value())
+              + "'':'',".length();
+    }
+    return bytes;
   }
 
   private static int bytesOf(long number) {
@@ -83,6 +113,17 @@ final class PlanJson {
     put(CALL_END).number(call.end());
     put(CALL_NOTE).string(call.note());
     put(CALL_VERSION).number(call.version());
+    if (!call.fields().isEmpty()) {
+      fields(call.fields());
+    }
+    put('}');
+  }
+
+  private void fields(List<CustomField> fields) {
+    put(CALL_FIELDS);
+    for (int i = 0; i < fields.size(); i++) {
+      commaBefore(i).string(fields.get(i).name()).put(':').string(fields.get(i).value());
+    }
     put('}');
   }
 

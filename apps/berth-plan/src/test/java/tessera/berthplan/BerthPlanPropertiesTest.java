@@ -165,7 +165,13 @@ class BerthPlanPropertiesTest {
     Arbitrary<Integer> length = Arbitraries.of(0, 1, 1, 2, 2, 3, 3, 4, 8);
     Arbitrary<Integer> version = Arbitraries.of(0, 1, 2, 3);
 
-    var extras = merged(maybe("vessel", text), maybe("note", text), maybe("cranes", names));
+    var fields = merged(maybe("imo", text), maybe("é\"", text), maybe("Agent", text));
+    var extras =
+        merged(
+            maybe("vessel", text),
+            maybe("note", text),
+            maybe("cranes", names),
+            maybe("fields", fields));
     Arbitrary<Map<String, Object>> window =
         Combinators.combine(start, length).as((s, l) -> Map.of("start", s, "end", s + l));
     var call = merged(field("id", id), field("berth", name), window, extras);
@@ -176,7 +182,8 @@ class BerthPlanPropertiesTest {
             maybe("addBerths", fewNames),
             maybe("removeBerths", fewNames),
             maybe("addCranes", fewNames),
-            maybe("removeCranes", fewNames));
+            maybe("removeCranes", fewNames),
+            maybe("timeZone", Arbitraries.of("", "UTC", "Europe/Amsterdam")));
     Arbitrary<Map<String, Object>> op =
         Arbitraries.frequencyOf(
             Tuple.of(4, merged(op("book"), field("call", call))),

@@ -201,6 +201,10 @@ class BerthPlanTest {
           [{'op':'amend','id':'a','set':{'end':9007199254740992}}] | must lie within
           [{'op':'amend','id':'a','set':{'note':null}}]       | ops/0/set/note must be a string
           [{'op':'amend','id':'a','set':{'cranes':['C','C']}}] | names a crane twice
+          [{'op':'amend','id':'a','set':{'fields':{'imo':1}}}] | fields/imo must be a string
+          [{'op':'amend','id':'a','set':{'fields':{'':'x'}}}] | must have a name of 1 to 64
+          [{'op':'amend','id':'a','set':{'fields':{'a':'','a':''}}}] | not valid JSON
+          [{'op':'cancel','id':'a','timeZone':'UTC'}]         | can't have 'timeZone'
           [{'op':'book','call':{'id':'a','start':1,'end':2}}] | ops/0/call needs 'berth'
           """)
   void malformedOperationsAreToldWhatToChange(String ops, String message) {
@@ -216,6 +220,44 @@ class BerthPlanTest {
     assertThatThrownBy(() -> edit(cancel("é".repeat(33)))).hasMessageContaining("shorten it to 64");
     assertThatThrownBy(() -> edit(amend("a", "'note':'" + "é".repeat(2_049) + "'")))
         .hasMessageContaining("shorten it to 4096");
+  }
+
+  @Test
+  void aCallKeepsUpToSixteenFieldsOfTheOperatorsOwn() {
+    edit(book("a", "B1", 0, 1));
+    String value = "x".repeat(255);
+    IntFunction<String> fields =
+        count -> amend("a", "'fields':{" + many(count, i -> "'" + i + "':'" + value + "'") + "}");
+
+    assertThat(edit(fields.apply(16), amend("a", "'note':'Two tugs'"))).isEqualTo(APPLIED);
+
+    assertThat(new String(plan.toJson(), UTF_8)).contains("\"15\":\"" + value + '"', "Two tugs");
+    assertThatThrownBy(() -> edit(fields.apply(17))).hasMessageContaining("up to 16 fields");
+    assertThatThrownBy(() -> edit(amend("a", "'fields':{'a':'x" + value + "'}")))
+        .hasMessageContaining("shorten it to 255");
+    assertThatThrownBy(() -> edit(amend("a", "'fields':{'" + "x".repeat(65) + "':''}")))
+        .hasMessageContaining("1 to 64 bytes");
+  }
+
+  @Test
+  void aPlanWhoseTimeZoneAndFieldsAreRemovedIsAsIfItNeverHadThem() {
+    String init = "{'berths':['B'],'calls':{'a':{'id':'a','berth':'B','start':1,'end':2%s}}%s}";
+    BerthPlan plain = create(init.formatted("", ""));
+    plan = create(init.formatted(",'fields':{'imo':'9321483'}", ",'timeZone':'Asia/Singapore'"));
+    assertThat(plan.hash()).isNotEqualTo(plain.hash());
+
+    plan.apply(json("[{'op':'equip','timeZone':''}," + amend("a", "'fields':{}") + "]"), 0);
+
+    assertThat(plan.toJson()).isEqualTo(plain.toJson());
+    assertThat(plan.hash()).isEqualTo(plain.hash());
+  }
+
+  @Test
+  void aPartThatSetsTheTimeZoneHoldsIt() {
+    plan.hold(json("[{'op':'equip','timeZone':'UTC'}]"));
+
+    assertThat(edit("{'op':'equip','timeZone':''}")).isEqualTo(Rejection.HELD);
+    assertThat(edit("{'op':'equip','addBerths':['B3']}")).isEqualTo(APPLIED);
   }
 
   private String edit(String... ops) {

@@ -24,7 +24,8 @@ class JsonAgainstJacksonTest {
 
   private static final String CALL =
       "{'id':'c1','vessel':'Gö\\u0074e\\n🚢\\\\','berth':'B1','cranes':['C1','C2','C3'],"
-          + "'start':-10,'end':9007199254740991,'note':'a note of some length','version':0}";
+          + "'start':-10,'end':9007199254740991,'note':'a note of some length','version':0,"
+          + "'fields':{'c1':'','imo':'9321483'}}";
 
   private static final List<String> EDITS =
       List.of(
@@ -32,7 +33,7 @@ class JsonAgainstJacksonTest {
           "[{'id':'c','ifVersion':41,'set':{'start':1800000000,'cranes':[]},'op':'amend'}]",
           " [ {'op' : 'cancel',\n\t'id':'" + "x".repeat(63) + "'}\r, {'op':'equip'} ] ",
           "[{'op':'equip','addBerths':['A'],'removeBerths':[],'addCranes':['\\'','é'],"
-              + "'removeCranes':['B']}]");
+              + "'removeCranes':['B'],'timeZone':'Asia/Singapore'}]");
 
   private static final List<String> PLANS =
       List.of(

@@ -33,15 +33,30 @@ final class NaivePlan {
     }
     Optional<String> reason = check(next);
     if (reason.isEmpty()) {
-      state = next;
+      state = withoutEmptyOptions(next);
     }
     return reason;
+  }
+
+  private static ObjectNode withoutEmptyOptions(ObjectNode plan) {
+    if (plan.path("timeZone").asString("").isEmpty()) {
+      plan.remove("timeZone");
+    }
+    for (JsonNode call : plan.get("calls")) {
+      if (call.path("fields").isEmpty()) {
+        ((ObjectNode) call).remove("fields");
+      }
+    }
+    return plan;
   }
 
   private Optional<String> run(JsonNode op, ObjectNode next, int seq) {
     ObjectNode calls = next.withObjectProperty("calls");
     String kind = op.get("op").asString();
     if (kind.equals("equip")) {
+      if (op.has("timeZone")) {
+        next.set("timeZone", op.get("timeZone"));
+      }
       return equip(next.withArrayProperty("berths"), op.path("addBerths"), op.path("removeBerths"))
           .or(
               () ->
