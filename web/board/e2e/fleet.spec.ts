@@ -48,6 +48,22 @@ test("a board without its majority is listed with whom it waits for", async ({ o
   await expect(trouble).toHaveCount(0);
 });
 
+test("figures that are not renewed show their age, and stop saying that all is well", async ({
+  open,
+}) => {
+  const { page } = await open("admin", ["rotterdam-north"]);
+  await page.getByRole("link", { name: "Fleet" }).click();
+  const boards = page.getByRole("region", { name: "Boards", exact: true });
+  await expect(boards).toContainText("All taking edits");
+
+  // A paused server accepts the request, and never answers it.
+  await page.context().route("**/v1/status*", () => {});
+
+  await expect(boards).toContainText(/None in trouble \d+ s ago/);
+  await expect(page.getByRole("timer").first()).toHaveText(/As of ([3-9]|\d\d) s ago/);
+  await expect(page.getByText("Every board has its majority")).toHaveCount(0);
+});
+
 test("among 800 servers, those that need a look come first", async ({ open }) => {
   const { page } = await open("admin", ["rotterdam-north"], { prepare: largeFleet });
   await page.getByRole("link", { name: "Fleet" }).click();

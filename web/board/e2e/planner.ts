@@ -5,6 +5,7 @@
 
 import {
   type BrowserContext,
+  type BrowserContextOptions,
   test as base,
   expect,
   type Locator,
@@ -96,6 +97,7 @@ export const PX_PER_HOUR = 11;
 
 interface Options {
   readonly through?: string;
+  readonly context?: BrowserContextOptions;
   /** Runs before the page is loaded. */
   prepare?(page: Page): Promise<unknown>;
 }
@@ -111,8 +113,8 @@ export const test = base.extend<{ open: Open }>({
     const check = (url: string) =>
       ours.includes(new URL(url).host) || offences.push(`fetched ${url}`);
 
-    await use(async (user, boards, { through = "s1", prepare } = {}) => {
-      const context = await browser.newContext();
+    await use(async (user, boards, { through = "s1", context: settings, prepare } = {}) => {
+      const context = await browser.newContext(settings);
       contexts.push(context);
       context.on("request", (request) => check(request.url()));
       const page = await context.newPage();

@@ -11,7 +11,10 @@ const SOUTH = "rotterdam-south";
 async function shoot(page: Page, name: string): Promise<void> {
   for (const colorScheme of ["light", "dark"] as const) {
     await page.emulateMedia({ colorScheme });
-    await page.screenshot({ path: `screenshots/${name}-${colorScheme}.png` });
+    await page.screenshot({
+      path: `screenshots/${name}-${colorScheme}.png`,
+      animations: "disabled",
+    });
   }
 }
 
@@ -67,6 +70,7 @@ test("planning", async ({ open }) => {
   await page.keyboard.press("Escape");
   for (const [key, name] of [
     ["/", "search"],
+    ["f", "vessels"],
     ["?", "help"],
   ] as const) {
     await page.keyboard.press(key);
@@ -74,11 +78,28 @@ test("planning", async ({ open }) => {
     await shoot(page, name);
     await page.keyboard.press("Escape");
   }
+  await page.getByRole("button", { name: "Berths and cranes" }).click();
+  await shoot(page, "quay");
+  await page.keyboard.press("Escape");
   for (let i = 0; i < 4; i++) await page.keyboard.press("-");
   await shoot(page, "zoomed-out");
   await page.setViewportSize({ width: 600, height: 800 });
   await page.keyboard.press("h");
   await shoot(page, "narrow");
+});
+
+test("a phone", async ({ open }) => {
+  const context = { viewport: { width: 360, height: 740 } };
+  const { page } = await open("admin", [NORTH], { context });
+  await shoot(page, "phone");
+  await page.getByRole("button", { name: "Berths and cranes" }).click();
+  await shoot(page, "phone-quay");
+  await page.keyboard.press("Escape");
+  await page.getByRole("application").press("ArrowRight");
+  await shoot(page, "phone-call");
+  await page.getByRole("link", { name: "Fleet" }).click();
+  await expect(page.getByTestId("token-holder")).toBeVisible();
+  await shoot(page, "phone-fleet");
 });
 
 test("side by side", async ({ open }) => {

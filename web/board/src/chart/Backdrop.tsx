@@ -9,7 +9,7 @@ import {
   type Viewport,
   xOf,
 } from "./geometry.ts";
-import { atHour, clock, DAY, dateOf, day, dayAndMonth, midnights, weekday } from "./time.ts";
+import { DAY, type Zone } from "./time.ts";
 
 export const AXIS_HEIGHT = 48;
 
@@ -19,36 +19,39 @@ interface Tick {
 }
 
 /** Days and hours; or, from far away, weeks and days. */
-function ticksOf(view: Viewport, width: number): { major: Tick[]; minor: Tick[] } {
-  const days = midnights(view.start - 7 * DAY, timeAt(view, width));
+function ticksOf(view: Viewport, width: number, zone: Zone): { major: Tick[]; minor: Tick[] } {
+  const days = zone.midnights(view.start - 7 * DAY, timeAt(view, width));
   const pxPerDay = view.pxPerHour * 24;
   if (pxPerDay < 84) {
-    const mondays = days.filter((time) => dateOf(time).getDay() === 1);
+    const mondays = days.filter((time) => zone.weekday(time) === "Mon");
     const label = (time: number) =>
-      pxPerDay < 18 ? "" : weekday(time).slice(0, pxPerDay < 36 ? 1 : 3);
+      pxPerDay < 18 ? "" : zone.weekday(time).slice(0, pxPerDay < 36 ? 1 : 3);
     return {
-      major: mondays.map((time) => ({ time, label: dayAndMonth(time) })),
+      major: mondays.map((time) => ({ time, label: zone.dayAndMonth(time) })),
       minor: pxPerDay < 18 ? [] : days.map((time) => ({ time, label: label(time) })),
     };
   }
   const step = [1, 2, 3, 6].find((hours) => hours * view.pxPerHour >= 34) ?? 12;
   const hours = Array.from({ length: 24 / step }, (_, i) => i * step);
   const near = days.slice(7);
-  const times = new Set(near.flatMap((midnight) => hours.map((hour) => atHour(midnight, hour))));
+  const times = new Set(
+    near.flatMap((midnight) => hours.map((hour) => zone.atHour(midnight, hour))),
+  );
   return {
-    major: near.map((time) => ({ time, label: day(time) })),
-    minor: [...times].map((time) => ({ time, label: clock(time).slice(0, 2) })),
+    major: near.map((time) => ({ time, label: zone.day(time) })),
+    minor: [...times].map((time) => ({ time, label: zone.clock(time).slice(0, 2) })),
   };
 }
 
 interface Props {
   readonly view: Viewport;
   readonly width: number;
+  readonly zone: Zone;
   readonly now: number;
 }
 
-export const Axis = memo(function Axis({ view, width, now }: Props) {
-  const { major, minor } = ticksOf(view, width);
+export const Axis = memo(function Axis({ view, width, zone, now }: Props) {
+  const { major, minor } = ticksOf(view, width, zone);
   const x = (time: number) => Math.round(xOf(view, time)) + 0.5;
   return (
     <svg className="axis" width={width} height={AXIS_HEIGHT} aria-hidden="true">
@@ -75,7 +78,7 @@ export const Axis = memo(function Axis({ view, width, now }: Props) {
       <g className="now-flag" transform={`translate(${x(now)} 28)`}>
         <rect x={-21} width={42} height={17} rx={4} />
         <path d="M0 17v3" />
-        <text y={12.5}>{clock(now)}</text>
+        <text y={12.5}>{zone.clock(now)}</text>
       </g>
     </svg>
   );
@@ -84,14 +87,15 @@ export const Axis = memo(function Axis({ view, width, now }: Props) {
 export const Grid = memo(function Grid({
   view,
   width,
+  zone,
   lanes,
 }: Omit<Props, "now"> & { lanes: Lanes }) {
-  const { major, minor } = ticksOf(view, width);
+  const { major, minor } = ticksOf(view, width, zone);
   const down = ({ time }: Tick) => `M${Math.round(xOf(view, time)) + 0.5} 0V${lanes.height}`;
   const across = (y: number) => `M0 ${y - 0.5}H${width}`;
   const night = (midnight: number) =>
-    `M${xOf(view, atHour(midnight, -2))} 0H${xOf(view, atHour(midnight, 6))}v${lanes.height}H${xOf(view, atHour(midnight, -2))}z`;
-  const nights = view.pxPerHour < 3.5 ? [] : midnights(view.start, timeAt(view, width));
+    `M${xOf(view, zone.atHour(midnight, -2))} 0H${xOf(view, zone.atHour(midnight, 6))}v${lanes.height}H${xOf(view, zone.atHour(midnight, -2))}z`;
+  const nights = view.pxPerHour < 3.5 ? [] : zone.midnights(view.start, timeAt(view, width));
   return (
     <g className="grid">
       <path className="night" d={nights.map(night).join("")} />

@@ -13,7 +13,7 @@ import {
 } from "./geometry.ts";
 import { hueOf } from "./hues.ts";
 import { fit, fitName, fitParts } from "./text.ts";
-import { HOUR, hours } from "./time.ts";
+import { HOUR, type Zone, zoneOf } from "./time.ts";
 
 /** If more calls are visible, they are too small to read and are drawn as a few paths instead. */
 const MAX_DETAILED_CALLS = 240;
@@ -59,6 +59,7 @@ export function Calls({ board, plan, view, lanes, width, marks, rebound }: Props
   const limit = crowded ? 0.85 * MAX_DETAILED_CALLS : MAX_DETAILED_CALLS;
   if (crowded !== inSight.length > limit) setCrowded(!crowded);
 
+  const zone = zoneOf(plan);
   const crowd: Call[] = [];
   const ships: ReactNode[] = [];
   for (const call of inSight) {
@@ -69,7 +70,12 @@ export function Calls({ board, plan, view, lanes, width, marks, rebound }: Props
     } else {
       const edge = call.start < view.start ? scrolled : 0;
       ships.push(
-        <Ship key={call.id} {...{ board, call, lanes, mark, edge }} view={sheet} rebound={back} />,
+        <Ship
+          key={call.id}
+          {...{ board, call, lanes, zone, mark, edge }}
+          view={sheet}
+          rebound={back}
+        />,
       );
     }
   }
@@ -107,6 +113,7 @@ interface ShipProps {
   readonly call: Call;
   readonly view: Viewport;
   readonly lanes: Lanes;
+  readonly zone: Zone;
   readonly mark: string | undefined;
   /** Where the chart's left edge cuts it, if it does. */
   readonly edge: number;
@@ -114,7 +121,16 @@ interface ShipProps {
 }
 
 /** An unchanged call is the same object, so it is not rendered again. */
-const Ship = memo(function Ship({ board, call, view, lanes, mark = "", edge, rebound }: ShipProps) {
+const Ship = memo(function Ship({
+  board,
+  call,
+  view,
+  lanes,
+  zone,
+  mark = "",
+  edge,
+  rebound,
+}: ShipProps) {
   const body = useRef<SVGGElement>(null);
   const [dx, dy] = [rebound?.dx, rebound?.dy];
   useLayoutEffect(() => {
@@ -132,7 +148,7 @@ const Ship = memo(function Ship({ board, call, view, lanes, mark = "", edge, reb
       id={elementIdOf(board, call.id)}
       className={`call ${colourOf(call)} ${mark} ${pending ? "pending" : ""}`}
       role="option"
-      aria-label={summaryOf(call)}
+      aria-label={summaryOf(call, zone)}
       aria-selected={mark.includes("selected")}
       aria-busy={pending}
     >
@@ -140,7 +156,7 @@ const Ship = memo(function Ship({ board, call, view, lanes, mark = "", edge, reb
         <rect key={crane} className="crane" rx={3} {...craneBox(view, lanes, call, crane)} />
       ))}
       <g ref={body}>
-        <Hull call={call} box={box} edge={edge} />
+        <Hull call={call} box={box} zone={zone} edge={edge} />
         {(pending || mark.includes("confirmed")) && <Badge box={box} pending={pending} />}
       </g>
     </g>
@@ -150,18 +166,19 @@ const Ship = memo(function Ship({ board, call, view, lanes, mark = "", edge, reb
 interface HullProps {
   readonly call: Call;
   readonly box: Box;
+  readonly zone: Zone;
   readonly edge?: number;
   /** Stands in for the cranes and times. */
   readonly caption?: readonly string[] | undefined;
 }
 
-export function Hull({ call, box, edge = 0, caption }: HullProps) {
+export function Hull({ call, box, zone, edge = 0, caption }: HullProps) {
   // The label stays in sight while the stern scrolls away.
   const x = Math.max(box.x, edge) + (box.width > 70 ? 10 : 5);
   const room = box.x + box.width - x - Math.min(box.height * 0.3, box.width / 6);
   const middle = box.y + box.height / 2;
   const isClosure = call.vessel === "";
-  const [cranes, times] = [craneList(call.cranes), hours(call.start, call.end)];
+  const [cranes, times] = [craneList(call.cranes), zone.hours(call.start, call.end)];
   const facts = (
     isClosure ? [call.note && "Closed", cranes, times] : [cranes, times, call.note]
   ).filter(Boolean);

@@ -15,7 +15,7 @@ import { CRANE_HEIGHT, clamp, craneBox, hullBox, Lanes, type Viewport, xOf } fro
 import { useGestures } from "./gestures.ts";
 import { Overview } from "./Overview.tsx";
 import { Peers } from "./Peers.tsx";
-import { duration, moment } from "./time.ts";
+import { duration, type Zone, zoneOf } from "./time.ts";
 
 const GUTTER_WIDTH = 76;
 
@@ -32,6 +32,7 @@ export function Chart({ board, editor }: { board: PlanBoard; editor: Editor }) {
     () => new Lanes(plan.berths, plan.cranes, size.height - AXIS_HEIGHT),
     [plan.berths, plan.cranes, size.height],
   );
+  const zone = zoneOf(plan);
   const now = useNow();
   const overviewed = useThrottled(plan, 500);
 
@@ -61,12 +62,15 @@ export function Chart({ board, editor }: { board: PlanBoard; editor: Editor }) {
         style={{ gridTemplateColumns: `${GUTTER_WIDTH}px 1fr` }}
         onKeyDown={(event) => onChartKey(event, board, editor) && event.preventDefault()}
       >
-        <div className="corner">Berths</div>
-        <Axis view={view} width={width} now={now} />
+        <div className="corner">
+          <span>{zone.offsetLabel(view.start)}</span>
+          Berths
+        </div>
+        <Axis view={view} width={width} zone={zone} now={now} />
         <Gutter lanes={lanes} hitBerth={rejected?.berth} hitCrane={rejected?.crane} />
         <div ref={water} className="water" {...gestures}>
           <svg width={width} height={lanes.height} role="presentation">
-            <Grid view={view} width={width} lanes={lanes} />
+            <Grid view={view} width={width} zone={zone} lanes={lanes} />
             {rejected?.crane && (
               <rect
                 className="hit-lane"
@@ -87,21 +91,21 @@ export function Chart({ board, editor }: { board: PlanBoard; editor: Editor }) {
             />
             <rect className="past" width={clamp(xOf(view, now), 0, width)} height={lanes.height} />
             {awaited(shown).map(({ call, caption }) => (
-              <Ghost key={call.id} kind="awaited" {...{ call, caption, view, lanes }} />
+              <Ghost key={call.id} kind="awaited" {...{ call, caption, view, lanes, zone }} />
             ))}
             {rejection?.wanted?.board === board.id && !own && (
-              <Ghost kind="refused" call={rejection.wanted.call} {...{ view, lanes }} />
+              <Ghost kind="refused" call={rejection.wanted.call} {...{ view, lanes, zone }} />
             )}
             {own && (
               <Ghost
                 kind={own.collides ? "collides" : "fits"}
                 call={own.call}
-                {...{ view, lanes }}
+                {...{ view, lanes, zone }}
               />
             )}
           </svg>
           <Peers board={board} view={view} lanes={lanes} />
-          {own?.dragged && <Readout call={own.call} {...{ view, lanes, width }} />}
+          {own?.dragged && <Readout call={own.call} {...{ view, lanes, zone, width }} />}
           {rejected && (
             <Callout key={rejected.edit} rejection={rejected} {...{ view, lanes, width }} />
           )}
@@ -162,22 +166,30 @@ function Ghost({
   caption,
   view,
   lanes,
-}: Placed & { call: Call; kind: string; caption?: readonly string[] | undefined }) {
+  zone,
+}: Placed & { call: Call; zone: Zone; kind: string; caption?: readonly string[] | undefined }) {
   return (
     <g className={`ghost ${kind}`}>
       {call.cranes.map((crane) => (
         <rect key={crane} className="crane" rx={3} {...craneBox(view, lanes, call, crane)} />
       ))}
-      <Hull call={call} box={hullBox(view, lanes, call)} caption={caption} />
+      <Hull call={call} box={hullBox(view, lanes, call)} zone={zone} caption={caption} />
     </g>
   );
 }
 
-function Readout({ call, view, lanes, width }: Placed & { call: Call; width: number }) {
+function Readout({
+  call,
+  view,
+  lanes,
+  zone,
+  width,
+}: Placed & { call: Call; zone: Zone; width: number }) {
   const { x, y, height } = hullBox(view, lanes, call);
   return (
     <div className="readout" style={{ left: clamp(x, 4, width - 300), top: y + height + 6 }}>
-      {moment(call.start)} – {moment(call.end)} <span>{duration(call.end - call.start)}</span>
+      {zone.moment(call.start)} – {zone.moment(call.end)}{" "}
+      <span>{duration(call.end - call.start)}</span>
     </div>
   );
 }

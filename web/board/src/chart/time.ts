@@ -1,34 +1,18 @@
-/** Times are Unix seconds, shown in the browser's zone. Intl is too slow to label every frame. */
+/** Times are Unix seconds. A `Zone` turns them into the time on a port's clocks, and back. */
 
 export const HOUR = 3600;
 export const DAY = 24 * HOUR;
 
+/** Every zone changes its offset on a whole quarter of an hour. */
+const QUARTER = HOUR / 4;
+const MAX_CACHED_OFFSETS = 50_000;
+/** A plan may hold any integer, but Intl throws beyond this. */
+const MAX_TIME = 8.64e12;
+
 const WEEKDAYS = "Sun Mon Tue Wed Thu Fri Sat".split(" ");
 const MONTHS = "Jan Feb Mar Apr May Jun Jul Aug Sep Oct Nov Dec".split(" ");
 
-export const dateOf = (time: number) => new Date(time * 1000);
-export const timeOf = (date: Date) => date.getTime() / 1000;
 const two = (n: number) => String(n).padStart(2, "0");
-
-export function clock(time: number): string {
-  const date = dateOf(time);
-  return `${two(date.getHours())}:${two(date.getMinutes())}`;
-}
-
-export function dayAndMonth(time: number): string {
-  const date = dateOf(time);
-  return `${date.getDate()} ${MONTHS[date.getMonth()]}`;
-}
-
-export const weekday = (time: number) => WEEKDAYS[dateOf(time).getDay()] as string;
-export const day = (time: number) => `${weekday(time)} ${dayAndMonth(time)}`;
-export const moment = (time: number) => `${day(time)} ${clock(time)}`;
-
-/** As in a timetable: "22:00–06:00 +1" ends on the next day. */
-export function hours(start: number, end: number): string {
-  const days = Math.round((atHour(end, 0) - atHour(start, 0)) / DAY);
-  return `${clock(start)}–${clock(end)}${days > 0 ? ` +${days}` : ""}`;
-}
 
 export function duration(seconds: number): string {
   const minutes = Math.round(seconds / 60);
@@ -36,25 +20,119 @@ export function duration(seconds: number): string {
   return [hours && `${hours} h`, rest && `${rest} min`].filter(Boolean).join(" ");
 }
 
-/** As `<input type="datetime-local">` has it. */
-export function toField(time: number): string {
-  const date = dateOf(time);
-  return `${date.getFullYear()}-${two(date.getMonth() + 1)}-${two(date.getDate())}T${clock(time)}`;
-}
+/** An IANA time zone. It caches offsets, since Intl is too slow to label every frame. */
+export class Zone {
+  readonly name: string;
+  readonly #format: Intl.DateTimeFormat;
+  readonly #offsets = new Map<number, number>();
 
-/** The local midnights from the last one before `from` to the first one after `to`. */
-export function midnights(from: number, to: number): number[] {
-  const date = dateOf(from);
-  date.setHours(0, 0, 0, 0);
-  const found = [timeOf(date)];
-  while (timeOf(date) <= to) {
-    date.setDate(date.getDate() + 1);
-    found.push(timeOf(date));
+  /** Without a name it is the browser's zone. Throws if the browser does not know the name. */
+  constructor(name?: string) {
+    this.#format = new Intl.DateTimeFormat("en", { timeZone: name, timeZoneName: "longOffset" });
+    this.name = name ?? this.#format.resolvedOptions().timeZone;
   }
-  return found;
+
+  clock(time: number): string {
+    const wall = this.#wall(time);
+    return `${two(wall.getUTCHours())}:${two(wall.getUTCMinutes())}`;
+  }
+
+  dayAndMonth(time: number): string {
+    const wall = this.#wall(time);
+    return `${wall.getUTCDate()} ${MONTHS[wall.getUTCMonth()]}`;
+  }
+
+  weekday(time: number): string {
+    return WEEKDAYS[this.#wall(time).getUTCDay()] ?? "";
+  }
+
+  day(time: number): string {
+    return `${this.weekday(time)} ${this.dayAndMonth(time)}`;
+  }
+
+  moment(time: number): string {
+    return `${this.day(time)} ${this.clock(time)}`;
+  }
+
+  /** As in a timetable: "22:00–06:00 +1" ends on the next day. */
+  hours(start: number, end: number): string {
+    const days = this.#dayNumber(end) - this.#dayNumber(start);
+    return `${this.clock(start)}–${this.clock(end)}${days > 0 ? ` +${days}` : ""}`;
+  }
+
+  /** Returns the offset at that time, such as "UTC+5:30". */
+  offsetLabel(time: number): string {
+    const minutes = Math.round(this.#offset(time) / 60);
+    const [hours, rest] = [Math.floor(Math.abs(minutes) / 60), Math.abs(minutes) % 60];
+    return minutes === 0
+      ? "UTC"
+      : `UTC${minutes < 0 ? "−" : "+"}${hours}${rest ? `:${two(rest)}` : ""}`;
+  }
+
+  /** As `<input type="datetime-local">` has it. */
+  toField(time: number): string {
+    return this.#wall(time).toJSON()?.slice(0, 16) ?? "";
+  }
+
+  fromField(value: string): number {
+    return this.#timeAt(Date.parse(`${value}Z`) / 1000);
+  }
+
+  /** Returns the midnights from the last one before `from` to the first one after `to`. */
+  midnights(from: number, to: number): number[] {
+    const first = this.#dayNumber(from);
+    const length = this.#dayNumber(to) - first + 2;
+    return Array.from({ length }, (_, i) => this.#timeAt((first + i) * DAY));
+  }
+
+  /** By the wall clock, which is not `midnight + hour * HOUR` on the day that it changes. */
+  atHour(midnight: number, hour: number): number {
+    return this.#timeAt(this.#dayNumber(midnight) * DAY + hour * HOUR);
+  }
+
+  #dayNumber(time: number): number {
+    return Math.floor((time + this.#offset(time)) / DAY);
+  }
+
+  /** Returns a date whose UTC fields are what the zone's clocks show. */
+  #wall(time: number): Date {
+    return new Date((time + this.#offset(time)) * 1000);
+  }
+
+  /** As with `Date`, an hour that is repeated means its first pass, and a skipped one the next hour. */
+  #timeAt(wall: number): number {
+    const [before, after] = [this.#offset(wall - DAY), this.#offset(wall + DAY)];
+    const isAfter = this.#offset(wall - before) !== before && this.#offset(wall - after) === after;
+    return wall - (isAfter ? after : before);
+  }
+
+  #offset(time: number): number {
+    const quarter = Math.abs(time) < MAX_TIME ? Math.floor(time / QUARTER) : 0;
+    let offset = this.#offsets.get(quarter);
+    if (offset === undefined) {
+      const text = this.#format.format(quarter * QUARTER * 1000);
+      const [, sign, hours = 0, minutes = 0] = /GMT(\D)(\d+):(\d+)/.exec(text) ?? [];
+      offset = (sign === "+" ? 1 : -1) * (Number(hours) * HOUR + Number(minutes) * 60);
+      if (this.#offsets.size === MAX_CACHED_OFFSETS) this.#offsets.clear();
+      this.#offsets.set(quarter, offset);
+    }
+    return offset;
+  }
 }
 
-/** By the wall clock, which is not `midnight + hour * HOUR` on the day that it changes. */
-export function atHour(midnight: number, hour: number): number {
-  return dateOf(midnight).setHours(hour) / 1000;
+const zones = new Map<string | undefined, Zone>();
+
+/** Returns the plan's zone. If it has none, or one that is unknown here, returns the browser's. */
+export function zoneOf(plan: { readonly timeZone?: string | undefined } | undefined): Zone {
+  const name = plan?.timeZone;
+  let zone = zones.get(name);
+  if (zone === undefined) {
+    try {
+      zone = new Zone(name);
+    } catch {
+      zone = new Zone();
+    }
+    zones.set(name, zone);
+  }
+  return zone;
 }

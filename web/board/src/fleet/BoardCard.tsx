@@ -3,6 +3,7 @@ import { useMemo } from "react";
 import { titleOf } from "../shell/directory.ts";
 import { usePolled } from "../shell/hooks.ts";
 import { hrefOf, type Route } from "../shell/route.ts";
+import { AgePill, useAge } from "./Age.tsx";
 import { type BoardReport, DIRECTORY, type ReportSource } from "./reports.ts";
 import { whole } from "./trend.ts";
 
@@ -25,7 +26,8 @@ const STATUSES: Record<string, [label: string, tone: string]> = {
 /** Shows one board's group, as its replicas report it. */
 export function BoardCard({ id, route, source, pollMs, onSearch }: Props) {
   const ask = useMemo(() => (id === undefined ? undefined : () => source.board(id)), [source, id]);
-  const { value: report, problem } = usePolled(ask, pollMs);
+  const { value: report, problem, askedAt } = usePolled(ask, pollMs);
+  const age = useAge(askedAt, pollMs);
   return (
     <section className="card group" aria-label="Board">
       <header>
@@ -33,6 +35,7 @@ export function BoardCard({ id, route, source, pollMs, onSearch }: Props) {
           <h2>{id === undefined ? "Look at a board" : titleOf(id)}</h2>
           <ChevronsUpDown size={15} />
         </button>
+        {age.overdue && <AgePill age={age} />}
         {id && id !== DIRECTORY && <a href={hrefOf({ ...route, page: "plan" })}>Open the plan</a>}
       </header>
       {report ? (

@@ -4,6 +4,7 @@ import { usePolled } from "../shell/hooks.ts";
 import type { Route } from "../shell/route.ts";
 import { type Session, servers } from "../shell/session.ts";
 import { count, EmptyState } from "../shell/widgets.tsx";
+import { type Age, AgePill, ago, useAge } from "./Age.tsx";
 import { BoardCard } from "./BoardCard.tsx";
 import type { DevCluster } from "./dev.ts";
 import { answering, DIRECTORY, type FleetStatus, isMinority, ReportSource } from "./reports.ts";
@@ -33,7 +34,8 @@ export function Fleet({ route, session, dev, onSearch }: Props) {
   const [source] = useState(() => new ReportSource(servers, session.token));
   // Each report makes every server scan all its replicas, so a real fleet is polled less often.
   const pollMs = dev ? 500 : 3000;
-  const { value: status, problem } = usePolled(source.status, pollMs);
+  const { value: status, problem, askedAt } = usePolled(source.status, pollMs);
+  const age = useAge(askedAt, pollMs);
   const [trend, setTrend] = useState<readonly Sample[]>([]);
   useEffect(() => {
     if (status) setTrend((before) => extended(before, status, Date.now()));
@@ -57,7 +59,11 @@ export function Fleet({ route, session, dev, onSearch }: Props) {
   const rows = rowsOf(status, trend);
   return (
     <main className="fleet">
-      <Figures status={status} rows={rows} trend={trend} />
+      <p className="source">
+        <AgePill age={age} /> Gathered by {status.gatheredBy}
+        {age.overdue && ". Some servers are slow to answer, so much may have changed."}
+      </p>
+      <Figures status={status} rows={rows} trend={trend} age={age} />
       <Servers rows={rows} dev={dev} />
       <div className="column">
         {problem && <Caveat>{problem} These figures are the last that were heard.</Caveat>}
@@ -68,7 +74,7 @@ export function Fleet({ route, session, dev, onSearch }: Props) {
           </Caveat>
         )}
         <BoardCard id={route.boards[0]} {...{ route, source, pollMs, onSearch }} />
-        <Troubles troubles={status.troubles} route={route} />
+        <Troubles troubles={status.troubles} age={age} route={route} />
         <Changes status={status} />
       </div>
     </main>
@@ -88,10 +94,12 @@ function Figures({
   status,
   rows,
   trend,
+  age,
 }: {
   status: FleetStatus;
   rows: readonly Row[];
   trend: readonly Sample[];
+  age: Age;
 }) {
   const missing = status.silent.length;
   const troubled = new Set(
@@ -101,17 +109,27 @@ function Figures({
     (worst, row) => ((row.p99 ?? 0) > (worst?.p99 ?? 0) ? row : worst),
     undefined,
   );
+  // An overdue report must not reassure: the failure that delays it is not in it.
+  const good = age.overdue ? "" : "good";
   return (
     <div className="figures">
       <Figure
         label="Servers up"
         value={`${whole(answering(status))} of ${whole(rows.length)}`}
-        tone={missing ? "warn" : "good"}
+        tone={missing ? "warn" : good}
       >
-        {missing ? `${whole(missing)} not answering` : "All answering"}
+        {missing
+          ? `${whole(missing)} not answering`
+          : age.overdue
+            ? `All answered ${ago(age)}`
+            : "All answering"}
       </Figure>
-      <Figure label="Boards" value={whole(status.boards)} tone={troubled ? "bad" : "good"}>
-        {troubled ? `${whole(troubled)} in trouble` : "All taking edits"}
+      <Figure label="Boards" value={whole(status.boards)} tone={troubled ? "bad" : good}>
+        {troubled
+          ? `${whole(troubled)} in trouble`
+          : age.overdue
+            ? `None in trouble ${ago(age)}`
+            : "All taking edits"}
       </Figure>
       <Figure
         label="Edits a second"
@@ -147,7 +165,7 @@ function Figure(props: {
 }) {
   return (
     <section className="card figure" aria-label={props.label}>
-      <h3>{props.label}</h3>
+      <h2>{props.label}</h2>
       <b>{props.value}</b>
       {props.series && props.series.length > 1 && <Sparkline series={props.series} />}
       <small className={props.tone}>{props.children}</small>

@@ -66,7 +66,8 @@ export function Servers({ rows, dev }: { rows: readonly Row[]; dev: DevCluster |
       {isLarge && (
         <ServerMap rows={byName} lit={new Set(found)} metric={metric} onPick={setFilter} />
       )}
-      <div className="scrolls">
+      {/* biome-ignore lint/a11y/noNoninteractiveTabindex: the keyboard must be able to scroll it. */}
+      <div className="scrolls" tabIndex={0}>
         <table>
           <thead>
             <tr>

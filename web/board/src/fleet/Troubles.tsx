@@ -1,19 +1,23 @@
 import { CircleCheck } from "lucide-react";
 import { hrefOf, type Route } from "../shell/route.ts";
 import { count } from "../shell/widgets.tsx";
+import { type Age, ago } from "./Age.tsx";
 import { DIRECTORY, type FleetStatus, type Trouble } from "./reports.ts";
 import { whole } from "./trend.ts";
 
 const MAX_LISTED = 100;
 
-export function Troubles({ troubles, route }: { troubles: readonly Trouble[]; route: Route }) {
+export function Troubles(props: { troubles: readonly Trouble[]; age: Age; route: Route }) {
+  const { troubles, age, route } = props;
   return (
     <section className="card" aria-label="Boards in trouble">
       <header>
         <h2>Boards in trouble</h2>
         {troubles.length > 0 && <span className="pill bad">{whole(troubles.length)}</span>}
       </header>
-      {troubles.length === 0 ? (
+      {troubles.length === 0 && age.overdue ? (
+        <p className="quiet">There were none {ago(age)}. A newer report is overdue.</p>
+      ) : troubles.length === 0 ? (
         <p className="quiet">
           <CircleCheck size={16} className="good" /> None. Every board has its majority.
         </p>
@@ -60,7 +64,8 @@ export function Changes({ status: { changes, moving, repairPaused } }: { status:
       {repairPaused && (
         <p className="notice warn">So many servers are down that none is replaced unasked.</p>
       )}
-      <ul className="list">
+      {/* biome-ignore lint/a11y/noNoninteractiveTabindex: the keyboard must be able to scroll it. */}
+      <ul className="list" tabIndex={0}>
         {changes.slice(0, MAX_LISTED).map(({ kind, subject, replicasLeft }) => (
           <li key={`${kind} ${subject}`}>
             <span>

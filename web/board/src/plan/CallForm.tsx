@@ -2,9 +2,10 @@ import type { Amendment, Call } from "@tessera/client/berth-plan";
 import { useView } from "@tessera/client/react";
 import { ArrowRightLeft, SearchX, Trash2, X } from "lucide-react";
 import { type FormEvent, useEffect, useMemo, useRef, useState } from "react";
-import { duration, timeOf, toField } from "../chart/time.ts";
+import { duration, type Zone, zoneOf } from "../chart/time.ts";
 import { titleOf } from "../shell/directory.ts";
 import { EmptyState, IconButton } from "../shell/widgets.tsx";
+import { CustomFields } from "./CustomFields.tsx";
 import { nameOf } from "./describe.ts";
 import type { Editor, Selection } from "./editor.ts";
 import {
@@ -103,6 +104,7 @@ export function CallForm({ board, selection, editor }: Props) {
       other.cranes.map((crane) => [crane, other]),
     ),
   );
+  const zone = zoneOf(plan);
   const editable = editor.canEdit(board);
   const other = editor.otherThan(board);
   const title = draft ? "Book a call" : nameOf(stored ?? call);
@@ -125,89 +127,104 @@ export function CallForm({ board, selection, editor }: Props) {
         </div>
         <IconButton icon={X} label="Close" onClick={close} />
       </header>
-      <fieldset className="body" disabled={!editable || saving}>
-        <label className="field">
-          Vessel
-          <input
-            name="vessel"
-            value={call.vessel}
-            maxLength={64}
-            autoComplete="off"
-            placeholder="None: the berth is closed"
-            onChange={(e) => change({ vessel: e.target.value })}
+      {/* Without a field that takes the focus, the keyboard could not scroll the form. */}
+      <div className="scrolls" tabIndex={editable ? undefined : 0}>
+        <fieldset className="body" disabled={!editable || saving}>
+          <label className="field">
+            Vessel
+            <input
+              name="vessel"
+              value={call.vessel}
+              maxLength={64}
+              autoComplete="off"
+              placeholder="None: the berth is closed"
+              onChange={(e) => change({ vessel: e.target.value })}
+            />
+          </label>
+          <label className="field">
+            Berth
+            <select value={call.berth} onChange={(e) => change({ berth: e.target.value })}>
+              {plan.berths.map((berth) => (
+                <option key={berth} value={berth}>
+                  {berth}
+                </option>
+              ))}
+            </select>
+          </label>
+          <TimeField
+            label="Arrival"
+            hint={`${zone.name}, ${zone.offsetLabel(call.start)}`}
+            zone={zone}
+            time={call.start}
+            onChange={(start) => change({ start })}
           />
-        </label>
-        <label className="field">
-          Berth
-          <select value={call.berth} onChange={(e) => change({ berth: e.target.value })}>
-            {plan.berths.map((berth) => (
-              <option key={berth} value={berth}>
-                {berth}
-              </option>
-            ))}
-          </select>
-        </label>
-        <TimeField label="Arrival" time={call.start} onChange={(start) => change({ start })} />
-        <TimeField
-          label="Departure"
-          hint={backwards ? "" : `${duration(call.end - call.start)} alongside`}
-          time={call.end}
-          onChange={(end) => change({ end })}
-        />
-        <fieldset className="field">
-          <legend>Cranes</legend>
-          <div className="chips">
-            {plan.cranes.map((crane) => {
-              const holder = holders.get(crane);
-              const toggled = () =>
-                plan.cranes.filter((each) => call.cranes.includes(each) !== (each === crane));
-              return (
-                <label
-                  key={crane}
-                  data-taken={holder !== undefined}
-                  title={holder ? `Taken by ${nameOf(holder)}` : "Free"}
-                >
-                  <input
-                    type="checkbox"
-                    name="cranes"
-                    aria-label={crane}
-                    checked={call.cranes.includes(crane)}
-                    onChange={() => change({ cranes: toggled() })}
-                  />
-                  {crane}
-                </label>
-              );
-            })}
-          </div>
+          <TimeField
+            label="Departure"
+            hint={backwards ? "" : `${duration(call.end - call.start)} alongside`}
+            zone={zone}
+            time={call.end}
+            onChange={(end) => change({ end })}
+          />
+          <fieldset className="field">
+            <legend>Cranes</legend>
+            <div className="chips">
+              {plan.cranes.map((crane) => {
+                const holder = holders.get(crane);
+                const toggled = () =>
+                  plan.cranes.filter((each) => call.cranes.includes(each) !== (each === crane));
+                return (
+                  <label
+                    key={crane}
+                    data-taken={holder !== undefined}
+                    title={holder ? `Taken by ${nameOf(holder)}` : "Free"}
+                  >
+                    <input
+                      type="checkbox"
+                      name="cranes"
+                      aria-label={crane}
+                      checked={call.cranes.includes(crane)}
+                      onChange={() => change({ cranes: toggled() })}
+                    />
+                    {crane}
+                  </label>
+                );
+              })}
+            </div>
+          </fieldset>
+          <label className="field">
+            Note
+            <textarea
+              rows={3}
+              maxLength={4096}
+              value={call.note}
+              onChange={(e) => change({ note: e.target.value })}
+            />
+          </label>
+          <CustomFields
+            plan={plan}
+            fields={call.fields ?? {}}
+            onChange={(fields) => change({ fields })}
+          />
+          {backwards && <p className="notice warn">The departure must come after the arrival.</p>}
+          {warning && (
+            <p className="notice warn">
+              <span>
+                <b>{warning.title}.</b> {warning.detail}
+              </span>
+            </p>
+          )}
+          {stored && other && !typed && !draft && (
+            <button
+              type="button"
+              className="button"
+              disabled={!editor.canEdit(other)}
+              onClick={() => editor.submit(movedAcross(board, stored, other))}
+            >
+              <ArrowRightLeft size={14} /> Move to {titleOf(other.id)}
+            </button>
+          )}
         </fieldset>
-        <label className="field">
-          Note
-          <textarea
-            rows={3}
-            maxLength={4096}
-            value={call.note}
-            onChange={(e) => change({ note: e.target.value })}
-          />
-        </label>
-        {backwards && <p className="notice warn">The departure must come after the arrival.</p>}
-        {warning && (
-          <p className="notice warn">
-            <span>
-              <b>{warning.title}.</b> {warning.detail}
-            </span>
-          </p>
-        )}
-        {stored && other && !typed && !draft && (
-          <button
-            type="button"
-            className="button"
-            disabled={!editor.canEdit(other)}
-            onClick={() => editor.submit(movedAcross(board, stored, other))}
-          >
-            <ArrowRightLeft size={14} /> Move to {titleOf(other.id)}
-          </button>
-        )}
-      </fieldset>
+      </div>
       <footer>
         <button type="submit" className="button primary" disabled={!editable || !op || backwards}>
           {saving ? "Saving…" : draft ? "Book" : "Save"}
@@ -229,7 +246,8 @@ export function CallForm({ board, selection, editor }: Props) {
 
 function TimeField(props: {
   label: string;
-  hint?: string;
+  hint: string;
+  zone: Zone;
   time: number;
   onChange(time: number): void;
 }) {
@@ -242,12 +260,12 @@ function TimeField(props: {
       </span>
       <input
         type="datetime-local"
-        value={partial ?? toField(props.time)}
+        value={partial ?? props.zone.toField(props.time)}
         onBlur={() => setPartial(undefined)}
         onChange={({ target: { value } }) => {
           const whole = /^2\d{3}-/.test(value);
           setPartial(whole ? undefined : value);
-          if (whole) props.onChange(timeOf(new Date(value)));
+          if (whole) props.onChange(props.zone.fromField(value));
         }}
       />
     </label>

@@ -3,6 +3,7 @@ import type { PlanOp } from "@tessera/client/berth-plan";
 import { useHistory } from "@tessera/client/react";
 import { History as HistoryIcon, X } from "lucide-react";
 import { memo, useCallback, useState } from "react";
+import { zoneOf } from "../chart/time.ts";
 import { titleOf } from "../shell/directory.ts";
 import { useLatest, useThrottled } from "../shell/hooks.ts";
 import { Avatar, EmptyState, IconButton } from "../shell/widgets.tsx";
@@ -94,6 +95,7 @@ const Entries = memo(function Entries({ board, edits, onShow }: EntriesProps) {
           ops,
           others,
           (id) => names.get(id) ?? `call ${id}`,
+          zoneOf(board.current().state),
         );
         return (
           <li key={seq}>

@@ -1,11 +1,25 @@
 import type { BoardStatus } from "@tessera/client";
+import type { Plan } from "@tessera/client/berth-plan";
 import { usePeers, useView } from "@tessera/client/react";
-import { Anchor, ChevronsUpDown, Lock, SearchX, ShieldCheck, Unplug, X } from "lucide-react";
+import {
+  Anchor,
+  ChevronsUpDown,
+  Globe,
+  Lock,
+  SearchX,
+  Settings2,
+  ShieldCheck,
+  Unplug,
+  X,
+} from "lucide-react";
+import { useState } from "react";
 import { Chart } from "../chart/Chart.tsx";
+import { zoneOf } from "../chart/time.ts";
 import { titleOf } from "../shell/directory.ts";
 import { Avatar, count, EmptyState, IconButton } from "../shell/widgets.tsx";
 import type { Editor } from "./editor.ts";
 import type { PlanBoard, PlanView } from "./moves.ts";
+import { QuayForm } from "./QuayForm.tsx";
 
 interface Props {
   readonly board: PlanBoard;
@@ -22,6 +36,8 @@ export function Pane({ board, editor, mayWrite, active, onActivate, onSwitch, on
   const shown = useView(board);
   const { status, state: plan, seq } = shown;
   const title = titleOf(board.id);
+  const [equipping, setEquipping] = useState(false);
+  const equip = editor.canEdit(board) ? () => setEquipping(true) : undefined;
   return (
     <section
       className="pane"
@@ -35,6 +51,7 @@ export function Pane({ board, editor, mayWrite, active, onActivate, onSwitch, on
           <h2>{title}</h2>
           <ChevronsUpDown size={15} />
         </button>
+        {seq >= 0 && <ZonePill plan={plan} />}
         <span className="facts">
           {seq >= 0 &&
             [
@@ -59,6 +76,14 @@ export function Pane({ board, editor, mayWrite, active, onActivate, onSwitch, on
           </span>
         )}
         <StatusPill status={status} />
+        {mayWrite && (
+          <IconButton
+            icon={Settings2}
+            label="Berths and cranes"
+            disabled={!equip}
+            onClick={equip}
+          />
+        )}
         {onClose && <IconButton icon={X} label={`Close ${title}`} onClick={onClose} />}
       </header>
       {status.kind === "stalled" && (
@@ -82,15 +107,35 @@ export function Pane({ board, editor, mayWrite, active, onActivate, onSwitch, on
         <EmptyState icon={Anchor} title="Opening the plan…" />
       ) : plan.berths.length === 0 ? (
         <EmptyState icon={Anchor} title="This board has no berths yet">
-          <p>
-            An <code>equip</code> edit gives it berths and cranes.
-          </p>
+          <button type="button" className="button" disabled={!equip} onClick={equip}>
+            Add berths and cranes
+          </button>
         </EmptyState>
       ) : (
         <Chart board={board} editor={editor} />
       )}
       {seq >= 0 && status.kind !== "failed" && <CopyStatus shown={shown} />}
+      {equipping && <QuayForm board={board} editor={editor} onClose={() => setEquipping(false)} />}
     </section>
+  );
+}
+
+/** Names the zone of the chart's times, and warns if that is only the browser's own. */
+function ZonePill({ plan }: { plan: Plan }) {
+  const { name } = zoneOf(plan);
+  const place = name.replace(/.*\//, "").replaceAll("_", " ");
+  const isPorts = name === plan.timeZone;
+  const why = plan.timeZone
+    ? `This browser does not know the zone ${plan.timeZone}.`
+    : "This board has no time zone.";
+  return (
+    <span
+      className={isPorts ? "pill" : "pill warn"}
+      data-testid="zone"
+      title={`${isPorts ? "" : `${why} `}Times are in ${name}.`}
+    >
+      <Globe size={12} /> {isPorts ? `${place} time` : `Your time (${place})`}
+    </span>
   );
 }
 

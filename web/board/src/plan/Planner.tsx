@@ -5,6 +5,7 @@ import {
   History as HistoryIcon,
   Plus,
   Redo2,
+  Ship,
   Undo2,
   X,
   ZoomIn,
@@ -24,6 +25,7 @@ import { useEditor } from "./editor.ts";
 import { History } from "./History.tsx";
 import { newCall } from "./moves.ts";
 import { Pane } from "./Pane.tsx";
+import { VesselSearch } from "./VesselSearch.tsx";
 
 interface Props {
   readonly route: Route;
@@ -41,6 +43,7 @@ export function Planner({ route, session, onSearch }: Props) {
   const unanswered = useUnanswered();
   const [activeId, setActiveId] = useState<string>();
   const [historyWanted, setHistoryWanted] = useState<boolean>();
+  const [finding, setFinding] = useState(false);
   const active = boards.find((board) => board.id === activeId) ?? boards[0];
   const selected = boards.find((board) => board.id === editor.selection?.board);
   const showsHistory = historyWanted ?? (route.boards.length === 1 && innerWidth >= 1280);
@@ -68,6 +71,7 @@ export function Planner({ route, session, onSearch }: Props) {
   useShortcuts(({ key, ctrlKey, metaKey, shiftKey }) => {
     const plain: Record<string, () => void> = {
       n: startBooking,
+      f: () => setFinding(true),
       t: editor.goToNow,
       h: toggleHistory,
       s: () => onSearch(1),
@@ -105,6 +109,9 @@ export function Planner({ route, session, onSearch }: Props) {
             ? `${count(unanswered.length, "edit")} pending`
             : "Nothing pending"}
         </output>
+        <button type="button" className="button" onClick={() => setFinding(true)}>
+          <Ship size={15} /> Find a vessel
+        </button>
         {route.boards.length === 1 && (
           <button type="button" className="button split" onClick={() => onSearch(1)}>
             <Columns2 size={15} /> Side by side
@@ -153,6 +160,7 @@ export function Planner({ route, session, onSearch }: Props) {
         )}
       </div>
 
+      {finding && <VesselSearch editor={editor} onClose={() => setFinding(false)} />}
       {editor.notice && (
         <div className="callout toast" role="alert">
           <CircleAlert size={16} />

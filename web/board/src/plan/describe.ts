@@ -1,7 +1,7 @@
 /** Describes calls and edits in text for the user. */
 
 import type { Call, PlanOp } from "@tessera/client/berth-plan";
-import { moment } from "../chart/time.ts";
+import type { Zone } from "../chart/time.ts";
 import { titleOf } from "../shell/directory.ts";
 import { count } from "../shell/widgets.tsx";
 
@@ -18,9 +18,9 @@ export function craneList(cranes: readonly string[]): string {
     : cranes.join(" ");
 }
 
-export function summaryOf(call: Call): string {
+export function summaryOf(call: Call, zone: Zone): string {
   const cranes = call.cranes.length > 0 ? `cranes ${call.cranes.join(" ")}` : "no cranes";
-  return `${nameOf(call)}, berth ${call.berth}, ${moment(call.start)} to ${moment(call.end)}, ${cranes}`;
+  return `${nameOf(call)}, berth ${call.berth}, ${zone.moment(call.start)} to ${zone.moment(call.end)}, ${cranes}`;
 }
 
 export interface EditDescription {
@@ -34,20 +34,23 @@ export function describeEdit(
   ops: readonly PlanOp[],
   others: readonly string[],
   nameById: (id: string) => string,
+  zone: Zone,
 ): EditDescription {
   const [op] = ops;
+  if (op?.op === "equip") return { verb: "changed", what: "the quay", detail: quayChanges(ops) };
   if (op === undefined || ops.length > 1) {
-    const booked = ops.every((each) => each.op === "book");
+    const onCalls = ops.filter((each) => each.op !== "equip");
+    const booked = onCalls.every((each) => each.op === "book");
     return {
       verb: booked ? "booked" : "made",
-      what: count(ops.length, booked ? "call" : "change"),
-      detail: "",
+      what: count(onCalls.length, booked ? "call" : "change"),
+      detail: onCalls.length < ops.length ? quayChanges(ops) : "",
     };
   }
   const elsewhere = others.map(titleOf).join(", ");
   switch (op.op) {
     case "book": {
-      const place = `${op.call.berth} · ${moment(op.call.start)}`;
+      const place = `${op.call.berth} · ${zone.moment(op.call.start)}`;
       return elsewhere
         ? { verb: "brought in", what: nameOf(op.call), detail: `from ${elsewhere} · ${place}` }
         : { verb: "booked", what: nameOf(op.call), detail: place };
@@ -59,25 +62,38 @@ export function describeEdit(
         detail: elsewhere && `to ${elsewhere}`,
       };
     case "amend": {
-      const { vessel, berth, start, end, cranes, note } = op.set;
+      const { vessel, berth, start, end, cranes, note, fields } = op.set;
       const both = start !== undefined && end !== undefined;
       const detail = [
         vessel !== undefined && `named ${vessel || "a closure"}`,
         berth !== undefined && `to ${berth}`,
-        start !== undefined && `arrives ${moment(start)}`,
-        end !== undefined && !both && `leaves ${moment(end)}`,
+        start !== undefined && `arrives ${zone.moment(start)}`,
+        end !== undefined && !both && `leaves ${zone.moment(end)}`,
         cranes !== undefined && (craneList(cranes) || "no cranes"),
         note !== undefined && (note ? `“${note}”` : "note removed"),
+        fields !== undefined && (fieldList(fields) || "fields removed"),
       ];
       const verb = both || berth !== undefined ? "moved" : "amended";
       return { verb, what: nameById(op.id), detail: detail.filter(Boolean).join(" · ") };
     }
-    case "equip": {
-      const added = [...(op.addBerths ?? []), ...(op.addCranes ?? [])].map((name) => `+${name}`);
-      const removed = [...(op.removeBerths ?? []), ...(op.removeCranes ?? [])].map(
-        (name) => `−${name}`,
-      );
-      return { verb: "changed", what: "the quay", detail: [...added, ...removed].join(" ") };
-    }
   }
+}
+
+export function fieldList(fields: Call["fields"]): string {
+  return Object.entries(fields ?? {})
+    .map((entry) => entry.join(" "))
+    .join(" · ");
+}
+
+/** Equipment that is both removed and added has only changed its place in the list. */
+function quayChanges(ops: readonly PlanOp[]): string {
+  const equips = ops.filter((op) => op.op === "equip");
+  const added = equips.flatMap((op) => [...(op.addBerths ?? []), ...(op.addCranes ?? [])]);
+  const removed = equips.flatMap((op) => [...(op.removeBerths ?? []), ...(op.removeCranes ?? [])]);
+  const changes = [
+    ...added.flatMap((name) => (removed.includes(name) ? [] : `+${name}`)),
+    ...removed.flatMap((name) => (added.includes(name) ? [] : `−${name}`)),
+    ...equips.flatMap(({ timeZone }) => (timeZone === undefined ? [] : timeZone || "no time zone")),
+  ];
+  return changes.join(" ") || "new order";
 }

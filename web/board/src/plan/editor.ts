@@ -171,6 +171,8 @@ export function useEditor(boards: readonly PlanBoard[], session: Session) {
       return sent(client.edit(...parts));
     },
 
+    send: (board: PlanBoard, ops: readonly PlanOp[]) => sent(board.edit(...ops)),
+
     cancel(board: PlanBoard, call: Call) {
       setSelection(undefined);
       sent(board.edit(cancel(call)));

@@ -7,6 +7,7 @@ import {
   book,
   type Call,
   cancel,
+  changesBetween,
   type Plan,
   type PlanOp,
 } from "@tessera/client/berth-plan";
@@ -30,7 +31,7 @@ const USUAL_CRANES = 2;
 
 export function opsOf({ to, call, was }: Proposal): { board: PlanBoard; op: PlanOp }[] {
   if (was?.board === to) {
-    const set = changes(was.call, call);
+    const set = changesBetween(was.call, call);
     return Object.keys(set).length > 0 ? [{ board: to, op: amend(was.call, set) }] : [];
   }
   const { version: _, ...fields } = call;
@@ -40,14 +41,6 @@ export function opsOf({ to, call, was }: Proposal): { board: PlanBoard; op: Plan
 
 export function partsOf(proposal: Proposal): Part[] {
   return opsOf(proposal).map(({ board, op }) => board.part(op));
-}
-
-function changes(before: Call, after: Call): Amendment {
-  const fields = ["vessel", "berth", "cranes", "start", "end", "note"] as const;
-  const changed = fields.filter(
-    (field) => JSON.stringify(before[field]) !== JSON.stringify(after[field]),
-  );
-  return Object.fromEntries(changed.map((field) => [field, after[field]]));
 }
 
 export function amended(board: PlanBoard, call: Call, set: Amendment): Proposal {

@@ -2,7 +2,7 @@
 
 import type { Conflict, Edit, Outcome } from "@tessera/client";
 import type { Call, Plan, PlanOp } from "@tessera/client/berth-plan";
-import { moment } from "../chart/time.ts";
+import { zoneOf } from "../chart/time.ts";
 import { nameOf } from "./describe.ts";
 import { callsNamedBy, type PlanBoard, wantedBy } from "./moves.ts";
 
@@ -41,16 +41,14 @@ export function explain(conflict: Conflict, plan: Plan | undefined, own: Call | 
   const { call, berth, crane } = conflictTargetsOf(conflict, own?.id);
   const other = call === undefined ? undefined : plan?.calls.get(call);
   const name = nameOf(own ?? other ?? { vessel: "That call" });
+  const zone = zoneOf(plan);
+  const piece = berth ? `Berth ${berth}` : crane && `Crane ${crane}`;
   switch (conflict.reason) {
     case "overlap":
       return {
-        title: berth
-          ? `Berth ${berth} is taken`
-          : crane
-            ? `Crane ${crane} is taken`
-            : "That is taken",
+        title: `${piece ?? "That"} is taken`,
         detail: other
-          ? `${other.vessel ? `${other.vessel} has it` : `It is closed`} from ${moment(other.start)} to ${moment(other.end)}.`
+          ? `${other.vessel ? `${other.vessel} has it` : `It is closed`} from ${zone.moment(other.start)} to ${zone.moment(other.end)}.`
           : conflict.message,
       };
     case "changed":
@@ -58,7 +56,13 @@ export function explain(conflict: Conflict, plan: Plan | undefined, own: Call | 
         title: "Someone was quicker",
         detail: `${name} has been changed meanwhile. Have a look, and try again.`,
       };
+    case "unequipped":
+      return {
+        title: `${piece ?? "That equipment"} is not available`,
+        detail: `${name} would be left without it.`,
+      };
     case "missing":
+      if (piece) return { title: `${piece} is gone`, detail: "Someone has removed or renamed it." };
       return {
         title: "That call is gone",
         detail: "Someone has cancelled it or moved it to another board.",

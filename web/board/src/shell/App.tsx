@@ -49,10 +49,10 @@ export function App({ session }: { session: Session }) {
   return (
     <>
       <header className="top">
-        <span className="brand">
+        <h1 className="brand">
           <img src={logo} alt="" width={22} height={22} />
-          Tessera
-        </span>
+          <span>Tessera</span>
+        </h1>
         <nav>
           <a href={hrefOf({ ...route, page: "plan" })} aria-current={!onFleet}>
             Berth plan
@@ -63,7 +63,12 @@ export function App({ session }: { session: Session }) {
             </a>
           )}
         </nav>
-        <button type="button" className="finder" onClick={() => setSearching(0)}>
+        <button
+          type="button"
+          className="finder"
+          aria-label="Find a board"
+          onClick={() => setSearching(0)}
+        >
           <Search size={15} />
           <span>Find a board</span>
           <kbd>/</kbd>

@@ -4,6 +4,7 @@ import { Dialog, IconButton } from "./widgets.tsx";
 const GROUPS: Record<string, [what: string, keys: string][]> = {
   "Getting around": [
     ["Find a board", "/"],
+    ["Find a vessel", "F"],
     ["Open a second board", "S"],
     ["Select a call", "← → ↑ ↓"],
     ["Zoom", "+ −"],

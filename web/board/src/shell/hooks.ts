@@ -75,6 +75,8 @@ export function useShortcuts(handle: (event: KeyboardEvent) => boolean): void {
 
 export interface Polled<T> {
   readonly value?: T;
+  /** When `value` was asked for, by `performance.now()`. It may be as old as that. */
+  readonly askedAt?: number;
   /** Why the last attempt failed. `value` is then the last good one. */
   readonly problem?: string;
 }
@@ -89,8 +91,9 @@ export function usePolled<T>(ask: (() => Promise<T>) | undefined, ms: number): P
     setPolled({});
     (async () => {
       while (wanted) {
+        const askedAt = performance.now();
         await ask().then(
-          (value) => wanted && setPolled({ value }),
+          (value) => wanted && setPolled({ value, askedAt }),
           (failure) => wanted && setPolled((last) => ({ ...last, problem: failure.message })),
         );
         await new Promise((resolve) => setTimeout(resolve, pause.current));

@@ -18,7 +18,7 @@ import tools.jackson.databind.json.JsonMapper;
  * the ships are invented.
  */
 final class DemoBoards {
-  private record Terminal(String port, String name, int replicas, int berths) {
+  private record Terminal(String port, String timeZone, String name, int replicas, int berths) {
     String id() {
       return port + "-" + name;
     }
@@ -26,12 +26,12 @@ final class DemoBoards {
 
   private static final List<Terminal> TERMINALS =
       List.of(
-          new Terminal("rotterdam", "north", 5, 6),
-          new Terminal("rotterdam", "south", 3, 5),
-          new Terminal("antwerp", "estuary", 3, 5),
-          new Terminal("antwerp", "canal-dock", 3, 3),
-          new Terminal("hamburg", "river-quay", 5, 4),
-          new Terminal("valencia", "east-mole", 3, 4));
+          new Terminal("rotterdam", "Europe/Amsterdam", "north", 5, 6),
+          new Terminal("rotterdam", "Europe/Amsterdam", "south", 3, 5),
+          new Terminal("antwerp", "Europe/Brussels", "estuary", 3, 5),
+          new Terminal("antwerp", "Europe/Brussels", "canal-dock", 3, 3),
+          new Terminal("hamburg", "Europe/Berlin", "river-quay", 5, 4),
+          new Terminal("valencia", "Europe/Madrid", "east-mole", 3, 4));
 
   private static final List<String> LINES =
       List.of("Nordic", "Atlantic", "Baltic", "Pacific", "Iberian", "Hanse", "Coral", "Polar");
@@ -148,6 +148,8 @@ final class DemoBoards {
         start = end + (2 + random.nextInt(random.nextInt(3) == 0 ? 34 : 9)) * HOUR_SECONDS;
       }
     }
+    // The zone is not in `init`, since that would conflict with the boards of an earlier run.
+    bookings.add(Map.of("op", "equip", "timeZone", terminal.timeZone()));
     return bookings;
   }
 

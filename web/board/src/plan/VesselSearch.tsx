@@ -1,0 +1,49 @@
+import { Ship } from "lucide-react";
+import { useMemo, useState } from "react";
+import { zoneOf } from "../chart/time.ts";
+import { titleOf } from "../shell/directory.ts";
+import { Picker } from "../shell/Picker.tsx";
+import { count } from "../shell/widgets.tsx";
+import { nameOf } from "./describe.ts";
+import type { Editor } from "./editor.ts";
+import { findVessels } from "./vessels.ts";
+
+/** Searches the calls of the open boards, and selects the one that is picked. */
+export function VesselSearch({ editor, onClose }: { editor: Editor; onClose(): void }) {
+  const { boards } = editor;
+  const [query, setQuery] = useState("");
+  // The list follows the query and not the plans, so that a row does not move as it is picked.
+  const found = useMemo(() => {
+    const all = boards.flatMap((board) => {
+      const plan = board.current().state;
+      return [...plan.calls.values()].map((call) => ({ board, call, zone: zoneOf(plan) }));
+    });
+    return findVessels(all, query, Date.now() / 1000);
+  }, [boards, query]);
+  return (
+    <Picker
+      {...{ query, found, onClose }}
+      label="Find a vessel"
+      prompt="Vessel, note or field"
+      nothing="No call on the open boards matches."
+      footer={`${count(found.length, "call")} on ${boards.map(({ id }) => titleOf(id)).join(" and ")}`}
+      onQuery={setQuery}
+      onPick={({ board, call }) => {
+        editor.select(board, call.id);
+        editor.reveal(board.id, board.current().state.calls.get(call.id) ?? call);
+      }}
+      render={({ board, call, zone }) => (
+        <>
+          <Ship size={15} />
+          <span className="lines">
+            <b>{nameOf(call)}</b>
+            <small>
+              {boards.length > 1 && `${titleOf(board.id)} · `}
+              {call.berth} · {zone.moment(call.start)} {zone.offsetLabel(call.start)}
+            </small>
+          </span>
+        </>
+      )}
+    />
+  );
+}

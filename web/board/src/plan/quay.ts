@@ -1,0 +1,75 @@
+/** Turns the rows of the quay's form into one edit. */
+
+import { amend, changesBetween, type Plan, type PlanOp, reequip } from "@tessera/client/berth-plan";
+
+/** A berth or crane in the form. */
+export interface Row {
+  readonly key: number;
+  /** Its name in the plan, unless it is new. */
+  readonly was?: string;
+  readonly name: string;
+}
+
+export interface QuayDraft {
+  readonly berths: readonly Row[];
+  readonly cranes: readonly Row[];
+  readonly timeZone: string;
+}
+
+export function draftOf({ berths, cranes, timeZone = "" }: Plan): QuayDraft {
+  const rows = (names: readonly string[]) => names.map((name, key) => ({ key, was: name, name }));
+  return { berths: rows(berths), cranes: rows(cranes), timeZone };
+}
+
+const namesOf = (rows: readonly Row[]) => rows.map(({ name }) => name.trim());
+
+/** Returns what must be put right before the draft can be saved, if anything. */
+export function problemWith(draft: QuayDraft): string | undefined {
+  for (const [noun, rows] of [
+    ["berth", draft.berths],
+    ["crane", draft.cranes],
+  ] as const) {
+    const names = namesOf(rows);
+    if (names.includes("")) return `Every ${noun} needs a name.`;
+    const repeated = names.find((name, index) => names.indexOf(name) < index);
+    if (repeated) return `Two ${noun}s are called ${repeated}.`;
+  }
+  return undefined;
+}
+
+/**
+ * Returns the operations that make the changes of a draft. Calls follow a renamed berth or crane.
+ *
+ * @param base the plan when the form was opened. Only changes from it are sent, so that what a
+ * colleague has added since is kept.
+ */
+export function opsFor(draft: QuayDraft, base: Plan, now: Plan): PlanOp[] {
+  const ops: PlanOp[] = reequip(base, {
+    berths: namesOf(draft.berths),
+    cranes: namesOf(draft.cranes),
+  });
+  const { timeZone } = draft;
+  if (timeZone !== (base.timeZone ?? "")) ops.push({ op: "equip", timeZone });
+  const [berthOf, craneOf] = [renaming(draft.berths), renaming(draft.cranes)];
+  for (const call of now.calls.values()) {
+    const renamed = { ...call, berth: berthOf(call.berth), cranes: call.cranes.map(craneOf) };
+    const set = changesBetween(call, renamed);
+    if (Object.keys(set).length > 0) ops.push(amend(call, set));
+  }
+  return ops;
+}
+
+function renaming(rows: readonly Row[]): (name: string) => string {
+  const names = new Map(rows.map(({ was, name }) => [was, name.trim()]));
+  return (name) => names.get(name) ?? name;
+}
+
+/** Suggests the name that follows the last one: "B7" after "B6". */
+export function nextName(rows: readonly Row[], first: string): string {
+  const last = rows.at(-1)?.name;
+  if (last === undefined) return first;
+  const next = last.replace(/\d+$/, (digits) =>
+    String(Number(digits) + 1).padStart(digits.length, "0"),
+  );
+  return namesOf(rows).includes(next) ? "" : next;
+}

@@ -1,0 +1,29 @@
+import type { Call } from "@tessera/client/berth-plan";
+
+/** Ignores case and accents, which planners type in different ways. */
+const folded = (text: string) => text.normalize("NFD").replace(/\p{M}/gu, "").toLowerCase();
+
+/**
+ * Returns the calls whose vessel, note or own fields hold every word of the query. Matches of the
+ * vessel's name come first. Within those, calls that have not ended come soonest first, and then
+ * past ones latest first.
+ */
+export function findVessels<T extends { readonly call: Call }>(
+  all: readonly T[],
+  query: string,
+  now: number,
+): T[] {
+  const words = folded(query).split(/\s+/);
+  const holdsAll = (text: string) => {
+    const plain = folded(text);
+    return words.every((word) => plain.includes(word));
+  };
+  const ranked = all.flatMap((item) => {
+    const { vessel, note, fields = {}, start, end } = item.call;
+    if (!holdsAll([vessel, note, ...Object.values(fields)].join(" "))) return [];
+    const isPast = end <= now;
+    const rank = (vessel && holdsAll(vessel) ? 0 : 2) + (isPast ? 1 : 0);
+    return { item, rank, order: isPast ? -start : start };
+  });
+  return ranked.sort((a, b) => a.rank - b.rank || a.order - b.order).map(({ item }) => item);
+}
