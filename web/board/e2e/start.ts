@@ -13,7 +13,7 @@ export default async function start(): Promise<() => Promise<void>> {
   await run(TESSERA, ["build"]);
   const dir = mkdtempSync(join(tmpdir(), "tessera-page-"));
   // Stay below the ephemeral ports, so that a killed server's port is free when it restarts.
-  const port = process.env.TESSERA_PORT ?? String(20_000 + Math.floor(Math.random() * 10_000));
+  const port = process.env.TESSERA_PORT ?? String(30_000 + Math.floor(Math.random() * 2_000));
   const dev = spawn(TESSERA, ["dev", "--dir", dir, "--port", port, "--no-colleagues"], {
     // Short-lived servers on few cores do not benefit from the optimising compiler.
     env: { TESSERA_JAVA_OPTS: "-XX:TieredStopAtLevel=1 -Xmx512m", ...process.env },

@@ -102,8 +102,11 @@ export class Cluster {
   }
 }
 
-/** Stay below the ephemeral ports, so that a killed server's port is free when it restarts. */
-let nextPort = randomInt(10_000, 30_000);
+/**
+ * Stay below the ephemeral ports, so that a killed server's port is free when it restarts.
+ * Each of the two workers has a range of its own.
+ */
+let nextPort = 24_000 + 2_000 * Number(process.env.VITEST_POOL_ID ?? 1) + randomInt(1_900);
 
 async function freePort(): Promise<number> {
   for (;;) {

@@ -73,7 +73,7 @@ public final class LocalCluster implements AutoCloseable {
    * Ports are below the kernel's ephemeral range, so that a killed server's port is still free when
    * it restarts.
    */
-  private int nextPort = ThreadLocalRandom.current().nextInt(10_000, 25_000);
+  private int nextPort = ThreadLocalRandom.current().nextInt(10_000, 14_000);
 
   public LocalCluster(Settings settings) throws IOException {
     this.settings = settings;

@@ -17,7 +17,8 @@ final class DevTest {
       throws Exception {
     String hash;
     try (var dev =
-        LaunchedProcess.in(dir, "dev", "--no-page-build", "--port=" + ProcessCluster.freePort())) {
+        LaunchedProcess.in(
+            dir, "dev", "--no-page-build", "--port=" + ProcessCluster.freePorts(6))) {
       Http first = awaitWelcome(dev);
       List<ProcessHandle> servers = dev.process().children().toList();
       assertThat(servers).hasSize(5);

@@ -16,15 +16,19 @@ import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.server.testing.Http;
 
 /** Real server processes, named s1, s2 and so on. The first three are the seeds. */
 final class ProcessCluster implements AutoCloseable {
-  /** Below the ports that the kernel hands out, so that a dead server's is free when it returns. */
+  /**
+   * Below the ports that the kernel hands out, so that a dead server's is free when it returns.
+   * {@code docs/testing.md} lists the ranges of the suites that run beside this one.
+   */
   private static final AtomicInteger NEXT_PORT =
-      new AtomicInteger(ThreadLocalRandom.current().nextInt(10_000, 30_000));
+      new AtomicInteger(ThreadLocalRandom.current().nextInt(15_000, 25_000));
 
   final Path dir;
   final Path secret;
@@ -93,8 +97,12 @@ final class ProcessCluster implements AutoCloseable {
   }
 
   ProcessCluster(Path dir, int size) throws Exception {
+    this(dir, size, UUID.randomUUID().toString());
+  }
+
+  ProcessCluster(Path dir, int size, String secretText) throws Exception {
     this.dir = dir;
-    this.secret = Files.writeString(dir.resolve("secret"), UUID.randomUUID().toString());
+    this.secret = Files.writeString(dir.resolve("secret"), secretText);
     this.token = token("--subject=root", "--admin");
     for (int i = 0; i < size; i++) {
       servers.add(new Server());
@@ -133,17 +141,28 @@ final class ProcessCluster implements AutoCloseable {
   }
 
   static int freePort() {
+    return freePorts(1);
+  }
+
+  /** Returns the first of so many consecutive free ports, none of which another test will get. */
+  static int freePorts(int count) {
     while (true) {
-      var address =
-          new InetSocketAddress(InetAddress.getLoopbackAddress(), NEXT_PORT.incrementAndGet());
-      try (var tcp = new ServerSocket();
-          var udp = new DatagramSocket(null)) {
-        tcp.bind(address);
-        udp.bind(address);
-        return address.getPort();
-      } catch (IOException taken) {
-        // Try the next.
+      int first = NEXT_PORT.getAndAdd(count);
+      if (IntStream.range(first, first + count).allMatch(ProcessCluster::isFree)) {
+        return first;
       }
+    }
+  }
+
+  private static boolean isFree(int port) {
+    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
+    try (var tcp = new ServerSocket();
+        var udp = new DatagramSocket(null)) {
+      tcp.bind(address);
+      udp.bind(address);
+      return true;
+    } catch (IOException taken) {
+      return false;
     }
   }
 
