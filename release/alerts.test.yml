@@ -162,3 +162,28 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, job: tessera, instance: s1}
             exp_annotations: {summary: "s1 is greeted by a server of a release that it cannot talk to"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'tessera_disk_free_bytes{job="tessera", instance="s1"}', values: '9x30'}
+      - {series: 'tessera_disk_size_bytes{job="tessera", instance="s1"}', values: '100x30'}
+      - {series: 'tessera_disk_free_bytes{job="tessera", instance="s2"}', values: '11x30'}
+      - {series: 'tessera_disk_size_bytes{job="tessera", instance="s2"}', values: '100x30'}
+    alert_rule_test:
+      - alertname: TesseraDiskNearlyFull
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: tessera, instance: s1}
+            exp_annotations: {summary: "Under a tenth of the disk of s1 is free"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'tessera_certificate_expiry_time_seconds{job="tessera", instance="s1"}', values: '1000000x30'}
+      - {series: 'tessera_certificate_expiry_time_seconds{job="tessera", instance="s2"}', values: '2000000x30'}
+      - {series: 'tessera_certificate_expiry_time_seconds{job="tessera", instance="s3"}', values: '0x30'}
+    alert_rule_test:
+      - alertname: TesseraCertificateExpiring
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: tessera, instance: s1}
+            exp_annotations: {summary: "The certificate of s1 expires within two weeks, or has expired"}

@@ -92,6 +92,19 @@ groups:
         annotations:
           summary: "A replica on {{ $labels.instance }} was contradicted by its majority"
 
+      - alert: TesseraDiskNearlyFull
+        expr: tessera_disk_free_bytes / tessera_disk_size_bytes < 0.1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Under a tenth of the disk of {{ $labels.instance }} is free"
+
+      - alert: TesseraCertificateExpiring
+        expr: (tessera_certificate_expiry_time_seconds > 0) - time() < 14 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within two weeks, or has expired"
+
       - alert: TesseraIncompatiblePeer
         expr: increase(tessera_datagrams_dropped_incompatible_total[5m]) > 0
         labels: {severity: ticket}

@@ -28,6 +28,7 @@ public final class BoardTable {
   private final ReplicaStatusCounts statusCounts;
   private final Map<GroupId, Board> byId = new LinkedHashMap<>();
   private final List<Consumer<Board>> listeners = new ArrayList<>();
+  private final List<Consumer<GroupId>> closeListeners = new ArrayList<>();
 
   public BoardTable(
       List<App> apps,
@@ -75,6 +76,7 @@ public final class BoardTable {
     if (board != null) {
       board.close();
       statusCounts.forget(id);
+      closeListeners.forEach(listener -> listener.accept(id));
     }
   }
 
@@ -84,6 +86,11 @@ public final class BoardTable {
    */
   public void addListener(Consumer<Board> listener) {
     listeners.add(listener);
+  }
+
+  /** The listener is called after a board has left the table. */
+  public void addCloseListener(Consumer<GroupId> listener) {
+    closeListeners.add(listener);
   }
 
   private void tellListeners(Board board) {

@@ -1,40 +1,38 @@
 package tessera.board;
 
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.HashSet;
+import java.util.Set;
 import tessera.base.Metrics;
 import tessera.group.api.Group;
 import tessera.group.api.GroupId;
 
-/** Counts the replicas that are stalled or catching up, without iterating over the healthy ones. */
+/** Counts the replicas that are stalled or catching up, without iterating over any of them. */
 final class ReplicaStatusCounts {
-  private final Map<GroupId, Group.Status> unhealthy = new HashMap<>();
+  private final Set<GroupId> stalled = new HashSet<>();
+  private final Set<GroupId> catchingUp = new HashSet<>();
 
   ReplicaStatusCounts(Metrics metrics) {
     metrics.gauge(
         "replicas_stalled",
         "Replicas that are out of touch with a working majority.",
-        () -> count(Group.Status.STALLED));
+        stalled::size);
     metrics.gauge(
         "replicas_catching_up",
         "Replicas that have yet to draw level with their group.",
-        () -> count(Group.Status.CATCHING_UP));
+        catchingUp::size);
   }
 
   void note(GroupId id, Group.Status status) {
-    if (status == Group.Status.MEMBER) {
-      forget(id);
-    } else {
-      unhealthy.put(id, status);
+    forget(id);
+    if (status == Group.Status.STALLED) {
+      stalled.add(id);
+    } else if (status == Group.Status.CATCHING_UP) {
+      catchingUp.add(id);
     }
   }
 
   void forget(GroupId id) {
-    unhealthy.remove(id);
-  }
-
-  private long count(Group.Status status) {
-    return Collections.frequency(unhealthy.values(), status);
+    stalled.remove(id);
+    catchingUp.remove(id);
   }
 }

@@ -7,6 +7,8 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import tessera.api.Answer;
 import tessera.api.Reply;
+import tessera.base.DurationHistogram;
+import tessera.base.Metrics;
 import tessera.runtime.Clock;
 
 /**
@@ -22,11 +24,15 @@ public final class LatencyHistogram {
   private static final int BUCKETS = 32 << SUB_BITS;
 
   private final Clock clock;
+  private final DurationHistogram sinceStart;
   private int[] present = new int[BUCKETS];
   private int[] previous = new int[BUCKETS];
   private long window;
 
-  public LatencyHistogram(Clock clock) {
+  public LatencyHistogram(Clock clock, Metrics metrics) {
+    this.sinceStart =
+        metrics.histogram(
+            "edit_duration_seconds", "The time from taking a client's edit to confirming it.");
     this.clock = clock;
   }
 
@@ -36,7 +42,9 @@ public final class LatencyHistogram {
     return given -> {
       if (given.answer() instanceof Answer.Confirmed) {
         roll();
-        present[bucketOf((clock.nanos() - sinceNanos) / 1_000)]++;
+        long tookNanos = clock.nanos() - sinceNanos;
+        present[bucketOf(tookNanos / 1_000)]++;
+        sinceStart.record(tookNanos);
       }
       reply.accept(given);
     };

@@ -1,7 +1,5 @@
 package tessera.node;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
@@ -12,7 +10,6 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import tessera.api.Event;
 import tessera.api.Report;
 import tessera.api.Service;
 import tessera.base.Member;
@@ -24,84 +21,50 @@ import tessera.directory.Directory;
 import tessera.directory.DirectoryApp;
 import tessera.directory.DirectoryMirror;
 import tessera.directory.FleetPosition;
-import tessera.directory.LocalAssignments;
 import tessera.discovery.BoardResolver;
 import tessera.discovery.ServerRegistration;
 import tessera.group.api.Group;
-import tessera.group.api.GroupId;
 import tessera.group.api.Roster;
 import tessera.routing.MonitoredServers;
 import tessera.routing.Route;
 import tessera.routing.Router;
-import tessera.runtime.Clock;
 
 /** Describes the cluster from this server's local state, without contacting other servers. */
-final class ClusterInspector implements DirectoryMirror.Listener {
+final class ClusterInspector {
   private static final int BOARDS_PER_SLICE = 512;
-  private static final long RECOUNT_NANOS = SECONDS.toNanos(1);
 
   private final ServerId self;
   private final ServerRegistration registration;
   private final DirectoryMirror mirror;
-  private final LocalAssignments assignments;
+  private final LaggingReplicas lagging;
   private final BoardTable boards;
   private final BoardResolver resolver;
   private final Router router;
   private final MonitoredServers monitoredServers;
-  private final Clock clock;
-
-  private long caughtUpUntilNanos;
 
   ClusterInspector(
       ServerId self,
       ServerRegistration registration,
       DirectoryMirror mirror,
-      LocalAssignments assignments,
+      LaggingReplicas lagging,
       BoardTable boards,
       BoardResolver resolver,
       Router router,
-      MonitoredServers monitoredServers,
-      Clock clock) {
+      MonitoredServers monitoredServers) {
     this.self = self;
 
     this.registration = registration;
     this.mirror = mirror;
-    this.assignments = assignments;
+    this.lagging = lagging;
     this.boards = boards;
     this.resolver = resolver;
     this.router = router;
     this.monitoredServers = monitoredServers;
-    this.clock = clock;
-    mirror.addListener(this);
-    boards.addListener(unused -> caughtUpUntilNanos = 0);
   }
 
-  @Override
-  public void onAdvanced(Event event) {
-    caughtUpUntilNanos = 0;
-  }
-
-  /**
-   * Whether this server has joined and caught up. Unauthenticated callers may ask, so a positive
-   * result is cached while nothing changes.
-   */
+  /** Whether this server has joined and caught up. */
   boolean isReady() {
-    if (!registration.hasJoined() || registration.isRemoved()) {
-      return false;
-    }
-    if (clock.nanos() >= caughtUpUntilNanos
-        && assignments.groups().stream().allMatch(this::isCaughtUpIn)) {
-      caughtUpUntilNanos = clock.nanos() + RECOUNT_NANOS;
-    }
-    return clock.nanos() < caughtUpUntilNanos;
-  }
-
-  private boolean isCaughtUpIn(GroupId group) {
-    Board replica = boards.get(group);
-    return replica != null
-        && replica.isCreated()
-        && replica.group().status() != Group.Status.CATCHING_UP
-        && replica.group().status() != Group.Status.DIVERGED;
+    return registration.hasJoined() && !registration.isRemoved() && lagging.isEmpty();
   }
 
   List<Report.Site> sites() {

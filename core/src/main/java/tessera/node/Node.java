@@ -192,7 +192,7 @@ public final class Node {
             boards,
             reconciler,
             clock);
-    var latencies = new LatencyHistogram(clock);
+    var latencies = new LatencyHistogram(clock, metrics);
     var assignments = new LocalAssignments(name, mirror);
     var statusReporter =
         new LocalStatusReporter(
@@ -221,12 +221,11 @@ public final class Node {
             name,
             registration,
             mirror,
-            assignments,
+            new LaggingReplicas(mirror, assignments, boards),
             boards,
             resolver,
             router,
-            monitoredServers,
-            clock);
+            monitoredServers);
     var backupHandler =
         new BackupRequestHandler(config.apps(), mirror, directory, downReporter::serversDown);
     this.directoryRequests =

@@ -122,10 +122,12 @@ public final class Gauges {
     return metric.substring(metric.indexOf('_') + 1);
   }
 
+  /** Leaves out the buckets of histograms, which would crowd the recorded series. */
   static Map<String, Double> parse(String page) {
     var values = new HashMap<String, Double>();
     page.lines()
         .filter(line -> !line.isBlank() && !line.startsWith("#"))
+        .filter(line -> !line.contains("_bucket{"))
         .forEach(
             line -> {
               int space = line.lastIndexOf(' ');

@@ -15,6 +15,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.base.DurationHistogram;
+import tessera.base.Metrics;
 import tessera.runtime.Disk;
 
 /**
@@ -41,6 +43,9 @@ public final class FileDisk implements Disk, AutoCloseable {
   private final ExecutorService allocator = thread("log-allocator");
   private final AtomicBoolean stopped = new AtomicBoolean();
 
+  /** Owned by the server's thread. */
+  private DurationHistogram syncTimes = new DurationHistogram();
+
   private FileDisk(
       Path directory, SegmentFiles files, Executor serverThread, Consumer<String> fatal) {
     this.directory = directory;
@@ -59,6 +64,12 @@ public final class FileDisk implements Disk, AutoCloseable {
   public static FileDisk open(Path directory, Executor serverThread, Consumer<String> fatal)
       throws IOException {
     return new FileDisk(directory, SegmentFiles.open(directory), serverThread, fatal);
+  }
+
+  void report(Metrics metrics) {
+    syncTimes =
+        metrics.histogram(
+            "log_sync_duration_seconds", "The time to write and sync one batch of the log.");
   }
 
   @Override
@@ -115,8 +126,13 @@ public final class FileDisk implements Disk, AutoCloseable {
     submit(
         writer,
         () -> {
+          long startNanos = System.nanoTime();
           files.write(segment, offset, bytes);
-          return synced;
+          long tookNanos = System.nanoTime() - startNanos;
+          return () -> {
+            syncTimes.record(tookNanos);
+            synced.run();
+          };
         });
   }
 

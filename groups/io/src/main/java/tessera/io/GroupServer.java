@@ -113,6 +113,7 @@ public final class GroupServer implements Executor, AutoCloseable {
     var random = new SplittableRandom(new SecureRandom().nextLong());
     node = new GroupNode(config, network, disk, random, System.currentTimeMillis(), fatal);
     socket.report(node.metrics());
+    disk.report(node.metrics());
     return node;
   }
 

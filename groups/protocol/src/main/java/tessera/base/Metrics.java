@@ -11,12 +11,17 @@ import java.util.function.LongSupplier;
 
 /**
  * The registry of one server's metrics. Names follow the Prometheus conventions, without the {@code
- * tessera_} prefix. A metric whose name ends in {@code _total} only increases.
+ * tessera_} prefix. A metric whose name ends in {@code _total} only increases. All values are read
+ * in one turn of the event loop, so reading one must not take longer as the number of groups grows.
  */
 public final class Metrics {
   /** A metric and the function that reads its value. */
   public record Metric(String name, String help, LongSupplier value) {}
 
+  /** A histogram and its description. */
+  public record Distribution(String name, String help, DurationHistogram histogram) {}
+
+  private final Map<String, Distribution> distributions = new TreeMap<>();
   private final Map<String, Metric> byName = new TreeMap<>();
   private final Map<String, Counter> counters = new HashMap<>();
 
@@ -33,6 +38,17 @@ public final class Metrics {
 
   public void gauge(String name, String help, LongSupplier value) {
     byName.put(name, new Metric(name, help, value));
+  }
+
+  /** Returns the histogram with this name, creating it on first use. */
+  public DurationHistogram histogram(String name, String help) {
+    return distributions
+        .computeIfAbsent(name, unused -> new Distribution(name, help, new DurationHistogram()))
+        .histogram();
+  }
+
+  public Collection<Distribution> distributions() {
+    return Collections.unmodifiableCollection(distributions.values());
   }
 
   public long value(String name) {

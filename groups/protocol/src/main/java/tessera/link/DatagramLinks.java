@@ -117,7 +117,7 @@ public final class DatagramLinks implements Links {
     } else {
       switch (datagram[1]) {
         case DatagramHeader.SEALED -> onSealed(from, datagram);
-        case DatagramHeader.HELLO -> handshakes.onHello(datagram);
+        case DatagramHeader.HELLO -> handshakes.onHello(from, datagram);
         case DatagramHeader.PROMPT -> statelessReset.onPrompt(datagram);
         default -> endpoint.metrics.count(DropReason.MALFORMED);
       }

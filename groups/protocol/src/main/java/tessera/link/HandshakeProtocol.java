@@ -40,6 +40,7 @@ final class HandshakeProtocol {
   private final DuplicateNameDetector duplicateNames = new DuplicateNameDetector();
   private boolean nameTaken;
   private long nextErrorLogNanos;
+  private long nextWrongSecretLogNanos;
 
   HandshakeProtocol(
       LocalEndpoint endpoint,
@@ -71,11 +72,11 @@ final class HandshakeProtocol {
     return nameTaken;
   }
 
-  void onHello(byte[] datagram) {
+  void onHello(Address from, byte[] datagram) {
     if (datagram.length != Hello.DATAGRAM_BYTES) {
       endpoint.metrics.count(DropReason.MALFORMED);
     } else if (!keys.isSigned(datagram)) {
-      endpoint.metrics.count(DropReason.UNAUTHENTIC);
+      onUnauthenticHello(from);
     } else {
       Hello hello;
       try {
@@ -95,6 +96,16 @@ final class HandshakeProtocol {
       seeds.onCluster(session.peer().server(), session.peerCluster());
     }
     endIfForeign(link);
+  }
+
+  private void onUnauthenticHello(Address from) {
+    endpoint.metrics.count(DropReason.UNAUTHENTIC);
+    if (clock.nanos() >= nextWrongSecretLogNanos) {
+      nextWrongSecretLogNanos = clock.nanos() + ERROR_LOG_INTERVAL_NANOS;
+      LOG.warn(
+          "A hello from {} was not signed with this server's secret, so one of the two has the wrong secret, or it was forged",
+          from);
+    }
   }
 
   /** Ends a session whose two ends have since learned that they belong to different clusters. */

@@ -38,6 +38,7 @@ import tessera.server.gateway.Gateway;
 import tessera.server.gateway.connection.SecurityConfig;
 import tessera.server.gateway.http.StaticFiles;
 import tessera.server.gateway.json.NameSyntax;
+import tessera.server.metrics.FreeDiskSpace;
 import tessera.server.runtime.DataFolder;
 import tessera.server.runtime.NettyTransport;
 import tessera.server.runtime.ProtocolThread;
@@ -160,6 +161,9 @@ final class ServerCommand implements Runnable {
         Node node = recover(secrets.current(), groupServer, protocol);
         new SecretRotation(new ServerId(name), folder, securityConfig.tokens(), node, protocol)
             .follow(secretFile);
+        FreeDiskSpace.report(data, node.metrics());
+        CertificateMonitor.start(securityConfig.tls(), node.metrics());
+        new SilentSeedsLogger(node.stack(), seeds, securityConfig.tokens()).start();
         new StatusChangeLogger(node.metrics()).publishOn(protocol::execute);
         try (var unused =
             new ShutdownHook(

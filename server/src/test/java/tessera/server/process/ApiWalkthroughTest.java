@@ -68,6 +68,7 @@ final class ApiWalkthroughTest {
     assertThat(clash.code()).isEqualTo(409);
     assertThat(clash.field("reason")).isEqualTo("overlap");
     assertThat(clash.field("try")).isIn("s1", "s2", "s3");
+    assertThat(outsider.metric("tessera_edit_duration_seconds_count")).isPositive();
     JsonNode read = outsider.insist("GET", "/v1/boards/once", "").json();
     assertThat(read.at("/state/calls/a/version").asInt()).isEqualTo(1);
     assertThat(member.insist("GET", "/v1/boards/once?atLeast=1", "").field("hash"))
@@ -156,6 +157,9 @@ final class ApiWalkthroughTest {
             .split(" ", -1)) {
       assertThat(member.metric("tessera_" + counted)).as(counted).isPositive();
     }
+    assertThat(member.metric("tessera_log_sync_duration_seconds_count")).isPositive();
+    assertThat(member.metric("tessera_disk_free_bytes"))
+        .isBetween(1L, member.metric("tessera_disk_size_bytes"));
     assertThat(member.metric("tessera_unstable_bytes")).isNotNegative();
     assertThat(member.metric("tessera_resent_bytes_total")).isNotNegative();
   }

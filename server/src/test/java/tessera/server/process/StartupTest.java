@@ -63,6 +63,23 @@ final class StartupTest {
   }
 
   @Test
+  void aWrongSecretIsLoggedOnceAtBothEnds() throws Exception {
+    ProcessCluster.Server s2 = cluster.server("s2");
+    s2.secretFile = Files.writeString(cluster.dir.resolve("other"), "x".repeat(32));
+    s1.start();
+    s2.start();
+
+    Await.until("s2 suspects its secret", () -> s2.process().out().contains("No seed of"));
+    s1.http.insist("GET", "/metrics", "");
+    Await.until(
+        "s1 has dropped several hellos",
+        () -> s1.http.metric("tessera_datagrams_dropped_unauthentic_total") > 1);
+    Await.until("s1 has logged one", () -> s1.process().out().contains("A hello from"));
+
+    assertThat(s1.process().out()).containsOnlyOnce("A hello from " + s2.advertised);
+  }
+
+  @Test
   void aTakenPort() throws Exception {
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), s1.port);
     try (var tcp = new ServerSocket()) {

@@ -10,6 +10,7 @@ import java.net.InetAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -141,6 +142,50 @@ final class TlsTest {
 
       open.getOutputStream().write("GET /healthz HTTP/1.1\r\n\r\n".getBytes(ISO_8859_1));
       assertThat(new String(open.getInputStream().readNBytes(12), ISO_8859_1)).endsWith("200");
+    }
+  }
+
+  @Test
+  void aClientCannotRenegotiate() throws Exception {
+    s1.start();
+    Await.until("s1 listens", () -> shakesHands(genuine));
+    try (SSLSocket socket = connect(genuine)) {
+      socket.setEnabledProtocols(new String[] {"TLSv1.2"});
+      socket.startHandshake();
+
+      assertThatThrownBy(
+              () -> {
+                socket.startHandshake();
+                socket
+                    .getOutputStream()
+                    .write("GET /healthz HTTP/1.1\r\n\r\n".getBytes(ISO_8859_1));
+                socket.getInputStream().read();
+              })
+          .isInstanceOf(IOException.class);
+    }
+  }
+
+  @Test
+  void anExpiredCertificateIsLoggedAndItsRenewalShowsInTheMetrics() throws Exception {
+    Certificate expired = Certificate.make(cluster.dir, "ip:127.0.0.1", "EC", "-91d");
+    Files.writeString(chain, expired.chain());
+    Files.writeString(key, expired.key());
+    s1.start();
+    Await.until("s1 says so", () -> s1.process().out().contains("TLS certificate expired at"));
+
+    Files.writeString(chain, genuine.chain());
+    Files.writeString(key, genuine.key());
+    Await.until("s1 has renewed it", () -> s1.process().out().contains("renewed certificate"));
+
+    try (SSLSocket socket = connect(genuine)) {
+      String request =
+          "GET /metrics HTTP/1.0\r\nAuthorization: Bearer " + s1.http.token() + "\r\n\r\n";
+      socket.getOutputStream().write(request.getBytes(ISO_8859_1));
+      var served = (X509Certificate) socket.getSession().getPeerCertificates()[0];
+      assertThat(new String(socket.getInputStream().readAllBytes(), ISO_8859_1))
+          .contains(
+              "\ntessera_certificate_expiry_time_seconds "
+                  + (double) served.getNotAfter().toInstant().getEpochSecond());
     }
   }
 

@@ -18,6 +18,12 @@ public record Certificate(String chain, String key, SSLContext trust) {
   /** For a name such as {@code ip:127.0.0.1}, with an algorithm such as {@code EC}. */
   public static Certificate make(Path dir, String name, String algorithm)
       throws IOException, InterruptedException, GeneralSecurityException {
+    return make(dir, name, algorithm, "+0d");
+  }
+
+  /** The certificate is valid for 90 days from {@code start}, which is in keytool's notation. */
+  public static Certificate make(Path dir, String name, String algorithm, String start)
+      throws IOException, InterruptedException, GeneralSecurityException {
     Path file = Files.createTempDirectory(dir, "keys").resolve("store");
     Process keytool =
         new ProcessBuilder(
@@ -27,6 +33,8 @@ public record Certificate(String chain, String key, SSLContext trust) {
                 "it",
                 "-keyalg",
                 algorithm,
+                "-startdate",
+                start,
                 "-dname",
                 "CN=tessera",
                 "-ext",

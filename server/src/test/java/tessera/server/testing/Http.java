@@ -82,7 +82,7 @@ public record Http(int port, String token) {
         .text()
         .lines()
         .filter(line -> line.startsWith(name + " "))
-        .map(line -> Long.parseLong(line.substring(name.length() + 1)))
+        .map(line -> (long) Double.parseDouble(line.substring(name.length() + 1)))
         .findFirst()
         .orElseThrow(() -> new AssertionError("there is no metric " + name));
   }

@@ -172,6 +172,11 @@ public final class ServiceBridge {
         failed);
   }
 
+  /** Returns a callback that any thread may call, and that runs {@code then} on the loop. */
+  public <T> Consumer<T> onLoop(Consumer<T> then) {
+    return value -> loop.execute(() -> orCrash(() -> then.accept(value)));
+  }
+
   /** From the service's thread: runs {@code delivery} on the loop, in the order posted. */
   public void post(Runnable delivery) {
     if (batch.isEmpty()) {

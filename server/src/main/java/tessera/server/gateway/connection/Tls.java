@@ -13,17 +13,25 @@ import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.ByteArrayInputStream;
 import java.nio.ByteBuffer;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 
 /** Encrypts clients' connections. The certificate can be replaced without closing them. */
 public final class Tls {
   private static final String INSIDE = "inside-tls";
+  private static final Pattern CERTIFICATE = Pattern.compile("BEGIN[^-]*CERTIFICATE-+([^-]+)-+END");
 
   /** All are forward secret, and authenticate what they encrypt. */
   private static final List<String> CIPHERS =
@@ -46,6 +54,12 @@ public final class Tls {
   private static final int TEST_HANDSHAKE_BYTES = 128 << 10;
   private static final int TEST_HANDSHAKE_STEPS = 32;
 
+  static {
+    // Otherwise a TLS 1.2 client could demand any number of signatures on one connection. The JDK
+    // has no other setting for this, and reads the property before its first handshake as a server.
+    System.setProperty("jdk.tls.rejectClientInitiatedRenegotiation", "true");
+  }
+
   /**
    * A handshake's signatures take milliseconds, so they run off the event loop, where they would
    * delay edits.
@@ -60,10 +74,12 @@ public final class Tls {
           new DefaultThreadFactory("tls", true));
 
   private volatile SslContext context;
+  private volatile Instant expiry;
 
   /** Both are PEM: the certificate, followed by any intermediates, and its key in PKCS #8. */
   public Tls(String chain, String key) throws SSLException {
     context = contextOf(chain, key);
+    expiry = expiryOf(chain);
   }
 
   /**
@@ -71,7 +87,14 @@ public final class Tls {
    * use.
    */
   public void renew(String chain, String key) throws SSLException {
+    Instant next = expiryOf(chain);
     context = contextOf(chain, key);
+    expiry = next;
+  }
+
+  /** Returns the earliest expiry among the certificates of the chain that is in use. */
+  public Instant expiry() {
+    return expiry;
   }
 
   public void protect(Channel channel) {
@@ -85,6 +108,24 @@ public final class Tls {
   static ChannelHandlerContext nearestToSocket(ChannelPipeline pipeline) {
     ChannelHandlerContext inside = pipeline.context(INSIDE);
     return inside != null ? inside : pipeline.firstContext();
+  }
+
+  @SuppressWarnings("JavaUtilDate")
+  private static Instant expiryOf(String chain) throws SSLException {
+    try {
+      var factory = CertificateFactory.getInstance("X.509");
+      Instant earliest = Instant.MAX;
+      // The file may hold other PEM objects too, such as the key.
+      for (Matcher found = CERTIFICATE.matcher(chain); found.find(); ) {
+        var der = new ByteArrayInputStream(Base64.getMimeDecoder().decode(found.group(1)));
+        Instant end =
+            ((X509Certificate) factory.generateCertificate(der)).getNotAfter().toInstant();
+        earliest = end.isBefore(earliest) ? end : earliest;
+      }
+      return earliest;
+    } catch (CertificateException | IllegalArgumentException e) {
+      throw new SSLException(e.getMessage());
+    }
   }
 
   private static SslContext contextOf(String chain, String key) throws SSLException {

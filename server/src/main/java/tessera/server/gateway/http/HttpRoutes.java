@@ -40,6 +40,8 @@ import tessera.server.gateway.json.ClientRequest;
 import tessera.server.gateway.json.RequestDeniedException;
 import tessera.server.gateway.json.RequestJsonReader;
 import tessera.server.gateway.json.ResponseJson;
+import tessera.server.metrics.MetricsSample;
+import tessera.server.metrics.PrometheusExporter;
 
 /** Routes each request of the HTTP API to its handler. */
 public final class HttpRoutes {
@@ -328,10 +330,12 @@ public final class HttpRoutes {
 
     void metrics() {
       bearer().requireMetricsRight();
-      inspect(
-          service -> PrometheusFormat.service(bridge.thread().metrics()),
-          text ->
-              HttpResponses.text(PrometheusFormat.CONTENT_TYPE, text + PrometheusFormat.process()));
+      Consumer<String> show =
+          text -> respond.accept(HttpResponses.text(PrometheusExporter.CONTENT_TYPE, text));
+      bridge.ask(
+          service -> new MetricsSample(bridge.thread().metrics()),
+          sample -> PrometheusExporter.export(sample, bridge.onLoop(show)),
+          this::refuse);
     }
 
     void describe() {

@@ -1,0 +1,47 @@
+package tessera.server.metrics;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+
+/**
+ * Writes metrics in Prometheus's text format. It has a thread of its own, because loading the
+ * library and the JVM's management classes on an event loop would delay that loop's edits.
+ */
+public final class PrometheusExporter {
+  public static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+
+  /** Its queue is bounded by the connections, each of which has one request open at a time. */
+  private static final Executor THREAD =
+      Executors.newSingleThreadExecutor(new DefaultThreadFactory("metrics", true));
+
+  private PrometheusExporter() {}
+
+  /** Adds the JVM's metrics to a sample, and calls {@code done} on the exporter's thread. */
+  public static void export(MetricsSample sample, Consumer<String> done) {
+    THREAD.execute(() -> done.accept(textOf(sample)));
+  }
+
+  private static String textOf(MetricsSample sample) {
+    List<MetricSnapshot> all = new ArrayList<>(sample.toSnapshots());
+    all.addAll(ProcessMetrics.read());
+    var text = new ByteArrayOutputStream();
+    try {
+      PrometheusTextFormatWriter.create().write(text, new MetricSnapshots(all));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return text.toString(UTF_8);
+  }
+}

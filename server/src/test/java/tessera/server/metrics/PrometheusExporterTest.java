@@ -1,0 +1,41 @@
+package tessera.server.metrics;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import tessera.base.DurationHistogram;
+import tessera.base.Metrics;
+
+final class PrometheusExporterTest {
+  @Test
+  void namesAreKeptAndBucketsAreCumulative() {
+    var metrics = new Metrics();
+    metrics.counter("views_total", "Views.").add(3);
+    metrics.gauge("peers", "Peers.", () -> 2);
+    DurationHistogram waits = metrics.histogram("wait_seconds", "Waits.");
+    for (long millis : new long[] {1, 2, 9_997}) {
+      waits.record(MILLISECONDS.toNanos(millis));
+    }
+    var sample = new MetricsSample(metrics);
+    waits.record(1); // The sample is a copy, so it does not include this.
+
+    var text = new CompletableFuture<String>();
+    PrometheusExporter.export(sample, text::complete);
+
+    assertThat(text.join().lines())
+        .contains(
+            "# TYPE tessera_views_total counter",
+            "tessera_views_total 3.0",
+            "# TYPE tessera_peers gauge",
+            "tessera_peers 2.0",
+            "# TYPE tessera_wait_seconds histogram",
+            "tessera_wait_seconds_bucket{le=\"0.001\"} 1",
+            "tessera_wait_seconds_bucket{le=\"0.0025\"} 2",
+            "tessera_wait_seconds_bucket{le=\"5.0\"} 2",
+            "tessera_wait_seconds_bucket{le=\"+Inf\"} 3",
+            "tessera_wait_seconds_count 3",
+            "tessera_wait_seconds_sum 10.0");
+  }
+}
