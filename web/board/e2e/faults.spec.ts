@@ -1,6 +1,6 @@
 import { expect, type Page } from "@playwright/test";
-import { api, createQuay, disturb, edit, expectCall, hour, SERVERS } from "./cluster.ts";
-import { test } from "./planner.ts";
+import { api, createQuay, disturb, edit, expectCall, hour, SERVERS, urlOf } from "./cluster.ts";
+import { Planner, test } from "./planner.ts";
 import { SocketProxy } from "./socket-proxy.ts";
 
 /** Edits that have reached the browser's disk, which takes a moment after they show. */
@@ -36,6 +36,43 @@ test("a reload keeps unanswered edits, and each is applied once", async ({ open 
   await expectCall(board, "p", { start: hour(15) });
   await expect(ada.alert).toHaveCount(0);
   await expect.poll(() => stored(ada.page)).toBe(0);
+});
+
+test("a closed tab's edits go on in the next tab, and an open tab keeps its own", async ({
+  open,
+}) => {
+  const board = await createQuay("closed");
+  const tap = new SocketProxy();
+  const ada = await open("ada", [board], { prepare: tap.prepare });
+  const newTab = async () => {
+    const page = await ada.page.context().newPage();
+    await page.goto(`${urlOf("s1")}/#board=${board}`);
+    return new Planner(page);
+  };
+  tap.deafTo = SERVERS;
+
+  // The first edit is applied unbeknown to the page. The second builds on it, and the third will
+  // lose to a colleague's.
+  await ada.shift("Aurora", 2);
+  await expectCall(board, "a", { start: hour(6) });
+  await ada.shift("Aurora", 1);
+  await ada.shift("Petrel", 5);
+  await expect.poll(() => stored(ada.page)).toBe(3);
+  const bystander = await newTab();
+  await bystander.expectCaughtUp(board, 2);
+  await ada.page.close();
+  await edit(board, [{ op: "amend", id: "p", set: { note: "Two tugs" } }], "ben");
+  const locks = () => bystander.page.evaluate(async () => (await navigator.locks.query()).held);
+  await expect.poll(locks).toHaveLength(1);
+
+  const next = await newTab();
+
+  await next.expectCaughtUp(board, 4);
+  await expectCall(board, "a", { start: hour(7) });
+  await expect(next.page.locator(".banners")).toContainText(
+    /Saved 2 edits of the 3 .*You moved call p on Closed, which was not saved/,
+  );
+  await expect.poll(() => stored(next.page)).toBe(0);
 });
 
 test("on a minority side the page says so and is read-only, until the cut heals", async ({

@@ -22,7 +22,7 @@ async function start() {
   });
   return (
     <TesseraProvider client={client}>
-      <App session={session} />
+      <App session={session} restored={client.unanswered.current()} />
     </TesseraProvider>
   );
 }

@@ -211,6 +211,29 @@ describe("resending", () => {
     expect(shown(north)).toMatchObject({ end: 11, version: 2 });
   });
 
+  test.each(["unanswered", "lost"] as const)(
+    "an edit that was %s before its tab was closed for an hour is applied once",
+    async (fate) => {
+      const disk = new ModelDisk(world);
+      const before = await world.connect("ines", { store: disk.open() });
+      cluster.fate = () => {
+        world.after(0, () => before.close());
+        return fate;
+      };
+      before.edit({ board: "south", ops: [{ op: "equip", addBerths: ["B9"] }] });
+      await world.run(100);
+      ines.close();
+      await world.run(3_600_000);
+
+      script();
+      const after = await world.connect("ines", { store: disk.open() });
+      const outcomes = after.unanswered.current().map(outcomeOf);
+
+      expect(await Promise.all(outcomes)).toEqual([{ status: "confirmed", seqs: { south: 1 } }]);
+      expect(disk.edits.size).toBe(0);
+    },
+  );
+
   test("follows `try`, unless that server can't be reached", async () => {
     const servers = async (sequencer: "s2" | "s3") => {
       cluster.sequencer = sequencer;

@@ -1,14 +1,25 @@
 import "fake-indexeddb/auto";
-import { expect, test } from "vitest";
+import { beforeEach, expect, test } from "vitest";
 import { indexedDbStore } from "../src/index.ts";
 
 const edit = (id: number) => ({ id, parts: [{ board: "north", ops: [id] }] });
 
+let database = 0;
+const running = new Set<string>();
+beforeEach(() => {
+  database++;
+  running.clear();
+});
+
 async function load(session: Map<string, string>, subject = "ines") {
-  const store = indexedDbStore("test", {
-    getItem: (key) => session.get(key) ?? null,
-    setItem: (key, value) => session.set(key, value),
-  });
+  const store = indexedDbStore(
+    `test${database}`,
+    {
+      getItem: (key) => session.get(key) ?? null,
+      setItem: (key, value) => session.set(key, value),
+    },
+    { register: async (shelf) => void running.add(shelf), running: async () => running },
+  );
   return { store, edits: await store.load(subject) };
 }
 
@@ -38,4 +49,23 @@ test("a duplicated tab takes over the edits, and the first may go on with new on
   await expect(store.write([], [1])).rejects.toThrow("taken over");
   await store.write([edit(2)], []);
   expect((await load(tab)).edits).toEqual([edit(2)]);
+});
+
+test("one new tab takes over the edits of all closed ones, and each still follows its own", async () => {
+  const after = (id: number, earlier: number) => ({
+    id,
+    parts: [{ board: "north", ops: [{ ifVersion: -earlier }] }],
+  });
+  const tabs = [await load(new Map()), await load(new Map())];
+  for (const { store } of tabs) await store.write([edit(1), after(2, 1)], []);
+  running.clear();
+
+  expect((await load(new Map(), "omar")).edits).toEqual([]);
+  expect((await load(new Map())).edits).toEqual([
+    edit(1),
+    after(2, 1),
+    { ...edit(1), id: 3 },
+    after(4, 3),
+  ]);
+  expect((await load(new Map())).edits).toEqual([]);
 });

@@ -1,9 +1,11 @@
+import type { Edit } from "@tessera/client";
 import { useConnection } from "@tessera/client/react";
 import { Anchor, Keyboard, LogOut, Search, SunMoon } from "lucide-react";
 import { useEffect, useState } from "react";
 import { useDevCluster } from "../fleet/dev.ts";
 import { Fleet } from "../fleet/Fleet.tsx";
 import { Planner } from "../plan/Planner.tsx";
+import { Restored } from "../plan/Restored.tsx";
 import { BoardSearch } from "./BoardSearch.tsx";
 import { titleOf, useBoardIds } from "./directory.ts";
 import { Help } from "./Help.tsx";
@@ -17,7 +19,13 @@ import { Avatar, EmptyState, IconButton } from "./widgets.tsx";
 
 const LAST_BOARD = "tessera.board";
 
-export function App({ session }: { session: Session }) {
+interface Props {
+  readonly session: Session;
+  /** The edits that were still pending when an earlier page was closed. */
+  readonly restored: readonly Edit[];
+}
+
+export function App({ session, restored }: Props) {
   const route = useRoute();
   const { unauthorized } = useConnection();
   const dev = useDevCluster(session);
@@ -81,6 +89,9 @@ export function App({ session }: { session: Session }) {
           <span className="who">{session.subject}</span>
         </div>
       </header>
+      <div className="banners">
+        <Restored edits={restored} />
+      </div>
       {onFleet ? (
         <Fleet route={route} session={session} dev={dev} onSearch={() => setSearching(0)} />
       ) : first ? (

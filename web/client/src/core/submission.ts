@@ -38,6 +38,7 @@ export async function submit(
   // A stored edit that already has a name may have been sent by the previous client.
   let name = edit.name;
   let inDoubt = name !== undefined;
+  const inherited = name;
 
   while (edit.isPending()) {
     if (name === undefined) {
@@ -90,7 +91,13 @@ export async function submit(
       await retries.pause();
     } else if (answer.reason === "expired") {
       const outcome = await searchHistory(fleet, edit, name, answer);
-      if (outcome !== undefined) return outcome;
+      if (outcome?.status === "failed" && name === inherited) {
+        // The edit expired while no client was running. Its old name can never be applied.
+        name = undefined;
+        inDoubt = false;
+      } else if (outcome !== undefined) {
+        return outcome;
+      }
       await retries.pause();
     } else {
       // An earlier attempt may have been valid: this server's clock, or the token, may be at fault.
