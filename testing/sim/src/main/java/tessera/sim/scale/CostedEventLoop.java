@@ -22,7 +22,7 @@ final class CostedEventLoop {
   private static final int MAX_DATAGRAMS_PER_TURN = 256;
   private static final long MAX_READING_NANOS = 10 * MILLIS;
   private static final long MAX_REQUEST_NANOS_PER_TURN = 5 * MILLIS;
-  private static final long COLD_NANOS = 30 * SECONDS;
+  static final long COLD_NANOS = 30 * SECONDS;
 
   /** The network card drops packets beyond this many, which costs no CPU time. */
   private static final int MAX_PACKETS_WAITING = 2_048;

@@ -69,6 +69,12 @@ final class SceneOptions {
   @Option(names = "--seconds", description = "How long to run after the scene's last event.")
   int seconds = 10;
 
+  @Option(
+      names = "--calm-seconds",
+      description =
+          "In boards, runs the load for this long once all boards exist and the JVMs are warm.")
+  int calmSeconds;
+
   @Option(names = "--every", description = "The seconds that one line of output covers.")
   int every = 5;
 

@@ -123,23 +123,35 @@ final class SceneRun {
     startCharging(true);
     startMeasuring();
     creators.start(options.clients, random.split());
-    runFor(options.seconds);
-    if (creators.created() == workload.boards().size()) {
-      bookFirstCalls();
-      checkAnswers();
+    long warmSeconds = CostedEventLoop.COLD_NANOS / SECONDS;
+    while (second < options.seconds
+        && (options.calmSeconds == 0 || isCreating() || second < warmSeconds)) {
+      runFor(Math.min(options.every, options.seconds - second));
     }
+    if (isCreating()) {
+      return;
+    }
+    markBusyBoards();
+    bookFirstCalls();
+    if (options.calmSeconds > 0) {
+      output.accept("The load begins.");
+      startLoad();
+      for (int i = 0; i < options.calmSeconds; i++) {
+        measure(1);
+      }
+      load.stop();
+    }
+    checkAnswers();
+  }
+
+  private boolean isCreating() {
+    return options.scene == Scene.BOARDS && creators.created() < workload.boards().size();
   }
 
   private void runUnderLoad() {
     setUpBoards();
     startCharging(false);
-    // The load rises in steps, so that the planners do not all connect at once.
-    load.setShare(options.load / 2);
-    load.start();
-    fleet.runFor(WARM_UP_NANOS / 2);
-    load.setShare(options.load);
-    fleet.runFor(WARM_UP_NANOS / 2);
-    startMeasuring();
+    startLoad();
     if (options.scene != Scene.CALM) {
       runFor(options.every);
       injectFault();
@@ -149,12 +161,27 @@ final class SceneRun {
     checkAnswers();
   }
 
-  private void setUpBoards() {
+  private void startLoad() {
+    // The load rises in steps, so that the planners do not all connect at once.
+    load.setShare(options.load / 2);
+    load.start();
+    fleet.runFor(WARM_UP_NANOS / 2);
+    load.setShare(options.load);
+    fleet.runFor(WARM_UP_NANOS / 2);
+    startMeasuring();
+  }
+
+  private void markBusyBoards() {
     workload.raiseBusiestTo(options.busiestRate);
     List<BoardModel> edited = workload.boards();
     for (int rank = 0; rank < edited.size(); rank++) {
       edited.get(rank).isBusy = workload.rateOf(rank) >= BUSY_EDITS_PER_SECOND;
     }
+  }
+
+  private void setUpBoards() {
+    markBusyBoards();
+    List<BoardModel> edited = workload.boards();
     var all = new ArrayList<>(edited);
     for (int i = 0; i < options.idleBoards * options.servers; i++) {
       BoardModel like = edited.get(i % edited.size());
@@ -285,9 +312,9 @@ final class SceneRun {
     long resends = sum(Counters::resends);
     long connections = sum(Counters::connections);
     long created = creators.created();
+    boolean isCreating = isCreating();
     fleet.runFor(seconds * SECONDS);
     second += seconds;
-    boolean isCreating = options.scene == Scene.BOARDS;
     var sample =
         new Sample(
             second,
