@@ -14,7 +14,7 @@ import tessera.directory.DirectoryMirror;
 import tessera.runtime.Clock;
 
 /**
- * A seed's answer to a server that wants to join: which keeper to use, or when to come back. The
+ * A seed's answer to a server that wants to join: which keepers to use, or when to come back. The
  * times are handed out at a fixed rate, so that the more servers wait, the less often each asks.
  */
 public final class JoinAdmission {
@@ -28,6 +28,8 @@ public final class JoinAdmission {
 
   /** Until the fleet has all its keepers, a seed itself feeds this many newcomers at a time. */
   private static final int MAX_NEWCOMERS = 16;
+
+  private static final int KEEPERS_NAMED = 3;
 
   private final DirectoryMirror mirror;
   private final AddressDistributor addresses;
@@ -48,7 +50,7 @@ public final class JoinAdmission {
       return comeBack("the seed does not know the cluster yet");
     } else if (!mirror.isKeeper(join.server())) {
       List<ServerId> parents = new KeeperTree(mirror).parentsOf(join.server(), join.zone());
-      return new Report.Sites(addresses.sitesOf(parents.stream().limit(1).toList()));
+      return new Report.Sites(addresses.sitesOf(parents.stream().limit(KEEPERS_NAMED).toList()));
     }
     boolean isNewcomer = mirror.directory().position(join.server()) == null;
     return isNewcomer && subscribers.getAsInt() >= MAX_NEWCOMERS

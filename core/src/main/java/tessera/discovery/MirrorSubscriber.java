@@ -63,6 +63,7 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
   private final AddressDistributor addresses;
   private final JoinClient joinClient;
   private final Backoff backoff;
+  private final LastResortDelay lastResortDelay;
 
   /** The time until which each failed source is avoided. Only current sources have entries. */
   private final Map<Route, Long> avoidedUntil = new HashMap<>();
@@ -102,6 +103,7 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
     this.addresses = addresses;
     this.joinClient = new JoinClient(self, seeds, router, clock, random, this::onAdmitted);
     this.backoff = new Backoff(RETRY_NANOS, MAX_RETRY_NANOS, random);
+    this.lastResortDelay = new LastResortDelay(random);
     this.chooser = clock.timer(this::choose);
     this.resyncs =
         metrics.counter("mirror_resyncs_total", "Times the mirror disagreed with the directory");
@@ -170,8 +172,8 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
 
   /**
    * Returns the routes by which requests may reach the directory, best first. They lead to this
-   * server's parents. Only a keeper, or a server that no parent will feed, goes to the directory
-   * itself.
+   * server's parents. Only a keeper, or a server that no parent has fed for a while, goes to the
+   * directory itself.
    */
   List<Route> uplinks() {
     var uplinks = new ArrayList<Route>();
@@ -181,10 +183,24 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
         uplinks.add(mirrorsOf(List.of(parent)));
       }
     }
-    if (isKeeper || uplinks.isEmpty()) {
+    if (uplinks.isEmpty() && mustUseParents()) {
+      parents().forEach(parent -> uplinks.add(mirrorsOf(List.of(parent))));
+    } else if (isKeeper || uplinks.isEmpty()) {
       uplinks.add(route());
     }
     return uplinks;
+  }
+
+  /**
+   * Returns whether this server must keep to its parents for now. If there are so few keepers that
+   * a member of the directory is among the parents, there is nobody to spare.
+   */
+  private boolean mustUseParents() {
+    if (isKeeper() || lastResortDelay.isOver(clock.nanos())) {
+      return false;
+    }
+    List<ServerId> parents = parents();
+    return !parents.isEmpty() && parents.stream().noneMatch(mirror.directory().roster()::contains);
   }
 
   private boolean isAvailable(Route source) {
@@ -209,7 +225,9 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
         addresses.learn(keeper);
         introduced.add(excerptFrom(List.of(keeper.server())));
       }
-      introduced.add(excerptFrom(List.of(seed)));
+      if (introduced.isEmpty() || lastResortDelay.isOver(clock.nanos())) {
+        introduced.add(excerptFrom(List.of(seed)));
+      }
     } else {
       introduced.add(mirrorsOf(List.of(seed)));
     }
@@ -218,6 +236,9 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
 
   /** Returns the possible sources, best first. */
   private List<Route> sources() {
+    if (mustUseParents()) {
+      return excerptSources();
+    }
     boolean isKeeper = isKeeper();
     var sources = new ArrayList<>(isKeeper ? ancestors() : excerptSources());
     sources.add(isKeeper ? route() : excerptFrom(route().roster().servers()));
@@ -385,6 +406,7 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
 
   private void avoid(Route source) {
     introduced.remove(source);
+    lastResortDelay.onFailure(clock.nanos());
     if (source.group().equals(DirectoryApp.GROUP)) {
       replicaFailures++;
       failuresWithoutProgress++;

@@ -60,6 +60,19 @@ class ExcerptTest extends FleetScenario {
   }
 
   @Test
+  void aNewServerThatReachesNoKeeperTurnsToTheSeedsOnlyAfterAWhile() {
+    begin(9, 7, 6, G);
+    await(() -> Stream.of(D, E, F).allMatch(server -> fleet.server(server).service().isReady()));
+    Stream.of(D, E, F).forEach(keeper -> fleet.network().cut(G, keeper));
+
+    fleet.restart(G);
+    fleet.runFor(Duration.ofSeconds(7));
+    assertThat(Stream.of(A, B, C)).allMatch(seed -> fleet.server(seed).metric("excerpts_fed") == 0);
+
+    await(() -> fleet.server(G).service().isReady());
+  }
+
+  @Test
   void withTheDirectoryDownARestartedServerFindsABoardThatItNeverKnew() {
     beginWithSixKeepers(2);
     var board = fleet.createBoard("north", F, H, I);
