@@ -173,6 +173,7 @@ system as it is now, and explains its terms.
   a new version.
 - [Rotating the cluster secret without restarts, and other security findings](security.md). What a forged datagram
   costs, and four bugs that writing the threat model found.
+- [Where the audit log is kept](audit-log.md). Why it is in no group, and what it does not do.
 - [Fuzzing the decoders, and bounding the memory that clients can use](bad-input.md). What fuzzing found, and how slow
   clients could exhaust a server.
 - [The launcher: builds named by a hash of their sources](launcher.md). Why a rebuild cannot harm a running server.

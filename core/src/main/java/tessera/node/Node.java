@@ -38,6 +38,7 @@ import tessera.control.Rebalancer;
 import tessera.control.ReplicaLifecycle;
 import tessera.control.RosterReconciler;
 import tessera.directory.BoardEntry;
+import tessera.directory.Directory;
 import tessera.directory.DirectoryApp;
 import tessera.directory.DirectoryMirror;
 import tessera.directory.LocalAssignments;
@@ -301,6 +302,11 @@ public final class Node {
 
   public Service service() {
     return service;
+  }
+
+  /** Returns this server's mirror of the directory, which may be an excerpt and out of date. */
+  public Directory directory() {
+    return mirror.directory();
   }
 
   public GracefulShutdown gracefulShutdown() {

@@ -12,6 +12,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.TypeConversionException;
 import tessera.base.Address;
+import tessera.server.cli.AuditCommand;
 import tessera.server.cli.BackupCommand;
 import tessera.server.cli.BoardCommands;
 import tessera.server.cli.InitCommand;
@@ -73,6 +74,7 @@ public final class Main {
             .addSubcommand(new SecretsCommand())
             .addSubcommand(new StatusCommand())
             .addSubcommand(new BoardCommands())
+            .addSubcommand(new AuditCommand())
             .addSubcommand(new BackupCommand())
             .addSubcommand(new RestoreCommand())
             .addSubcommand(new VerifyCommand())

@@ -15,7 +15,8 @@ public interface Links {
     ROUTING,
     PRESENCE,
     PROGRESS,
-    MEMBERSHIP_BATCH
+    MEMBERSHIP_BATCH,
+    AUDIT
   }
 
   /**

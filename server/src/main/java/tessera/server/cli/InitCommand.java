@@ -41,7 +41,7 @@ final class InitCommand implements Callable<Integer> {
     }
     authorities.trust();
     Duration patience = Duration.ofSeconds(Math.max(0, waitSeconds));
-    String token = TokenCommand.adminToken(secretFile.read(), "init", patience.plusHours(1));
+    String token = TokenCommand.operatorToken(secretFile.read(), patience.plusHours(1));
     var response = new AdminClient(url, token, patience, this::remind).send("POST", "/v1/init", "");
     System.out.println(
         response.status() == 201

@@ -81,7 +81,7 @@ final class RemoteOptions {
 
   String token() {
     if (secretFile != null) {
-      return TokenCommand.adminToken(SecretFile.read(secretFile), "operator", Duration.ofDays(1));
+      return TokenCommand.operatorToken(SecretFile.read(secretFile), Duration.ofDays(1));
     } else if (token != null) {
       return token;
     }

@@ -32,6 +32,7 @@ import tessera.node.Node;
 import tessera.node.NodeConfig;
 import tessera.runtime.Network;
 import tessera.server.apps.AppLoader;
+import tessera.server.audit.ReplicatedAuditLog;
 import tessera.server.auth.Secret;
 import tessera.server.auth.Secrets;
 import tessera.server.gateway.Gateway;
@@ -168,7 +169,7 @@ final class ServerCommand implements Runnable {
         try (var unused =
             new ShutdownHook(
                 node.gracefulShutdown(), protocol, gateway, Duration.ofSeconds(noticeSeconds))) {
-          protocol.run(node);
+          protocol.run(node, ReplicatedAuditLog.open(node, data, protocol::execute));
         }
       }
     } catch (IOException | UncheckedIOException e) {

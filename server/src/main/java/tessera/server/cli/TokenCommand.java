@@ -58,6 +58,12 @@ final class TokenCommand implements Runnable {
     System.out.println(new Tokens(secretFile.read()).issue(rights));
   }
 
+  /** Returns an admin's token that names the local user, so that the audit log shows who acted. */
+  static String operatorToken(Secret secret, Duration ttl) {
+    String user = System.getenv().getOrDefault("SUDO_USER", System.getProperty("user.name"));
+    return adminToken(secret, "operator:" + user, ttl);
+  }
+
   public static String adminToken(Secret secret, String subject, Duration ttl) {
     long expiresAtMillis = System.currentTimeMillis() + ttl.toMillis();
     return new Tokens(secret)

@@ -7,6 +7,7 @@ import java.util.Map;
 import tessera.api.Answer;
 import tessera.api.Reply;
 import tessera.api.StallDetector;
+import tessera.server.audit.AuditEntry;
 import tessera.server.auth.Rights;
 import tessera.server.auth.Tokens;
 import tessera.server.gateway.connection.RequestValidator;
@@ -15,8 +16,9 @@ import tessera.server.gateway.json.ClientRequest;
 import tessera.server.gateway.json.RequestJsonReader;
 
 /**
- * Processes a token, two requests and an answer before the port opens, without submitting anything.
- * The first of each loads a library, which on an event loop would delay all of its connections.
+ * Processes a token, two requests, an audit entry and an answer before the port opens, without
+ * submitting anything. The first of each loads a library, which on an event loop would delay all of
+ * its connections.
  */
 final class Warmup {
   private static final long TOKEN_MILLIS = 3_600_000;
@@ -34,6 +36,7 @@ final class Warmup {
     ClientRequest create = RequestJsonReader.readBody(CREATE.getBytes(UTF_8));
     create.board = "b";
     bearer.create(create);
+    new AuditEntry("", nowMillis, "", "", "", "", "", "").toJson();
     HttpResponses.of(new Reply(new Answer.Confirmed(Map.of("b", 1L)), null)).release();
   }
 }

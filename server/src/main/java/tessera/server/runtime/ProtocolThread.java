@@ -16,6 +16,7 @@ import tessera.io.EventLoopHooks;
 import tessera.io.GroupServer;
 import tessera.node.Node;
 import tessera.runtime.Workers;
+import tessera.server.audit.AuditLog;
 
 /**
  * The one thread that owns a {@link Node}. It runs the event loop of a {@link GroupServer}, and
@@ -41,6 +42,7 @@ public final class ProtocolThread implements ServiceThread {
       Runtime.getRuntime().availableProcessors() > 2 && !Boolean.getBoolean("tessera.oneThread");
   private final WorkerThread worker;
   private final GroupServer server;
+  private @Nullable AuditLog auditLog;
   private volatile @Nullable Metrics metrics;
   private volatile long gatewayIntervalNanos;
 
@@ -56,7 +58,8 @@ public final class ProtocolThread implements ServiceThread {
   }
 
   /** Runs the event loop for ever. Any exception that the node throws propagates to the caller. */
-  public void run(Node node) {
+  public void run(Node node, AuditLog auditLog) {
+    this.auditLog = auditLog;
     node.metrics()
         .gauge(
             "turn_interval_nanos",
@@ -164,5 +167,10 @@ public final class ProtocolThread implements ServiceThread {
   @Override
   public Metrics metrics() {
     return requireNonNull(metrics);
+  }
+
+  @Override
+  public AuditLog auditLog() {
+    return requireNonNull(auditLog);
   }
 }

@@ -3,6 +3,7 @@ package tessera.server.runtime;
 import java.util.function.Consumer;
 import tessera.api.Service;
 import tessera.base.Metrics;
+import tessera.server.audit.AuditLog;
 
 /** The thread that owns a {@link Service}, as other threads see it. */
 public interface ServiceThread {
@@ -29,4 +30,7 @@ public interface ServiceThread {
 
   /** Only the service's thread may call this. */
   Metrics metrics();
+
+  /** Only the service's thread may call this. */
+  AuditLog auditLog();
 }

@@ -27,6 +27,8 @@ import tessera.app.StateHash;
 import tessera.base.Address;
 import tessera.base.Metrics;
 import tessera.base.ServerId;
+import tessera.server.audit.AdminAction;
+import tessera.server.audit.AuditLog;
 import tessera.server.auth.Rights;
 import tessera.server.auth.Secret;
 import tessera.server.auth.Tokens;
@@ -36,13 +38,14 @@ import tessera.server.runtime.ServiceThread;
 import tessera.server.testing.Http;
 
 /** A real gateway on a real socket, in front of a service that does as a test tells it. */
-final class FakeServer implements Service, ServiceThread, AutoCloseable {
+final class FakeServer implements Service, ServiceThread, AuditLog, AutoCloseable {
   static final ServerId S1 = new ServerId("s1");
   static final Secret SECRET = new Secret(new byte[Secret.MIN_BYTES]);
   static final long DAY_MILLIS = 86_400_000;
 
   final List<Request> requests = new CopyOnWriteArrayList<>();
   final List<Consumer<Event>> watchers = new CopyOnWriteArrayList<>();
+  final List<AdminAction> recorded = new CopyOnWriteArrayList<>();
   volatile BiConsumer<Request, Consumer<Reply>> behaviour;
   final List<String> seatsLeft = new CopyOnWriteArrayList<>();
   volatile long lastTimeoutMillis;
@@ -224,6 +227,22 @@ final class FakeServer implements Service, ServiceThread, AutoCloseable {
   @Override
   public Metrics metrics() {
     return metrics;
+  }
+
+  @Override
+  public AuditLog auditLog() {
+    return this;
+  }
+
+  @Override
+  public void record(AdminAction action, Consumer<Reply> reply, Consumer<Consumer<Reply>> proceed) {
+    recorded.add(action);
+    proceed.accept(reply);
+  }
+
+  @Override
+  public void read(Cursor from, Consumer<Page> done) {
+    done.accept(new Page(List.of(), null));
   }
 
   @Override

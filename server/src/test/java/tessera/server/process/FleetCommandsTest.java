@@ -55,8 +55,10 @@ class FleetCommandsTest {
       assertThat(onTerminal("board delete west --yes", "")).contains("west is deleted.");
       run("board create east");
       assertThat(edit("east", 3)).isOne();
+      replaceTheDiskOfTheServerThatTookTheCommands();
       loseTwoOfThree();
       assertThat(edit("east", 4)).isEqualTo(2);
+      listWhatWasDone();
     }
   }
 
@@ -86,6 +88,33 @@ class FleetCommandsTest {
     assertThat(warned.exitCode()).isOne();
     assertThat(warned.out()).contains("WARNING", ".directory, east", "Nothing was done");
     assertThat(run("board accept-loss --lost s2,s3 --yes")).contains("Done for .directory, east");
+  }
+
+  /** The audit log must then come from the copies that other servers had. */
+  private void replaceTheDiskOfTheServerThatTookTheCommands() throws Exception {
+    ProcessCluster.Server s1 = cluster.server("s1");
+    s1.kill();
+    s1.wipe();
+    s1.start();
+    s1.awaitReady();
+    Await.until("s1 has its journal again", () -> s1.http.get("/v1/audit").text().contains("east"));
+  }
+
+  private void listWhatWasDone() throws Exception {
+    String operator = "operator:\\S+ +";
+    assertThat(run("audit"))
+        .containsPattern("Z +" + operator + "init +- +done +s1")
+        .containsPattern(
+            operator + "create +north +done +s1 +app=berth-plan replicas=3 servers=s1,s2,s4")
+        .containsPattern(operator + "drain +s9 +no_such_server")
+        .containsPattern(operator + "delete +north +done")
+        .containsPattern("nightly +backup-or-restore")
+        .containsPattern(operator + "accept-loss +- +done +s1 +lost=s2,s3")
+        .containsOnlyOnce("accept-loss")
+        .contains("No answer from s2,s3");
+    assertThat(Http.json(run("audit --target south --json")).path("actions"))
+        .extracting(action -> action.path("action").asString())
+        .containsExactly("create", "delete");
   }
 
   private void backUpWithTheLeastRight() throws Exception {

@@ -13,6 +13,7 @@ import tessera.api.Event;
 import tessera.api.Reply;
 import tessera.api.Request;
 import tessera.api.Service;
+import tessera.server.audit.AdminAction;
 import tessera.server.gateway.json.JsonWriter;
 import tessera.server.gateway.json.RequestDeniedException;
 import tessera.server.gateway.json.ResponseJson;
@@ -117,6 +118,24 @@ public final class ServiceBridge {
     Consumer<Reply> once = unlessAnswered(pendingCall, reply);
     Consumer<Reply> answer = given -> postCharged(ifAffordable(given), once);
     call(service -> submitInTime(service, request, timeoutMillis, pendingCall, answer), once);
+  }
+
+  /** Like {@link #submit}, but the request is first recorded in the audit log. */
+  public void submitRecorded(
+      AdminAction action, Request request, long timeoutMillis, Consumer<Reply> reply) {
+    PendingCall pendingCall = pendingCall(request, timeoutMillis, reply);
+    Consumer<Reply> once = unlessAnswered(pendingCall, reply);
+    Consumer<Reply> answer = given -> postCharged(ifAffordable(given), once);
+    call(
+        service ->
+            thread
+                .auditLog()
+                .record(
+                    action,
+                    answer,
+                    recording ->
+                        submitInTime(service, request, timeoutMillis, pendingCall, recording)),
+        once);
   }
 
   public static <T> Consumer<T> unlessAnswered(PendingCall pendingCall, Consumer<T> answer) {

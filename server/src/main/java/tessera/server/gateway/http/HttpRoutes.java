@@ -32,6 +32,8 @@ import tessera.api.Request;
 import tessera.api.Service;
 import tessera.api.StallDetector;
 import tessera.base.ServerId;
+import tessera.server.audit.AdminAction;
+import tessera.server.audit.AuditLog;
 import tessera.server.auth.Rights;
 import tessera.server.gateway.connection.RequestValidator;
 import tessera.server.gateway.connection.SecurityConfig;
@@ -64,7 +66,7 @@ public final class HttpRoutes {
         POST /v1/edits                 edit it
              /v1/ws                    all that, and watching, by WebSocket
         GET  /v1/status, /v1/boards    the fleet, and its boards
-        GET  /v1/cluster, /v1/placement, /v1/replicas, /metrics, /healthz, /readyz
+        GET  /v1/cluster, /v1/placement, /v1/replicas, /v1/audit, /metrics, /healthz, /readyz
         GET  /v1/openapi.json          all the routes, described for tools
       """;
 
@@ -88,6 +90,7 @@ public final class HttpRoutes {
           new Route(GET, "/v1/placement", Exchange::placement),
           new Route(GET, "/v1/replicas", Exchange::replicas),
           new Route(GET, "/v1/secrets", Exchange::secrets),
+          new Route(GET, "/v1/audit", Exchange::audit),
           new Route(GET, "/v1/openapi.json", Exchange::describe),
           command(GET, "/v1/status", it -> new Command.Status()),
           command(GET, "/v1/boards", it -> new Command.ListBoards()),
@@ -238,7 +241,7 @@ public final class HttpRoutes {
     void create() {
       RequestValidator bearer = bearer();
       ClientRequest message = fromBody();
-      submit(bearer.create(message), message);
+      administer(bearer, bearer.create(message), message, HttpResponses::of);
     }
 
     void history() {
@@ -254,8 +257,9 @@ public final class HttpRoutes {
     }
 
     void init() {
-      bearer().requireAdmin("found the cluster");
-      submit(new Request.FoundCluster(), fromUrl());
+      RequestValidator bearer = bearer();
+      bearer.requireAdmin("found the cluster");
+      administer(bearer, new Request.FoundCluster(), fromUrl(), HttpResponses::of);
     }
 
     void archival() {
@@ -266,15 +270,22 @@ public final class HttpRoutes {
           || request instanceof BackupRequest.Export)) {
         bearer.requireAdmin("restore a backup");
       }
-      bridge.submit(
-          request,
-          RequestValidator.timeoutMillis(fromUrl()),
-          reply -> respond.accept(HttpResponses.encoded(reply.answer())));
+      administer(bearer, request, fromUrl(), reply -> HttpResponses.encoded(reply.answer()));
     }
 
     void command(Function<Exchange, Command> reader) {
-      bearer().requireAdmin("manage the fleet");
-      submit(reader.apply(this), fromUrl());
+      RequestValidator bearer = bearer();
+      bearer.requireAdmin("manage the fleet");
+      administer(bearer, reader.apply(this), fromUrl(), HttpResponses::of);
+    }
+
+    void audit() {
+      bearer().requireAdmin("read the audit log");
+      AuditLog.Cursor from = AuditPages.cursorIn(query.get("from"));
+      bridge.<AuditLog.Page>inquire(
+          (service, found, unused) -> bridge.thread().auditLog().read(from, found),
+          page -> respond.accept(AuditPages.response(page)),
+          this::refuse);
     }
 
     /** For a route whose one parameter names a server. */
@@ -416,6 +427,20 @@ public final class HttpRoutes {
           request,
           RequestValidator.timeoutMillis(message),
           reply -> respond.accept(HttpResponses.of(reply)));
+    }
+
+    /** Submits a request, after recording it if it is an administrative action. */
+    private void administer(
+        RequestValidator bearer,
+        Request request,
+        ClientRequest message,
+        Function<Reply, FullHttpResponse> show) {
+      long timeoutMillis = RequestValidator.timeoutMillis(message);
+      Consumer<Reply> answer = reply -> respond.accept(show.apply(reply));
+      AdminAction.of(bearer.rights().subject(), request)
+          .ifPresentOrElse(
+              action -> bridge.submitRecorded(action, request, timeoutMillis, answer),
+              () -> bridge.submit(request, timeoutMillis, answer));
     }
 
     /** Makes a separate call to the service for each slice, so that edits are served in between. */

@@ -21,6 +21,7 @@ import org.slf4j.LoggerFactory;
 import tessera.api.Service;
 import tessera.api.StallDetector;
 import tessera.base.Metrics;
+import tessera.server.audit.AuditLog;
 import tessera.server.auth.Rights;
 import tessera.server.auth.Secret;
 import tessera.server.auth.Tokens;
@@ -137,6 +138,11 @@ final class FuzzedConnection {
     @Override
     public Metrics metrics() {
       return new Metrics();
+    }
+
+    @Override
+    public AuditLog auditLog() {
+      throw new AssertionError("a service that has not started takes no call");
     }
   }
 }

@@ -1,0 +1,61 @@
+package tessera.server.audit;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import tessera.api.BackupRequest;
+import tessera.api.Command;
+import tessera.api.Request;
+import tessera.base.ServerId;
+
+/**
+ * An administrative request, as the audit log describes it.
+ *
+ * @param target the board or server that it concerns, or an empty string
+ */
+public record AdminAction(String subject, String action, String target, String details) {
+  private static final int MAX_DETAILS_CHARS = 4_096;
+
+  public AdminAction {
+    details = details.substring(0, Math.min(details.length(), MAX_DETAILS_CHARS));
+  }
+
+  /**
+   * Describes a request, unless it is not administrative. Edits are in their boards' histories, and
+   * reads and dry runs change nothing. A backup is recorded by its first request, and a restore by
+   * the one that makes each board.
+   */
+  public static Optional<AdminAction> of(String subject, Request request) {
+    AdminAction action = null;
+    if (request instanceof Request.FoundCluster) {
+      action = new AdminAction(subject, "init", "", "");
+    } else if (request instanceof Request.CreateBoard create) {
+      String pins = create.servers().isEmpty() ? "" : " servers=" + names(create.servers());
+      String details = "app=" + create.app() + " replicas=" + create.replicas() + pins;
+      action = new AdminAction(subject, "create", create.board(), details);
+    } else if (request instanceof Command.Delete delete) {
+      action = new AdminAction(subject, "delete", delete.board(), "");
+    } else if (request instanceof Command.Resize resize) {
+      action = new AdminAction(subject, "resize", resize.board(), "replicas=" + resize.replicas());
+    } else if (request instanceof Command.Drain drain) {
+      action = new AdminAction(subject, "drain", drain.server().name(), "");
+    } else if (request instanceof Command.Undrain undrain) {
+      action = new AdminAction(subject, "undrain", undrain.server().name(), "");
+    } else if (request instanceof Command.Remove remove) {
+      action = new AdminAction(subject, "remove", remove.server().name(), "");
+    } else if (request instanceof Command.Vouch vouch && vouch.isConfirmed()) {
+      action = new AdminAction(subject, "vouch", vouch.board(), "server=" + vouch.server().name());
+    } else if (request instanceof Command.AcceptLoss loss && loss.isConfirmed()) {
+      action = new AdminAction(subject, "accept-loss", loss.board(), "lost=" + names(loss.lost()));
+    } else if (request instanceof BackupRequest.ListBoards list && list.after().isEmpty()) {
+      action = new AdminAction(subject, "backup-or-restore", "", "");
+    } else if (request instanceof BackupRequest.Enter enter) {
+      action = new AdminAction(subject, "restore", enter.board(), "");
+    }
+    return Optional.ofNullable(action);
+  }
+
+  private static String names(List<ServerId> servers) {
+    return servers.stream().map(ServerId::name).collect(Collectors.joining(","));
+  }
+}

@@ -1,0 +1,165 @@
+package tessera.server.audit;
+
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.server.audit.AuditLog.Cursor;
+import tessera.server.audit.AuditLog.Page;
+
+/** The journals in a data folder, each in a file. Every method blocks, and one thread owns them. */
+final class JournalFiles {
+  private static final Logger LOG = LoggerFactory.getLogger("Audit");
+  private static final String SUFFIX = ".audit";
+  private static final int NAME_CHARS = 16;
+
+  /** This is several times the longest possible line. */
+  private static final int PAGE_BYTES = 256 << 10;
+
+  private final Path folder;
+
+  /** How many bytes of each journal are synced. It is null until the folder has been checked. */
+  private @Nullable NavigableMap<Long, Long> lengths;
+
+  JournalFiles(Path folder) {
+    this.folder = folder;
+  }
+
+  /** Returns each journal's length. The first call checks every file. */
+  NavigableMap<Long, Long> lengths() throws IOException {
+    if (lengths == null) {
+      var found = new TreeMap<Long, Long>(Long::compareUnsigned);
+      try (var paths = Files.newDirectoryStream(folder, "[0-9a-f]".repeat(NAME_CHARS) + SUFFIX)) {
+        for (Path path : paths) {
+          long journal =
+              HexFormat.fromHexDigitsToLong(path.getFileName().toString(), 0, NAME_CHARS);
+          found.put(journal, recover(journal));
+        }
+      }
+      syncFolder();
+      lengths = found;
+    }
+    return lengths;
+  }
+
+  /**
+   * Appends and syncs those of the bytes that the journal lacks, unless that would leave a gap.
+   * Returns its length. If this throws, a later call overwrites whatever it wrote.
+   */
+  long append(long journal, long offset, byte[] bytes) throws IOException {
+    long length = lengths().getOrDefault(journal, 0L);
+    long end = offset + bytes.length;
+    if (offset > length || end <= length) {
+      return length;
+    }
+    try (var file = FileChannel.open(pathOf(journal), CREATE, WRITE)) {
+      var rest = ByteBuffer.wrap(bytes).position((int) (length - offset));
+      while (rest.hasRemaining()) {
+        file.write(rest, offset + rest.position());
+      }
+      file.force(false);
+    }
+    if (length == 0) {
+      syncFolder();
+    }
+    lengths().put(journal, end);
+    return end;
+  }
+
+  /** Returns up to {@code maxBytes} of the synced part of a journal. */
+  byte[] read(long journal, long offset, int maxBytes) throws IOException {
+    long left = lengths().getOrDefault(journal, 0L) - offset;
+    return left <= 0 ? new byte[0] : readFile(journal, offset, (int) Math.min(left, maxBytes));
+  }
+
+  /** Returns entries of the first journal that is not before the cursor. It skips damaged lines. */
+  Page page(Cursor from) throws IOException {
+    Map.Entry<Long, Long> found = lengths().ceilingEntry(from.journal());
+    var entries = new ArrayList<byte[]>();
+    if (found == null) {
+      return new Page(entries, null);
+    }
+    long journal = found.getKey();
+    long offset = journal == from.journal() ? from.offset() : 0;
+    byte[] bytes = read(journal, offset, PAGE_BYTES);
+    int at = 0;
+    for (int end; (end = JournalLines.endOfLine(bytes, at)) > 0; at = end) {
+      byte[] json = JournalLines.jsonIn(bytes, at, end);
+      if (json != null) {
+        entries.add(json);
+      }
+    }
+    if (bytes.length == PAGE_BYTES) {
+      return new Page(entries, new Cursor(journal, offset + (at > 0 ? at : PAGE_BYTES)));
+    }
+    Long next = lengths().higherKey(journal);
+    return new Page(entries, next == null ? null : new Cursor(next, 0));
+  }
+
+  /**
+   * Cuts a journal back to its last line before any damage, so that a peer sends the rest again.
+   * Whole lines after the damage may have no other copy, so such a file is first set aside.
+   */
+  private long recover(long journal) throws IOException {
+    Path path = pathOf(journal);
+    long sound = 0;
+    for (boolean hasMore = true; hasMore; ) {
+      byte[] bytes = readFile(journal, sound, PAGE_BYTES);
+      int at = 0;
+      int end;
+      while ((end = JournalLines.endOfLine(bytes, at)) > 0
+          && JournalLines.jsonIn(bytes, at, end) != null) {
+        at = end;
+      }
+      sound += at;
+      hasMore = at > 0;
+      if (!hasMore && (end > 0 || bytes.length == PAGE_BYTES)) {
+        setAside(path, sound);
+      }
+    }
+    try (var file = FileChannel.open(path, WRITE)) {
+      // The sync is needed even if nothing is cut: the last run may have crashed before its own.
+      file.truncate(sound).force(true);
+    }
+    return sound;
+  }
+
+  private static void setAside(Path path, long damagedAt) throws IOException {
+    Path copy = path.resolveSibling(path.getFileName() + ".damaged-at-" + damagedAt);
+    try (var file = FileChannel.open(Files.copy(path, copy, REPLACE_EXISTING), WRITE)) {
+      file.force(true);
+    }
+    LOG.warn("{} is damaged; it is kept as {}, and peers will send the rest again", path, copy);
+  }
+
+  private byte[] readFile(long journal, long offset, int maxBytes) throws IOException {
+    try (var file = FileChannel.open(pathOf(journal), READ)) {
+      return Channels.newInputStream(file.position(offset)).readNBytes(maxBytes);
+    }
+  }
+
+  private void syncFolder() throws IOException {
+    try (var entries = FileChannel.open(folder, READ)) {
+      entries.force(true);
+    }
+  }
+
+  private Path pathOf(long journal) {
+    return folder.resolve(HexFormat.of().toHexDigits(journal) + SUFFIX);
+  }
+}

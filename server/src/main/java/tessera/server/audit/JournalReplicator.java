@@ -1,0 +1,171 @@
+package tessera.server.audit;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import tessera.base.Decoder;
+import tessera.base.Member;
+import tessera.base.ServerId;
+import tessera.directory.ServerEntry;
+import tessera.link.Links;
+import tessera.runtime.Clock;
+
+/**
+ * Keeps a copy of each journal that this server holds on two other servers. Every holder does the
+ * same, so a lost copy is replaced even if the journal's author is gone. A copy is never deleted,
+ * and nothing is sent while the journals and the servers stay the same.
+ */
+final class JournalReplicator implements Links.Receiver {
+  static final int COPIES = 2;
+
+  private static final long REVIEW_NANOS = MILLISECONDS.toNanos(500);
+
+  /** The other servers, as the directory and the failure detector see them. */
+  record Fleet(Supplier<CopyPlacement> placement, Predicate<ServerId> isSuspected) {}
+
+  private final long ownJournal;
+  private final JournalStore store;
+  private final Fleet fleet;
+  private final Links links;
+  private final Clock clock;
+  private final LongConsumer onCopied;
+  private final Clock.Timer timer;
+  private final Map<ServerId, JournalPeer> peers = new HashMap<>();
+
+  /** The journals of which one of the chosen servers may lack a part. */
+  private final Set<Long> unsettled = new LinkedHashSet<>();
+
+  private CopyPlacement placement;
+
+  /**
+   * Calls {@code onCopied} with how many bytes of this server's own journal are synced here, and
+   * either are on a second server too or cannot be, because no other server answers.
+   */
+  JournalReplicator(
+      long ownJournal,
+      JournalStore store,
+      Fleet fleet,
+      Links links,
+      Clock clock,
+      LongConsumer onCopied) {
+    this.ownJournal = ownJournal;
+    this.store = store;
+    this.fleet = fleet;
+    this.links = links;
+    this.clock = clock;
+    this.onCopied = onCopied;
+    this.timer = clock.timer(this::reviewUnsettled);
+    this.placement = fleet.placement().get();
+    links.register(Links.Protocol.AUDIT, this);
+    store.open(() -> unsettled.addAll(store.journals()));
+    timer.setAfter(REVIEW_NANOS);
+  }
+
+  void onOwnJournalGrown() {
+    if (placement.candidates().size() < COPIES) {
+      updatePlacement(); // The cluster may have been founded since the last review.
+    }
+    review(ownJournal);
+  }
+
+  @Override
+  public void onSession(Member member) {
+    JournalPeer peer = peers.get(member.server());
+    if (peer != null) {
+      peer.onSession();
+      unsettled.addAll(store.journals());
+      timer.setWithin(0);
+    }
+  }
+
+  @Override
+  public void onMessage(Member from, int stream, Decoder in) {
+    JournalMessage message = JournalMessage.read(in);
+    JournalPeer peer = peerOf(from.server());
+    if (message instanceof JournalMessage.Append append) {
+      long journal = append.journal();
+      store.append(
+          journal,
+          append.offset(),
+          append.bytes(),
+          () -> {
+            peer.send(new JournalMessage.Holds(journal, store.lengthOf(journal)));
+            unsettled.add(journal);
+          });
+    } else if (message instanceof JournalMessage.Holds holds) {
+      peer.onHolds(holds.journal(), holds.length());
+      if (holds.journal() == ownJournal) {
+        review(ownJournal);
+      }
+      peer.offerNext();
+    }
+  }
+
+  /**
+   * Other servers' journals are passed on only from here. Their authors are usually sending the
+   * same bytes to the same servers, so passing them on at once would double the traffic.
+   */
+  private void reviewUnsettled() {
+    timer.setAfter(REVIEW_NANOS);
+    updatePlacement();
+    List.copyOf(unsettled).forEach(this::review);
+  }
+
+  private void updatePlacement() {
+    CopyPlacement next = fleet.placement().get();
+    if (!next.equals(placement)) {
+      for (ServerEntry server : next.candidates()) {
+        JournalPeer peer = peers.get(server.id());
+        if (peer != null && !placement.candidates().contains(server)) {
+          peer.forgetHoldings();
+        }
+      }
+      placement = next;
+      unsettled.addAll(store.journals());
+    }
+  }
+
+  /**
+   * Offers a journal to the best servers that answer. A suspected server that has all of it still
+   * counts, so that a failover does not start a bulk copy.
+   */
+  private void review(long journal) {
+    long length = store.lengthOf(journal);
+    unsettled.remove(journal);
+    if (length == 0) {
+      return;
+    }
+    int chosen = 0;
+    long copied = 0;
+    for (ServerId server : placement.rankedFor(journal)) {
+      JournalPeer peer = peerOf(server);
+      boolean lacks = peer.heldOf(journal) < length;
+      boolean isSuspected = fleet.isSuspected().test(server);
+      if (lacks) {
+        unsettled.add(journal);
+        if (!isSuspected) {
+          peer.offer(journal);
+        }
+      }
+      copied = Math.max(copied, peer.heldOf(journal));
+      if (!(lacks && (isSuspected || peer.isSilent())) && ++chosen == COPIES) {
+        break;
+      }
+    }
+    if (journal == ownJournal) {
+      onCopied.accept(chosen == 0 ? length : copied);
+    }
+  }
+
+  private JournalPeer peerOf(ServerId server) {
+    return peers.computeIfAbsent(
+        server, unused -> new JournalPeer(server, ownJournal, store, links, clock));
+  }
+}

@@ -1,0 +1,115 @@
+package tessera.server.audit;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.slf4j.LoggerFactory;
+import tessera.runtime.Clock;
+import tessera.server.audit.AuditLog.Cursor;
+import tessera.server.audit.AuditLog.Page;
+
+/**
+ * Gives the protocol thread access to the {@link JournalFiles} without blocking it. An operation
+ * that fails, as on a full disk, is repeated until it succeeds.
+ */
+final class JournalStore {
+  private static final long RETRY_NANOS = SECONDS.toNanos(1);
+
+  private interface Operation<T> {
+    T perform() throws IOException;
+  }
+
+  private final JournalFiles files;
+  private final Executor fileThread;
+  private final Executor protocolThread;
+  private final Clock clock;
+  private final Map<Long, Long> lengths = new HashMap<>();
+
+  /** How many operations have failed, and have not succeeded since. */
+  private int failing;
+
+  JournalStore(JournalFiles files, Executor fileThread, Executor protocolThread, Clock clock) {
+    this.files = files;
+    this.fileThread = fileThread;
+    this.protocolThread = protocolThread;
+    this.clock = clock;
+  }
+
+  /** Learns which journals earlier runs have left. */
+  void open(Runnable done) {
+    run(
+        () -> Map.copyOf(files.lengths()),
+        false,
+        found -> {
+          found.forEach(this::noteLength);
+          done.run();
+        });
+  }
+
+  Set<Long> journals() {
+    return lengths.keySet();
+  }
+
+  /** Returns how many bytes of a journal are synced here. */
+  long lengthOf(long journal) {
+    return lengths.getOrDefault(journal, 0L);
+  }
+
+  boolean isFailing() {
+    return failing > 0;
+  }
+
+  void append(long journal, long offset, byte[] bytes, Runnable synced) {
+    run(
+        () -> files.append(journal, offset, bytes),
+        false,
+        length -> {
+          noteLength(journal, length);
+          synced.run();
+        });
+  }
+
+  void read(long journal, long offset, int maxBytes, Consumer<byte[]> done) {
+    run(() -> files.read(journal, offset, maxBytes), false, done);
+  }
+
+  void page(Cursor from, Consumer<Page> done) {
+    run(() -> files.page(from), false, done);
+  }
+
+  private void noteLength(long journal, long length) {
+    if (length > 0) {
+      lengths.merge(journal, length, Math::max);
+    }
+  }
+
+  private <T> void run(Operation<T> operation, boolean isRetry, Consumer<T> done) {
+    fileThread.execute(
+        () -> {
+          try {
+            T result = operation.perform();
+            protocolThread.execute(
+                () -> {
+                  failing -= isRetry ? 1 : 0;
+                  done.accept(result);
+                });
+          } catch (IOException e) {
+            protocolThread.execute(
+                () -> {
+                  if (!isRetry && failing++ == 0) {
+                    LoggerFactory.getLogger("Audit")
+                        .error(
+                            "Refusing administrative actions until the audit log works: {}",
+                            e.toString());
+                  }
+                  clock.timer(() -> run(operation, true, done)).setAfter(RETRY_NANOS);
+                });
+          }
+        });
+  }
+}

@@ -1,0 +1,142 @@
+package tessera.server.cli;
+
+import java.net.URI;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tessera.server.audit.AuditEntry;
+import tessera.server.runtime.StartupException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Asks every server for the part of the audit log that it holds, and merges the parts. */
+@Command(
+    name = "audit",
+    description = "Lists the administrative actions: who asked for what, when, and the outcome.",
+    sortOptions = false)
+@SuppressWarnings("NullAway.Init")
+public // picocli sets the fields.
+final class AuditCommand implements Callable<Integer> {
+  private static final int MAX_ASKED_AT_ONCE = 32;
+
+  @Option(names = "--since", paramLabel = "TIME", description = "Such as 2030-01-31T00:00:00Z.")
+  Instant since = Instant.EPOCH;
+
+  @Option(names = "--subject", paramLabel = "NAME", description = "Only that person's actions.")
+  @Nullable String subject;
+
+  @Option(names = "--target", paramLabel = "NAME", description = "Only on that board or server.")
+  @Nullable String target;
+
+  @Mixin RemoteOptions remote;
+
+  private final Map<String, AuditEntry> requests = new ConcurrentHashMap<>();
+  private final Map<String, String> outcomes = new ConcurrentHashMap<>();
+  private final Set<String> silent = new ConcurrentSkipListSet<>();
+
+  @Override
+  public Integer call() throws InterruptedException, ExecutionException {
+    String token = remote.token();
+    JsonNode servers = remote.get("/v1/cluster").path("servers");
+    // The named server is asked first, so that a token without the right is an error.
+    collect(new AdminClient(remote.url(), token, Duration.ZERO, obstacle -> {}));
+    List<Callable<Boolean>> questions = new ArrayList<>();
+    for (JsonNode server : servers) {
+      questions.add(
+          () -> tryToCollect(server.path("name").asString(), remote.urlOf(server), token));
+    }
+    ExecutorService askers = Executors.newFixedThreadPool(MAX_ASKED_AT_ONCE);
+    for (Future<Boolean> answer : askers.invokeAll(questions)) {
+      answer.get();
+    }
+    askers.shutdown();
+    remote.show(report(), AuditCommand::print);
+    return 0;
+  }
+
+  private boolean tryToCollect(String server, URI url, String token) throws InterruptedException {
+    try {
+      collect(new AdminClient(url, token, Duration.ZERO, obstacle -> {}));
+      return true;
+    } catch (StartupException e) {
+      silent.add(server);
+      return false;
+    }
+  }
+
+  private void collect(AdminClient server) throws InterruptedException {
+    for (String path = "/v1/audit"; path != null; ) {
+      JsonNode page = server.send("GET", path, "").body();
+      page.path("entries")
+          .forEach(it -> add(JsonMapper.shared().treeToValue(it, AuditEntry.class)));
+      path = page.has("next") ? "/v1/audit?from=" + page.path("next").asString() : null;
+    }
+  }
+
+  /** Simultaneous copies of one request share an id, and it is done if any of them is. */
+  private void add(AuditEntry entry) {
+    if (entry.at() < since.toEpochMilli()
+        || (subject != null && !subject.equals(entry.subject()))
+        || (target != null && !target.equals(entry.target()))) {
+      return;
+    }
+    if (entry.status().equals(AuditEntry.REQUESTED)) {
+      requests.put(entry.id(), entry);
+    } else {
+      outcomes.merge(entry.id(), entry.status(), (one, other) -> one.equals("done") ? one : other);
+    }
+  }
+
+  private ObjectNode report() {
+    ObjectNode report = RemoteOptions.object();
+    var actions = report.putArray("actions");
+    requests.values().stream()
+        .sorted(Comparator.comparingLong(AuditEntry::at).thenComparing(AuditEntry::id))
+        .map(
+            entry ->
+                JsonMapper.shared()
+                    .<ObjectNode>valueToTree(entry)
+                    .put("status", outcomes.getOrDefault(entry.id(), "unknown")))
+        .forEach(actions::add);
+    silent.forEach(report.putArray("silent")::add);
+    return report;
+  }
+
+  private static void print(JsonNode report) {
+    var table = new TextTable("WHEN", "WHO", "ACTION", "TARGET", "OUTCOME", "SERVER", "DETAILS");
+    for (JsonNode row : report.path("actions")) {
+      table.add(
+          Instant.ofEpochSecond(row.path("at").asLong() / 1000),
+          // A subject must not be able to forge a row, or to control the terminal.
+          row.path("subject").asString().replaceAll("\\p{C}", "?"),
+          row.path("action"),
+          row.path("target"),
+          row.path("status"),
+          row.path("server"),
+          row.path("details"));
+    }
+    table.print();
+    if (!report.path("silent").isEmpty()) {
+      System.out.println(
+          "No answer from "
+              + TextTable.text(report.path("silent"))
+              + ". An action is missing here if only those servers hold it.");
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package tessera.server.audit;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import tessera.api.Answer;
+import tessera.api.Reply;
+import tessera.directory.ServerEntry;
+import tessera.link.TestNetwork;
+import tessera.link.TestServer;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Audit logs on real files and links, in simulated time. A server's zone is its first letter. */
+final class AuditCluster {
+  final TestNetwork network = new TestNetwork(1);
+
+  /** The servers that the directory lists, whether they run or not. */
+  final Map<String, Server> servers = new TreeMap<>();
+
+  private final Path root;
+  private int disks;
+
+  final class Server {
+    final TestServer process;
+    final Path folder;
+    final AuditLog log;
+
+    /** The targets of the actions that the audit log has let start. */
+    final List<String> started = new ArrayList<>();
+
+    final List<Answer> answers = new ArrayList<>();
+
+    private Server(String name, Path folder) {
+      this.process = network.start(name);
+      this.folder = folder;
+      Executor later = task -> process.clock.timer(task).setAfter(MILLISECONDS.toNanos(1));
+      var store = new JournalStore(new JournalFiles(folder), later, later, process.clock);
+      var fleet = new JournalReplicator.Fleet(() -> placementFor(name), server -> false);
+      this.log = new ReplicatedAuditLog(process.member, store, fleet, process.links, process.clock);
+    }
+
+    void delete(String board, Answer answer) {
+      Consumer<Consumer<Reply>> action =
+          reply -> {
+            started.add(board);
+            reply.accept(new Reply(answer, null));
+          };
+      log.record(
+          new AdminAction("ines", "delete", board, ""), it -> answers.add(it.answer()), action);
+    }
+
+    List<AuditEntry> entries() {
+      var entries = new ArrayList<AuditEntry>();
+      for (AuditLog.Cursor from = AuditLog.Cursor.START; from != null; ) {
+        var pages = new ArrayList<AuditLog.Page>();
+        log.read(from, pages::add);
+        network.runUntil(() -> !pages.isEmpty(), 100);
+        for (byte[] json : pages.get(0).entries()) {
+          entries.add(JsonMapper.shared().readValue(json, AuditEntry.class));
+        }
+        from = pages.get(0).next();
+      }
+      return entries;
+    }
+
+    List<String> requestedTargets() {
+      return entries().stream()
+          .filter(entry -> entry.status().equals(AuditEntry.REQUESTED))
+          .map(AuditEntry::target)
+          .toList();
+    }
+  }
+
+  AuditCluster(Path root) {
+    this.root = root;
+  }
+
+  /** Starts a server on an empty disk, in place of any of that name. */
+  Server startEmpty(String name) {
+    try {
+      return start(name, Files.createDirectory(root.resolve("disk" + disks++)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  Server start(String name, Path folder) {
+    var server = new Server(name, folder);
+    servers.put(name, server);
+    return server;
+  }
+
+  List<String> holdersOf(String target) {
+    return servers.values().stream()
+        .filter(server -> server.requestedTargets().contains(target))
+        .map(server -> server.process.id.name())
+        .toList();
+  }
+
+  private CopyPlacement placementFor(String self) {
+    return new CopyPlacement(
+        self.substring(0, 1),
+        servers.values().stream()
+            .map(server -> server.process)
+            .filter(other -> !other.id.name().equals(self))
+            .map(
+                other ->
+                    new ServerEntry(other.member, other.address, other.id.name().substring(0, 1)))
+            .toList());
+  }
+}

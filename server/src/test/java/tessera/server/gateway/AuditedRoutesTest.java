@@ -1,0 +1,45 @@
+package tessera.server.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.handler.codec.http.HttpMethod;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import tessera.server.gateway.http.HttpRoutes;
+
+final class AuditedRoutesTest {
+  private static final String BODY = "{'app':'json','replicas':3,'servers':%s,'confirm':true}";
+  private static final String LIST_BOARDS = "\0\0";
+
+  @AutoClose private final FakeServer server = new FakeServer();
+
+  /** It goes through the table of routes, so that a new one can't go unrecorded by mistake. */
+  @Test
+  void everyRouteThatChangesAnythingButABoardsContentsIsRecorded() throws Exception {
+    for (HttpRoutes.Route route : HttpRoutes.ROUTES) {
+      String path = route.path().pattern().replace("([^/]*)", "north");
+      if (!route.method().equals(HttpMethod.GET)
+          && !List.of("/v1/edits", "/v1/reads").contains(path)) {
+        String body = BODY.formatted(route.method().equals(HttpMethod.PUT) ? "[]" : "['s1']");
+        server.recorded.clear();
+
+        server
+            .admin()
+            .send(route.method().name(), path, path.equals("/v1/archival") ? LIST_BOARDS : body);
+
+        assertThat(server.recorded).as(path).singleElement().returns("root", it -> it.subject());
+      }
+    }
+  }
+
+  @Test
+  void readsDryRunsAndRequestsWithoutTheRightAreNotRecorded() throws Exception {
+    server.admin().get("/v1/status");
+    server.admin().send("POST", "/v1/accept-loss", "{'servers':['s1']}");
+    server.planner(FakeServer.DAY_MILLIS).send("DELETE", "/v1/boards/north", "");
+
+    assertThat(server.requests).hasSize(2);
+    assertThat(server.recorded).isEmpty();
+  }
+}
