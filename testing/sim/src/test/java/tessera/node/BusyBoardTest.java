@@ -84,6 +84,25 @@ class BusyBoardTest {
     assertThat(quiet.on(B).view().number()).isEqualTo(view);
   }
 
+  @Test
+  void aServerKeepsItsOtherTokensIfTheyAreMostOfItsLoad() {
+    SimulatedBoard quiet = fleet.createBoard("quiet", B, C, D, E);
+    // These are only on the busy board's servers, and each is below the rate of a busy board.
+    var others = new ArrayList<SimulatedBoard>();
+    for (int i = 0; i < 18; i++) {
+      others.add(fleet.createBoard("other" + i, B, A, C));
+    }
+    others.add(quiet);
+    offer(1_100, Duration.ZERO);
+
+    for (int round = 0; round < 400; round++) {
+      others.forEach(board -> fleet.planner("ines").via(B).submit(board));
+      fleet.runFor(Duration.ofMillis(7));
+    }
+
+    assertThat(quiet.hasSequencer(B)).isTrue();
+  }
+
   /** Offers this many edits a second to the busy board from now on, and lets some time pass. */
   private void offer(int editsPerSecond, Duration time) {
     boolean isOffering = rate > 0;

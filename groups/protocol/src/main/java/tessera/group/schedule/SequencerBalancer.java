@@ -19,9 +19,10 @@ import tessera.runtime.Clock;
  * move therefore lowers the higher of two loads, and the placement converges. There is no
  * coordinator, and a server that orders nothing runs no timer.
  *
- * <p>A server is <em>reserved</em> while it is a member of a group with heavy traffic, whether or
- * not it is the sequencer. It passes the other tokens that it uses to members that are not
- * reserved, and those groups' clients follow the tokens. This needs no view change.
+ * <p>A server is <em>reserved</em> while it is a member of a group whose traffic is heavy and at
+ * least half of the server's load, whether or not it is the sequencer. It passes the other tokens
+ * that it uses to members that are not reserved, and those groups' clients follow the tokens. This
+ * needs no view change.
  */
 public final class SequencerBalancer {
   public static final long WINDOW_NANOS = MILLISECONDS.toNanos(500);
@@ -119,8 +120,11 @@ public final class SequencerBalancer {
     return entriesInWindow >= heavyEntries / 2 ? Traffic.MODERATE : Traffic.LIGHT;
   }
 
-  void onTraffic(Traffic traffic) {
-    if (traffic == Traffic.HEAVY || (traffic == Traffic.MODERATE && isReserved())) {
+  void onTraffic(Traffic traffic, long entriesInWindow) {
+    boolean isHeavy = traffic == Traffic.HEAVY || (traffic == Traffic.MODERATE && isReserved());
+    // If the other tokens are the larger load, passing them all away would bury their takers.
+    boolean dominates = 2 * entriesInWindow * WINDOWS_PER_SECOND >= load;
+    if (isHeavy && dominates) {
       reservedUntilWindow = currentWindow + RESERVED_WINDOWS;
       timer.setWithin(WINDOW_NANOS);
     }

@@ -27,7 +27,7 @@ public final class TrafficMeter {
       lastEntries = entries;
       startNanos = nowNanos;
       startPosition = position;
-      balancer.onTraffic(traffic);
+      balancer.onTraffic(traffic, entries);
     }
   }
 
