@@ -31,7 +31,7 @@ because the stamping clock was fast. The simulator now stamps when the server re
 | The accept queue | A stall is over only after four punctual ticks in which the listener left no connection waiting. Connections accepted before then count as old. |
 | One stalled thread | A tick visits all event loops in turn (`StallTicker`). |
 | A suspended machine | Time counts if either clock says that it passed. |
-| Behind pipelined HTTP requests | The time for which reading was off is added to that connection's bound. The same holds for a WebSocket with too many open requests. |
+| Behind pipelined HTTP requests | The time for which reading was off is added to that connection's bound. A WebSocket is always read. |
 | After the stamp: the queue to the protocol thread, a lookup, a retry through another member | Before each attempt, the server compares the stamp with its own wall clock. |
 | A link | The [echo](exactly-once.md) must be under a minute old, and from after the recipient's last suspension. |
 

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import tessera.api.Answer;
 import tessera.api.Event;
+import tessera.api.Request;
 import tessera.server.gateway.json.ClientRequest;
 import tessera.server.testing.Await;
 import tessera.server.testing.Http;
@@ -233,24 +234,26 @@ final class WebSocketApiTest {
     Await.until("the rest are with the service", () -> server.requests.size() == taken);
   }
 
+  /**
+   * A request's timeout runs while it waits in the socket, and so does the age of an edit without
+   * "at". The server must therefore keep reading, however many requests are open.
+   */
   @Test
-  void aConnectionWithTooManyOpenRequestsIsReadSlowlyButStillAnswersPings() throws Exception {
+  void aConnectionWithManyOpenRequestsIsNeverLeftUnread() throws Exception {
     server.behaviour = (request, reply) -> {};
     for (int ref = 1; ref <= 2_048; ref++) {
       socket.send(edit(ref, "[]"));
     }
     Await.until("the service has them all", () -> server.requests.size() == 2_048);
-    long startNanos = System.nanoTime();
+    socket.ask("{'type':'ping','ref':0}");
+    server.requests.clear();
 
-    // Each of these starts a pause of 100 ms, which the next has to wait out.
-    for (int ref = 2_049; ref <= 2_053; ref++) {
-      socket.send(edit(ref, "[]"));
-      int sent = ref;
-      Await.until("the service has the edit", () -> server.requests.size() == sent);
-    }
+    long sentMillis = System.currentTimeMillis();
+    socket.send(edit(2_049, "[]"));
 
-    assertThat(System.nanoTime() - startNanos).isGreaterThan(400_000_000);
-    assertThat(socket.ask("{'type':'ping','ref':0}").path("status").asString()).isEqualTo("ok");
+    Await.until("the service has the edit", () -> server.requests.size() == 1);
+    var edit = (Request.Edit) server.requests.get(0);
+    assertThat(edit.atMillis()).isGreaterThanOrEqualTo(sentMillis);
   }
 
   @Test

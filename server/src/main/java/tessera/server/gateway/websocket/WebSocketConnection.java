@@ -72,7 +72,6 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
   private final ConnectionWatches watches;
   private final PresenceSubscriptions presenceSubscriptions;
   private final StallDetector.Stamper stamper;
-  private final ReadBackpressure backpressure;
   private @Nullable RequestValidator bearer;
   private String token = "";
   private int hellosFailed;
@@ -93,7 +92,6 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
     this.watches = new ConnectionWatches(bridge, sender, resources.watches.newAccount());
     this.presenceSubscriptions = new PresenceSubscriptions(channel, bridge, sender);
     this.stamper = stamper;
-    this.backpressure = new ReadBackpressure(channel, stamper);
     this.deadline = closeIn(HELLO_WITHIN_MILLIS, "unauthorized: send a hello with a good token");
   }
 
@@ -229,13 +227,11 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
       return;
     }
     inFlight.charge(bytes);
-    backpressure.onOpened();
     PendingCall pendingCall =
         bridge.pendingCall(request, timeoutMillis, late -> sender.answer(ref, late));
     Consumer<Reply> postAnswer =
         reply -> {
           inFlight.release(bytes);
-          backpressure.onAnswered();
           sender.postAnswer(ref, pendingCall, reply);
         };
     bridge.call(
@@ -249,7 +245,6 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
         refusal -> {
           pendingCall.claimAnswer();
           inFlight.release(bytes);
-          backpressure.onAnswered();
           sender.answer(ref, refusal);
         });
   }
