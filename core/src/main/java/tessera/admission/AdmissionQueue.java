@@ -1,10 +1,12 @@
 package tessera.admission;
 
-import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -17,15 +19,14 @@ import tessera.routing.TimeoutQueue;
 import tessera.runtime.Clock;
 
 /**
- * The fair queue in which clients' edits wait until their board and the server have room.
+ * The fair queue in which clients' edits wait until the server has room.
  *
  * <ul>
- *   <li>Each board's open edits are limited by how long they take ({@link ConcurrencyLimit}). New
- *       edits thus start only as fast as earlier ones are replicated, and a stalled board delays
- *       only its own.
- *   <li>The subjects of access tokens take turns, and so do the boards of one subject.
- *   <li>An edit that waits too long is refused. As in Facebook's variant of CoDel, the limit is
- *       generous until a subject has exceeded it, and then short until its refusals have ended.
+ *   <li>A turn admits a bounded number of edits. The subjects of access tokens take turns, and each
+ *       subject's edits start in the order of their arrival.
+ *   <li>Open edits share one window, of which no board or subject can take all ({@link #hasRoom}).
+ *   <li>An edit may wait for half of its timeout. Only a subject that keeps offering too much
+ *       ({@link OverloadDetector}) has its excess refused at once.
  * </ul>
  *
  * <p>An edit for which there is room starts within {@link #submit}, and is never queued.
@@ -39,26 +40,31 @@ public final class AdmissionQueue {
   /** An edit has weight one, plus one for each this many bytes of operations. */
   private static final int BYTES_PER_WEIGHT = 1024;
 
+  /** A few very large edits that wait for a cut-off peer must not fill their board's share. */
+  private static final int MAX_WINDOW_WEIGHT = 64;
+
   private final AdmissionSettings settings;
   private final Handler handler;
   private final Clock clock;
   private final TimeoutQueue timeouts;
   private final Clock.Timer drain;
-  private final OverloadedSubjects overloaded;
   private final Counter waiting;
   private final Counter open;
   private final Counter started;
   private final Counter refused;
 
-  /** Holds only the boards that have an open or a waiting edit. */
+  // These hold only the boards and subjects that have an open or a waiting edit.
   private final Map<String, Board> boards = new HashMap<>();
+  private final Map<String, Subject> subjects = new HashMap<>();
 
   /** The subjects that have a flow which is not known to be blocked, in the order of service. */
-  private final Map<String, Subject> ready = new LinkedHashMap<>();
+  private final Set<Subject> ready = new LinkedHashSet<>();
 
+  private int openWeight;
+  private long arrivals;
   private long turnNanos = -1;
   private int leftInTurn;
-  private long promptUntilNanos;
+  private long overloadedUntilNanos;
 
   public AdmissionQueue(AdmissionSettings settings, Handler handler, Clock clock, Metrics metrics) {
     this.settings = settings;
@@ -66,7 +72,6 @@ public final class AdmissionQueue {
     this.clock = clock;
     this.timeouts = new TimeoutQueue(clock);
     this.drain = clock.timer(this::drain);
-    this.overloaded = new OverloadedSubjects(clock, settings.burstWaitNanos());
     this.waiting = metrics.counter("edits_waiting", "Clients' edits that are not yet admitted.");
     this.open = metrics.counter("edits_admitted", "Clients' edits that await their outcome.");
     this.started = metrics.counter("edits_started_total", "Clients' edits that were admitted.");
@@ -74,30 +79,27 @@ public final class AdmissionQueue {
     metrics.gauge(
         "overloaded",
         "1 while the excess of edits is refused.",
-        () -> overloaded.isEmpty() ? 0 : 1);
+        () -> clock.nanos() < overloadedUntilNanos ? 1 : 0);
   }
 
   /** Starts the edit now or later, or refuses it while half of its time is still left. */
   public void submit(Request.Edit edit, long deadlineNanos, Consumer<Reply> reply) {
+    Subject subject = subjects.computeIfAbsent(edit.subject(), Subject::new);
     Board board = boards.computeIfAbsent(edit.parts().get(0).board(), Board::new);
-    if (ready.isEmpty() && board.flows.isEmpty() && board.hasRoom() && leftInTurn() > 0) {
-      start(board, edit, deadlineNanos, reply);
-      return;
+    boolean hasBecomeOverloaded = subject.detector.onOffered(clock.nanos());
+    if (ready.isEmpty()
+        && !subject.flows.containsKey(board)
+        && hasRoom(board, subject)
+        && leftInTurn() > 0) {
+      start(board, subject, edit, 0, deadlineNanos, reply);
+    } else if (mayWait(board, subject)) {
+      enqueue(board, subject, edit, deadlineNanos, reply);
+    } else {
+      refuse(board, subject, reply);
     }
-    Flow flow = board.flows.get(edit.subject());
-    // A flow may hold as much as is still free, so no single flow can fill the queue.
-    if (waiting.value() + (flow == null ? 0 : flow.edits.size()) >= settings.maxWaiting()) {
-      board.forgetIfIdle();
-      refuse(edit, reply);
-      return;
+    if (hasBecomeOverloaded) {
+      List.copyOf(subject.flows.values()).forEach(Flow::refuseAll);
     }
-    if (flow == null) {
-      flow = new Flow(board, edit.subject());
-      board.flows.put(edit.subject(), flow);
-      makeReady(flow);
-    }
-    flow.edits.add(new WaitingEdit(flow, edit, deadlineNanos, reply));
-    waiting.increment();
   }
 
   /** Says that this turn has left some of the peers' datagrams unread, which take priority. */
@@ -113,18 +115,51 @@ public final class AdmissionQueue {
     return leftInTurn;
   }
 
+  /**
+   * Shares the window as a switch shares its buffer by dynamic thresholds (Choudhury and Hahne,
+   * 1998): a board and a subject may together hold only as much as is still free. Stalled boards
+   * and greedy subjects therefore always leave some room for the others. An idle board always has
+   * room, since only its own answers unblock its flows.
+   */
+  private boolean hasRoom(Board board, Subject subject) {
+    return board.openWeight == 0
+        || board.openWeight + subject.openWeight < settings.window() - openWeight;
+  }
+
+  /** A subject may hold as much of the queue as is still free, so it cannot fill the queue. */
+  private boolean mayWait(Board board, Subject subject) {
+    if (subject.waiting >= settings.maxWaiting() - waiting.value()) {
+      return false;
+    }
+    return !subject.detector.isOverloaded()
+        || (subject.waiting < settings.maxWaitingInOverload() && hasRoom(board, subject));
+  }
+
+  private void enqueue(
+      Board board, Subject subject, Request.Edit edit, long deadlineNanos, Consumer<Reply> reply) {
+    Flow flow = subject.flows.computeIfAbsent(board, unused -> new Flow(board, subject));
+    flow.edits.add(new WaitingEdit(flow, edit, deadlineNanos, reply));
+    waiting.increment();
+    subject.waiting++;
+    board.waiting++;
+    if (flow.edits.size() == 1) {
+      makeReady(flow);
+    }
+  }
+
   private void makeReady(Flow flow) {
-    ready.computeIfAbsent(flow.subject, Subject::new).flows.add(flow);
+    flow.subject.schedule(flow);
+    ready.add(flow.subject);
     drain.setWithin(0);
   }
 
   private void drain() {
     while (!ready.isEmpty() && leftInTurn() > 0) {
-      Subject subject = ready.values().iterator().next();
+      Subject subject = ready.iterator().next();
       serve(subject);
-      ready.remove(subject.name);
-      if (!subject.flows.isEmpty()) {
-        ready.put(subject.name, subject);
+      ready.remove(subject);
+      if (!subject.oldestFirst.isEmpty()) {
+        ready.add(subject);
       }
     }
     if (!ready.isEmpty()) {
@@ -132,82 +167,96 @@ public final class AdmissionQueue {
     }
   }
 
-  /** Gives one turn to the subject's next flow whose board has room. */
+  /** Gives one turn to the subject's oldest edit for which there is room. */
   private void serve(Subject subject) {
-    for (Flow flow = subject.flows.poll(); flow != null; flow = subject.flows.poll()) {
+    while (!subject.oldestFirst.isEmpty()) {
+      Flow flow = subject.oldestFirst.remove();
       if (flow.edits.isEmpty()) {
         continue;
       }
-      if (!flow.board.hasRoom()) {
-        flow.board.blocked.add(flow);
+      if (!hasRoom(flow.board, subject)) {
+        if (subject.detector.isOverloaded()) {
+          flow.refuseAll();
+        } else {
+          flow.board.blocked.add(flow);
+        }
         continue;
       }
-      WaitingEdit next = flow.edits.iterator().next();
+      WaitingEdit next = flow.oldest();
       if (next.expiresNanos <= clock.nanos()) {
         // After a pause, this may run before the timer that would have refused the edit.
-        next.expire();
-        subject.flows.add(flow);
+        next.refuse();
+        subject.schedule(flow);
         continue;
       }
-      if (++flow.turnsSaved < weigh(next.edit)) {
-        subject.flows.add(flow);
+      if (++subject.turnsSaved < weigh(next.edit)) {
+        subject.schedule(flow);
         return;
       }
-      flow.turnsSaved = 0;
+      subject.turnsSaved = 0;
       next.leaveQueue();
-      if (!flow.edits.isEmpty()) {
-        subject.flows.add(flow);
-      }
-      start(flow.board, next.edit, next.deadlineNanos, next.reply);
+      subject.schedule(flow);
+      long waitedNanos = clock.nanos() - next.arrivedNanos;
+      start(flow.board, subject, next.edit, waitedNanos, next.deadlineNanos, next.reply);
       return;
     }
   }
 
-  private void start(Board board, Request.Edit edit, long deadlineNanos, Consumer<Reply> reply) {
-    long startNanos = clock.nanos();
+  private void start(
+      Board board,
+      Subject subject,
+      Request.Edit edit,
+      long waitedNanos,
+      long deadlineNanos,
+      Consumer<Reply> reply) {
+    int weight = Math.min(weigh(edit), MAX_WINDOW_WEIGHT);
     leftInTurn--;
     open.increment();
     started.increment();
-    overloaded.onAdmitted(edit.subject());
-    board.limit.onAdmitted();
+    subject.detector.onAdmitted(waitedNanos);
+    addOpenWeight(board, subject, weight);
     handler.start(
         edit,
         deadlineNanos,
         given -> {
-          onAnswered(board, given.answer(), clock.nanos() - startNanos);
+          open.add(-1);
+          addOpenWeight(board, subject, -weight);
+          if (!board.blocked.isEmpty()) {
+            board.blocked.forEach(this::makeReady);
+            board.blocked.clear();
+          }
+          forgetIfIdle(board, subject);
           reply.accept(given);
         });
   }
 
-  private void onAnswered(Board board, Answer answer, long tookNanos) {
-    open.add(-1);
-    board.limit.onAnswered(tookNanos);
-    // An instant answer came from the deduplication table, and says nothing about the followers.
-    if (answer instanceof Answer.Confirmed && tookNanos > 0 && tookNanos < settings.promptNanos()) {
-      promptUntilNanos = clock.nanos() + settings.promptNanos();
-    }
-    if (!board.blocked.isEmpty() && board.hasRoom()) {
-      board.blocked.forEach(this::makeReady);
-      board.blocked.clear();
-    }
-    board.forgetIfIdle();
+  private void addOpenWeight(Board board, Subject subject, int weight) {
+    openWeight += weight;
+    board.openWeight += weight;
+    subject.openWeight += weight;
   }
 
-  private void refuse(Request.Edit edit, Consumer<Reply> reply) {
+  private void refuse(Board board, Subject subject, Consumer<Reply> reply) {
     refused.increment();
-    int retryAfterMillis = overloaded.onRefused(edit.subject());
+    if (subject.detector.isOverloaded()) {
+      overloadedUntilNanos = clock.nanos() + OverloadDetector.INTERVAL_NANOS;
+    }
+    forgetIfIdle(board, subject);
     var refusal =
         new Answer.Refused(
-            Answer.Refused.Reason.OVERLOADED, "too many edits; send fewer", retryAfterMillis);
+            Answer.Refused.Reason.OVERLOADED,
+            "too many edits; send fewer",
+            subject.detector.retryAfterMillis());
     reply.accept(new Reply(refusal, null));
   }
 
-  /**
-   * Returns whether the server as a whole is behind. Stalled boards cannot make this true while
-   * another board works, because one prompt confirmation is enough to disprove it.
-   */
-  private boolean isCongested() {
-    return open.value() >= settings.serverWindow() && clock.nanos() >= promptUntilNanos;
+  private void forgetIfIdle(Board board, Subject subject) {
+    if (board.openWeight == 0 && board.waiting == 0) {
+      boards.remove(board.name);
+    }
+    if (subject.openWeight == 0 && subject.waiting == 0) {
+      subjects.remove(subject.name);
+    }
   }
 
   private static int weigh(Request.Edit edit) {
@@ -219,52 +268,73 @@ public final class AdmissionQueue {
   }
 
   /** A multi-board edit counts against its first board, which decides it. */
-  private final class Board {
+  private static final class Board {
     final String name;
-    final ConcurrencyLimit limit = new ConcurrencyLimit(settings);
-
-    /** The flows that have waiting edits, by subject. */
-    final Map<String, Flow> flows = new HashMap<>();
 
     /** The flows that wait for one of this board's open edits to end. */
     final Set<Flow> blocked = new LinkedHashSet<>();
 
+    int openWeight;
+    int waiting;
+
     Board(String name) {
       this.name = name;
     }
-
-    boolean hasRoom() {
-      return limit.isIdle() || (limit.hasRoom() && !isCongested());
-    }
-
-    void forgetIfIdle() {
-      if (limit.isIdle() && flows.isEmpty()) {
-        boards.remove(name, this);
-      }
-    }
   }
 
-  private static final class Subject {
+  private final class Subject {
     final String name;
-    final Queue<Flow> flows = new ArrayDeque<>();
+    final OverloadDetector detector = new OverloadDetector(settings.longWaitNanos(), clock.nanos());
 
-    Subject(String name) {
-      this.name = name;
-    }
-  }
+    /** The flows that have waiting edits. */
+    final Map<Board, Flow> flows = new LinkedHashMap<>();
 
-  /** One subject's waiting edits for one board, in the order of their arrival. */
-  private static final class Flow {
-    final Board board;
-    final String subject;
-    final Set<WaitingEdit> edits = new LinkedHashSet<>();
+    /**
+     * The flows that are not known to be blocked. If they took turns instead, a busy board would
+     * get no more than a quiet one, and would bear all of the waiting.
+     */
+    final Queue<Flow> oldestFirst = new PriorityQueue<>(Flow.OLDEST_FIRST);
+
+    int openWeight;
+    int waiting;
 
     /** As in deficit round robin, an edit needs as many turns as it weighs. */
     int turnsSaved;
 
-    Flow(Board board, String subject) {
+    Subject(String name) {
+      this.name = name;
+    }
+
+    void schedule(Flow flow) {
+      if (!flow.edits.isEmpty()) {
+        flow.rank = flow.oldest().arrival;
+        oldestFirst.add(flow);
+      }
+    }
+  }
+
+  /** One subject's waiting edits for one board. A flow that has become empty is not used again. */
+  private static final class Flow {
+    static final Comparator<Flow> OLDEST_FIRST = Comparator.comparingLong(flow -> flow.rank);
+
+    final Board board;
+    final Subject subject;
+    final Set<WaitingEdit> edits = new LinkedHashSet<>();
+    long rank;
+
+    Flow(Board board, Subject subject) {
       this.board = board;
       this.subject = subject;
+    }
+
+    WaitingEdit oldest() {
+      return edits.iterator().next();
+    }
+
+    void refuseAll() {
+      while (!edits.isEmpty()) {
+        oldest().refuse();
+      }
     }
   }
 
@@ -273,6 +343,8 @@ public final class AdmissionQueue {
     final Request.Edit edit;
     final long deadlineNanos;
     final Consumer<Reply> reply;
+    final long arrival = arrivals++;
+    final long arrivedNanos = clock.nanos();
     final long expiresNanos;
     final TimeoutQueue.Deadline expiry;
 
@@ -281,27 +353,23 @@ public final class AdmissionQueue {
       this.edit = edit;
       this.deadlineNanos = deadlineNanos;
       this.reply = reply;
-      long maxWaitNanos =
-          overloaded.contains(flow.subject)
-              ? settings.overloadedWaitNanos()
-              : settings.burstWaitNanos();
-      this.expiresNanos =
-          clock.nanos() + Math.min(maxWaitNanos, (deadlineNanos - clock.nanos()) / 2);
-      this.expiry = timeouts.at(expiresNanos, this::expire);
+      this.expiresNanos = arrivedNanos + (deadlineNanos - arrivedNanos) / 2;
+      this.expiry = timeouts.at(expiresNanos, this::refuse);
     }
 
-    void expire() {
+    void refuse() {
       leaveQueue();
-      flow.board.forgetIfIdle();
-      refuse(edit, reply);
+      AdmissionQueue.this.refuse(flow.board, flow.subject, reply);
     }
 
     void leaveQueue() {
       expiry.cancel();
       waiting.add(-1);
+      flow.subject.waiting--;
+      flow.board.waiting--;
       flow.edits.remove(this);
       if (flow.edits.isEmpty()) {
-        flow.board.flows.remove(flow.subject);
+        flow.subject.flows.remove(flow.board);
         flow.board.blocked.remove(flow);
       }
     }

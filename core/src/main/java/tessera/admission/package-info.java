@@ -3,8 +3,9 @@
  *
  * <p>An admitted edit costs work on every replica, and can no longer be refused. Excess load must
  * therefore accumulate in {@link tessera.admission.AdmissionQueue}, and not in the sockets and
- * groups, where it would delay everything and look like a failure. The only signal is how long
- * edits wait. Limits elsewhere in the server bound memory, and are not meant to be reached.
+ * groups, where it would delay everything and look like a failure. The only signals are how many
+ * edits are open, and whether the queue grows. Limits elsewhere in the server bound memory, and are
+ * not meant to be reached.
  *
  * <p>Everything here runs on the server's event loop.
  */

@@ -40,7 +40,7 @@ final class AdmissionQueueTest {
     assertThat(greedy.refused).isBetween(20_000 - tolerance, 20_000 + tolerance);
     assertThat(greedy.longestQueuedMillis).isLessThan(100);
     assertThat(greedy.retryAfterMillis).isBetween(290, 310);
-    assertThat(greedy.slowestRefusalMillis).isLessThanOrEqualTo(50);
+    assertThat(greedy.slowestRefusalMillis).isZero();
     assertThat(greedy.slowestMillis).isLessThan(500);
     assertThat(fixture.metrics.value("overloaded")).isOne();
   }
@@ -92,12 +92,13 @@ final class AdmissionQueueTest {
   void whatPiledUpBeforeOverloadWasRecognisedIsShed() {
     ines.perMilli = 2 * CAPACITY;
     fixture.passUntilOverloaded();
-    fixture.resetCounts();
+    assertThat(fixture.metrics.value("edits_waiting")).isZero();
+    ines.longestQueuedMillis = 0;
 
     fixture.pass(500);
 
     assertThat(ines.refused).isGreaterThan(10_000);
-    assertThat(ines.longestQueuedMillis).isLessThan(1_000);
+    assertThat(ines.longestQueuedMillis).isLessThanOrEqualTo(250);
   }
 
   @ParameterizedTest
@@ -114,8 +115,8 @@ final class AdmissionQueueTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"north, 8", "south, 3"})
-  void largeEditsBuyNoLargerShare(String bulkysBoard, int leastRatio) {
+  @ValueSource(strings = {"north", "south"})
+  void largeEditsBuyNoLargerShare(String bulkysBoard) {
     Subject bulky = fixture.subject("bulky", bulkysBoard);
     bulky.bytes = 9 << 10;
     bulky.perMilli = 2 * CAPACITY;
@@ -123,7 +124,7 @@ final class AdmissionQueueTest {
 
     settleAndMeasureASecond();
 
-    assertThat(ines.confirmed).isGreaterThan(leastRatio * bulky.confirmed);
+    assertThat(ines.confirmed).isGreaterThan(8 * bulky.confirmed);
   }
 
   @Test
@@ -131,10 +132,9 @@ final class AdmissionQueueTest {
     ines.perMilli = 3 * CAPACITY;
     fixture.pass(3_000);
     ines.perMilli = CAPACITY / 2;
-    fixture.pass(50);
     fixture.resetCounts();
 
-    fixture.pass(1_450);
+    fixture.pass(1_500);
     ines.send(5_000);
     fixture.pass(2_000);
 
@@ -159,12 +159,73 @@ final class AdmissionQueueTest {
   }
 
   @Test
+  void aBacklogThatDrainsIsNotRefusedHoweverLongThatTakes() {
+    ines.perMilli = CAPACITY - 1;
+    fixture.pass(1_000);
+
+    fixture.skip(2_000);
+    ines.send(2_000 * ines.perMilli);
+    fixture.pass(20_000);
+
+    assertThat(ines.slowestMillis).isGreaterThan(1_750);
+    assertThat(ines.refused).isZero();
+  }
+
+  @Test
+  void replicasThatAnswerNothingForTwoSecondsCauseNoRefusal() {
+    ines.perMilli = CAPACITY - 1;
+    fixture.pass(1_000);
+
+    fixture.capacity = 0;
+    fixture.pass(2_000);
+    fixture.capacity = CAPACITY;
+    fixture.pass(20_000);
+
+    assertThat(ines.slowestMillis).isGreaterThan(1_900);
+    assertThat(ines.refused).isZero();
+  }
+
+  @Test
+  void aLongQueueOfClientsWhoWaitForTheirAnswersIsNotRefused() {
+    ines.send(15_000);
+    ines.perMilli = CAPACITY;
+
+    fixture.pass(10_000);
+
+    assertThat(ines.longestQueuedMillis).isGreaterThan(1_000);
+    assertThat(ines.refused).isZero();
+  }
+
+  @Test
+  void aBusyBoardDoesNotWaitForTheLaterEditsOfQuietOnes() {
+    fixture.capacity = 1_000;
+    ines.send(1_000);
+    fixture.subject("ines", boards("quiet", 1_000)).send(1_000);
+
+    fixture.pass(20);
+
+    assertThat(fixture.started.subList(0, 1_000))
+        .allMatch(edit -> edit.parts().get(0).board().equals("north"));
+  }
+
+  @Test
+  void aFloodOverManyBoardsLeavesRoomForAModestSubjectsBusyBoard() {
+    fixture.subject("greedy", boards("b", 1_000)).perMilli = 10 * CAPACITY;
+    ines.perMilli = 2;
+
+    fixture.pass(5_000);
+
+    assertThat(ines.refused).isZero();
+    assertThat(ines.longestQueuedMillis).isLessThan(100);
+  }
+
+  @Test
   void aQueueMayGrowForSecondsWhileItIsStillShort() {
     ines.perMilli = CAPACITY + 1;
     fixture.pass(5_000);
     assertThat(ines.refused).isZero();
 
-    fixture.pass(8_000);
+    fixture.pass(4_000);
     assertThat(ines.refused).isPositive();
   }
 
@@ -177,7 +238,7 @@ final class AdmissionQueueTest {
     fixture.capacity = CAPACITY;
     fixture.pass(3_000);
 
-    assertThat(ines.longestQueuedMillis).isGreaterThan(500);
+    assertThat(ines.slowestMillis).isGreaterThan(500);
     assertThat(ines.refused).isZero();
   }
 
@@ -227,10 +288,10 @@ final class AdmissionQueueTest {
   }
 
   @Test
-  void aStalledBoardHoldsFewEditsAndDoesNotDelayAnotherBoardOfTheSameSubject() {
+  void aStalledBoardTakesAThirdOfTheWindowAndDoesNotDelayAnotherBoardOfTheSameSubject() {
     fixture.subject("ines", "sick").perMilli = 100;
     fixture.pass(3_000);
-    assertThat(fixture.started).hasSize(DEFAULT.initialWindow());
+    assertThat(fixture.started).hasSizeLessThanOrEqualTo(DEFAULT.window() / 3 + 1);
 
     ines.perMilli = 5;
     fixture.pass(1_000);
@@ -248,6 +309,7 @@ final class AdmissionQueueTest {
     fixture.pass(2);
 
     assertThat(ines.confirmed).isOne();
+    assertThat(fixture.metrics.value("overloaded")).isZero();
   }
 
   @Test
@@ -257,7 +319,7 @@ final class AdmissionQueueTest {
 
     fixture.pass(3_000);
 
-    assertThat(fixture.metrics.value("edits_admitted")).isGreaterThan(DEFAULT.serverWindow());
+    assertThat(fixture.metrics.value("edits_admitted")).isGreaterThan(2_048);
     assertThat(ines.refused).isZero();
     assertThat(ines.longestQueuedMillis).isLessThanOrEqualTo(1);
   }

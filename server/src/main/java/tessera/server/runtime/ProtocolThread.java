@@ -29,9 +29,11 @@ import tessera.server.audit.AuditLog;
 public final class ProtocolThread implements ServiceThread {
   private static final int MAX_WAITING_CALLS = 1 << 15;
 
-  /** Clients get a bounded share of each turn, so that they can't keep peers waiting. */
-  private static final int MAX_CALLS_PER_TURN = 512;
-
+  /**
+   * Clients get a bounded share of each turn, so that they can't keep peers waiting. It is a time
+   * and not a count, so that a flood of edits, which are cheap to queue or refuse, reaches the fair
+   * queue instead of delaying everyone here.
+   */
   private static final long MAX_CALL_NANOS_PER_TURN = TimeUnit.MILLISECONDS.toNanos(5);
 
   private final Queue<Consumer<Service>> calls = new MpscArrayQueue<>(MAX_WAITING_CALLS);
@@ -45,6 +47,7 @@ public final class ProtocolThread implements ServiceThread {
   private @Nullable AuditLog auditLog;
   private volatile @Nullable Metrics metrics;
   private volatile long gatewayIntervalNanos;
+  private boolean wereCallsCutShort;
 
   /** Makes the calling thread the protocol thread. */
   public ProtocolThread(GroupServer server) {
@@ -110,7 +113,7 @@ public final class ProtocolThread implements ServiceThread {
 
     @Override
     public boolean awaitNextTurn() {
-      boolean isPaced = batching.intervalNanos() > 0 && calls.size() < MAX_CALLS_PER_TURN;
+      boolean isPaced = batching.intervalNanos() > 0 && !wereCallsCutShort;
       if (isPaced) {
         pacer.await(batching.intervalNanos());
       }
@@ -127,12 +130,11 @@ public final class ProtocolThread implements ServiceThread {
     long endNanos = System.nanoTime() + MAX_CALL_NANOS_PER_TURN;
     int count = 0;
     Consumer<Service> call;
-    while (count < MAX_CALLS_PER_TURN && (call = calls.poll()) != null) {
+    wereCallsCutShort = false;
+    while (!wereCallsCutShort && (call = calls.poll()) != null) {
       call.accept(service);
       count++;
-      if (System.nanoTime() - endNanos > 0) {
-        break;
-      }
+      wereCallsCutShort = System.nanoTime() - endNanos > 0;
     }
     return count;
   }

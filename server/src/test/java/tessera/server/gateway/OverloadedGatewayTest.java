@@ -90,6 +90,7 @@ final class OverloadedGatewayTest {
             (request, reply) -> {
               open.remove().accept(CONFIRMED);
               open.remove().accept(CONFIRMED);
+              clock.advance(1, 0);
               clock.runDueTimers();
             });
 
