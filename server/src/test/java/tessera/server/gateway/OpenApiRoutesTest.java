@@ -36,6 +36,12 @@ class OpenApiRoutesTest {
         .isEmpty();
   }
 
+  /** A generated client would otherwise use 32 bits, which hold neither a time nor every seq. */
+  @Test
+  void everyIntegerHas64Bits() {
+    assertThat(OpenApi.TEXT).doesNotContainPattern("\"integer\"(?!,\\s+\"format\": \"int64\")");
+  }
+
   @Test
   void allThatIsDescribedIsARoute() {
     assertThat(described)
