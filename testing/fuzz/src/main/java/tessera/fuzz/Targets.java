@@ -14,6 +14,7 @@ import tessera.log.DamagedLogTarget;
 import tessera.log.ForgedLogTarget;
 import tessera.presence.PresenceTarget;
 import tessera.routing.RoutingTarget;
+import tessera.server.audit.JournalMessageTarget;
 import tessera.server.gateway.HttpTarget;
 import tessera.server.gateway.RequestJsonTarget;
 import tessera.server.gateway.WebSocketTarget;
@@ -39,7 +40,8 @@ enum Targets {
   GROUP_RECORD(GroupRecordTarget::new, 512),
   BOARD_MESSAGE(BoardMessageTarget::new, 512),
   BACKUP(BackupTarget::new, 512),
-  PRESENCE(PresenceTarget::new, 512);
+  PRESENCE(PresenceTarget::new, 512),
+  AUDIT(JournalMessageTarget::new, 512);
 
   private final Supplier<Target> maker;
   private final int maxInputBytes;
