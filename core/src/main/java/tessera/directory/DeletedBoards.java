@@ -4,7 +4,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
-import tessera.app.StateHash;
 import tessera.group.api.GroupId;
 
 /**
@@ -17,12 +16,12 @@ final class DeletedBoards {
 
   // All that follows is derived from the above.
   private final Set<GroupId> groups = new HashSet<>();
-  private StateHash hash = StateHash.ZERO;
+  private final SerializedTable serialized = new SerializedTable();
 
   void add(DeletedBoard board) {
     byName.put(board.name(), board);
     groups.add(board.group());
-    hash = hash.plus(DirectoryJson.hash(board));
+    serialized.put(board.name(), board);
   }
 
   boolean contains(String name) {
@@ -41,7 +40,7 @@ final class DeletedBoards {
     return List.copyOf(byName.values());
   }
 
-  StateHash hash() {
-    return hash;
+  SerializedTable serialized() {
+    return serialized;
   }
 }

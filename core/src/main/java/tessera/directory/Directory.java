@@ -80,7 +80,8 @@ public final class Directory implements State, EraAware {
   private final LoadIndex loads = new LoadIndex();
   private final Placement placement = new Placement(loads);
   private final RebalancePlanner planner = new RebalancePlanner(loads, placement);
-  private StateHash entriesHash = StateHash.ZERO;
+  private final SerializedTable serializedBoards = new SerializedTable();
+  private StateHash positionsHash = StateHash.ZERO;
   private long foundingChars;
   private Observer observer = new Observer() {};
 
@@ -274,13 +275,26 @@ public final class Directory implements State, EraAware {
 
   @Override
   public StateHash hash() {
-    return entriesHash.plus(deletedBoards.hash()).plus(DirectoryJson.hash(header));
+    return positionsHash
+        .plus(serializedBoards.hash())
+        .plus(deletedBoards.serialized().hash())
+        .plus(DirectoryJson.hash(header));
   }
 
   @Override
   public byte[] toJson() {
-    return DirectoryJson.write(
-        new Document(header, List.copyOf(positions()), List.copyOf(boards()), deletedBoards.all()));
+    return toText().readAll();
+  }
+
+  /** Returns the text of a {@link Document}, or of a {@link DirectoryExcerpt} if this is one. */
+  DirectoryText toText() {
+    var text = new DirectoryText().member("header", header);
+    if (orphans == null) {
+      text.member("seats", positions()).table("boards", serializedBoards);
+      return text.table("graves", deletedBoards.serialized()).end();
+    }
+    text.member("apps", apps()).member("seats", positions()).member("orphans", orphans.values());
+    return text.table("boards", serializedBoards).end();
   }
 
   Header header() {
@@ -303,13 +317,6 @@ public final class Directory implements State, EraAware {
             .filter(DirectoryExcerpt.Orphan::wasDeleted)
             .map(orphan -> new DeletedBoard("", orphan.group()))
             .toList();
-  }
-
-  /** Returns the entire contents of a copy that is not whole. */
-  DirectoryExcerpt toExcerpt() {
-    List<DirectoryExcerpt.Orphan> told = List.copyOf(requireNonNull(orphans).values());
-    return new DirectoryExcerpt(
-        header, apps(), List.copyOf(positions()), told, List.copyOf(boards()));
   }
 
   void adopt(Header latest, List<String> apps) {
@@ -370,10 +377,12 @@ public final class Directory implements State, EraAware {
   }
 
   void put(BoardEntry board) {
+    serializedBoards.put(board.name(), board);
     replace(boards.put(board.name(), board), board);
   }
 
   void remove(BoardEntry board) {
+    serializedBoards.put(board.name(), null);
     replace(boards.remove(board.name()), null);
   }
 
@@ -411,7 +420,6 @@ public final class Directory implements State, EraAware {
       placement.add(board);
       count(board, 1);
     }
-    rehash(old, board);
     observer.onBoard(old, board);
   }
 
@@ -424,9 +432,10 @@ public final class Directory implements State, EraAware {
     }
   }
 
-  private void rehash(@Nullable Object old, @Nullable Object entry) {
+  private void rehash(@Nullable FleetPosition old, @Nullable FleetPosition position) {
     if (isWhole()) {
-      entriesHash = entriesHash.minus(DirectoryJson.hash(old)).plus(DirectoryJson.hash(entry));
+      positionsHash =
+          positionsHash.minus(DirectoryJson.hash(old)).plus(DirectoryJson.hash(position));
     }
   }
 }

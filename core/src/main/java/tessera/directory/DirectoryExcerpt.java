@@ -23,7 +23,7 @@ record DirectoryExcerpt(
     List<BoardEntry> boards) {
 
   // An excerpt is sent as a snapshot event with one of these board names.
-  private static final String FIRST = ".excerpt";
+  static final String FIRST = ".excerpt";
   private static final String SEQUEL = ".sequel";
 
   /**

@@ -52,10 +52,11 @@ final class DirectoryJson {
   }
 
   static StateHash hash(@Nullable Object value) {
-    if (value == null) {
-      return StateHash.ZERO;
-    }
-    var hash = Hashing.xxh3_128().hashBytesTo128Bits(write(value));
+    return value == null ? StateHash.ZERO : hashOfText(write(value));
+  }
+
+  static StateHash hashOfText(byte[] json) {
+    var hash = Hashing.xxh3_128().hashBytesTo128Bits(json);
     return new StateHash(hash.getMostSignificantBits(), hash.getLeastSignificantBits());
   }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Event;
+import tessera.app.StateHash;
 import tessera.base.ServerId;
 
 /**
@@ -51,6 +52,13 @@ public final class DirectoryMirror {
      * Called when the current watch must be replaced, because the mirror {@link #needsSnapshot}.
      */
     default void onDisagreement() {}
+  }
+
+  /** A snapshot whose text has yet to be read. */
+  public record Image(String board, long seq, StateHash hash, DirectoryText text) {
+    public Event.Snapshot toEvent(byte[] json) {
+      return new Event.Snapshot(board, seq, hash, 0, json, List.of());
+    }
   }
 
   private final List<Listener> listeners = new ArrayList<>();
@@ -137,11 +145,14 @@ public final class DirectoryMirror {
   }
 
   public Event.Snapshot toSnapshot() {
-    if (!isWhole()) {
-      return directory.toExcerpt().toEvent(true, seq);
-    }
-    return new Event.Snapshot(
-        DirectoryApp.NAME, seq, directory.hash(), 0, directory.toJson(), List.of());
+    Image image = toImage();
+    return image.toEvent(image.text().readAll());
+  }
+
+  public Image toImage() {
+    return isWhole()
+        ? new Image(DirectoryApp.NAME, seq, directory.hash(), directory.toText())
+        : new Image(DirectoryExcerpt.FIRST, seq, StateHash.ZERO, directory.toText());
   }
 
   /**

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import tessera.api.Event;
 import tessera.api.EventCodec;
 import tessera.base.Decoder;
@@ -22,6 +23,9 @@ public final class MirrorStore implements DirectoryMirror.Listener {
   /** A burst of edits shares one record, and so one sync. */
   private static final long SAVE_DELAY_NANOS = MILLISECONDS.toNanos(100);
 
+  /** The pieces of a checkpoint are spaced, so that they take only a part of the disk's time. */
+  private static final long PIECE_GAP_NANOS = MILLISECONDS.toNanos(2);
+
   private static final long FULL_DISK_DELAY_NANOS = SECONDS.toNanos(5);
   private static final int MAX_RECORD_BYTES = 256 << 10;
 
@@ -34,17 +38,18 @@ public final class MirrorStore implements DirectoryMirror.Listener {
   private final DirectoryMirror mirror;
   private final Log log;
   private final Ledger ledger;
+  private final MirrorCheckpoint checkpoint;
   private final Clock.Timer saver;
   private final List<Event> unsaved = new ArrayList<>();
   private int unsavedBytes;
   private long tailBytes;
-  private long checkpointBytes;
   private boolean needsCheckpoint;
 
   public MirrorStore(DirectoryMirror mirror, Log log, Clock clock) {
     this.mirror = mirror;
     this.log = log;
     this.ledger = log.ledger(Log.Namespace.SERVER, 1);
+    this.checkpoint = new MirrorCheckpoint(log, ledger);
     this.saver = clock.timer(this::save);
   }
 
@@ -53,11 +58,17 @@ public final class MirrorStore implements DirectoryMirror.Listener {
     if (ledger.wasDamaged()) {
       ledger.erase();
     }
-    var events = new ArrayList<Event>();
+    var snapshot = new ArrayList<Event>();
+    var tail = new ArrayList<Event>();
     ledger.replay(
-        checkpoint -> checkpointBytes = decode(checkpoint, events),
-        record -> tailBytes += decode(record, events));
-    mirror.restore(events);
+        bytes -> checkpoint.read(bytes).ifPresent(snapshot::add),
+        record -> tailBytes += decode(record, tail));
+    checkpoint.eraseUnusedPieces();
+    if (!snapshot.isEmpty()) {
+      mirror.restore(Stream.concat(snapshot.stream(), tail.stream()).toList());
+    } else if (ledger.lastIndex() > 0) {
+      ledger.erase();
+    }
     needsCheckpoint = mirror.seq() == 0;
     ledger.onCheckpointWanted(this::onCheckpointWanted);
     mirror.addListener(this);
@@ -72,9 +83,9 @@ public final class MirrorStore implements DirectoryMirror.Listener {
               ? edit.opsJson().length
               : ((Event.Snapshot) event).stateJson().length;
     } else {
-      needsCheckpoint = true;
+      requireCheckpoint();
     }
-    if (unsavedBytes > MAX_RECORD_BYTES) {
+    if (unsavedBytes > MAX_RECORD_BYTES && !checkpoint.isBeingWritten()) {
       save();
     }
     saver.setWithin(SAVE_DELAY_NANOS);
@@ -86,38 +97,64 @@ public final class MirrorStore implements DirectoryMirror.Listener {
   }
 
   private void save() {
-    needsCheckpoint |= tailBytes > Math.max(MIN_TAIL_BYTES, checkpointBytes);
-    if (!log.hasRoom()) {
-      needsCheckpoint = true;
+    if (checkpoint.isBeingWritten() && !log.isExhausted()) {
+      writePiece();
+    } else if (!log.hasRoom()) {
+      requireCheckpoint();
       saver.setWithin(FULL_DISK_DELAY_NANOS);
-    } else if (needsCheckpoint) {
-      checkpoint();
+    } else if (needsCheckpoint || tailBytes > Math.max(MIN_TAIL_BYTES, checkpoint.bytes())) {
+      requireCheckpoint();
+      if (!mirror.needsSnapshot()) {
+        beginCheckpoint(mirror.toImage());
+      }
     } else if (!unsaved.isEmpty()) {
       byte[] record = encode(unsaved);
       ledger.append(ledger.lastIndex() + 1, record);
       tailBytes += record.length;
+      dropUnsaved();
     }
-    unsaved.clear();
-    unsavedBytes = 0;
   }
 
   private void onCheckpointWanted() {
-    if (mirror.needsSnapshot()) {
+    if (checkpoint.isBeingWritten()) {
+      return;
+    }
+    DirectoryMirror.Image image = mirror.toImage();
+    // A full disk has no room for a second set of pieces.
+    if (mirror.needsSnapshot()
+        || (log.isExhausted() && image.text().remaining() > MirrorCheckpoint.PIECE_BYTES)) {
       ledger.carryForward();
     } else {
-      checkpoint();
+      beginCheckpoint(image);
     }
   }
 
-  private void checkpoint() {
-    if (!mirror.needsSnapshot()) {
-      byte[] checkpoint = encode(List.of(mirror.toSnapshot()));
-      ledger.replace(ledger.lastIndex() + 1, checkpoint, List.of());
-      checkpointBytes = checkpoint.length;
-      tailBytes = 0;
-      needsCheckpoint = false;
-      unsaved.clear();
+  /** Records that nothing more may be appended to what the ledger has, or is about to have. */
+  private void requireCheckpoint() {
+    needsCheckpoint = true;
+    checkpoint.abandon();
+    dropUnsaved();
+  }
+
+  private void beginCheckpoint(DirectoryMirror.Image image) {
+    checkpoint.begin(image);
+    tailBytes = 0;
+    needsCheckpoint = false;
+    dropUnsaved();
+    writePiece();
+  }
+
+  /** The edits that arrive meanwhile stay unsaved until the last piece has been written. */
+  private void writePiece() {
+    checkpoint.writePiece();
+    if (checkpoint.isBeingWritten() || !unsaved.isEmpty()) {
+      saver.setWithin(PIECE_GAP_NANOS);
     }
+  }
+
+  private void dropUnsaved() {
+    unsaved.clear();
+    unsavedBytes = 0;
   }
 
   private static byte[] encode(List<Event> events) {

@@ -6,10 +6,13 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayOutputStream;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tessera.api.Event;
 import tessera.api.Request;
@@ -195,6 +198,83 @@ class DirectoryTest {
             DirectoryApp.NAME, seq + 1, directory.hash(), 1, directory.toJson(), List.of()));
 
     assertThat(announced).containsExactly("missed");
+  }
+
+  /** The directory's checkpoints and snapshots are taken within one turn. */
+  @Test
+  void aSnapshotSerialisesNoBoard() {
+    startFleet(3);
+    int[] reads = {0};
+    List<ServerId> pinned =
+        new AbstractList<>() {
+          @Override
+          public ServerId get(int index) {
+            reads[0]++;
+            return ids(1, 2, 3).get(index);
+          }
+
+          @Override
+          public int size() {
+            return 3;
+          }
+        };
+    var settings = new BoardSettings("app", 3, "", pinned, "");
+    directory.apply(new DirectoryChange.CreateBoard("north", settings, "{}", List.of()));
+    int readsBefore = reads[0];
+
+    assertThat(new String(directory.toJson(), UTF_8)).contains("north");
+    assertThat(reads[0]).isEqualTo(readsBefore).isPositive();
+  }
+
+  @Test
+  void theTextIsThatOfTheMomentAtWhichItWasTakenInPiecesOfAnySize() {
+    startFleet(3);
+    for (String name : List.of("north", "south", "east", "west")) {
+      apply(create(name, 3, "{\"é\":1}"));
+      apply(new DirectoryChange.MarkFounded(name, board(name).group()));
+    }
+    delete("east");
+    byte[] expected =
+        DirectoryJson.write(
+            new Directory.Document(
+                directory.header(),
+                List.copyOf(directory.positions()),
+                List.copyOf(directory.boards()),
+                directory.deletedBoards().all()));
+    List<DirectoryText> texts = Stream.generate(directory::toText).limit(20).toList();
+
+    delete("west");
+    apply(create("quay", 3, "{}"));
+
+    for (int i = 0; i < texts.size(); i++) {
+      var read = new ByteArrayOutputStream();
+      while (texts.get(i).remaining() > 0) {
+        read.writeBytes(texts.get(i).read(1 + i));
+      }
+      assertThat(read.toByteArray()).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void anExcerptWritesTheTextThatItWasMadeFrom() {
+    startFleet(3);
+    apply(create("north", 3, "{}"));
+    var excerpt =
+        new DirectoryExcerpt(
+            directory.header(),
+            directory.apps(),
+            List.copyOf(directory.positions()),
+            List.of(new DirectoryExcerpt.Orphan(new GroupId(9), true)),
+            List.copyOf(directory.boards()));
+
+    assertThat(new Directory(excerpt).toJson()).isEqualTo(DirectoryJson.write(excerpt));
+  }
+
+  private void delete(String name) {
+    GroupId group = board(name).group();
+    apply(new DirectoryChange.Delete(name, List.of()));
+    apply(new DirectoryChange.Forget(group));
+    assertThat(directory.wasDeleted(group)).isTrue();
   }
 
   private void startFleet(int servers) {

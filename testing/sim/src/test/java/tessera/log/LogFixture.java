@@ -67,6 +67,10 @@ final class LogFixture {
     return copy;
   }
 
+  Clock clock() {
+    return clock;
+  }
+
   Ledger group(int number) {
     return log.ledger(Namespace.GROUP, number);
   }

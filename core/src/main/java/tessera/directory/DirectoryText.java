@@ -1,0 +1,94 @@
+package tessera.directory;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.List;
+
+/**
+ * The JSON object that describes a directory at one moment, to be read once from start to end.
+ * Making it takes no longer for more boards, and later changes do not affect it, so its reader may
+ * take many turns.
+ */
+public final class DirectoryText {
+  /** Fragments of text, with a comma between any two. */
+  private final ArrayDeque<Iterator<byte[]>> runs = new ArrayDeque<>();
+
+  private ByteBuffer fragment = ByteBuffer.allocate(0);
+  private boolean isCommaDue;
+  private int remaining;
+
+  DirectoryText() {}
+
+  DirectoryText member(String name, Object value) {
+    return name(name).append(DirectoryJson.write(value));
+  }
+
+  DirectoryText table(String name, SerializedTable table) {
+    name(name).append("[");
+    Collection<byte[]> entries = table.snapshot();
+    if (!entries.isEmpty()) {
+      runs.add(entries.iterator());
+      remaining += table.bytes() + entries.size() - 1;
+    }
+    return append("]");
+  }
+
+  DirectoryText end() {
+    return append("}");
+  }
+
+  /** Returns the number of bytes that have not been read. */
+  public int remaining() {
+    return remaining;
+  }
+
+  /** Returns the next bytes, which are fewer than the limit only at the end. */
+  public byte[] read(int maxBytes) {
+    byte[] piece = new byte[Math.min(maxBytes, remaining)];
+    for (int at = 0; at < piece.length; ) {
+      if (fragment.hasRemaining()) {
+        int length = Math.min(fragment.remaining(), piece.length - at);
+        fragment.get(piece, at, length);
+        at += length;
+      } else if (isCommaDue) {
+        piece[at++] = ',';
+        isCommaDue = false;
+      } else {
+        takeFragment();
+      }
+    }
+    remaining -= piece.length;
+    return piece;
+  }
+
+  public byte[] readAll() {
+    return read(remaining);
+  }
+
+  private void takeFragment() {
+    Iterator<byte[]> run = runs.element();
+    fragment = ByteBuffer.wrap(run.next());
+    isCommaDue = run.hasNext();
+    if (!isCommaDue) {
+      runs.remove();
+    }
+  }
+
+  private DirectoryText name(String name) {
+    return append((runs.isEmpty() ? "{\"" : ",\"") + name + "\":");
+  }
+
+  private DirectoryText append(String text) {
+    return append(text.getBytes(UTF_8));
+  }
+
+  private DirectoryText append(byte[] text) {
+    runs.add(List.of(text).iterator());
+    remaining += text.length;
+    return this;
+  }
+}
