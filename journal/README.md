@@ -200,6 +200,8 @@ system as it is now, and explains its terms.
 - [Presence: relaying cursors without ordering or storing them](presence.md). Four ways to relay cursors between
   servers.
 - [Drawing 2,000 ship visits in the browser while 2,000 edits a second arrive](chart-rendering.md). Why SVG was enough.
+- [Showing people's names in place of an identity provider's subjects](names.md). Why the name is part of a client's id, and how
+  tabs share a refresh token.
 - [Serving the web page through server failures, and demo faults without root](serving-the-page.md). Where the page may
   connect, and how it reloads.
 

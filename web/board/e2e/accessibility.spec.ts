@@ -1,21 +1,8 @@
-import { AxeBuilder } from "@axe-core/playwright";
-import { expect, type Page } from "@playwright/test";
+import { expect } from "@playwright/test";
+import { expectAccessible } from "./axe.ts";
 import { createQuay, edit } from "./cluster.ts";
 import { largeFleet } from "./large-fleet.ts";
 import { test } from "./planner.ts";
-
-async function expectAccessible(page: Page, state: string): Promise<void> {
-  const { violations } = await new AxeBuilder({ page })
-    .options({ resultTypes: ["violations"], preload: false })
-    .setLegacyMode() // The page has no frames, and this saves a second window for each scan.
-    .analyze();
-  const faults = violations.flatMap(({ id, impact, nodes }) =>
-    nodes.map(({ target, failureSummary }) => `${impact} ${id} at ${target}: ${failureSummary}`),
-  );
-  expect.soft(faults, state).toEqual([]);
-  const overflow = await page.evaluate(() => document.documentElement.scrollWidth - innerWidth);
-  expect.soft(overflow, `${state} is wider than the window`).toBe(0);
-}
 
 // Colours do not depend on the width, so each width is checked in one of the two colour schemes.
 for (const [device, viewport, colorScheme] of [

@@ -7,10 +7,14 @@ import type { DevServer, Fault } from "../src/fleet/dev.ts";
 
 export type User = "admin" | "ada" | "ben" | "guest";
 
-const started: { firstPort: number; tokens: Record<User, string> } = JSON.parse(
-  process.env.TESSERA_CLUSTER ?? "{}",
-);
+const started: {
+  firstPort: number;
+  issuer: string;
+  secretFile: string;
+  tokens: Record<User, string>;
+} = JSON.parse(process.env.TESSERA_CLUSTER ?? "{}");
 
+export const { issuer: ISSUER, secretFile: SECRET_FILE } = started;
 export const tokenOf = (user: User) => started.tokens[user];
 export const SERVERS = ["s1", "s2", "s3", "s4", "s5"];
 export const urlOf = (server: string) =>

@@ -1,6 +1,6 @@
 /**
  * A page object for one browser window. Every test also checks that the page contacts only its own
- * cluster.
+ * cluster and identity provider.
  */
 
 import {
@@ -11,7 +11,7 @@ import {
   type Locator,
   type Page,
 } from "@playwright/test";
-import { CONTROLS, healAll, read, SERVERS, tokenOf, type User, urlOf } from "./cluster.ts";
+import { CONTROLS, healAll, ISSUER, read, SERVERS, tokenOf, type User, urlOf } from "./cluster.ts";
 
 export class Planner {
   readonly page: Page;
@@ -102,12 +102,17 @@ interface Options {
   prepare?(page: Page): Promise<unknown>;
 }
 
-export type Open = (user: User, boards: readonly string[], options?: Options) => Promise<Planner>;
+/** Without a user, it stays on the sign-in page. */
+export type Open = (
+  user: User | undefined,
+  boards: readonly string[],
+  options?: Options,
+) => Promise<Planner>;
 
 export const test = base.extend<{ open: Open }>({
   async open({ browser }, use) {
     await healAll();
-    const ours = [...SERVERS.map(urlOf), CONTROLS].map((url) => new URL(url).host);
+    const ours = [...SERVERS.map(urlOf), CONTROLS, ISSUER].map((url) => new URL(url).host);
     const contexts: BrowserContext[] = [];
     const offences: string[] = [];
     const check = (url: string) =>
@@ -125,11 +130,11 @@ export const test = base.extend<{ open: Open }>({
         (line) => /Content.Security.Policy/i.test(line.text()) && offences.push(line.text()),
       );
       await prepare?.(page);
-      await page.goto(
-        `${urlOf(through)}/#token=${tokenOf(user)}${boards.map((id) => `&board=${id}`).join("")}`,
-      );
+      const token = user ? `token=${tokenOf(user)}` : [];
+      const fragment = [token, boards.map((id) => `board=${id}`)].flat().join("&");
+      await page.goto(`${urlOf(through)}/#${fragment}`);
       const planner = new Planner(page);
-      for (const place of boards.keys()) {
+      for (const place of user ? boards.keys() : []) {
         await expect(planner.pane(place).getByLabel("Connection")).toHaveText("Live");
       }
       return planner;

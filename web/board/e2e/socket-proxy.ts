@@ -9,6 +9,13 @@ export class SocketProxy {
   deafTo: readonly string[] = [];
   readonly #sockets: WebSocketRoute[] = [];
   #told: object | undefined;
+  #spoilt: string | undefined;
+
+  /** Closes the sockets, and makes the servers turn this token down, as they do once it expires. */
+  async spoil(token: string): Promise<void> {
+    this.#spoilt = token;
+    for (const socket of this.#sockets.splice(0)) await socket.close();
+  }
 
   /**
    * Injects an event as if the servers had sent it. As the servers do with a hold, it repeats the
@@ -29,9 +36,10 @@ export class SocketProxy {
       const upstream = socket.connectToServer();
       const watches = new Set<number>();
       socket.onMessage((frame) => {
-        const { type, ref } = JSON.parse(String(frame));
+        const { type, ref, token } = JSON.parse(String(frame));
         if (type === "watch") watches.add(ref);
-        upstream.send(frame);
+        const isSpoilt = type === "hello" && token === this.#spoilt;
+        upstream.send(isSpoilt ? JSON.stringify({ type, ref, token: "spoilt" }) : frame);
       });
       upstream.onMessage((frame) => {
         const heard = [JSON.parse(String(frame))]

@@ -1,9 +1,12 @@
 import { connect, indexedDbStore } from "@tessera/client";
 import { TesseraProvider } from "@tessera/client/react";
 import { createRoot } from "react-dom/client";
+import { Account } from "./account/account.ts";
+import { pastedTokens, takeTokenFromAddress } from "./account/pasted.ts";
+import { provider } from "./account/provider.ts";
+import { SignIn } from "./account/SignIn.tsx";
 import { App } from "./shell/App.tsx";
-import { SignIn } from "./shell/SignIn.tsx";
-import { servers, takeSession } from "./shell/session.ts";
+import { servers } from "./shell/session.ts";
 import { restoreTheme } from "./shell/theme.ts";
 import "./styles/base.css";
 import "./styles/shell.css";
@@ -12,17 +15,20 @@ import "./styles/chart.css";
 import "./styles/fleet.css";
 
 async function start() {
-  const session = takeSession();
-  if (session === undefined) return <SignIn />;
+  takeTokenFromAddress();
+  if ((await provider?.completeSignIn()) === "popup") return null; // Its opener closes it.
+  const account =
+    (await Account.from(pastedTokens)) ?? (provider && (await Account.from(provider)));
+  if (account === undefined) return <SignIn />;
   const client = await connect({
     servers,
     discover: false, // The page's security policy lets it reach these servers and no others.
-    token: session.token,
+    token: account.token,
     store: indexedDbStore(),
   });
   return (
     <TesseraProvider client={client}>
-      <App session={session} restored={client.unanswered.current()} />
+      <App account={account} restored={client.unanswered.current()} />
     </TesseraProvider>
   );
 }
@@ -34,7 +40,7 @@ restoreTheme();
 const root = createRoot(document.getElementById("root") as HTMLElement);
 start().then(
   (page) => root.render(page),
-  (failure) => root.render(<SignIn problem={String(failure)} />),
+  (failure) => root.render(<SignIn problem={`You are not signed in: ${failure.message}`} />),
 );
 
 // Browsers offer this on HTTPS and localhost only. Without it, a reload needs this very server.

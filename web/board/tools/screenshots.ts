@@ -1,9 +1,10 @@
 /** Saves every state of the page, light and dark, in `screenshots/` for manual review. */
 
 import { expect, type Page } from "@playwright/test";
-import { control, disturb, read, SERVERS, urlOf } from "../e2e/cluster.ts";
+import { control, disturb, read, SERVERS, tokenOf, urlOf } from "../e2e/cluster.ts";
 import { largeFleet } from "../e2e/large-fleet.ts";
 import { test } from "../e2e/planner.ts";
+import { SocketProxy } from "../e2e/socket-proxy.ts";
 
 const NORTH = "rotterdam-north";
 const SOUTH = "rotterdam-south";
@@ -119,8 +120,19 @@ test("dead ends", async ({ open }) => {
   await expect(page.getByText("can’t be opened")).toBeVisible();
   await shoot(page, "no-such-board");
   await page.getByLabel("Sign out").click();
-  await expect(page.getByLabel("Token")).toBeVisible();
+  await expect(page.getByRole("heading")).toBeVisible();
   await shoot(page, "sign-in");
+});
+
+test("an ended sign-in", async ({ open }) => {
+  const tap = new SocketProxy();
+  const { page } = await open("ada", [NORTH], { prepare: tap.prepare });
+  await page.getByRole("application").press("ArrowRight");
+  await tap.spoil(tokenOf("ada"));
+  await expect(page.getByLabel("Connection")).toHaveText("Read-only");
+  await shoot(page, "sign-in-ended");
+  await page.getByRole("button", { name: "Sign in again" }).click();
+  await shoot(page, "sign-in-again");
 });
 
 test("without a majority", async ({ open }) => {

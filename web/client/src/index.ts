@@ -4,6 +4,7 @@ import { environment } from "./platform/environment.ts";
 
 export type * from "./core/api.ts";
 export type * from "./core/model.ts";
+export { authorOf } from "./core/names.ts";
 export type { Options } from "./core/session.ts";
 export type { Store, StoredEdit } from "./core/store.ts";
 export { TesseraError } from "./core/wire.ts";

@@ -1,5 +1,6 @@
 import { beforeEach, describe, expect, test, vi } from "vitest";
 import type { Board, Client, Edit } from "../src/index.ts";
+import { authorOf } from "../src/index.ts";
 import {
   amend,
   berthPlan,
@@ -233,6 +234,46 @@ describe("resending", () => {
       expect(disk.edits.size).toBe(0);
     },
   );
+
+  test("states the name in the current token, cut to fit", async () => {
+    let name = "Omar";
+    const omar = await world.connect("u7", { token: () => world.token("u7", 8_000, name) });
+    const equip = (id: string) =>
+      outcomeOf(omar.edit(north.part({ op: "equip", addBerths: [id] })));
+    await equip("B8");
+    name = "🚢".repeat(40);
+    await world.run(8_000);
+    await equip("B9");
+    await world.run(1_000);
+
+    expect(north.current().recent.map(authorOf)).toEqual(["Omar", "🚢".repeat(34)]);
+  });
+
+  test("renews its token in time even with no board open", async () => {
+    const askedAt: number[] = [];
+    const token = () => {
+      askedAt.push(world.now);
+      return world.token("omar", 100_000);
+    };
+    await world.connect("omar", { token });
+
+    await world.run(250_000);
+
+    const gaps = askedAt.slice(1).map((time, index) => time - (askedAt[index] ?? 0));
+    expect(gaps.map((gap) => Math.round(gap / 1_000))).toEqual([75, 75, 75]);
+  });
+
+  test("keeps an edit for as long as its user takes to sign in again", async () => {
+    let token = world.token("omar", -1_000);
+    const omar = await world.connect("omar", { token: () => token });
+    const edit = omar.edit(north.part(book(AURORA)));
+
+    await world.run(120_000);
+    expect(edit.state.status).toBe("pending");
+    token = world.token("omar");
+
+    expect(await outcomeOf(edit)).toMatchObject({ status: "confirmed" });
+  });
 
   test("follows `try`, unless that server can't be reached", async () => {
     const servers = async (sequencer: "s2" | "s3") => {

@@ -25,7 +25,7 @@ function validated(data: PresenceData | null, lanes: Lanes): PresenceData {
 export function Peers({ board, view, lanes }: { board: PlanBoard; view: Viewport; lanes: Lanes }) {
   return (
     <div className="peers" aria-hidden="true">
-      {usePeers<PresenceData | null>(board).map(({ id, subject, data }) => {
+      {usePeers<PresenceData | null>(board).map(({ id, subject, name, data }) => {
         const { cursor, drag } = validated(data, lanes);
         const at = cursor && `${xOf(view, cursor.time)}px ${lanes.yOfRow(cursor.row)}px`;
         return (
@@ -40,7 +40,7 @@ export function Peers({ board, view, lanes }: { board: PlanBoard; view: Viewport
                 <svg width={16} height={18} aria-hidden="true">
                   <path d="M1 1v14.5l4.2-4 7.3-.3z" />
                 </svg>
-                <span>{subject}</span>
+                <span>{name}</span>
               </div>
             )}
           </div>

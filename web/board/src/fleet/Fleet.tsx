@@ -1,6 +1,6 @@
 import { Server, Unplug } from "lucide-react";
 import { type ReactNode, useEffect, useState } from "react";
-import { usePolled } from "../shell/hooks.ts";
+import { useLatest, usePolled } from "../shell/hooks.ts";
 import type { Route } from "../shell/route.ts";
 import { type Session, servers } from "../shell/session.ts";
 import { count, EmptyState } from "../shell/widgets.tsx";
@@ -31,7 +31,8 @@ interface Props {
 
 /** The admins' page. */
 export function Fleet({ route, session, dev, onSearch }: Props) {
-  const [source] = useState(() => new ReportSource(servers, session.token));
+  const token = useLatest(session.token);
+  const [source] = useState(() => new ReportSource(servers, () => token.current));
   // Each report makes every server scan all its replicas, so a real fleet is polled less often.
   const pollMs = dev ? 500 : 3000;
   const { value: status, problem, askedAt } = usePolled(source.status, pollMs);

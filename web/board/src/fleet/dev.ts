@@ -1,7 +1,7 @@
 /** The controls of `./tessera dev`. They belong to that process: no server has any. */
 
 import { useMemo } from "react";
-import { usePolled } from "../shell/hooks.ts";
+import { useLatest, usePolled } from "../shell/hooks.ts";
 import { jsonOf } from "../shell/http.ts";
 import { devControls, type Session } from "../shell/session.ts";
 
@@ -24,14 +24,17 @@ export interface DevCluster {
  * Returns undefined on a real cluster. Polling also tells the simulated users that a page is open.
  */
 export function useDevCluster({ admin, token }: Session): DevCluster | undefined {
+  const latest = useLatest(token);
   const ask = useMemo(() => {
     if (!admin || devControls === undefined) return undefined;
-    const headers = { authorization: `Bearer ${token}` };
     return (path = "", method = "GET") =>
       jsonOf<Pick<DevCluster, "servers" | "colleagues">>(
-        fetch(`${devControls}/dev${path}`, { method, headers }),
+        fetch(`${devControls}/dev${path}`, {
+          method,
+          headers: { authorization: `Bearer ${latest.current}` },
+        }),
       );
-  }, [admin, token]);
+  }, [admin, latest]);
   const { value } = usePolled(ask, 500);
   if (ask === undefined || value === undefined) return undefined;
   return {

@@ -60,10 +60,10 @@ const GRACE_MS = 1500;
  */
 export class ReportSource {
   readonly #urls: readonly string[];
-  readonly #token: string;
+  readonly #token: () => string;
   #url: string;
 
-  constructor(urls: readonly string[], token: string) {
+  constructor(urls: readonly string[], token: () => string) {
     this.#urls = urls;
     this.#token = token;
     this.#url = urls[0] as string;
@@ -91,7 +91,7 @@ export class ReportSource {
   }
 
   #get<T>(url: string, path: string): Promise<T> {
-    const headers = { authorization: `Bearer ${this.#token}` };
+    const headers = { authorization: `Bearer ${this.#token()}` };
     const signal = AbortSignal.timeout(SURVEY_MS + GRACE_MS);
     return jsonOf(fetch(`${url}${path}?timeoutMs=${SURVEY_MS}`, { headers, signal }));
   }

@@ -1,4 +1,4 @@
-import type { Applied } from "@tessera/client";
+import { type Applied, authorOf } from "@tessera/client";
 import type { PlanOp } from "@tessera/client/berth-plan";
 import { useHistory } from "@tessera/client/react";
 import { History as HistoryIcon, X } from "lucide-react";
@@ -90,7 +90,8 @@ const Entries = memo(function Entries({ board, edits, onShow }: EntriesProps) {
   const names = namesFor(board, edits);
   return (
     <ol>
-      {edits.map(({ seq, subject, ops, with: others }) => {
+      {edits.map(({ seq, client, subject, ops, with: others }) => {
+        const author = authorOf({ client, subject });
         const { verb, what, detail } = describeEdit(
           ops,
           others,
@@ -100,9 +101,9 @@ const Entries = memo(function Entries({ board, edits, onShow }: EntriesProps) {
         return (
           <li key={seq}>
             <button type="button" onClick={() => onShow(callsNamedBy(ops)[0] ?? "")}>
-              <Avatar subject={subject} />
+              <Avatar subject={subject} name={author} />
               <span>
-                <b>{subject}</b> {verb} <b>{what}</b>
+                <b>{author}</b> {verb} <b>{what}</b>
                 <small>{detail}</small>
               </span>
               <code>{seq}</code>

@@ -1,6 +1,6 @@
 import type { BoardStatus } from "@tessera/client";
 import type { Plan } from "@tessera/client/berth-plan";
-import { usePeers, useView } from "@tessera/client/react";
+import { useConnection, usePeers, useView } from "@tessera/client/react";
 import {
   Anchor,
   ChevronsUpDown,
@@ -36,6 +36,7 @@ export function Pane({ board, editor, mayWrite, active, onActivate, onSwitch, on
   const shown = useView(board);
   const { status, state: plan, seq } = shown;
   const title = titleOf(board.id);
+  const { unauthorized } = useConnection();
   const [equipping, setEquipping] = useState(false);
   const equip = editor.canEdit(board) ? () => setEquipping(true) : undefined;
   return (
@@ -86,7 +87,7 @@ export function Pane({ board, editor, mayWrite, active, onActivate, onSwitch, on
         )}
         {onClose && <IconButton icon={X} label={`Close ${title}`} onClick={onClose} />}
       </header>
-      {status.kind === "stalled" && (
+      {status.kind === "stalled" && !unauthorized && (
         <Stalled reason={status.reason} waiting={shown.pending.length} />
       )}
       {status.kind === "failed" ? (
@@ -142,13 +143,13 @@ function ZonePill({ plan }: { plan: Plan }) {
 const MAX_AVATARS = 5;
 
 function Company({ board }: { board: PlanBoard }) {
-  const subjects = [...new Set(usePeers(board).map((peer) => peer.subject))].sort();
+  const users = [...new Map(usePeers(board).map(({ subject, name }) => [subject, name]))].sort();
   return (
     <span className="company">
-      {subjects.slice(0, MAX_AVATARS).map((subject) => (
-        <Avatar key={subject} subject={subject} />
+      {users.slice(0, MAX_AVATARS).map(([subject, name]) => (
+        <Avatar key={subject} subject={subject} name={name} />
       ))}
-      {subjects.length > MAX_AVATARS && <small>+{subjects.length - MAX_AVATARS}</small>}
+      {users.length > MAX_AVATARS && <small>+{users.length - MAX_AVATARS}</small>}
     </span>
   );
 }

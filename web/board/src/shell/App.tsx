@@ -1,7 +1,10 @@
 import type { Edit } from "@tessera/client";
-import { useConnection } from "@tessera/client/react";
+import { useConnection, useObservable } from "@tessera/client/react";
 import { Anchor, Keyboard, LogOut, Search, SunMoon } from "lucide-react";
 import { useEffect, useState } from "react";
+import type { Account } from "../account/account.ts";
+import { Renewal } from "../account/Renewal.tsx";
+import { SignIn } from "../account/SignIn.tsx";
 import { useDevCluster } from "../fleet/dev.ts";
 import { Fleet } from "../fleet/Fleet.tsx";
 import { Planner } from "../plan/Planner.tsx";
@@ -12,22 +15,23 @@ import { Help } from "./Help.tsx";
 import { useShortcuts } from "./hooks.ts";
 import logo from "./logo.svg";
 import { go, hrefOf, type Route, useRoute } from "./route.ts";
-import { SignIn } from "./SignIn.tsx";
-import { type Session, signOut } from "./session.ts";
 import { toggleTheme } from "./theme.ts";
 import { Avatar, EmptyState, IconButton } from "./widgets.tsx";
 
 const LAST_BOARD = "tessera.board";
 
 interface Props {
-  readonly session: Session;
+  readonly account: Account;
   /** The edits that were still pending when an earlier page was closed. */
   readonly restored: readonly Edit[];
 }
 
-export function App({ session, restored }: Props) {
+export function App({ account, restored }: Props) {
+  const { session, needsUser } = useObservable(account);
   const route = useRoute();
-  const { unauthorized } = useConnection();
+  const { servers, unauthorized } = useConnection();
+  const [wasAccepted, setWasAccepted] = useState(false);
+  if (servers.length > 0 && !wasAccepted) setWasAccepted(true);
   const dev = useDevCluster(session);
   /** Which of the two places the search will fill. */
   const [searching, setSearching] = useState<number>();
@@ -53,7 +57,9 @@ export function App({ session, restored }: Props) {
     go({ ...route, boards });
   }
 
-  if (unauthorized) return <SignIn problem={`That token was not accepted: ${unauthorized}`} />;
+  // Once there is a chart, an expired token must not take it and the user's typing away.
+  if (unauthorized && needsUser && !wasAccepted)
+    return <SignIn problem={`That token was not accepted: ${unauthorized}`} />;
   return (
     <>
       <header className="top">
@@ -84,14 +90,15 @@ export function App({ session, restored }: Props) {
         <div className="tools">
           <IconButton icon={Keyboard} label="Shortcuts" onClick={() => setHelping(true)} />
           <IconButton icon={SunMoon} label="Light or dark" onClick={toggleTheme} />
-          <IconButton icon={LogOut} label="Sign out" onClick={signOut} />
-          <Avatar subject={session.subject} />
-          <span className="who">{session.subject}</span>
+          <IconButton icon={LogOut} label="Sign out" onClick={() => account.supply.signOut()} />
+          <Avatar subject={session.subject} name={session.name} />
+          <span className="who">{session.name}</span>
         </div>
       </header>
-      <div className="banners">
+      <section className="banners" aria-label="Notices">
+        <Renewal account={account} />
         <Restored edits={restored} />
-      </div>
+      </section>
       {onFleet ? (
         <Fleet route={route} session={session} dev={dev} onSearch={() => setSearching(0)} />
       ) : first ? (

@@ -3,51 +3,28 @@
 export interface Session {
   readonly token: string;
   readonly subject: string;
+  /** The name that the token states, or else its subject. */
+  readonly name: string;
+  /** In Unix seconds. */
+  readonly expiry: number;
   readonly admin: boolean;
   /** Used only to disable controls. The servers enforce the permissions. */
   mayWrite(board: string): boolean;
 }
 
-const KEY = "tessera.token";
-
-function setting(name: string): string[] {
-  const meta = document.querySelector<HTMLMetaElement>(`meta[name="tessera-${name}"]`);
-  return (meta?.content ?? "").split(" ").filter((word) => word.startsWith("http"));
+export function setting(name: string): string {
+  return document.querySelector<HTMLMetaElement>(`meta[name="tessera-${name}"]`)?.content ?? "";
 }
 
-export const servers = [...new Set([location.origin, ...setting("servers")])];
+const urlsIn = (name: string) =>
+  setting(name)
+    .split(" ")
+    .filter((word) => word.startsWith("http"));
+
+export const servers = [...new Set([location.origin, ...urlsIn("servers")])];
 
 /** Set only on a page that comes from a server of `./tessera dev`. */
-export const devControls: string | undefined = setting("dev-controls")[0];
-
-/** Takes a token from the address's fragment, which no server sees, and out of the address bar. */
-export function takeSession(): Session | undefined {
-  const fragment = new URLSearchParams(location.hash.slice(1));
-  const offered = fragment.get("token");
-  if (offered !== null) {
-    keep(offered);
-    fragment.delete("token");
-    history.replaceState(null, "", `#${fragment}`);
-  }
-  return parseToken(sessionStorage.getItem(KEY) ?? localStorage.getItem(KEY) ?? "");
-}
-
-/** Each tab keeps its own user; a new tab starts as the latest. */
-function keep(token: string): void {
-  sessionStorage.setItem(KEY, token);
-  localStorage.setItem(KEY, token);
-}
-
-export function signIn(token: string): void {
-  keep(token);
-  location.reload();
-}
-
-export function signOut(): void {
-  sessionStorage.removeItem(KEY);
-  localStorage.removeItem(KEY);
-  location.reload();
-}
+export const devControls: string | undefined = urlsIn("dev-controls")[0];
 
 /**
  * Reads the roles in an identity provider's token. Only the servers know which claim holds them,
@@ -69,7 +46,9 @@ export function parseToken(token: string): Session | undefined {
       (glob: string) => new RegExp(`^${glob.replace(/[^\w*]/g, "\\$&").replaceAll("*", ".*")}$`),
     );
     const mayWrite = (board: string) => admin || globs.some((glob) => glob.test(board));
-    return { token, subject: String(claims.sub), admin: admin === true, mayWrite };
+    const subject = String(claims.sub);
+    const name = (typeof claims.name === "string" && claims.name) || subject;
+    return { token, subject, name, expiry: claims.exp, admin: admin === true, mayWrite };
   } catch {
     return undefined;
   }

@@ -11,10 +11,16 @@ export function IconButton(props: { icon: LucideIcon; label: string } & Componen
   );
 }
 
-export function Avatar({ subject }: { subject: string }) {
+/** Two people may have one name, so the colour and the tooltip come from the subject. */
+export function Avatar({ subject, name }: { subject: string; name: string }) {
   return (
-    <span className={`avatar ${hueOf(subject)}`} title={subject} role="img" aria-label={subject}>
-      {[...subject][0]?.toUpperCase()}
+    <span
+      className={`avatar ${hueOf(subject)}`}
+      title={name === subject ? name : `${name} (${subject})`}
+      role="img"
+      aria-label={name}
+    >
+      {[...name][0]?.toUpperCase()}
     </span>
   );
 }

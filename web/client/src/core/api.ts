@@ -153,6 +153,8 @@ export interface Peer<Data = unknown> {
   readonly id: string;
   /** Taken from the sender's token. In contrast, nobody verifies `data`. */
   readonly subject: string;
+  /** The `name` in the sender's token, or else its subject. */
+  readonly name: string;
   readonly data: Data;
 }
 

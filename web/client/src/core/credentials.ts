@@ -22,6 +22,7 @@ export class Credentials {
   #timer: { readonly due: number; readonly cancel: () => void } | undefined;
   #askedAt = Number.NEGATIVE_INFINITY;
   #gapMillis = MIN_GAP_MILLIS;
+  #name: string | undefined;
   #accepted: string | undefined;
   #closed = false;
 
@@ -34,6 +35,22 @@ export class Credentials {
     this.#source = source;
     this.token = token;
     this.subject = claimsOf(token).sub;
+    this.#name = claimsOf(token).name;
+  }
+
+  /** The user's name, if the current token has one. */
+  name(): string | undefined {
+    return this.#name;
+  }
+
+  /** Whether the token could be renewed, but no server has yet told when that is due. */
+  awaitsHello(): boolean {
+    return typeof this.#source !== "string" && this.token !== this.#accepted;
+  }
+
+  /** Whether the token is known to be of no use, but another may come. */
+  awaitsRenewal(): boolean {
+    return typeof this.#source !== "string" && this.problem !== undefined;
   }
 
   /** Schedules the renewal by the server's clock, since the user's clock may be hours off. */
@@ -76,6 +93,7 @@ export class Credentials {
         throw new Error(`the new token is not ${this.subject}'s; another user needs a new client`);
       }
       this.token = token;
+      this.#name = claimsOf(token).name;
     } catch (error) {
       this.#setProblem(error instanceof Error ? error.message : String(error));
     }
@@ -98,12 +116,14 @@ async function obtain(source: TokenSource): Promise<string> {
   return typeof source === "string" ? source : source();
 }
 
-function claimsOf(token: string): { sub: string; exp: number } {
+function claimsOf(token: string): { sub: string; exp: number; name: string | undefined } {
   try {
     const base64 = (token.split(".")[1] ?? "").replaceAll("-", "+").replaceAll("_", "/");
     const bytes = Uint8Array.from(atob(base64), (char) => char.charCodeAt(0));
-    const { sub, exp } = JSON.parse(new TextDecoder().decode(bytes));
-    if (typeof sub === "string" && typeof exp === "number") return { sub, exp };
+    const { sub, exp, name } = JSON.parse(new TextDecoder().decode(bytes));
+    if (typeof sub === "string" && typeof exp === "number") {
+      return { sub, exp, name: typeof name === "string" ? name : undefined };
+    }
   } catch {
     // The error is reported below.
   }

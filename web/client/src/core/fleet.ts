@@ -59,6 +59,7 @@ export class Fleet implements LinkOwner {
   #nextDialAt = Number.NEGATIVE_INFINITY;
   #serverMinusLocalMillis: number | undefined;
   #discoveredAt = Number.NEGATIVE_INFINITY;
+  #isPresenting = false;
 
   constructor(environment: Environment, credentials: Credentials, settings: FleetSettings) {
     if (settings.servers.length === 0) throw new Error("give at least one server's URL");
@@ -75,13 +76,19 @@ export class Fleet implements LinkOwner {
     credentials.onChange = () => {
       for (const { link } of this.#known()) link?.renew(credentials.token);
       this.connection.invalidate();
+      void this.#presentToken();
     };
+    void this.#presentToken();
   }
 
   /** Unix milliseconds by the servers' clock, once any server has answered. */
   time(): number | undefined {
     const offset = this.#serverMinusLocalMillis;
     return offset === undefined ? undefined : Math.floor(this.environment.now() + offset);
+  }
+
+  awaitsToken(): boolean {
+    return !this.closed && this.#credentials.awaitsRenewal();
   }
 
   /** The server with its name, which may have been learnt since the link was opened. */
@@ -216,6 +223,21 @@ export class Fleet implements LinkOwner {
     if (link.health === "closed")
       this.#nextDialAt = this.environment.now() + this.#reconnects.onFailure();
     this.connection.invalidate();
+  }
+
+  /**
+   * Makes sure that some server sees a new token, since its answer schedules the next renewal. A
+   * client that has no board open, and only uses HTTP, would otherwise let its token expire.
+   */
+  async #presentToken(): Promise<void> {
+    if (this.#isPresenting) return;
+    this.#isPresenting = true;
+    const retries = this.retries();
+    while (!this.closed && this.#credentials.awaitsHello()) {
+      await this.ask("", { type: "ping" }, retries);
+      if (this.#credentials.awaitsHello()) await retries.pause();
+    }
+    this.#isPresenting = false;
   }
 
   async #discover(link: Link): Promise<void> {

@@ -40,7 +40,7 @@ export class LiveBoard<State, Op> implements FeedOwner {
     this.#outbox = outbox;
     this.model = model;
     this.replica = new Replica(id, model);
-    this.presence = new Presence(fleet.environment, id, outbox.client);
+    this.presence = new Presence(fleet.environment, id, () => outbox.client);
     this.signal = new Signal(fleet.environment, () => this.#show());
     this.#settled = new Promise((resolve) => {
       this.#settle = resolve;

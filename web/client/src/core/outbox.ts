@@ -1,6 +1,8 @@
 import type { Applied, Edit, Outcome, Part } from "./api.ts";
+import type { Credentials } from "./credentials.ts";
 import { CLOSED, type Fleet } from "./fleet.ts";
 import { LocalEdit, withVersions } from "./local-edit.ts";
+import { clientId } from "./names.ts";
 import { Signal } from "./signal.ts";
 import type { Name, Store, StoredEdit } from "./store.ts";
 import { type Names, submit } from "./submission.ts";
@@ -26,12 +28,13 @@ export interface OutboxOwner {
  * old server.
  */
 export class Outbox implements Names {
-  readonly client: string;
   readonly subject: string;
   readonly unanswered: Signal<readonly Edit[]>;
 
   readonly #fleet: Fleet;
   readonly #store: Store;
+  readonly #credentials: Credentials;
+  readonly #random: string;
   readonly #owner: OutboxOwner;
   readonly #open = new Map<number, LocalEdit>();
   readonly #lastOnBoard = new Map<string, LocalEdit>();
@@ -42,13 +45,19 @@ export class Outbox implements Names {
   #lastId = 0;
   #lastN = 0;
 
-  constructor(fleet: Fleet, store: Store, subject: string, owner: OutboxOwner) {
-    this.client = fleet.environment.uniqueId();
-    this.subject = subject;
+  constructor(fleet: Fleet, store: Store, credentials: Credentials, owner: OutboxOwner) {
+    this.subject = credentials.subject;
+    this.#credentials = credentials;
+    this.#random = fleet.environment.uniqueId();
     this.#fleet = fleet;
     this.#store = store;
     this.#owner = owner;
     this.unanswered = new Signal(fleet.environment, () => [...this.#open.values()]);
+  }
+
+  /** The id for new edits and for presence. It changes if the user is renamed. */
+  get client(): string {
+    return clientId(this.#random, this.#credentials.name());
   }
 
   restore(stored: readonly StoredEdit[]): void {
@@ -128,7 +137,7 @@ export class Outbox implements Names {
   settledFor(name: Name): number | undefined {
     if (name.client !== this.client) return undefined;
     for (const { name: lowest } of this.#named.values()) {
-      if (lowest?.client === this.client) return lowest.n - 1;
+      if (lowest?.client === name.client) return lowest.n - 1;
     }
     return undefined;
   }

@@ -1,6 +1,7 @@
 import type { Observable, Peer } from "./api.ts";
 import type { Environment } from "./environment.ts";
 import type { Link } from "./link.ts";
+import { authorOf } from "./names.ts";
 import { Signal } from "./signal.ts";
 import type { PresenceEvent } from "./wire.ts";
 
@@ -17,7 +18,7 @@ export class Presence {
 
   readonly #environment: Environment;
   readonly #board: string;
-  readonly #client: string;
+  readonly #client: () => string;
   readonly #heard = new Map<string, { readonly peer: Peer; readonly json: string; at: number }>();
   readonly #signal: Signal<readonly Peer[]>;
   #link: Link | undefined;
@@ -27,7 +28,7 @@ export class Presence {
   #sentAt = Number.NEGATIVE_INFINITY;
   #timer: { readonly due: number; readonly cancel: () => void } | undefined;
 
-  constructor(environment: Environment, board: string, client: string) {
+  constructor(environment: Environment, board: string, client: () => string) {
     this.#environment = environment;
     this.#board = board;
     this.#client = client;
@@ -60,7 +61,7 @@ export class Presence {
 
   onEvent({ subject, client, data }: PresenceEvent): void {
     // After a failover, this client's own messages may come back through the old server.
-    if (client === this.#client) return;
+    if (client === this.#client()) return;
     const id = `${client} ${subject}`;
     const known = this.#heard.get(id);
     const json = JSON.stringify(data);
@@ -70,7 +71,11 @@ export class Presence {
     } else if (data === null) {
       if (this.#heard.delete(id)) this.#signal.invalidate();
     } else if (known !== undefined || this.#heard.size < MAX_PEERS) {
-      this.#heard.set(id, { peer: { id, subject, data }, json, at });
+      this.#heard.set(id, {
+        peer: { id, subject, name: authorOf({ client, subject }), data },
+        json,
+        at,
+      });
       this.#signal.invalidate();
       // Servers do not store presence, so announce this user again for the new peer.
       if (known === undefined && this.#data !== null) this.#sendWithin(0);
@@ -93,7 +98,7 @@ export class Presence {
   readonly #send = (): void => {
     this.#timer = undefined;
     this.#sentAt = this.#environment.now();
-    const [board, client, data] = [this.#board, this.#client, this.#data];
+    const [board, client, data] = [this.#board, this.#client(), this.#data];
     this.#link?.tell({ type: "presence", board, client, data });
     for (const [id, { at }] of this.#heard) {
       if (this.#sentAt - at >= EXPIRY_MILLIS) {

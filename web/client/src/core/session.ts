@@ -41,15 +41,15 @@ export class Session implements Client {
     const { store = NO_STORE } = options;
     const credentials = await Credentials.from(environment, options.token);
     const fleet = new Fleet(environment, credentials, { servers, discover, silenceMs, patienceMs });
-    const session = new Session(fleet, store, credentials.subject);
+    const session = new Session(fleet, store, credentials);
     session.#outbox.restore(await store.load(credentials.subject));
     return session;
   }
 
-  private constructor(fleet: Fleet, store: Store, subject: string) {
-    this.subject = subject;
+  private constructor(fleet: Fleet, store: Store, credentials: Credentials) {
+    this.subject = credentials.subject;
     this.#fleet = fleet;
-    this.#outbox = new Outbox(fleet, store, subject, {
+    this.#outbox = new Outbox(fleet, store, credentials, {
       explain: (outcome) => this.#explain(outcome),
       onChange: (edit) => {
         for (const board of edit.boards) this.#live(board)?.onLocalChange(edit);

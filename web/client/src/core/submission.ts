@@ -29,8 +29,12 @@ export async function submit(
   edit: LocalEdit,
 ): Promise<Outcome | undefined> {
   const { environment } = fleet;
-  const deadline = environment.now() + fleet.settings.patienceMs;
-  const hasPatience = () => environment.now() < deadline;
+  let deadline = environment.now() + fleet.settings.patienceMs;
+  const hasPatience = () => {
+    // The time that a user takes to sign in again must not cost them their edits.
+    if (fleet.awaitsToken()) deadline = environment.now() + fleet.settings.patienceMs;
+    return environment.now() < deadline;
+  };
   const retries = fleet.retries(deadline);
   const decider = edit.boards.toSorted()[0] ?? "";
   const boards = Object.fromEntries(edit.parts.map((part) => [part.board, part.ops]));

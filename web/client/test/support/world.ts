@@ -51,8 +51,8 @@ export class World {
     }
   }
 
-  token(subject: string, lifeMillis = 86_400_000): string {
-    const claims = { sub: subject, exp: (this.cluster.time() + lifeMillis) / 1_000 };
+  token(subject: string, lifeMillis = 86_400_000, name?: string): string {
+    const claims = { sub: subject, name, exp: (this.cluster.time() + lifeMillis) / 1_000 };
     return `header.${Buffer.from(JSON.stringify(claims)).toString("base64url")}.signature`;
   }
 

@@ -51,6 +51,7 @@ public record Issuer(String name, String audience, String rolesClaim) {
     List<String> roles = rolesIn(claims.getClaims());
     return new Rights(
         subject,
+        claims.getClaim("name") instanceof String person ? person : "",
         roles.contains(ADMIN),
         globs(roles, READ),
         globs(roles, WRITE),

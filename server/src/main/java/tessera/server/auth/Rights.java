@@ -5,6 +5,7 @@ import java.util.List;
 /**
  * What a token's bearer may do, and until when.
  *
+ * @param name the bearer's name as an identity provider states it, or empty
  * @param read globs of the boards that it may read, in which {@code *} matches anything
  * @param write globs of the boards that it may edit and read
  * @param create globs of the boards that it may make, which gives no right to their contents
@@ -13,6 +14,7 @@ import java.util.List;
  */
 public record Rights(
     String subject,
+    String name,
     boolean admin,
     List<String> read,
     List<String> write,
@@ -22,6 +24,19 @@ public record Rights(
     long expiresAtMillis) {
 
   public static final int MAX_SUBJECT_CHARS = 256;
+
+  /** Creates the rights of a token that states no name. */
+  public Rights(
+      String subject,
+      boolean admin,
+      List<String> read,
+      List<String> write,
+      List<String> create,
+      boolean metrics,
+      boolean backup,
+      long expiresAtMillis) {
+    this(subject, "", admin, read, write, create, metrics, backup, expiresAtMillis);
+  }
 
   /** Creates the rights of an admin, or of a user who only reads and edits boards. */
   public Rights(

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
+import tessera.server.gateway.http.PageSignIn;
 import tessera.server.gateway.http.StaticFiles;
 
 /**
@@ -26,13 +27,14 @@ public final class PageFolder {
    * Reads the page. Its fallback servers are the seeds, which are few enough to list in its content
    * security policy.
    */
-  static StaticFiles read(List<String> seeds, @Nullable String devControls) {
+  static StaticFiles read(
+      List<String> seeds, @Nullable String devControls, @Nullable PageSignIn signIn) {
     Optional<Path> folder = find();
     if (folder.isEmpty()) {
       return StaticFiles.NONE;
     }
     try {
-      return StaticFiles.read(folder.get(), seeds, devControls);
+      return StaticFiles.read(folder.get(), seeds, devControls, signIn);
     } catch (IOException e) {
       LoggerFactory.getLogger("Server").warn("Serving no page: {}", e.toString());
       return StaticFiles.NONE;

@@ -20,11 +20,14 @@ import tessera.server.auth.Secrets;
 import tessera.server.auth.Tokens;
 import tessera.server.gateway.connection.SecurityConfig;
 import tessera.server.gateway.connection.Tls;
+import tessera.server.gateway.http.PageSignIn;
 import tessera.server.runtime.StartupException;
 
 /** The options that decide which clients a server lets in, and how. SECURITY.md explains them. */
 final class SecurityOptions {
   private static final Duration MIN_KEY_FETCH_INTERVAL = Duration.ofSeconds(5);
+  private static final String SECURE_ORIGIN =
+      "(https://[\\w.-]+|http://(localhost|127(\\.\\d+){3}))(:\\d+)?";
 
   @Option(
       names = "--tls-cert",
@@ -63,6 +66,25 @@ final class SecurityOptions {
       description = "Their claim with roles such as tessera:write:GLOB; roles.")
   String rolesClaim = "roles";
 
+  @Option(
+      names = "--sign-in-client",
+      paramLabel = "ID",
+      description = "The page signs in at --token-issuer as this public OpenID Connect client.")
+  @Nullable String signInClient;
+
+  @Option(
+      names = "--sign-in-scope",
+      paramLabel = "SCOPES",
+      description = "What the page asks for; openid profile offline_access.")
+  String signInScope = "openid profile offline_access";
+
+  @Option(
+      names = "--sign-in-origin",
+      split = ",",
+      paramLabel = "URL",
+      description = "The origin of the provider's token endpoint, if it is not the issuer's.")
+  List<String> signInOrigins = new ArrayList<>();
+
   private record Pem(String chain, String key) {}
 
   SecurityConfig toConfig(InetSocketAddress listen, Secrets secrets) {
@@ -78,6 +100,21 @@ final class SecurityOptions {
       }
     }
     return new SecurityConfig(tokens(secrets), tls, origins);
+  }
+
+  /** Returns null unless the page is to sign its users in at the identity provider. */
+  @Nullable PageSignIn pageSignIn() {
+    if (signInClient == null) {
+      return null;
+    }
+    if (issuer == null || !issuer.matches(SECURE_ORIGIN + "(/[\\w./~-]*)?")) {
+      throw new StartupException(
+          "--sign-in-client needs a --token-issuer that is an https: URL, or http: on loopback");
+    }
+    if (!signInOrigins.stream().allMatch(origin -> origin.matches(SECURE_ORIGIN))) {
+      throw new StartupException("--sign-in-origin takes https://HOST[:PORT], with no path");
+    }
+    return new PageSignIn(URI.create(issuer), signInClient, signInScope, signInOrigins);
   }
 
   private Tokens tokens(Secrets secrets) {

@@ -148,7 +148,8 @@ final class ServerCommand implements Runnable {
     Secrets secrets = secretFile.readAll();
     SecurityConfig securityConfig = security.toConfig(address, secrets);
     StaticFiles page =
-        PageFolder.read(seeds.stream().map(securityConfig::urlOf).toList(), devControls);
+        PageFolder.read(
+            seeds.stream().map(securityConfig::urlOf).toList(), devControls, security.pageSignIn());
     Thread.setDefaultUncaughtExceptionHandler((thread, bug) -> crash(bug));
     if (parentPid != null) {
       exitWith(parentPid);

@@ -76,6 +76,21 @@ final class IdentityProviderTest {
   }
 
   @Test
+  void aClientMayStateOnlyTheNameInItsToken() throws Exception {
+    trust("roles", LONG_REST);
+    Rights ines = rightsOf(sign(key, claims().claim("name", "Ines de Vries")));
+    Rights ships = rightsOf(sign(key, claims().claim("name", "🚢".repeat(40))));
+    Rights nameless = rightsOf(sign(key, claims()));
+
+    assertThat(NamedClients.isTruthful("9f2c;name=Ines de Vries", ines)).isTrue();
+    assertThat(NamedClients.isTruthful("9f2c;name=" + "🚢".repeat(34), ships)).isTrue();
+    assertThat(NamedClients.isTruthful("9f2c", nameless)).isTrue();
+    assertThat(List.of(";name=Omar", ";name=Ines", ";name=Omar;name=Ines de Vries", ";name="))
+        .noneMatch(client -> NamedClients.isTruthful(client, ines))
+        .noneMatch(client -> NamedClients.isTruthful(client, nameless));
+  }
+
+  @Test
   void rolesMayBeNestedOrInOneString() throws Exception {
     trust("realm.roles", LONG_REST);
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tessera.server.gateway.http.PageSignIn;
 import tessera.server.gateway.http.StaticFiles;
 
 final class StaticFilesTest {
@@ -26,7 +28,8 @@ final class StaticFilesTest {
     Files.writeString(page.resolve("index.html"), "servers=[{{servers}}] dev=[{{dev-controls}}]");
     Files.writeString(page.resolve("assets/app-1f3c.js"), "plain");
     Files.writeString(page.resolve("assets/app-1f3c.js.gz"), "packed");
-    server = new FakeServer(StaticFiles.read(page, List.of("http://a:1", "http://[::1]:2"), null));
+    server =
+        new FakeServer(StaticFiles.read(page, List.of("http://a:1", "http://[::1]:2"), null, null));
   }
 
   @AfterEach
@@ -40,6 +43,20 @@ final class StaticFilesTest {
         .contains("cache-control: no-cache", "default-src 'none'")
         .contains("connect-src 'self' http://a:1 ws://a:1 http://*:2 ws://*:2\r\n")
         .endsWith("servers=[http://a:1 http://[::1]:2] dev=[]");
+  }
+
+  @Test
+  void thePageIsToldItsProviderAndMayCallThat(@TempDir Path page) throws Exception {
+    Files.writeString(page.resolve("index.html"), "[{{sign-in}}]");
+    var issuer = URI.create("https://id.example:8443/port");
+    var signIn = new PageSignIn(issuer, "\"><b", "openid x", List.of("https://tokens.example"));
+    server.close();
+    server = new FakeServer(StaticFiles.read(page, List.of(), null, signIn));
+
+    assertThat(ask("GET /"))
+        .contains("connect-src 'self' https://id.example:8443 https://tokens.example\r\n")
+        .endsWith(
+            "[issuer=https%3A%2F%2Fid.example%3A8443%2Fport&amp;client=%22%3E%3Cb&amp;scope=openid+x]");
   }
 
   @Test

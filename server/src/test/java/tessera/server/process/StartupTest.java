@@ -122,6 +122,7 @@ final class StartupTest {
         "--jwks=http://127.0.0.1.example.com/keys",
         "--token-issuer=i",
         "--token-audience=a");
+    assertFails("needs a --token-issuer", "--sign-in-client=page");
     assertFails("with no path", "--allow-origin=https://example.com/");
   }
 

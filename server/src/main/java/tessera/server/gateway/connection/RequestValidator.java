@@ -14,6 +14,7 @@ import tessera.api.Request;
 import tessera.api.StallDetector;
 import tessera.base.ServerId;
 import tessera.server.auth.BadTokenException;
+import tessera.server.auth.NamedClients;
 import tessera.server.auth.Rights;
 import tessera.server.auth.Tokens;
 import tessera.server.gateway.json.ClientRequest;
@@ -77,6 +78,7 @@ public record RequestValidator(Rights rights) {
     if (client == null || client.isEmpty() || !isText(client, MAX_CLIENT_CHARS)) {
       throw malformed("an edit needs \"client\", a random string of 1 to 64 characters");
     }
+    requireOwnName(client);
     require(message.n >= 1, "an edit needs \"n\", which counts the client's edits from 1");
     if (message.at > nowMillis + MAX_AHEAD_MILLIS) {
       throw malformed(
@@ -142,6 +144,7 @@ public record RequestValidator(Rights rights) {
     if (client == null || client.isEmpty() || !isText(client, MAX_CLIENT_CHARS)) {
       throw malformed("presence needs \"client\", a random string of 1 to 64 characters");
     }
+    requireOwnName(client);
     if (message.dataJson != null && message.dataJson.length > Presence.MAX_DATA_BYTES) {
       throw new RequestDeniedException(
           Answer.Invalid.Reason.TOO_LARGE, "presence takes up to 1 KiB of \"data\"");
@@ -241,6 +244,13 @@ public record RequestValidator(Rights rights) {
       return SORTER.writeValueAsBytes(SORTER.readValue(json, Object.class));
     } catch (JacksonException | NumberFormatException e) {
       throw malformed("\"init\" holds a number or a string that cannot be represented");
+    }
+  }
+
+  private void requireOwnName(String client) {
+    if (!NamedClients.isTruthful(client, rights)) {
+      throw new RequestDeniedException(
+          Answer.Invalid.Reason.FORBIDDEN, "the name in \"client\" is not the token's `name`");
     }
   }
 

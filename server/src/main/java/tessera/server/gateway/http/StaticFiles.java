@@ -62,8 +62,13 @@ public final class StaticFiles {
    *
    * @param fallbacks the servers that the page fails over to
    * @param devControls the URL of the controls of {@code tessera dev}, if it started this server
+   * @param signIn null if users paste a token
    */
-  public static StaticFiles read(Path folder, List<String> fallbacks, @Nullable String devControls)
+  public static StaticFiles read(
+      Path folder,
+      List<String> fallbacks,
+      @Nullable String devControls,
+      @Nullable PageSignIn signIn)
       throws IOException {
     Path root = folder.toRealPath();
     Map<String, Asset> assets = new HashMap<>();
@@ -85,20 +90,27 @@ public final class StaticFiles {
     String html =
         new String(index.plain(), UTF_8)
             .replace("{{servers}}", String.join(" ", fallbacks))
-            .replace("{{dev-controls}}", devControls == null ? "" : devControls);
+            .replace("{{dev-controls}}", devControls == null ? "" : devControls)
+            .replace("{{sign-in}}", signIn == null ? "" : signIn.toAttribute());
     assets.put("/", new Asset(index.type(), html.getBytes(UTF_8), null));
     return new StaticFiles(
-        assets, policy(Stream.concat(fallbacks.stream(), Stream.ofNullable(devControls))));
+        assets,
+        policy(
+            Stream.concat(fallbacks.stream(), Stream.ofNullable(devControls)),
+            Stream.ofNullable(signIn).flatMap(PageSignIn::origins)));
   }
 
   /**
    * Builds the content security policy. Even an injected script could load nothing, and could send
-   * the token only to the cluster.
+   * the token only to the cluster and its identity provider.
    */
-  private static String policy(Stream<String> urls) {
+  private static String policy(Stream<String> servers, Stream<String> provider) {
     String others =
-        urls.map(url -> url.replaceFirst("\\[.*]", "*")) // A policy cannot name an IPv6 address.
-            .map(url -> " " + url + " " + url.replaceFirst("^http", "ws"))
+        Stream.concat(
+                servers.flatMap(url -> Stream.of(url, url.replaceFirst("^http", "ws"))), provider)
+            .map(
+                url ->
+                    " " + url.replaceFirst("\\[.*]", "*")) // A policy cannot name an IPv6 address.
             .collect(joining());
     return "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; style-src 'self'; img-src 'self';"
         + " font-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none';"

@@ -1,0 +1,48 @@
+/** Tokens that the user pastes, or that come in the address. */
+
+import { parseToken } from "../shell/session.ts";
+import type { TokenSupply } from "./account.ts";
+
+const KEY = "tessera.token";
+
+let onPasted = () => {};
+
+export const pastedTokens: TokenSupply = {
+  kind: "pasted",
+  async next(spent) {
+    const token = sessionStorage.getItem(KEY) ?? localStorage.getItem(KEY) ?? "";
+    if (token === spent || parseToken(token) === undefined) return undefined;
+    sessionStorage.setItem(KEY, token);
+    return token;
+  },
+  signedIn: () =>
+    new Promise((resolve) => {
+      onPasted = resolve;
+    }),
+  async signOut() {
+    forgetPasted();
+    location.reload();
+  },
+};
+
+/** Each tab keeps its own user; a new tab starts as the latest. */
+export function paste(token: string): void {
+  sessionStorage.setItem(KEY, token);
+  localStorage.setItem(KEY, token);
+  onPasted();
+}
+
+export function forgetPasted(): void {
+  sessionStorage.removeItem(KEY);
+  localStorage.removeItem(KEY);
+}
+
+/** Takes a token from the address's fragment, which no server sees, and out of the address bar. */
+export function takeTokenFromAddress(): void {
+  const fragment = new URLSearchParams(location.hash.slice(1));
+  const offered = fragment.get("token");
+  if (offered === null) return;
+  paste(offered);
+  fragment.delete("token");
+  history.replaceState(null, "", `#${fragment}`);
+}
