@@ -30,6 +30,8 @@ for (const [device, viewport, colorScheme] of [
     await page.getByRole("application").press("ArrowRight");
     await expect(admin.form).toBeVisible();
     await expectAccessible(page, "a call");
+    await page.getByRole("button", { name: "Book a call" }).click();
+    await expectAccessible(page, "a call that is not on the chart yet");
 
     await page.getByRole("link", { name: "Fleet" }).click();
     await expect(page.getByTestId("token-holder")).toBeVisible();

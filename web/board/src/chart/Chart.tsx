@@ -11,7 +11,16 @@ import { titleOf } from "../shell/directory.ts";
 import { useNow, useSize, useThrottled } from "../shell/hooks.ts";
 import { AXIS_HEIGHT, Axis, Grid, Gutter } from "./Backdrop.tsx";
 import { Calls, elementIdOf, Hull, type Mark, type Rebound } from "./Calls.tsx";
-import { CRANE_HEIGHT, clamp, craneBox, hullBox, Lanes, type Viewport, xOf } from "./geometry.ts";
+import {
+  CRANE_HEIGHT,
+  clamp,
+  craneBox,
+  hullBox,
+  Lanes,
+  timeAt,
+  type Viewport,
+  xOf,
+} from "./geometry.ts";
 import { useGestures } from "./gestures.ts";
 import { Overview } from "./Overview.tsx";
 import { Peers } from "./Peers.tsx";
@@ -23,7 +32,7 @@ const GUTTER_WIDTH = 76;
 export function Chart({ board, editor }: { board: PlanBoard; editor: Editor }) {
   const shown = useView(board);
   const plan = shown.state;
-  const { view, selection, preview, rejection, surfaces } = editor;
+  const { view, preview, rejection, surfaces } = editor;
   const frame = useRef<HTMLDivElement>(null);
   const water = useRef<HTMLDivElement>(null);
   const size = useSize(frame);
@@ -46,7 +55,8 @@ export function Chart({ board, editor }: { board: PlanBoard; editor: Editor }) {
   }, []);
   const gestures = useGestures(board, editor, water);
 
-  const selected = selection?.board === board.id ? selection.id : undefined;
+  const chosen = editor.selectedOn(board);
+  const isDrawn = chosen && chosen.end > view.start && chosen.start < timeAt(view, width);
   const rejected = rejection?.board === board.id ? rejection : undefined;
   const own = preview?.board === board.id ? preview : undefined;
   return (
@@ -58,7 +68,7 @@ export function Chart({ board, editor }: { board: PlanBoard; editor: Editor }) {
         // biome-ignore lint/a11y/noNoninteractiveTabindex: an application takes the keys itself.
         tabIndex={0}
         aria-label={`Berth chart of ${titleOf(board.id)}`}
-        aria-activedescendant={selected && elementIdOf(board.id, selected)}
+        aria-activedescendant={isDrawn ? elementIdOf(board.id, chosen.id) : undefined}
         style={{ gridTemplateColumns: `${GUTTER_WIDTH}px 1fr` }}
         onKeyDown={(event) => onChartKey(event, board, editor) && event.preventDefault()}
       >
