@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
+import tessera.bench.rig.CoreAllocation;
 import tessera.bench.rig.Launcher;
 import tessera.bench.rig.LocalCluster;
 import tessera.bench.workload.FaultKind;
@@ -75,6 +76,9 @@ final class Options {
       paramLabel = "N",
       description = "How many to start on this machine; the workload says, by default.")
   @Nullable Integer servers;
+
+  @Option(names = "--unpinned", description = "Lets them and the generator share all cores.")
+  boolean unpinned;
 
   @Option(names = "--host", description = "The address that they listen on; 127.0.0.1 by default.")
   String host = "127.0.0.1";
@@ -175,11 +179,24 @@ final class Options {
       settings.put("servers", servers.toString());
     }
     Workload loaded = Workload.load(workload, settings);
+    if (unpinned || loaded.hasAutomaticCores()) {
+      loaded = loaded.with("coresEach", Integer.toString(usualCoresEach(loaded)));
+    }
     validate(loaded);
     if (loaded.faultKind() == FaultKind.STALL && victim == null) {
       victim = "s" + loaded.count("servers"); // Its disk is made before any board is placed.
     }
     return loaded;
+  }
+
+  private int usualCoresEach(Workload loaded) {
+    return unpinned || !urls.isEmpty() || !CoreAllocation.isSupported()
+        ? 0
+        : CoreAllocation.automaticCoresEach(LocalCluster.CORES, mostServers(loaded));
+  }
+
+  private int mostServers(Workload loaded) {
+    return loaded.count("servers") + (addAt == null ? 0 : loaded.count("zones"));
   }
 
   LocalCluster.Settings clusterSettings(Workload loaded, Path logs) {
@@ -189,6 +206,7 @@ final class Options {
             : System.getenv().getOrDefault("TESSERA_JAVA_OPTS", "");
     return new LocalCluster.Settings(
         loaded.count("servers"),
+        mostServers(loaded),
         loaded.count("zones"),
         host,
         data,
@@ -211,7 +229,7 @@ final class Options {
         workload.faultKind() == FaultKind.NONE || faultsAt.isEmpty(),
         "this workload has a fault of its own");
     require(
-        workload.count("servers") * workload.count("coresEach") < LocalCluster.CORES,
+        mostServers(workload) * workload.count("coresEach") < LocalCluster.CORES,
         "the servers would leave no core to the generator");
     require(part >= 1 && part <= parts, "--part must be from 1 to --parts");
     require(

@@ -143,6 +143,9 @@ final class Run {
       if (options.counterLog == null) {
         new Gauges(admin, servers, new Series()).finish().join(); // The first scrape loads classes.
       }
+      if (cluster != null) {
+        cluster.pinGeneratorThreads(Load.THREAD_NAME);
+      }
       Instant started = awaitStart(log);
       Observed observed = offer(load, faults, surge, started, log);
       check(load);
@@ -168,7 +171,11 @@ final class Run {
    */
   private List<Layout> share(Layout layout, RateSchedule pace) {
     double rate = Math.rint(layout.rate() * pace.highestFactor());
-    int usual = Math.min((int) Math.ceil(rate / EDITS_PER_THREAD), LocalCluster.CORES / 2);
+    int most =
+        Math.min(
+            LocalCluster.CORES / 2,
+            cluster == null ? LocalCluster.CORES : cluster.generatorCores() - 1);
+    int usual = Math.min((int) Math.ceil(rate / EDITS_PER_THREAD), most);
     int threads = options.threads != null ? options.threads : usual;
     return layout.split(Math.max(1, Math.min(threads, layout.ports() / 2)));
   }
@@ -383,7 +390,10 @@ final class Run {
   private Setup setup(Instant started) {
     var settings = new TreeMap<>(workload.settings());
     settings.put("seconds", Integer.toString(seconds));
-    String machine = LocalCluster.CORES + " cores, Java " + Runtime.version().feature();
+    int each = workload.count("coresEach");
+    String pinning = each > 0 ? " (" + each + " for each server)" : "";
+    String machine =
+        LocalCluster.CORES + " cores" + pinning + ", Java " + Runtime.version().feature();
     return new Setup(
         name,
         List.of(options.part),

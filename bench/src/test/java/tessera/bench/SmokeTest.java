@@ -59,7 +59,8 @@ final class SmokeTest {
   void twoLoadMachinesShareARunningClusterAndTheirReportsMerge() throws Exception {
     try (var cluster =
         new LocalCluster(
-            new LocalCluster.Settings(3, 1, "127.0.0.1", dir, dir, Launcher.OWN, SMALL_JVM, 0))) {
+            new LocalCluster.Settings(
+                3, 3, 1, "127.0.0.1", dir, dir, Launcher.OWN, SMALL_JVM, 0))) {
       String token = cluster.found();
       Function<Integer, Integer> part =
           i ->
@@ -95,7 +96,8 @@ final class SmokeTest {
     long startAt;
     try (var cluster =
         new LocalCluster(
-            new LocalCluster.Settings(3, 1, "127.0.0.1", dir, dir, Launcher.OWN, SMALL_JVM, 0))) {
+            new LocalCluster.Settings(
+                3, 3, 1, "127.0.0.1", dir, dir, Launcher.OWN, SMALL_JVM, 0))) {
       String token = cluster.found();
       startAt = Instant.now().getEpochSecond() - 100;
 

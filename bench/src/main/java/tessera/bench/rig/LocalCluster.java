@@ -13,7 +13,6 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +22,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs server processes on this machine, in a new folder. They stop when this process ends, however
@@ -37,12 +37,14 @@ public final class LocalCluster implements AutoCloseable {
   /**
    * The cluster's settings.
    *
+   * @param mostServers the size after any servers have been added
    * @param data the folder that holds the servers' data until the end of the run
    * @param logs the folder for their logs, which are kept
    * @param coresEach how many cores each server is pinned to, or 0 to let them share all
    */
   public record Settings(
       int size,
+      int mostServers,
       int zones,
       String host,
       Path data,
@@ -54,7 +56,7 @@ public final class LocalCluster implements AutoCloseable {
   private final Settings settings;
   private final Path home;
   private final Path secretFile;
-  private final List<String> ownCores;
+  private final @Nullable CoreAllocation allocation;
 
   /**
    * The servers' addresses, sorted by server number, which is the order in which they were first
@@ -77,7 +79,10 @@ public final class LocalCluster implements AutoCloseable {
 
   public LocalCluster(Settings settings) throws IOException {
     this.settings = settings;
-    this.ownCores = settings.coresEach > 0 ? allowedCores() : List.of();
+    this.allocation =
+        settings.coresEach > 0
+            ? new CoreAllocation(settings.mostServers, settings.coresEach)
+            : null;
     this.home =
         Files.createTempDirectory(Files.createDirectories(settings.data), "tessera-bench-")
             .toAbsolutePath();
@@ -109,30 +114,22 @@ public final class LocalCluster implements AutoCloseable {
     token = settings.launcher.adminToken(secretFile);
     operate("init");
     awaitReady();
-    if (settings.coresEach > 0) {
-      String rest = cores(settings.size * settings.coresEach, ownCores.size());
-      Launcher.output(
-          new ProcessBuilder("taskset", "-apc", rest, "" + ProcessHandle.current().pid()));
+    if (allocation != null) {
+      allocation.confineGenerator();
     }
     return token;
   }
 
-  private String cores(int from, int to) {
-    return String.join(",", ownCores.subList(from, to));
+  /** Returns how many cores the generator may use. */
+  public int generatorCores() {
+    return allocation == null ? CORES : allocation.generatorCores();
   }
 
-  /** Returns the cores that this process may use, which need not start at the machine's first. */
-  private static List<String> allowedCores() throws IOException {
-    String status = Files.readString(Path.of("/proc/self/status"));
-    String ranges = status.replaceAll("(?s).*Cpus_allowed_list:\\s*(\\S+).*", "$1");
-    var cores = new ArrayList<String>();
-    for (String range : ranges.split(",", -1)) {
-      String[] ends = range.split("-", -1);
-      for (int i = Integer.parseInt(ends[0]); i <= Integer.parseInt(ends[ends.length - 1]); i++) {
-        cores.add(Integer.toString(i));
-      }
+  /** Pins the generator's threads of this kind, if the servers have cores of their own. */
+  public void pinGeneratorThreads(String kind) throws IOException, InterruptedException {
+    if (allocation != null) {
+      allocation.pinGeneratorThreads(kind);
     }
-    return cores;
   }
 
   public String tokenOf(String subject) throws IOException, InterruptedException {
@@ -239,10 +236,8 @@ public final class LocalCluster implements AutoCloseable {
     if (settings.zones > 1) {
       command.command().add("--zone=z" + (1 + names().indexOf(name) % settings.zones));
     }
-    if (settings.coresEach > 0) {
-      int first = names().indexOf(name) * settings.coresEach;
-      String cores = cores(first, first + settings.coresEach);
-      command.command().addAll(0, List.of("taskset", "-c", cores));
+    if (allocation != null) {
+      allocation.assign(command, names().indexOf(name));
     }
     // Log asynchronously, or a slow disk would lengthen the pauses being recorded.
     String pauses =

@@ -65,14 +65,19 @@ public final class ProcessMeter {
 
   /** How long this process's threads of one kind have been ready to run, with no core to run on. */
   public static long starvedMillis(String kind) {
-    return list(Path.of("/proc/self/task")).stream()
-            .filter(
-                thread ->
-                    lines(thread.resolve("comm")).stream().anyMatch(name -> name.startsWith(kind)))
+    return ownThreads(kind).stream()
             .flatMap(thread -> lines(thread.resolve("schedstat")).stream())
             .mapToLong(line -> Long.parseLong(line.split(" ", -1)[1]))
             .sum()
         / 1_000_000;
+  }
+
+  static List<Path> ownThreads(String kind) {
+    return list(Path.of("/proc/self/task")).stream()
+        .filter(
+            thread ->
+                lines(thread.resolve("comm")).stream().anyMatch(name -> name.startsWith(kind)))
+        .toList();
   }
 
   private static String kindOf(String thread) {

@@ -73,6 +73,11 @@ public final class Workload {
     return (int) number(key);
   }
 
+  /** Whether the machine's size decides {@code coresEach}, which is not a number until then. */
+  public boolean hasAutomaticCores() {
+    return "auto".equals(settings.get("coresEach"));
+  }
+
   public FaultKind faultKind() {
     return FaultKind.valueOf(requireNonNull(settings.get("fault")).toUpperCase(Locale.ROOT));
   }
@@ -99,6 +104,8 @@ public final class Workload {
         (key, value) -> {
           switch (key) {
             case "name", "plot" -> {}
+            case "coresEach" ->
+                require(value.matches("auto|\\d+"), "coresEach is a number, or auto");
             case "ladder" ->
                 require(value.matches("([1-9]\\d* *)*"), "a ladder is a list of rates");
             case "fault" -> {

@@ -40,6 +40,8 @@ import tessera.server.gateway.connection.SecurityConfig;
 import tessera.server.gateway.http.StaticFiles;
 import tessera.server.gateway.json.NameSyntax;
 import tessera.server.metrics.FreeDiskSpace;
+import tessera.server.runtime.CpuAffinity;
+import tessera.server.runtime.CpuList;
 import tessera.server.runtime.DataFolder;
 import tessera.server.runtime.NettyTransport;
 import tessera.server.runtime.ProtocolThread;
@@ -130,7 +132,13 @@ final class ServerCommand implements Runnable {
   long noticeSeconds = 1;
 
   @Option(names = "--gateway-threads", paramLabel = "N", description = "Threads for clients.")
-  int gatewayThreads = Math.max(1, Math.min(2, Runtime.getRuntime().availableProcessors() / 2));
+  @Nullable Integer gatewayThreads;
+
+  @Option(
+      names = "--cpus",
+      paramLabel = "LIST",
+      description = "Cores that are this server's alone, as in 4-7, to which it pins its threads.")
+  @Nullable String cpus;
 
   @Option(names = "--exit-with", paramLabel = "PID", description = "Ends when that process ends.")
   @Nullable Long parentPid;
@@ -145,6 +153,8 @@ final class ServerCommand implements Runnable {
   @Override
   public void run() {
     InetSocketAddress address = checkFlags();
+    CpuAffinity affinity = cpus == null ? null : CpuAffinity.confineTo(CpuList.parse(cpus));
+    int gateways = gatewayThreads != null ? gatewayThreads : usualGatewayThreads();
     Secrets secrets = secretFile.readAll();
     SecurityConfig securityConfig = security.toConfig(address, secrets);
     StaticFiles page =
@@ -158,7 +168,7 @@ final class ServerCommand implements Runnable {
       GroupServer groupServer = bind(address);
       var protocol = new ProtocolThread(groupServer);
       // Clients are told "catching up" from here on, however long recovery takes.
-      try (var gateway = new Gateway(address, gatewayThreads, securityConfig, protocol, page)) {
+      try (var gateway = new Gateway(address, gateways, securityConfig, protocol, page)) {
         folder.claim(new ServerId(name), secrets);
         Node node = recover(secrets.current(), groupServer, protocol);
         new SecretRotation(new ServerId(name), folder, securityConfig.tokens(), node, protocol)
@@ -167,6 +177,9 @@ final class ServerCommand implements Runnable {
         CertificateMonitor.start(securityConfig.tls(), node.metrics());
         new SilentSeedsLogger(node.stack(), seeds, securityConfig.tokens()).start();
         new StatusChangeLogger(node.metrics()).publishOn(protocol::execute);
+        if (affinity != null) {
+          affinity.pinThreads(gateways);
+        }
         try (var unused =
             new ShutdownHook(
                 node.gracefulShutdown(), protocol, gateway, Duration.ofSeconds(noticeSeconds))) {
@@ -195,7 +208,7 @@ final class ServerCommand implements Runnable {
         seeds.size() <= MAX_SEEDS && seeds.stream().distinct().count() == seeds.size(),
         "--seeds takes up to " + MAX_SEEDS + " different addresses; three or five are usual");
     require(
-        gatewayThreads >= 1 && gatewayThreads <= MAX_GATEWAY_THREADS,
+        gatewayThreads == null || (gatewayThreads >= 1 && gatewayThreads <= MAX_GATEWAY_THREADS),
         "--gateway-threads must be 1 to " + MAX_GATEWAY_THREADS);
     require(
         Math.min(replaceAfterSeconds, spreadAfterSeconds) >= 0
@@ -205,6 +218,10 @@ final class ServerCommand implements Runnable {
         noticeSeconds >= 0 && noticeSeconds <= MAX_NOTICE_SECONDS,
         "--notice takes 0 to " + MAX_NOTICE_SECONDS + " seconds");
     return address;
+  }
+
+  private static int usualGatewayThreads() {
+    return Math.max(1, Math.min(2, Runtime.getRuntime().availableProcessors() / 2));
   }
 
   private static GroupServer bind(InetSocketAddress address) {

@@ -1,8 +1,10 @@
 package tessera.server.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
 
+import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -10,11 +12,15 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import tessera.server.runtime.CpuList;
 import tessera.server.testing.Await;
 
 /** An operator's mistakes each end in one line that says what is wrong. */
@@ -102,6 +108,44 @@ final class StartupTest {
     assertFails("as a data folder", "--data=" + brief);
     assertFails("Unknown option", "--colour=red");
     assertOneLine(LaunchedProcess.in(cluster.dir, "token", "--subject=x"), "--secret-file");
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void threadsArePinnedToTheGivenCoresIfTheyExist() throws Exception {
+    List<Integer> allowed = coresOf(Path.of("/proc/self"));
+    assumeTrue(allowed.size() >= 3);
+    List<Integer> own = allowed.subList(allowed.size() - 3, allowed.size());
+    assertFails("may use only " + own.get(0), "--cpus=" + own.get(0) + ",9999");
+
+    try (LaunchedProcess server = launchWith("--cpus=" + new CpuList(own))) {
+      Await.until("s1 has started", () -> server.out().contains("s1 serves"));
+      Await.until(
+          "each thread is on its core",
+          () ->
+              coresOf(server, "protocol").equals(own.subList(0, 1))
+                  && coresOf(server, "gateway").equals(own.subList(1, 2))
+                  && coresOf(server, "log-writer").equals(own.subList(2, 3))
+                  && coresOf(server, "VM Thread").equals(own));
+    }
+  }
+
+  private static List<Integer> coresOf(LaunchedProcess server, String name) throws IOException {
+    try (Stream<Path> threads = Files.list(Path.of("/proc/" + server.process().pid() + "/task"))) {
+      for (Path thread : threads.toList()) {
+        if (Files.readString(thread.resolve("comm")).startsWith(name)) {
+          return coresOf(thread);
+        }
+      }
+    } catch (IOException threadHasEnded) {
+      return List.of();
+    }
+    return List.of();
+  }
+
+  private static List<Integer> coresOf(Path thread) throws IOException {
+    String status = Files.readString(thread.resolve("status"));
+    return CpuList.parse(status.replaceAll("(?s).*Cpus_allowed_list:\\s*(\\S+).*", "$1")).cores();
   }
 
   /** The address is one for documentation, which no machine has, so nothing ever listens there. */

@@ -1,0 +1,14 @@
+package tessera.bench.rig;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class CoreAllocationTest {
+  @ParameterizedTest
+  @CsvSource({"32, 9, 2", "32, 3, 6", "8, 3, 2", "16, 9, 0", "32, 36, 0", "1, 3, 0"})
+  void serversGetCoresOfTheirOwnOnlyIfThereAreEnough(int cores, int servers, int each) {
+    assertThat(CoreAllocation.automaticCoresEach(cores, servers)).isEqualTo(each);
+  }
+}
