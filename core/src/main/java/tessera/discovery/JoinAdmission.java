@@ -4,8 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.HashMap;
 import java.util.List;
-import java.util.function.IntSupplier;
+import java.util.Map;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
@@ -26,22 +27,29 @@ public final class JoinAdmission {
    */
   private static final long MAX_WAIT_NANOS = SECONDS.toNanos(16);
 
-  /** Until the fleet has all its keepers, a seed itself feeds this many newcomers at a time. */
-  private static final int MAX_NEWCOMERS = 16;
+  /**
+   * Until the fleet has all its keepers, a seed itself feeds this many newcomers at a time. Each
+   * monitors the directory's members until it has registered.
+   */
+  private static final int MAX_NEWCOMERS = 4;
+
+  /** A newcomer that has not registered after this long may have died, and loses its place. */
+  private static final long NEWCOMER_NANOS = SECONDS.toNanos(15);
 
   private static final int KEEPERS_NAMED = 3;
 
   private final DirectoryMirror mirror;
   private final AddressDistributor addresses;
-  private final IntSupplier subscribers;
   private final Clock clock;
+
+  /** When each newcomer was admitted. */
+  private final Map<ServerId, Long> newcomers = new HashMap<>();
+
   private long lastSlotNanos;
 
-  public JoinAdmission(
-      DirectoryMirror mirror, AddressDistributor addresses, IntSupplier subscribers, Clock clock) {
+  public JoinAdmission(DirectoryMirror mirror, AddressDistributor addresses, Clock clock) {
     this.mirror = mirror;
     this.addresses = addresses;
-    this.subscribers = subscribers;
     this.clock = clock;
   }
 
@@ -52,10 +60,22 @@ public final class JoinAdmission {
       List<ServerId> parents = new KeeperTree(mirror).parentsOf(join.server(), join.zone());
       return new Report.Sites(addresses.sitesOf(parents.stream().limit(KEEPERS_NAMED).toList()));
     }
-    boolean isNewcomer = mirror.directory().position(join.server()) == null;
-    return isNewcomer && subscribers.getAsInt() >= MAX_NEWCOMERS
-        ? comeBack("many servers are joining")
-        : new Answer.Reached(mirror.seq());
+    return isRegistered(join.server()) || admit(join.server())
+        ? new Answer.Reached(mirror.seq())
+        : comeBack("many servers are joining");
+  }
+
+  private boolean admit(ServerId newcomer) {
+    newcomers.keySet().removeIf(this::isRegistered);
+    newcomers.values().removeIf(nanos -> clock.nanos() - nanos > NEWCOMER_NANOS);
+    if (newcomers.size() < MAX_NEWCOMERS) {
+      newcomers.putIfAbsent(newcomer, clock.nanos());
+    }
+    return newcomers.containsKey(newcomer);
+  }
+
+  private boolean isRegistered(ServerId server) {
+    return mirror.directory().position(server) != null;
   }
 
   private Answer comeBack(String reason) {

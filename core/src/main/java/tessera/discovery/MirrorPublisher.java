@@ -64,10 +64,6 @@ public final class MirrorPublisher implements DirectoryMirror.Listener {
     return () -> followers.remove(follower);
   }
 
-  public int subscribers() {
-    return followers.size();
-  }
-
   @Override
   public void onAdvanced(Event event) {
     if (event instanceof Event.Edit edit) {

@@ -168,7 +168,7 @@ public final class Node {
     this.mirrorPublisher = new MirrorPublisher(mirror, clock, metrics);
     this.excerptPublisher = new ExcerptPublisher(name, mirror, clock, metrics);
     var directoryForwarder = new DirectoryForwarder(mirrorSubscriber, router, clock, metrics);
-    var joinAdmission = new JoinAdmission(mirror, addresses, mirrorPublisher::subscribers, clock);
+    var joinAdmission = new JoinAdmission(mirror, addresses, clock);
 
     var downReporter = new DownReporter(self, mirror, directory, liveness, clock, random);
     var boardBootstrap =

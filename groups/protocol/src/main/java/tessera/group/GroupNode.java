@@ -88,6 +88,9 @@ public final class GroupNode {
    */
   public void setBacklogged(boolean isBacklogged) {
     liveness.setBacklogged(isBacklogged);
+    if (isBacklogged) {
+      links.onBacklog();
+    }
   }
 
   /**

@@ -133,6 +133,11 @@ public final class DatagramLinks implements Links {
     endpoint.gapNanos = Math.min(nanos, MAX_GAP_NANOS);
   }
 
+  /** Notes that this turn left datagrams unread. Starting servers must then wait to be met. */
+  public void onBacklog() {
+    seeds.onBacklog();
+  }
+
   /** Polls the sources and sends datagrams, only on the links that have pending work. */
   public void flush() {
     linkTable.flush();

@@ -45,6 +45,9 @@ final class SeedProber {
   /** This many handshakes take about a seventh of one core in a JVM that has just started. */
   private static final int MAX_GREETINGS_PER_PERIOD = 32;
 
+  /** This is not zero, because a server must be able to join a fleet that is always busy. */
+  private static final int MAX_BACKLOGGED_GREETINGS_PER_PERIOD = 2;
+
   private static final long PERIOD_NANOS = MILLISECONDS.toNanos(500);
 
   private final List<Seed> seeds = new ArrayList<>();
@@ -63,9 +66,12 @@ final class SeedProber {
   private final ServerId self;
   private final RandomGenerator random;
   private final RateLimit greetings = new RateLimit(MAX_GREETINGS_PER_PERIOD, PERIOD_NANOS);
+  private final RateLimit backloggedGreetings =
+      new RateLimit(MAX_BACKLOGGED_GREETINGS_PER_PERIOD, PERIOD_NANOS);
   private boolean isInHurry;
   private long pauseNanos = FIRST_PAUSE_NANOS;
   private int turn;
+  private long backloggedUntilNanos;
 
   /** How many seeds have had their turn, counting each time. The latest may yet answer. */
   private long turnsTaken;
@@ -106,6 +112,11 @@ final class SeedProber {
     }
   }
 
+  /** Answers far fewer greetings for one period, because this server has left datagrams unread. */
+  void onBacklog() {
+    backloggedUntilNanos = clock.nanos() + PERIOD_NANOS;
+  }
+
   /**
    * Returns whether to answer a hello. Only greetings are limited, and not those of other seeds, so
    * a crowd of starting servers delays neither the founding nor any group.
@@ -113,7 +124,8 @@ final class SeedProber {
   boolean mayAnswer(Hello hello) {
     return hello.greeting() == 0
         || seeds.stream().anyMatch(seed -> seed.address().equals(hello.advertised()))
-        || greetings.tryNow(clock.nanos());
+        || (clock.nanos() < backloggedUntilNanos ? backloggedGreetings : greetings)
+            .tryNow(clock.nanos());
   }
 
   /** Checks the seeds again. Call this when the session with a seed's server may have ended. */

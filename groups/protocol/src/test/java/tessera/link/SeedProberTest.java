@@ -47,6 +47,18 @@ final class SeedProberTest {
   }
 
   @Test
+  void aSeedThatIsBehindMeetsFewServersButNotNone() {
+    TestServer seed = start(SEEDS.get(0));
+    seed.links.onBacklog();
+    for (int i = 0; i < 20; i++) {
+      startAlone(new Address("server" + i, 1)).links.greetInTurn(List.of(seed.address));
+    }
+    network.runMillis(400);
+
+    assertThat(seed.sessions).hasSize(2);
+  }
+
+  @Test
   void aServerThatMetItsSeedsBeforeTheFoundingAcceptsTheClusterThatOneThenReports() {
     TestServer seed = SEEDS.stream().map(this::start).toList().get(0);
     TestServer server = start("server");
