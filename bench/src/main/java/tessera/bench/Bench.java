@@ -3,6 +3,7 @@ package tessera.bench;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.netty.util.ResourceLeakDetector;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.net.URI;
@@ -59,6 +60,7 @@ public final class Bench implements Callable<Integer> {
   private Bench() {}
 
   public static void main(String[] args) {
+    ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED); // It takes stack traces.
     System.exit(execute(args));
   }
 

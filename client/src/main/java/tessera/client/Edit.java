@@ -45,6 +45,11 @@ public final class Edit {
     return boards;
   }
 
+  /** The members of the edit's {@code boards}, as JSON without the braces. */
+  String members() {
+    return members;
+  }
+
   private static String member(String board, String opsJson) {
     return '"' + Json.boardId(board) + "\":" + Json.checked(opsJson, '[');
   }

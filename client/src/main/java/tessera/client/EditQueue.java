@@ -97,8 +97,8 @@ final class EditQueue {
     return unsettled.isEmpty() ? lastN : unsettled.iterator().next() - 1;
   }
 
-  /** Reports an edit's outcome, and only then sends its successors. */
-  void finish(EditSubmission submission, Runnable report) {
+  /** The edit's successors wait for {@link #startReady}, so that its outcome is reported first. */
+  void leaveQueues(EditSubmission submission) {
     for (String board : submission.orderedBoards()) {
       ArrayDeque<EditSubmission> queue = requireNonNull(queues.get(board));
       queue.removeFirst();
@@ -108,11 +108,9 @@ final class EditQueue {
         ready.add(queue.getFirst()::send);
       }
     }
-    report.run();
-    startReady();
   }
 
-  private void startReady() {
+  void startReady() {
     // This is a loop instead of recursion, because thousands of edits end in a row when a session
     // closes.
     if (!starting) {

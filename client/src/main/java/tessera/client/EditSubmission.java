@@ -1,6 +1,5 @@
 package tessera.client;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -101,7 +100,9 @@ final class EditSubmission extends RetryingRequest {
     if (n == 0) {
       n = edits.nextN();
       atMillis = serverMillis;
-      Arrays.setAll(seqsBefore, i -> edits.seen.highest(boards().get(i)));
+      for (int i = 0; i < seqsBefore.length; i++) {
+        seqsBefore[i] = edits.seen.markOf(boards().get(i)).seq();
+      }
     }
     connection.send(
         "{\"type\":\"edit\",\"ref\":"
@@ -116,9 +117,9 @@ final class EditSubmission extends RetryingRequest {
             + edits.settled()
             + ",\"timeoutMs\":"
             + ATTEMPT_MILLIS
-            + ",\"boards\":"
-            + edit
-            + '}');
+            + ",\"boards\":{"
+            + edit.members()
+            + "}}");
   }
 
   @Override
@@ -197,9 +198,13 @@ final class EditSubmission extends RetryingRequest {
   private void finish(Outcome outcome) {
     edits.settle(n);
     if (outcome instanceof Outcome.Confirmed confirmed) {
-      confirmed.seqs().forEach(edits.seen::raise);
+      for (String id : boards()) {
+        edits.seen.markOf(id).raise(confirmed.seqs().getOrDefault(id, 0L));
+      }
     }
-    edits.finish(this, () -> done.accept(outcome));
+    edits.leaveQueues(this);
+    done.accept(outcome);
+    edits.startReady();
     freeSlot(false);
   }
 }

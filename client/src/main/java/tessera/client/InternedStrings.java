@@ -1,5 +1,8 @@
 package tessera.client;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class InternedStrings {
   private static final int SLOTS = 128;
   private static final @Nullable String[] WORDS = new String[SLOTS];
+  private static final byte[][] SPELLINGS = new byte[SLOTS][];
 
   static {
     String common =
@@ -20,6 +24,7 @@ final class InternedStrings {
         slot = (slot + 1) % SLOTS;
       }
       WORDS[slot] = word.intern();
+      SPELLINGS[slot] = word.getBytes(US_ASCII);
     }
   }
 
@@ -28,7 +33,7 @@ final class InternedStrings {
   static @Nullable String find(byte[] bytes, int from, int to) {
     for (int slot = slot(bytes[from], to - from); ; slot = (slot + 1) % SLOTS) {
       String word = WORDS[slot];
-      if (word == null || (word.length() == to - from && spells(word, bytes, from))) {
+      if (word == null || spells(SPELLINGS[slot], bytes, from, to)) {
         return word;
       }
     }
@@ -38,12 +43,7 @@ final class InternedStrings {
     return (initial + 29 * length) & (SLOTS - 1);
   }
 
-  private static boolean spells(String word, byte[] bytes, int from) {
-    for (int i = 0; i < word.length(); i++) {
-      if (word.charAt(i) != bytes[from + i]) {
-        return false;
-      }
-    }
-    return true;
+  private static boolean spells(byte[] word, byte[] bytes, int from, int to) {
+    return Arrays.equals(word, 0, word.length, bytes, from, to);
   }
 }

@@ -22,7 +22,7 @@ final class Queries {
 
   CompletableFuture<Event.Snapshot> readAtLeast(String board, long seq) {
     return seen.knows(board)
-        ? read(board, ",\"atLeast\":" + Math.max(seq, seen.highest(board)))
+        ? read(board, ",\"atLeast\":" + Math.max(seq, seen.markOf(board).seq()))
         : read(board);
   }
 
@@ -75,7 +75,7 @@ final class Queries {
   }
 
   private Event.Snapshot snapshot(ServerMessage message) {
-    seen.raise(message.board, message.seq);
+    seen.markOf(message.board).raise(message.seq);
     return message.toSnapshot();
   }
 }

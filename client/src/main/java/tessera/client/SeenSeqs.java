@@ -8,25 +8,39 @@ final class SeenSeqs {
   /** Boards beyond this many are not tracked, and so are only ever read linearizably. */
   static final int MAX_BOARDS = 1 << 16;
 
-  private final Map<String, Long> highest = new HashMap<>();
+  /** One board's highest seq. A watch keeps its mark, and so looks it up only once. */
+  static final class Mark {
+    private long seq;
 
-  void raise(String board, long seq) {
-    if (knows(board)) {
-      highest.merge(board, seq, Math::max);
+    long seq() {
+      return seq;
+    }
+
+    void raise(long to) {
+      seq = Math.max(seq, to);
+    }
+
+    /** Resets a deleted board, because another board with its name would start from 0. */
+    void forget() {
+      seq = 0;
     }
   }
 
-  /** Resets a deleted board, because another board with its name would start from 0. */
-  void forget(String board) {
-    highest.computeIfPresent(board, (unused, seq) -> 0L);
+  private final Map<String, Mark> marks = new HashMap<>();
+
+  Mark markOf(String board) {
+    Mark mark = marks.get(board);
+    if (mark == null) {
+      mark = new Mark();
+      if (marks.size() < MAX_BOARDS) {
+        marks.put(board, mark);
+      }
+    }
+    return mark;
   }
 
-  /** Whether {@link #highest} covers all that the session has seen of the board. */
+  /** Whether {@link #markOf} covers all that the session has seen of the board. */
   boolean knows(String board) {
-    return highest.size() < MAX_BOARDS || highest.containsKey(board);
-  }
-
-  long highest(String board) {
-    return highest.getOrDefault(board, 0L);
+    return marks.size() < MAX_BOARDS || marks.containsKey(board);
   }
 }

@@ -74,6 +74,7 @@ final class ServerLink implements Environment.Listener {
   private final Map<Long, Waiting> calls = new LinkedHashMap<>();
   private final Map<String, Feed> feeds = new LinkedHashMap<>();
   private final TokenLease lease = new TokenLease();
+  private final Runnable tick = this::onTick;
   private long lastRef = HELLO_REF;
   private long serverMinusLocalMillis;
   private boolean greeted;
@@ -272,7 +273,7 @@ final class ServerLink implements Environment.Listener {
   private void keepTicking() {
     if (!ticking && !closed) {
       ticking = true;
-      environment.schedule(TICK_MILLIS, this::onTick);
+      environment.schedule(TICK_MILLIS, tick);
     }
   }
 

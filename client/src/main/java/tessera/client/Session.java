@@ -75,16 +75,40 @@ public final class Session implements AutoCloseable {
   }
 
   private CompletableFuture<Outcome> submit(Edit edit, boolean ordered) {
-    var result = new CompletableFuture<Outcome>();
-    Consumer<Outcome> done =
-        outcome -> {
-          open.decrementAndGet();
-          result.complete(outcome);
-        };
-    admit(
-        ordered ? () -> edits.submit(edit, done) : () -> edits.submitUnordered(edit, done),
-        result::complete);
-    return result;
+    var call = new EditCall(edit, ordered);
+    Outcome.Failed refusal = admit(call);
+    if (refusal != null) {
+      call.result.complete(refusal);
+    }
+    return call.result;
+  }
+
+  /** Carries an edit to the session's thread, and its outcome back. */
+  private final class EditCall implements Runnable, Consumer<Outcome> {
+    final CompletableFuture<Outcome> result = new CompletableFuture<>();
+    private final Edit edit;
+    private final boolean ordered;
+
+    EditCall(Edit edit, boolean ordered) {
+      this.edit = edit;
+      this.ordered = ordered;
+    }
+
+    @Override
+    public void run() {
+      if (ordered) {
+        edits.submit(edit, this);
+      } else {
+        edits.submitUnordered(edit, this);
+      }
+      surveyIfDue();
+    }
+
+    @Override
+    public void accept(Outcome outcome) {
+      open.decrementAndGet();
+      result.complete(outcome);
+    }
   }
 
   /**
@@ -221,21 +245,33 @@ public final class Session implements AutoCloseable {
     return result;
   }
 
-  /**
-   * Admits a request. It counts on the caller's thread, so that the limit also covers tasks queued
-   * for the session's thread.
-   */
   private void admit(Runnable task, Consumer<Outcome.Failed> turnedAway) {
-    boolean full = open.incrementAndGet() > MAX_OPEN;
-    if (full || !owner.run(() -> start(task))) {
-      open.decrementAndGet();
-      turnedAway.accept(full ? BACKLOG : CLOSED);
+    Outcome.Failed refusal =
+        admit(
+            () -> {
+              task.run();
+              surveyIfDue();
+            });
+    if (refusal != null) {
+      turnedAway.accept(refusal);
     }
   }
 
+  /**
+   * Admits a request, or returns why not. It counts on the caller's thread, so that the limit also
+   * covers tasks queued for the session's thread.
+   */
+  private Outcome.@Nullable Failed admit(Runnable task) {
+    boolean full = open.incrementAndGet() > MAX_OPEN;
+    if (full || !owner.run(task)) {
+      open.decrementAndGet();
+      return full ? BACKLOG : CLOSED;
+    }
+    return null;
+  }
+
   @SuppressWarnings("FutureReturnValueIgnored") // Without a survey, servers forward.
-  private void start(Runnable task) {
-    task.run();
+  private void surveyIfDue() {
     if (!pool.isClosed() && pool.routingTable.claimSurvey(pool.environment.nanos())) {
       queries.survey();
     }

@@ -17,6 +17,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A WebSocket to one server, plus HTTP for the requests that the WebSocket API does not offer. */
@@ -29,6 +30,8 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
   private final LoopEnvironment environment;
   private final URI server;
   private final Environment.Listener listener;
+  private final Consumer<ServerMessage> receiver;
+  private final Runnable writer = this::write;
   private final Channel channel;
   private final WebSocketFrames frames = new WebSocketFrames(this);
 
@@ -39,6 +42,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
     this.environment = environment;
     this.server = environment.transport().urlOf(server);
     this.listener = listener;
+    this.receiver = listener::onMessage;
     ChannelFuture connecting =
         new Bootstrap()
             .group(environment.loop())
@@ -74,7 +78,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
   private void send(int opcode, byte[] payload) {
     ByteBuf buffer = unwritten;
     if (buffer == null) {
-      environment.loop().execute(this::write);
+      environment.loop().execute(writer);
       buffer = channel.alloc().directBuffer(FIRST_BUFFER_BYTES);
       unwritten = buffer;
     }
@@ -156,7 +160,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
 
   @Override
   public void onText(byte[] bytes, int from, int to) {
-    ServerMessage.parse(bytes, from, to, listener::onMessage);
+    ServerMessage.parse(bytes, from, to, receiver);
   }
 
   @Override

@@ -32,6 +32,7 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
   private final Consumer<Event> listener;
   private final Runnable onEnd;
   private @Nullable ServerLink link;
+  private SeenSeqs.@Nullable Mark mark;
   private long seq;
   private long view;
   private String toldPending = NO_HOLDS;
@@ -131,7 +132,7 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
   void giveUp(String reason, String message) {
     if (!ended) {
       if (reason.equals(NO_SUCH_BOARD)) {
-        seen.forget(board);
+        mark().forget();
       }
       cancel();
       tell(new Event.Ended(board, reason, message));
@@ -168,8 +169,16 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
 
   private void advance(long next, Event event) {
     seq = next;
-    seen.raise(board, next);
+    mark().raise(next);
     tell(event);
+  }
+
+  /** The constructor cannot look it up, because it may run on any thread. */
+  private SeenSeqs.Mark mark() {
+    if (mark == null) {
+      mark = seen.markOf(board);
+    }
+    return mark;
   }
 
   private void tellPending(String pending) {

@@ -24,12 +24,15 @@ final class BoardModel {
 
   private static final State[] STATES = State.values();
 
-  // Arrays, since a run has millions of slots.
+  private static final int CALL = 0;
+  private static final int DRAW = 1;
+  private static final int VERSION = 2;
+  private static final int AMENDING = 3;
+  private static final int FIELDS = 4;
+
+  // Arrays, since a run has millions of slots. A slot's fields share a cache line.
   private final byte[] states;
-  private final int[] calls;
-  private final int[] draws;
-  private final int[] versions;
-  private final int[] amending;
+  private final int[] fields;
 
   private final Operations operations;
   private final int usualCalls;
@@ -41,10 +44,7 @@ final class BoardModel {
   BoardModel(int usualCalls, Operations operations) {
     int slots = usualCalls + usualCalls / 2;
     this.states = new byte[slots];
-    this.calls = new int[slots];
-    this.draws = new int[slots];
-    this.versions = new int[slots];
-    this.amending = new int[slots];
+    this.fields = new int[FIELDS * slots];
     this.operations = operations;
     this.usualCalls = usualCalls;
   }
@@ -71,51 +71,64 @@ final class BoardModel {
   }
 
   int callIn(int slot) {
-    return calls[slot];
+    return fields[at(slot, CALL)];
   }
 
   Change book(int slot, int call, int draw) {
     set(slot, State.CHANGING);
     expectedCalls++;
-    return new Change(
-        operations.book(call, slot, draw),
-        seq -> {
-          set(slot, State.BOOKED);
-          booked++;
-          calls[slot] = call;
-          write(slot, draw, seq);
-        },
-        () -> {
-          set(slot, State.FREE);
-          expectedCalls--;
-        });
+    return new Change(operations.book(call, slot, draw)) {
+      @Override
+      void onApplied(long seq) {
+        set(slot, State.BOOKED);
+        booked++;
+        fields[at(slot, CALL)] = call;
+        write(slot, draw, seq);
+      }
+
+      @Override
+      void onNotApplied() {
+        set(slot, State.FREE);
+        expectedCalls--;
+      }
+    };
   }
 
   Change amend(int slot, int draw) {
-    amending[slot]++;
-    return new Change(
-        operations.amend(calls[slot], slot, draw),
-        seq -> {
-          amending[slot]--;
-          if (seq >= versions[slot]) { // Equal if one edit amends it twice.
-            write(slot, draw, seq);
-          }
-        },
-        () -> amending[slot]--);
+    fields[at(slot, AMENDING)]++;
+    return new Change(operations.amend(fields[at(slot, CALL)], slot, draw)) {
+      @Override
+      void onApplied(long seq) {
+        fields[at(slot, AMENDING)]--;
+        if (seq >= fields[at(slot, VERSION)]) { // Equal if one edit amends it twice.
+          write(slot, draw, seq);
+        }
+      }
+
+      @Override
+      void onNotApplied() {
+        fields[at(slot, AMENDING)]--;
+      }
+    };
   }
 
   Change cancel(int slot) {
     set(slot, State.CHANGING);
     booked--;
     expectedCalls--;
-    return new Change(
-        operations.cancel(calls[slot], versions[slot]),
-        seq -> set(slot, State.FREE),
-        () -> {
-          set(slot, State.BOOKED);
-          booked++;
-          expectedCalls++;
-        });
+    return new Change(operations.cancel(fields[at(slot, CALL)], fields[at(slot, VERSION)])) {
+      @Override
+      void onApplied(long seq) {
+        set(slot, State.FREE);
+      }
+
+      @Override
+      void onNotApplied() {
+        set(slot, State.BOOKED);
+        booked++;
+        expectedCalls++;
+      }
+    };
   }
 
   /** The board's {@code calls}, as JSON. */
@@ -125,15 +138,23 @@ final class BoardModel {
         .mapToObj(
             slot ->
                 '"'
-                    + Operations.id(calls[slot])
+                    + Operations.id(fields[at(slot, CALL)])
                     + "\":"
-                    + operations.stored(calls[slot], slot, draws[slot], versions[slot]))
+                    + operations.stored(
+                        fields[at(slot, CALL)],
+                        slot,
+                        fields[at(slot, DRAW)],
+                        fields[at(slot, VERSION)]))
         .collect(Collectors.joining(",", "{", "}"));
   }
 
+  private static int at(int slot, int field) {
+    return FIELDS * slot + field;
+  }
+
   private void write(int slot, int draw, long seq) {
-    draws[slot] = draw;
-    versions[slot] = (int) seq;
+    fields[at(slot, DRAW)] = draw;
+    fields[at(slot, VERSION)] = (int) seq;
   }
 
   private void set(int slot, State state) {
@@ -144,7 +165,7 @@ final class BoardModel {
     int start = random.nextInt(states.length);
     for (int step = 0; step < states.length; step++) {
       int slot = (start + step) % states.length;
-      if (states[slot] == wanted.ordinal() && !(calm && amending[slot] > 0)) {
+      if (states[slot] == wanted.ordinal() && !(calm && fields[at(slot, AMENDING)] > 0)) {
         return slot;
       }
     }

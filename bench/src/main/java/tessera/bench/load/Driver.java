@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 import tessera.bench.report.Kind;
 import tessera.bench.workload.Layout;
 import tessera.bench.workload.RateSchedule;
@@ -183,7 +183,7 @@ final class Driver {
     if (underWay < MAX_UNDER_WAY) {
       new InFlightEdit(kind, due, parts).send();
     } else {
-      parts.forEach(part -> part.change().onNotApplied().run());
+      parts.forEach(part -> part.change().onNotApplied());
       recorder.onGivenUp("backlog", due);
     }
   }
@@ -193,7 +193,7 @@ final class Driver {
   }
 
   /** One edit in flight. Its first part is on the board that decides it. */
-  private final class InFlightEdit {
+  private final class InFlightEdit implements Consumer<Outcome> {
     private final Kind kind;
     private final long due;
     private final List<OperationMix.Part> parts;
@@ -220,9 +220,16 @@ final class Driver {
       }
       underWay++;
       requireNonNull(edit);
-      (pipelined ? planner.editUnordered(edit) : planner.edit(edit))
-          .thenAccept(this::onOutcome)
-          .exceptionally(this::onBug);
+      (pipelined ? planner.editUnordered(edit) : planner.edit(edit)).thenAccept(this);
+    }
+
+    @Override
+    public void accept(Outcome outcome) {
+      try {
+        onOutcome(outcome);
+      } catch (RuntimeException | Error bug) {
+        parts.get(0).board().orderChecker.wrong("an answer could not be checked: " + bug);
+      }
     }
 
     private void onOutcome(Outcome outcome) {
@@ -238,7 +245,7 @@ final class Driver {
           recorder.onOverloaded(due, System.nanoTime());
         }
         for (OperationMix.Part part : parts) {
-          part.change().onNotApplied().run();
+          part.change().onNotApplied();
           part.board().unsettled--;
         }
       } else {
@@ -251,15 +258,10 @@ final class Driver {
       for (int i = 0; i < parts.size(); i++) {
         Board board = parts.get(i).board();
         long seq = confirmed.seq(board.id());
-        parts.get(i).change().onApplied().accept(seq);
+        parts.get(i).change().onApplied(seq);
         board.orderChecker.onConfirmed(seq, afterSeqs[i], planner.id(), confirmed.n(), due);
         board.unsettled--;
       }
-    }
-
-    private @Nullable Void onBug(Throwable failure) {
-      parts.get(0).board().orderChecker.wrong("an answer could not be checked: " + failure);
-      return null;
     }
   }
 }

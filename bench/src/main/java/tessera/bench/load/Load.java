@@ -221,7 +221,7 @@ public final class Load implements AutoCloseable {
                   || first.seq(id) != OrderChecker.FIRST_SEQ) {
                 throw new IllegalStateException("is " + id + " new? Its first edit was " + outcome);
               }
-              bookings.onApplied().accept(OrderChecker.FIRST_SEQ);
+              bookings.onApplied(OrderChecker.FIRST_SEQ);
             },
             site.driver().loop);
   }

@@ -111,10 +111,10 @@ final class ChecksTest implements OrderChecker.Listener {
 
   @Test
   void aFinalStateInWhichTheEarlierOfTwoAmendmentsWon() {
-    board.model.book(0, 17, 100).onApplied().accept(1);
+    board.model.book(0, 17, 100).onApplied(1);
     Change earlier = board.model.amend(0, 200);
-    board.model.amend(0, 300).onApplied().accept(3);
-    earlier.onApplied().accept(2);
+    board.model.amend(0, 300).onApplied(3);
+    earlier.onApplied(2);
     ledger.onConfirmed(3, 1, "me", 2, 0);
     ledger.onConfirmed(2, 1, "me", 1, 0);
     board.checkFinal(stateWith(operations.stored(17, 0, 300, 3)));

@@ -28,14 +28,14 @@ final class OperationMixTest {
             .map(plan -> new Board(plan, operations, meter))
             .toList();
     var mix = new OperationMix(boards, workload, random);
-    boards.forEach(board -> mix.firstCalls(board).forEach(call -> call.onApplied().accept(1)));
+    boards.forEach(board -> mix.firstCalls(board).forEach(call -> call.onApplied(1)));
 
     var edits = new ArrayList<List<OperationMix.Part>>();
     double nanos = 0;
     for (int i = 0; i < EDITS; i++) {
       nanos += mix.nextGapNanos();
       edits.add(mix.nextEdit(mix.nextBoard()));
-      edits.get(i).forEach(part -> part.change().onApplied().accept(edits.size()));
+      edits.get(i).forEach(part -> part.change().onApplied(edits.size()));
     }
 
     assertThat(EDITS * 1e9 / nanos).isCloseTo(150_000, within(2_000.0));

@@ -146,7 +146,7 @@ final class RecordedEdits {
   }
 
   private byte[] applied(int board, Change change) {
-    change.onApplied().accept(++seqs[board]);
+    change.onApplied(++seqs[board]);
     return ('[' + change.op() + ']').getBytes(UTF_8);
   }
 }
