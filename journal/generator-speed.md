@@ -48,3 +48,9 @@ Both runs ended early, when the sink stalled and applied resends again. A report
 generator's threads were starved of a core: a third of the time, in the second run.
 At 32 µs, 500,000/s would take 16 cores:
 that needs a second load machine, or fewer connections.
+
+**A second pass.** With the launcher's `-XX:PerMethodTrapLimit=0`, the compiler does not inline `Unsafe.allocateInstance`, so every capturing lambda is
+a call into the JVM. An edit made about sixteen. The path of an edit now makes almost none, a session's highest `seq`s are no longer boxed,
+a slot's fields in the model share a cache line, and Netty's leak detection is off. Side by side against the sink, one thread at 15,000 edits/s went from
+34.7 and 38.5 µs an edit to 30.3 and 34.4. **These figures are provisional,** since the machine was overloaded. About 40% of what remains is the kernel's.
+Single runs without the two trap options saved 6 µs before this pass, and 2 µs after it.

@@ -22,7 +22,9 @@ Copying it on its way to the log took 6 ms more, but 76 to 91 ms the first time,
 
 ## What still grows with the boards
 
-- A member of the directory takes its replica's checkpoint in one turn, like that of any large board. It now only copies bytes.
+- A member of the directory takes its replica's checkpoint in one turn, like that of any large board. It now only copies bytes, but **that is no cure**.
+  With 20,000 boards on three real servers and a busy machine, it took 8 to 105 ms of CPU, against 33 to 122 ms before. In the same runs, the mirror's
+  first turn fell from 35 to 97 ms to under 0.5 ms. A cure needs a log that accepts a group's checkpoint in pieces, and an `Application` that can give one.
 - A keeper sends a whole snapshot to a new keeper, and the new keeper parses it, in one turn each.
 - The last turn of a mirror's checkpoint erases the former pieces, with two small frames for every 200 boards.
 
