@@ -9,11 +9,13 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 
 /**
  * Writes metrics in Prometheus's text format. It has a thread of its own, because loading the
@@ -21,6 +23,8 @@ import java.util.function.Consumer;
  */
 public final class PrometheusExporter {
   public static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+
+  private static final Pattern SAMPLE = Pattern.compile("(?m)^([^#\\s]+ )(-?[0-9][0-9.E-]*)$");
 
   /** Its queue is bounded by the connections, each of which has one request open at a time. */
   private static final Executor THREAD =
@@ -42,6 +46,16 @@ public final class PrometheusExporter {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return text.toString(UTF_8);
+    return withPlainNumbers(text.toString(UTF_8));
+  }
+
+  /**
+   * The library writes 3 as {@code 3.0} and ten million as {@code 1.0E7}. Prometheus accepts both,
+   * but a script that reads a count as an integer does not.
+   */
+  private static String withPlainNumbers(String text) {
+    return SAMPLE
+        .matcher(text)
+        .replaceAll(it -> "$1" + new BigDecimal(it.group(2)).stripTrailingZeros().toPlainString());
   }
 }

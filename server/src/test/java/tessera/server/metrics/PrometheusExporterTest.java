@@ -10,12 +10,13 @@ import tessera.base.Metrics;
 
 final class PrometheusExporterTest {
   @Test
-  void namesAreKeptAndBucketsAreCumulative() {
+  void namesAreKeptWholeNumbersArePlainAndBucketsAreCumulative() {
     var metrics = new Metrics();
     metrics.counter("views_total", "Views.").add(3);
+    metrics.counter("sent_bytes_total", "Bytes.").add(12_345_678_901L);
     metrics.gauge("peers", "Peers.", () -> 2);
     DurationHistogram waits = metrics.histogram("wait_seconds", "Waits.");
-    for (long millis : new long[] {1, 2, 9_997}) {
+    for (long millis : new long[] {1, 2, 10_497}) {
       waits.record(MILLISECONDS.toNanos(millis));
     }
     var sample = new MetricsSample(metrics);
@@ -27,15 +28,17 @@ final class PrometheusExporterTest {
     assertThat(text.join().lines())
         .contains(
             "# TYPE tessera_views_total counter",
-            "tessera_views_total 3.0",
+            "tessera_views_total 3",
             "# TYPE tessera_peers gauge",
-            "tessera_peers 2.0",
+            "tessera_peers 2",
+            "tessera_sent_bytes_total 12345678901",
             "# TYPE tessera_wait_seconds histogram",
             "tessera_wait_seconds_bucket{le=\"0.001\"} 1",
             "tessera_wait_seconds_bucket{le=\"0.0025\"} 2",
             "tessera_wait_seconds_bucket{le=\"5.0\"} 2",
             "tessera_wait_seconds_bucket{le=\"+Inf\"} 3",
             "tessera_wait_seconds_count 3",
-            "tessera_wait_seconds_sum 10.0");
+            "tessera_wait_seconds_sum 10.5")
+        .anyMatch(line -> line.matches("tessera_live_bytes [0-9]+"));
   }
 }
