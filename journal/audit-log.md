@@ -21,15 +21,18 @@ merging: one server asks another for its length, and sends the rest. The name of
 a server that returns with an old disk never writes different bytes at the same offset.
 
 The request is recorded before the action, and the outcome after it. Recording only afterwards would lose the trace of
-an action whose server died before it answered. The price is two syncs in sequence before each action, which concurrent actions share.
+an action whose server died before it answered. The price is a round trip and a sync before each action, which concurrent actions share.
 Edits never touch this code.
 
 Copies go to servers of the same cell, which are neighbours already, chosen by rendezvous hashing with other zones first. Every holder
 follows the same rule, so repair does not depend on the author.
 
+**A wrong guess.** At first a server synced its own entry before it sent it, refused actions while it could not, and tried silent servers two at a time, for over a second
+each. With full disks nobody could delete a board, and the last survivor of a cell could take 20 s to act. The entry is now sent from memory, and no action waits for over a second.
+
 **What it does not do.**
 
-- If no other server answers within a second, the action goes ahead on one disk. Refusing would forbid the rescue of a cluster from its last survivor.
+- After a second the action goes ahead with its record on one disk, or on none if all are full. Refusing would forbid the rescue of a cluster from its last survivor.
 - Listing asks every server, because no server holds everything in a large fleet.
 - Journals are never shortened, and are not part of a backup.
 - The random simulation does not run it. `ReplicatedAuditLogTest` runs it on real files and links in simulated time, with loss, crashes and wiped disks.

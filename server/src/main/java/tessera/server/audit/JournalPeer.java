@@ -19,8 +19,7 @@ final class JournalPeer {
   private static final long PATIENCE_NANOS = SECONDS.toNanos(1);
   private static final long UNKNOWN = -1;
 
-  private final long ownJournal;
-  private final JournalStore store;
+  private final LocalJournals journals;
   private final Clock clock;
   private final Links.Channel channel;
   private final Queue<byte[]> outbox = new ArrayDeque<>();
@@ -28,9 +27,8 @@ final class JournalPeer {
   private final Set<Long> toOffer = new LinkedHashSet<>();
   private long offeredNanos = Clock.NEVER;
 
-  JournalPeer(ServerId server, long ownJournal, JournalStore store, Links links, Clock clock) {
-    this.ownJournal = ownJournal;
-    this.store = store;
+  JournalPeer(ServerId server, LocalJournals journals, Links links, Clock clock) {
+    this.journals = journals;
     this.clock = clock;
     this.channel = links.channel(server, Links.Protocol.AUDIT, 0, unused -> outbox.poll());
   }
@@ -55,7 +53,7 @@ final class JournalPeer {
   void onHolds(long journal, long length) {
     held.put(journal, length);
     offeredNanos = Clock.NEVER;
-    if (store.lengthOf(journal) - length > CHUNK_BYTES) {
+    if (journals.lengthOf(journal) - length > CHUNK_BYTES) {
       toOffer.add(journal);
     }
   }
@@ -82,15 +80,15 @@ final class JournalPeer {
   /** This server's own journal goes first, because actions wait for it. */
   void offerNext() {
     while (offeredNanos == Clock.NEVER && !toOffer.isEmpty()) {
-      long journal = toOffer.contains(ownJournal) ? ownJournal : toOffer.iterator().next();
+      long journal = toOffer.contains(journals.own()) ? journals.own() : toOffer.iterator().next();
       toOffer.remove(journal);
       long from = heldOf(journal);
       if (from == UNKNOWN) {
         offeredNanos = clock.nanos();
         send(new JournalMessage.Append(journal, 0, new byte[0]));
-      } else if (from < store.lengthOf(journal)) {
+      } else if (from < journals.lengthOf(journal)) {
         offeredNanos = clock.nanos();
-        store.read(
+        journals.read(
             journal,
             from,
             CHUNK_BYTES,

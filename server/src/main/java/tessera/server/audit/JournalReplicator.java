@@ -30,7 +30,7 @@ final class JournalReplicator implements Links.Receiver {
   /** The other servers, as the directory and the failure detector see them. */
   record Fleet(Supplier<CopyPlacement> placement, Predicate<ServerId> isSuspected) {}
 
-  private final long ownJournal;
+  private final LocalJournals journals;
   private final JournalStore store;
   private final Fleet fleet;
   private final Links links;
@@ -45,17 +45,17 @@ final class JournalReplicator implements Links.Receiver {
   private CopyPlacement placement;
 
   /**
-   * Calls {@code onCopied} with how many bytes of this server's own journal are synced here, and
-   * either are on a second server too or cannot be, because no other server answers.
+   * Calls {@code onCopied} with how many bytes of this server's own journal are synced on two
+   * servers, or on one if no other server answers.
    */
   JournalReplicator(
-      long ownJournal,
+      LocalJournals journals,
       JournalStore store,
       Fleet fleet,
       Links links,
       Clock clock,
       LongConsumer onCopied) {
-    this.ownJournal = ownJournal;
+    this.journals = journals;
     this.store = store;
     this.fleet = fleet;
     this.links = links;
@@ -68,11 +68,11 @@ final class JournalReplicator implements Links.Receiver {
     timer.setAfter(REVIEW_NANOS);
   }
 
-  void onOwnJournalGrown() {
+  void onOwnJournalChanged() {
     if (placement.candidates().size() < COPIES) {
       updatePlacement(); // The cluster may have been founded since the last review.
     }
-    review(ownJournal);
+    review(journals.own());
   }
 
   @Override
@@ -101,8 +101,8 @@ final class JournalReplicator implements Links.Receiver {
           });
     } else if (message instanceof JournalMessage.Holds holds) {
       peer.onHolds(holds.journal(), holds.length());
-      if (holds.journal() == ownJournal) {
-        review(ownJournal);
+      if (holds.journal() == journals.own()) {
+        review(journals.own());
       }
       peer.offerNext();
     }
@@ -137,13 +137,14 @@ final class JournalReplicator implements Links.Receiver {
    * counts, so that a failover does not start a bulk copy.
    */
   private void review(long journal) {
-    long length = store.lengthOf(journal);
+    long length = journals.lengthOf(journal);
     unsettled.remove(journal);
     if (length == 0) {
       return;
     }
     int chosen = 0;
-    long copied = 0;
+    long longestCopy = store.lengthOf(journal);
+    long secondLongestCopy = 0;
     for (ServerId server : placement.rankedFor(journal)) {
       JournalPeer peer = peerOf(server);
       boolean lacks = peer.heldOf(journal) < length;
@@ -154,18 +155,18 @@ final class JournalReplicator implements Links.Receiver {
           peer.offer(journal);
         }
       }
-      copied = Math.max(copied, peer.heldOf(journal));
+      secondLongestCopy = Math.max(secondLongestCopy, Math.min(longestCopy, peer.heldOf(journal)));
+      longestCopy = Math.max(longestCopy, peer.heldOf(journal));
       if (!(lacks && (isSuspected || peer.isSilent())) && ++chosen == COPIES) {
         break;
       }
     }
-    if (journal == ownJournal) {
-      onCopied.accept(chosen == 0 ? length : copied);
+    if (journal == journals.own()) {
+      onCopied.accept(chosen == 0 ? longestCopy : secondLongestCopy);
     }
   }
 
   private JournalPeer peerOf(ServerId server) {
-    return peers.computeIfAbsent(
-        server, unused -> new JournalPeer(server, ownJournal, store, links, clock));
+    return peers.computeIfAbsent(server, unused -> new JournalPeer(server, journals, links, clock));
   }
 }

@@ -60,10 +60,6 @@ final class JournalStore {
     return lengths.getOrDefault(journal, 0L);
   }
 
-  boolean isFailing() {
-    return failing > 0;
-  }
-
   void append(long journal, long offset, byte[] bytes, Runnable synced) {
     run(
         () -> files.append(journal, offset, bytes),
@@ -104,7 +100,7 @@ final class JournalStore {
                   if (!isRetry && failing++ == 0) {
                     LoggerFactory.getLogger("Audit")
                         .error(
-                            "Refusing administrative actions until the audit log works: {}",
+                            "The audit log cannot use this disk, and will keep trying: {}",
                             e.toString());
                   }
                   clock.timer(() -> run(operation, true, done)).setAfter(RETRY_NANOS);

@@ -1,9 +1,9 @@
 package tessera.server.audit;
 
 import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.io.ByteArrayOutputStream;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.HexFormat;
@@ -26,13 +26,16 @@ import tessera.node.Node;
 import tessera.runtime.Clock;
 
 /**
- * Writes this server's journal ahead of the actions that it takes. An action starts only when its
- * entry is synced here and on a second server, or here alone if no other server answers. Its
- * outcome is a second entry with the same id, for which nothing waits.
+ * Writes this server's journal ahead of the actions that it takes. An action starts when its entry
+ * is synced on two servers, or on one if no other server answers, or else after a second: the
+ * actions that repair full disks and lost majorities must not depend on this log. Its outcome is a
+ * second entry with the same id, for which nothing waits.
  */
 public final class ReplicatedAuditLog implements AuditLog {
-  /** Beyond this many actions that wait for their entries to be durable, new ones are refused. */
-  private static final int MAX_WAITING = 16_384;
+  private static final long MAX_WAIT_NANOS = SECONDS.toNanos(1);
+
+  /** With this much in memory that the disk has not taken, new actions are refused. */
+  private static final int MAX_UNSYNCED_BYTES = 16 << 20;
 
   /** A client's retries of one request share an entry for this long, until one has an outcome. */
   private static final long RETRY_WINDOW_NANOS = MINUTES.toNanos(1);
@@ -42,19 +45,19 @@ public final class ReplicatedAuditLog implements AuditLog {
   /** An entry for a request. It ends at this offset in the journal. */
   private record Requested(String id, long endOffset, long atNanos) {}
 
-  private record Waiter(long endOffset, Runnable proceed) {}
+  private record Waiter(long endOffset, long deadlineNanos, Runnable proceed) {}
 
   private final Member self;
   private final JournalStore store;
   private final Clock clock;
+  private final LocalJournals journals;
   private final JournalReplicator replicator;
+  private final Clock.Timer deadline;
+  private final Clock.Timer copyTimer;
   private final Map<AdminAction, Requested> withoutOutcome = new LinkedHashMap<>();
   private final Queue<Waiter> waiters =
       new PriorityQueue<>(Comparator.comparingLong(Waiter::endOffset));
-  private final ByteArrayOutputStream unwritten = new ByteArrayOutputStream();
-  private boolean isWriting;
   private long requests;
-  private long endOffset;
   private long durableOffset;
 
   ReplicatedAuditLog(
@@ -62,8 +65,11 @@ public final class ReplicatedAuditLog implements AuditLog {
     this.self = self;
     this.store = store;
     this.clock = clock;
-    this.replicator =
-        new JournalReplicator(self.incarnation(), store, fleet, links, clock, this::onDurable);
+    this.deadline = clock.timer(this::startWaiters);
+    // The timer lets the entries of one turn share a message.
+    this.copyTimer = clock.timer(this::copyOwnJournal);
+    this.journals = new LocalJournals(self.incarnation(), store, () -> copyTimer.setWithin(0));
+    this.replicator = new JournalReplicator(journals, store, fleet, links, clock, this::onDurable);
   }
 
   /** Opens the audit log in a node's data folder. It must be called on the protocol thread. */
@@ -87,7 +93,7 @@ public final class ReplicatedAuditLog implements AuditLog {
 
   @Override
   public void record(AdminAction action, Consumer<Reply> reply, Consumer<Consumer<Reply>> proceed) {
-    if (store.isFailing() || waiters.size() >= MAX_WAITING) {
+    if (journals.unsyncedBytes() >= MAX_UNSYNCED_BYTES) {
       String why = self.server() + " cannot write the action to its audit log; try another server";
       reply.accept(
           new Reply(
@@ -100,11 +106,9 @@ public final class ReplicatedAuditLog implements AuditLog {
           onAnswer(action, entry, given.answer());
           reply.accept(given);
         };
-    if (entry.endOffset() <= durableOffset) {
-      proceed.accept(recording);
-    } else {
-      waiters.add(new Waiter(entry.endOffset(), () -> proceed.accept(recording)));
-    }
+    long deadlineNanos = entry.atNanos() + MAX_WAIT_NANOS;
+    waiters.add(new Waiter(entry.endOffset(), deadlineNanos, () -> proceed.accept(recording)));
+    startWaiters();
   }
 
   @Override
@@ -123,7 +127,7 @@ public final class ReplicatedAuditLog implements AuditLog {
         unused -> {
           String id = HexFormat.of().toHexDigits(self.incarnation()) + "-" + ++requests;
           append(id, action, AuditEntry.REQUESTED);
-          return new Requested(id, endOffset, clock.nanos());
+          return new Requested(id, journals.lengthOf(journals.own()), clock.nanos());
         });
   }
 
@@ -154,34 +158,26 @@ public final class ReplicatedAuditLog implements AuditLog {
                 action.details(),
                 status)
             .toJson();
-    byte[] line = JournalLines.lineOf(json);
-    unwritten.writeBytes(line);
-    endOffset += line.length;
-    writeBatch();
+    journals.appendToOwn(JournalLines.lineOf(json));
   }
 
-  /** The entries that arrive during one sync share the next. */
-  private void writeBatch() {
-    if (isWriting || unwritten.size() == 0) {
-      return;
-    }
-    isWriting = true;
-    byte[] batch = unwritten.toByteArray();
-    unwritten.reset();
-    store.append(
-        self.incarnation(),
-        endOffset - batch.length,
-        batch,
-        () -> {
-          isWriting = false;
-          replicator.onOwnJournalGrown();
-          writeBatch();
-        });
+  private void copyOwnJournal() {
+    replicator.onOwnJournalChanged();
   }
 
   private void onDurable(long offset) {
     durableOffset = Math.max(durableOffset, offset);
-    while (!waiters.isEmpty() && waiters.element().endOffset() <= durableOffset) {
+    startWaiters();
+  }
+
+  /** The order of the waiters' entries is also the order of their deadlines. */
+  private void startWaiters() {
+    while (!waiters.isEmpty()) {
+      Waiter first = waiters.element();
+      if (first.endOffset() > durableOffset && first.deadlineNanos() > clock.nanos()) {
+        deadline.setWithin(first.deadlineNanos() - clock.nanos());
+        return;
+      }
       waiters.remove().proceed().run();
     }
   }

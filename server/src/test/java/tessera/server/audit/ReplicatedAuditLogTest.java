@@ -136,20 +136,64 @@ final class ReplicatedAuditLogTest {
   }
 
   @Test
-  void actionsAreRefusedWhileTheyCannotBeRecorded() throws IOException {
+  void aServerThatCannotWriteActsOnceTwoOthersHaveItsEntry() throws IOException {
     Files.delete(a.folder);
-    a.delete("north", DONE);
-    network.runMillis(5_000);
-    a.delete("south", DONE);
-    assertThat(a.started).isEmpty();
-    assertThat(a.answers).singleElement().isInstanceOf(Answer.Refused.class);
+    for (String board : List.of("north", "south")) {
+      a.delete(board, DONE);
+      network.runUntil(() -> a.started.contains(board), 400);
+      assertThat(b.requestedTargets()).contains(board);
+      assertThat(c.requestedTargets()).contains(board);
+      network.runMillis(5_000);
+    }
 
     Files.createDirectory(a.folder);
     network.runMillis(2_000);
-    a.delete("west", DONE);
-    network.runMillis(1_000);
 
-    assertThat(b.requestedTargets()).containsExactly("north", "west");
+    assertThat(a.entries()).hasSize(4).isEqualTo(b.entries());
+  }
+
+  @Test
+  void aBoardCanBeDeletedWhenNoServerCanWrite() throws IOException {
+    for (Server server : cluster.servers.values()) {
+      Files.delete(server.folder);
+    }
+    for (String board : List.of("north", "south")) {
+      a.delete(board, DONE);
+      network.runUntil(() -> a.started.contains(board), 1_100);
+    }
+
+    for (Server server : cluster.servers.values()) {
+      Files.createDirectory(server.folder);
+    }
+    network.runMillis(5_000);
+
+    assertThat(cluster.holdersOf("south")).containsExactly("a", "b", "c");
+  }
+
+  @Test
+  void aSoleSurvivorOfManyDoesNotWaitForEachInTurn() {
+    for (int i = 0; i < 20; i++) {
+      cluster.startEmpty("d-" + i);
+    }
+    network.runMillis(600);
+    network.blocked = datagram -> true;
+
+    a.delete("north", DONE);
+
+    network.runUntil(() -> !a.started.isEmpty(), 1_100);
+  }
+
+  @Test
+  void actionsAreRefusedOnlyWhenUnwrittenEntriesFillTheirMemory() throws IOException {
+    Files.delete(a.folder);
+    String longName = "x".repeat(16 << 10);
+    int taken = 0;
+    while (a.answers.isEmpty() && taken < 10_000) {
+      a.delete(longName + taken++, DONE);
+    }
+
+    assertThat(a.answers).singleElement().isInstanceOf(Answer.Refused.class);
+    assertThat(taken).isBetween(500, 1_024);
   }
 
   /** Each server loses its disk or crashes in the middle of a stream of actions. */
