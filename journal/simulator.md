@@ -142,3 +142,11 @@ Two later false alarms were first mended too widely:
   The excuse held on a sound disk too. Now it needs a bad disk since that erasure (`InstalledRostersTest`).
 - **A tag that the log had split** within a snapshot (7050) was not found. Looking for its rest anywhere in the next write
   let one stray digit pass ten edits for synced. Now only a frame that continues is joined, to the next (`SyncedTagsTest`).
+
+## A read that was rightly refused
+
+Seed 7029728 failed `LivenessCheck`, and the check was wrong. It demanded a default read of any board that had no hold once the
+workload had stopped. But a move that was already under way made its hold 0.2 ms after the first probe, and its decider then had one paused
+server and one full disk out of three. The voter was in doubt, as the contract requires. The check now excuses a read only if it is refused as
+`in_doubt`, and the permanent faults have left the decider without a majority or cut it off from the voter (`LivenessCheckTest`).
+It looks for that excuse only at its deadline, so no run that passed before has changed.

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
 import tessera.api.Answer;
+import tessera.api.Request;
 import tessera.base.ServerId;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedClient;
@@ -41,10 +42,15 @@ final class LivenessCheck {
   private final PermanentFaults permanentFaults;
 
   LivenessCheck(SimulatedFleet fleet, Swarm swarm, RandomChoices random) {
+    this(fleet, swarm, random, new PermanentFaults(fleet, random));
+  }
+
+  LivenessCheck(
+      SimulatedFleet fleet, Swarm swarm, RandomChoices random, PermanentFaults permanentFaults) {
     this.fleet = fleet;
     this.random = random;
     this.workload = new Workload(fleet, swarm);
-    this.permanentFaults = new PermanentFaults(fleet, random);
+    this.permanentFaults = permanentFaults;
   }
 
   /** Runs the check. Afterwards all faults are repaired and the fleet has settled. */
@@ -93,6 +99,9 @@ final class LivenessCheck {
           request.apply(fleet.planner("prober").settling().withAttempts(1).via(random.pick(hubs)));
       fleet.runUntil(attempt::isAnswered);
       fleet.runFor(POLL);
+      if (fleet.world().nanos() >= limitNanos && isRightlyInDoubt(board, attempt)) {
+        return;
+      }
       require(
           fleet.world().nanos() < limitNanos,
           PROMISE,
@@ -103,5 +112,21 @@ final class LivenessCheck {
           attempt,
           board.describeReplicas());
     } while (!attempt.isFinal() || attempt.outcome() instanceof Answer.Invalid);
+  }
+
+  /**
+   * Returns whether a read was refused for a move whose decider the faults have put out of reach. A
+   * move that was sent before the workload stopped can make its hold after the probe has begun.
+   */
+  private boolean isRightlyInDoubt(SimulatedBoard board, Submission attempt) {
+    return attempt.request() instanceof Request.Read
+        && attempt.lastAnswer() instanceof Answer.Refused refused
+        && refused.reason() == Answer.Refused.Reason.IN_DOUBT
+        && fleet.boards().stream()
+            .filter(other -> !permanentFaults.connects(board.roster(), other.roster()))
+            .anyMatch(
+                other ->
+                    board.replicas().stream()
+                        .anyMatch(replica -> replica.doubts().contains(other.name())));
   }
 }

@@ -69,15 +69,23 @@ final class PermanentFaults {
     return fit.stream()
         .filter(
             hub -> {
-              List<ServerId> reached =
-                  fit.stream()
-                      .filter(other -> other.equals(hub) || !badWires.contains(Set.of(hub, other)))
-                      .toList();
+              List<ServerId> reached = fit.stream().filter(other -> reaches(hub, other)).toList();
               return reached.size() > majority
                   || (reached.size() == majority
                       && reached.stream().noneMatch(restarted::contains));
             })
         .toList();
+  }
+
+  /** Returns whether a server that could lead one roster reaches one that could lead the other. */
+  boolean connects(List<ServerId> roster, List<ServerId> otherRoster) {
+    List<ServerId> others = hubsOf(otherRoster);
+    return hubsOf(roster).stream()
+        .anyMatch(hub -> others.stream().anyMatch(other -> reaches(hub, other)));
+  }
+
+  private boolean reaches(ServerId server, ServerId other) {
+    return server.equals(other) || !badWires.contains(Set.of(server, other));
   }
 
   /** A disk is full only once its log needs a new segment, so this writes until it does. */
@@ -94,7 +102,7 @@ final class PermanentFaults {
     }
   }
 
-  private void disable(ServerId victim, Runnable fault) {
+  void disable(ServerId victim, Runnable fault) {
     unfit.add(victim);
     fault.run();
   }

@@ -94,6 +94,11 @@ public final class ObservedReplica implements Application {
     return board.isInDoubt();
   }
 
+  /** Returns the names of the deciders that it is waiting for, if it is in doubt. */
+  public List<String> doubts() {
+    return board.doubts();
+  }
+
   /** Returns the views that it has delivered in this process, including during recovery. */
   public List<View> deliveredViews() {
     return List.copyOf(views);
