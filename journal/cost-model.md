@@ -54,10 +54,10 @@ heartbeats and consensus, so the cured code failed too, although it passes with 
 In a calm fleet, a seed receives 37 datagrams a second with 800 servers, and also with 3,200. Those runs were light, because the full load is too slow to simulate at that size
 (`--boards-each 1 --load 0.02 --no-watchers --seconds 3`).
 
-A cold start is not level. With 800 servers starting together on seed 1, all were ready 5 s after the founding, and a seed received at most 930 datagrams a second.
+A cold start was not level until [a later change](cold-start.md). With 800 servers starting together on seed 1, all were ready 5 s after the founding, and a seed received at most 930 datagrams a second.
 [Seed 2 was worse](directory-load.md).
 With 3,200, none was ready 25 s after the founding was requested, and a seed received 15,000 to 20,000 a second. In a smaller fleet with slower seeds, about half of that traffic
-was hellos and the rest mostly link probes, because every server opens a session with every seed (`SeedProber`) before any admission applies.
+was hellos and the rest mostly link probes, because every server opened a session with every seed before any admission applied.
 
 ## What a review found
 

@@ -65,10 +65,7 @@ When two members have done so, all three refuse the read's fence. This was [fixe
 
 ## What still grows with the fleet
 
-**A cold start of the whole fleet is not yet bounded.** Every server greets every seed, and a link whose question is unanswered sends probes every 200 ms, and hellos too.
-With simulation seed 2, 800 servers filled the seeds for ten seconds (4,000 in), and 767 were ready 5 s after `init`. With `--seed-cost 2` as well, the cluster was not founded
-20 s after `init` (5,000 in). Letting the hellos to seeds double up to 4 s, and waiting 4 s before asking another seed, lowered that to 3,100 and did not cure it, so neither was kept.
-The next thing to try is to back off the probes of a link that carries only such a question. Until then, start a fleet of more than 800 servers in stages.
+This change did not bound a cold start of the whole fleet. [A later one](cold-start.md) did, and its figures replace those for `join` above.
 
 A founding that is pinned to dead servers keeps its place in the keeper's share until its request times out.
 The members of the directory also hold boards, like any other server.

@@ -29,6 +29,14 @@ class CollapseTest {
   }
 
   @Test
+  void slowSeedsAreNotSwampedWhilePathsAreSlowToOpen() {
+    List<Sample> samples =
+        run("--scene join --servers 200 --seed-cost 6 --first-packet-millis 3000 --seconds 30");
+
+    assertThat(last(samples).machines().ready()).isEqualTo(200);
+  }
+
+  @Test
   void boardsThatAreAllRequestedAtOnceAreSoonCreated() {
     List<Sample> samples = run("--scene boards --servers 30 --seed-cost 3 --seconds 20");
 
