@@ -262,7 +262,12 @@ final class RequestForwarder {
     }
 
     private void onRefused(ServerId from, Answer.Refused refused) {
-      failure = failure == null ? refused : failure;
+      // A member that a full disk has left behind reports no majority. Another names the cause.
+      if (failure == null
+          || (refused.reason() == Answer.Refused.Reason.OVERLOADED
+              && monitoredServers.hasFullDisk(from))) {
+        failure = refused;
+      }
       // A local refusal may be about this server alone, such as a shortage of memory.
       if (!isRetriedByClient() || from.equals(self) || isExcused(from)) {
         run();

@@ -125,6 +125,35 @@ class ProgressTest {
   }
 
   @Test
+  void whenAllDisksAreFullEveryMemberSaysSoThoughAnEditIsHalfLogged() {
+    SimulatedBoard board = fleet.createBoard("north", D, E, F);
+    SimulatedBoard fillerOfD = fleet.createBoard("filler-d", A, B, D);
+    SimulatedBoard fillerOfE = fleet.createBoard("filler-e", A, B, E);
+    SimulatedBoard fillerOfF = fleet.createBoard("filler-f", A, B, F);
+    fill(fillerOfE, E);
+
+    // F hears of an edit that it cannot log, so its own replica refuses for lack of a majority.
+    fleet.network().hold(F, D);
+    fill(fillerOfF, F);
+    fleet.planner("ines").via(D).withAttempts(1).submit(board);
+    fleet.runFor(Duration.ofMillis(10));
+    fleet.network().heal();
+    fill(fillerOfD, D);
+    fleet.runFor(Duration.ofSeconds(3));
+
+    for (ServerId member : List.of(D, E, F)) {
+      Submission edit = fleet.planner("ada").via(member).withAttempts(1).submit(board);
+      Submission read = fleet.planner("omar").via(member).read(board);
+      fleet.runUntil(() -> edit.isAnswered() && read.isFinal());
+      assertThat(edit.lastAnswer()).as("via %s", member).asString().contains("disks are full");
+      assertThat(read.seq()).isZero();
+    }
+
+    fleet.heal();
+    fleet.runUntil(() -> board.seq() == 1);
+  }
+
+  @Test
   void aMemberThatReachesOnlyItsSequencerDoesNotSitOnReads() {
     SimulatedBoard board = fleet.createBoard("north", A, B, C, D, E);
     List.of(C, D, E).forEach(other -> fleet.network().cut(B, other));
