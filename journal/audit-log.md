@@ -25,7 +25,8 @@ an action whose server died before it answered. The price is a round trip and a 
 Edits never touch this code.
 
 Copies go to servers of the same cell, which are neighbours already, chosen by rendezvous hashing with other zones first. Every holder
-follows the same rule, so repair does not depend on the author.
+follows the same rule, so repair does not depend on the author. A server that has no boards yet may know nobody in its cell. It then sends its own journal
+to the servers that are numbered next, and passes on no other. At first it took any server that it knew, which loaded the keepers and carried copies from cell to cell.
 
 **A wrong guess.** At first a server synced its own entry before it sent it, refused actions while it could not, and tried silent servers two at a time, for over a second
 each. With full disks nobody could delete a board, and the last survivor of a cell could take 20 s to act. The entry is now sent from memory, and no action waits for over a second.

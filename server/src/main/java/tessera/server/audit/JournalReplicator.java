@@ -139,7 +139,7 @@ final class JournalReplicator implements Links.Receiver {
   private void review(long journal) {
     long length = journals.lengthOf(journal);
     unsettled.remove(journal);
-    if (length == 0) {
+    if (length == 0 || (journal != journals.own() && !placement.passesOnCopies())) {
       return;
     }
     int chosen = 0;

@@ -82,7 +82,7 @@ public final class ReplicatedAuditLog implements AuditLog {
         new JournalStore(new JournalFiles(folder), fileThread, protocolThread, stack.clock());
     var fleet =
         new JournalReplicator.Fleet(
-            () -> CopyPlacement.in(node.directory(), name),
+            () -> CopyPlacement.among(node.directory().positions(), name),
             server -> isDown(stack.liveness().verdict(server)));
     return new ReplicatedAuditLog(node.self(), store, fleet, stack.links(), stack.clock());
   }

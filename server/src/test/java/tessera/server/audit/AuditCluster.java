@@ -115,6 +115,7 @@ final class AuditCluster {
             .map(
                 other ->
                     new ServerEntry(other.member, other.address, other.id.name().substring(0, 1)))
-            .toList());
+            .toList(),
+        true);
   }
 }
