@@ -235,6 +235,49 @@ describe("resending", () => {
     },
   );
 
+  test("an edit that was shown as rejected is not applied by a later tab", async () => {
+    const disk = new ModelDisk(world);
+    const store = disk.open();
+    // The tab is closed before it has removed the edit from the store.
+    const write: typeof store.write = (put, remove) =>
+      remove.length > 0 ? new Promise(() => {}) : store.write(put, remove);
+    const before = await world.connect("ines", { store: { ...store, write } });
+    await outcomeOf(north.edit(book(AURORA)));
+    const edit = before.edit(north.part(book(BOREAS)));
+    await world.run(100);
+    const shownBefore = edit.state.status;
+    before.close();
+    await outcomeOf(north.edit(cancel(shown(north))));
+    ines.close();
+    await world.run(3_600_000);
+
+    const after = await world.connect("ines", { store: disk.open() });
+    const [outcome] = await Promise.all(after.unanswered.current().map(outcomeOf));
+
+    expect([shownBefore, outcome?.status]).toEqual(["pending", "confirmed"]);
+  });
+
+  test("does not take another user's edit of the same name for its own", async () => {
+    const disk = new ModelDisk(world);
+    const omar = await world.connect("omar", { store: disk.open() });
+    await outcomeOf(north.edit(book(AURORA)));
+    await world.run(1_000);
+    const { client = "", n = 0 } = north.current().recent[0] ?? {};
+    omar.close();
+    disk.edits.set(1, {
+      id: 1,
+      parts: [{ board: "north", ops: [{ op: "equip", addBerths: ["B9"] }] }],
+      name: { client, n, at: cluster.time(), after: [0] },
+    });
+    ines.close();
+    await world.run(3_600_000);
+
+    const after = await world.connect("omar", { store: disk.open() });
+    const outcomes = after.unanswered.current().map(outcomeOf);
+
+    expect(await Promise.all(outcomes)).toEqual([{ status: "confirmed", seqs: { north: 2 } }]);
+  });
+
   test("states the name in the current token, cut to fit", async () => {
     let name = "Omar";
     const omar = await world.connect("u7", { token: () => world.token("u7", 8_000, name) });

@@ -179,14 +179,14 @@ export class Outbox implements Names {
     if (!edit.isPending()) return;
     if (outcome.status === "confirmed") this.#remember(edit, outcome.seqs);
     const dependents = [...edit.dependents].map((dependent) => dependent.toStored());
+    const explained = this.#owner.explain(outcome);
     const forgotten = this.#store.write(dependents, [edit.id]).then(
-      () => outcome,
+      () => explained,
       (error): Outcome => ({ status: "unknown", reason: "store", message: String(error) }),
     );
-    // Resending a decided edit returns the same outcome. But an edit that the client gave up on
-    // might still be applied, as long as it remains in the store.
-    const isVerdict = outcome.status === "confirmed" || outcome.status === "rejected";
-    this.#end(edit, isVerdict ? this.#owner.explain(outcome) : await forgotten);
+    // An edit that remains in the store might still be applied, even if it was rejected: once the
+    // board has forgotten that, the next client sends it under a new name.
+    this.#end(edit, outcome.status === "confirmed" ? explained : await forgotten);
   }
 
   #remember(edit: LocalEdit, seqs: Readonly<Record<string, number>>): void {

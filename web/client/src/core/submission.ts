@@ -10,6 +10,8 @@ const ATTEMPT_MILLIS = 2_000;
 const MAX_AHEAD_MILLIS = 60_000;
 
 export interface Names {
+  /** Whose names they are. Another subject may use the same ones. */
+  readonly subject: string;
   /** Gives the edit a new, unique name and stores it. Rejects if the store fails. */
   rename(edit: LocalEdit, at: number): Promise<Name>;
   /** Returns the `settled` value to send with a request under this name. */
@@ -94,7 +96,7 @@ export async function submit(
       name = undefined;
       await retries.pause();
     } else if (answer.reason === "expired") {
-      const outcome = await searchHistory(fleet, edit, name, answer);
+      const outcome = await searchHistory(fleet, names.subject, edit, name, answer);
       if (outcome?.status === "failed" && name === inherited) {
         // The edit expired while no client was running. Its old name can never be applied.
         name = undefined;
@@ -123,6 +125,7 @@ export async function submit(
  */
 async function searchHistory(
   fleet: Fleet,
+  subject: string,
   edit: LocalEdit,
   name: Name,
   why: Denial,
@@ -142,7 +145,9 @@ async function searchHistory(
         fleet.moveOn(board, fleet.linkFor(board));
         return undefined;
       }
-      found = page.events.find(({ client, n }) => client === name.client && n === name.n);
+      found = page.events.find(
+        (event) => event.subject === subject && event.client === name.client && event.n === name.n,
+      );
       after = last.seq;
     }
     if (found === undefined) {
