@@ -14,7 +14,7 @@ went home hours ago, and nobody may appear under a name that is not theirs. Noth
 | Add a field to every edit. | It changes the log's format, the wire and the backups, for all users. |
 | Put the name in `client`, and check it at the gateway. | **Chosen.** The id is already in every edit, hold and presence event, and in the history. |
 
-**The costs.** A name is cut to 34 characters, and makes each of that user's log entries up to 40 characters longer. Other clients pay one search of a short string for each edit.
+**The costs.** A name is cut to 34 characters, and with its padding it makes each of that user's log entries up to 74 characters longer. Other clients pay nothing.
 An edit keeps the name that its author had then. If a user is renamed while an edit is unanswered, its resend is refused, and it ends as `unknown` unless a watch shows it. The Java client sends no name.
 
 **Renewing tokens.** All tabs share one refresh token, and use it under a Web Lock. With a token for each tab, a duplicated tab would hold a copy,
@@ -22,3 +22,6 @@ and a provider that rotates them would end both sign-ins at the first reuse.
 
 **A wrong guess.** The client seemed to renew tokens already. It scheduled a renewal from the answer to a `hello`, so the fleet page, which opens no board and so
 no socket, let its token expire. The test against a real provider found that. The client now presents each new token to a server.
+
+**Another wrong guess.** The name first followed a marker, `;name=`, within the 64 characters. But the contract allows any 64 characters, so that refused lawful
+edits. The name now follows those characters, where the contract allows nothing.

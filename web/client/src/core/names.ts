@@ -3,16 +3,16 @@
  * The servers check that it does, and pass the id on with every edit and every presence event.
  */
 
-const MARK = ";name=";
-/** With the mark and 24 random characters, this makes the 64 that a client's id may have. */
+/** Anyone may put anything in this many characters. Only what follows them is checked. */
+const FREE_CHARS = 64;
 const MAX_NAME_CHARS = 34;
 
 export function clientId(random: string, name: string | undefined): string {
-  return name ? random + MARK + [...name].slice(0, MAX_NAME_CHARS).join("") : random;
+  if (!name) return random;
+  return random.padEnd(FREE_CHARS, ".") + [...name].slice(0, MAX_NAME_CHARS).join("");
 }
 
 /** Returns the name of the user who made an edit, or their subject if their token had no name. */
 export function authorOf({ client, subject }: { client: string; subject: string }): string {
-  const mark = client.indexOf(MARK);
-  return mark < 0 ? subject : client.slice(mark + MARK.length);
+  return [...client].slice(FREE_CHARS).join("") || subject;
 }

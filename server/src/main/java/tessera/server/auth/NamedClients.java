@@ -1,27 +1,30 @@
 package tessera.server.auth;
 
 /**
- * The rule for a {@code client} that ends with its user's name, as in {@code 9f2c;name=Ines}. Edits
- * and presence carry their client to every watcher and into the history, so a page can show the
- * name in place of an identity provider's opaque subject. journal/names.md has the reasons.
+ * The rule for the length of a {@code client}. Its first 64 characters are free, and only its
+ * user's name may follow them. Edits and presence carry their client to every watcher and into the
+ * history, so a page can show the name in place of an identity provider's opaque subject.
+ * journal/names.md has the reasons.
  */
 public final class NamedClients {
-  private static final String MARK = ";name=";
+  private static final int FREE_CHARS = 64;
 
-  /** A longer name is cut, so that the client has room for 24 random characters. */
+  /** A longer name is cut, because every edit stores it. */
   private static final int MAX_NAME_CHARS = 34;
 
   private NamedClients() {}
 
   /** Returns whether the client states either no name, or the one in its token. */
   public static boolean isTruthful(String client, Rights rights) {
-    int mark = client.indexOf(MARK);
-    if (mark < 0) {
-      return true;
-    }
+    int nameAt = endOfFirst(FREE_CHARS, client);
     String name = rights.name();
-    int chars = Math.min(MAX_NAME_CHARS, name.codePointCount(0, name.length()));
-    String expected = name.substring(0, name.offsetByCodePoints(0, chars));
-    return chars > 0 && client.substring(mark + MARK.length()).equals(expected);
+    return nameAt == client.length()
+        || client.substring(nameAt).equals(name.substring(0, endOfFirst(MAX_NAME_CHARS, name)));
+  }
+
+  private static int endOfFirst(int chars, String text) {
+    return text.length() <= chars
+        ? text.length()
+        : text.offsetByCodePoints(0, Math.min(chars, text.codePointCount(0, text.length())));
   }
 }

@@ -82,10 +82,13 @@ final class IdentityProviderTest {
     Rights ships = rightsOf(sign(key, claims().claim("name", "🚢".repeat(40))));
     Rights nameless = rightsOf(sign(key, claims()));
 
-    assertThat(NamedClients.isTruthful("9f2c;name=Ines de Vries", ines)).isTrue();
-    assertThat(NamedClients.isTruthful("9f2c;name=" + "🚢".repeat(34), ships)).isTrue();
-    assertThat(NamedClients.isTruthful("9f2c", nameless)).isTrue();
-    assertThat(List.of(";name=Omar", ";name=Ines", ";name=Omar;name=Ines de Vries", ";name="))
+    String free = "9f2c".repeat(16);
+
+    assertThat(NamedClients.isTruthful(free + "Ines de Vries", ines)).isTrue();
+    assertThat(NamedClients.isTruthful(free + "🚢".repeat(34), ships)).isTrue();
+    assertThat(NamedClients.isTruthful(free + "🚢".repeat(40), ships)).isFalse();
+    assertThat(NamedClients.isTruthful(free, nameless)).isTrue();
+    assertThat(List.of(free + "Omar", free + "Ines", free + "Omar Ines de Vries"))
         .noneMatch(client -> NamedClients.isTruthful(client, ines))
         .noneMatch(client -> NamedClients.isTruthful(client, nameless));
   }

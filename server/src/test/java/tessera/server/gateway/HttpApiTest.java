@@ -55,6 +55,17 @@ final class HttpApiTest {
     assertThat(server.lastTimeoutMillis).isLessThanOrEqualTo(4_750);
   }
 
+  @Test
+  void anyClientOfUpTo64CharactersIsTakenAndNoLongerOne() throws Exception {
+    String tooLong = EDIT.replace("'c'", "'" + "c".repeat(65) + "'");
+    assertInvalid(planner.edit(tooLong), 400, "malformed", "64 characters");
+
+    for (String client : List.of("c;name=Omar", ";name=", "🚢".repeat(64))) {
+      assertThat(planner.edit(EDIT.replace("'c'", "'" + client + "'")).json())
+          .isEqualTo(json("{'status':'confirmed','seqs':{'north':1}}"));
+    }
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

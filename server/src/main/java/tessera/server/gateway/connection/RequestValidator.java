@@ -35,7 +35,6 @@ public record RequestValidator(Rights rights) {
   static final long USUAL_MILLIS = timeoutMillis(new ClientRequest());
 
   private static final int MAX_BOARDS = 8;
-  private static final int MAX_CLIENT_CHARS = 64;
   private static final int MAX_AFFINITY_CHARS = 256;
   private static final long MAX_AHEAD_MILLIS = 60_000;
   private static final int MIN_REPLICAS = 3;
@@ -75,10 +74,9 @@ public record RequestValidator(Rights rights) {
 
   public Request.Edit edit(ClientRequest message, long nowMillis, StallDetector.Stamper stamper) {
     String client = message.client;
-    if (client == null || client.isEmpty() || !isText(client, MAX_CLIENT_CHARS)) {
+    if (client == null || !isClient(client)) {
       throw malformed("an edit needs \"client\", a random string of 1 to 64 characters");
     }
-    requireOwnName(client);
     require(message.n >= 1, "an edit needs \"n\", which counts the client's edits from 1");
     if (message.at > nowMillis + MAX_AHEAD_MILLIS) {
       throw malformed(
@@ -141,10 +139,9 @@ public record RequestValidator(Rights rights) {
   public Presence presence(ClientRequest message) {
     String board = readable(message.board);
     String client = message.client;
-    if (client == null || client.isEmpty() || !isText(client, MAX_CLIENT_CHARS)) {
+    if (client == null || !isClient(client)) {
       throw malformed("presence needs \"client\", a random string of 1 to 64 characters");
     }
-    requireOwnName(client);
     if (message.dataJson != null && message.dataJson.length > Presence.MAX_DATA_BYTES) {
       throw new RequestDeniedException(
           Answer.Invalid.Reason.TOO_LARGE, "presence takes up to 1 KiB of \"data\"");
@@ -247,11 +244,10 @@ public record RequestValidator(Rights rights) {
     }
   }
 
-  private void requireOwnName(String client) {
-    if (!NamedClients.isTruthful(client, rights)) {
-      throw new RequestDeniedException(
-          Answer.Invalid.Reason.FORBIDDEN, "the name in \"client\" is not the token's `name`");
-    }
+  private boolean isClient(String client) {
+    return !client.isEmpty()
+        && isText(client, client.length())
+        && NamedClients.isTruthful(client, rights);
   }
 
   private RequestDeniedException forbidden(String action, String flag) {
