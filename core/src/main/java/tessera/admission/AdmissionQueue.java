@@ -60,7 +60,9 @@ public final class AdmissionQueue {
   /** The subjects that have a flow which is not known to be blocked, in the order of service. */
   private final Set<Subject> ready = new LinkedHashSet<>();
 
-  private int openWeight;
+  /** The weight of the open edits that were within their share when they started. */
+  private int sharedWeight;
+
   private long arrivals;
   private long turnNanos = -1;
   private int leftInTurn;
@@ -115,15 +117,21 @@ public final class AdmissionQueue {
     return leftInTurn;
   }
 
+  /** An idle board always has room, since it has no open edit whose end would unblock its flows. */
+  private boolean hasRoom(Board board, Subject subject) {
+    return board.openWeight == 0 || isWithinShare(board, subject);
+  }
+
   /**
    * Shares the window as a switch shares its buffer by dynamic thresholds (Choudhury and Hahne,
    * 1998): a board and a subject may together hold only as much as is still free. Stalled boards
-   * and greedy subjects therefore always leave some room for the others. An idle board always has
-   * room, since only its own answers unblock its flows.
+   * and greedy subjects therefore always leave some room for the others. What idle boards have
+   * started beyond a subject's share counts only against that subject, or enough of them would fill
+   * the window.
    */
-  private boolean hasRoom(Board board, Subject subject) {
-    return board.openWeight == 0
-        || board.openWeight + subject.openWeight < settings.window() - openWeight;
+  private boolean isWithinShare(Board board, Subject subject) {
+    int free = settings.window() - sharedWeight - subject.excessWeight;
+    return board.openWeight + subject.openWeight < free;
   }
 
   /** A subject may hold as much of the queue as is still free, so it cannot fill the queue. */
@@ -142,7 +150,8 @@ public final class AdmissionQueue {
     waiting.increment();
     subject.waiting++;
     board.waiting++;
-    if (flow.edits.size() == 1) {
+    // Other boards' edits may have freed the window since the flow was blocked.
+    if (flow.edits.size() == 1 || (hasRoom(board, subject) && board.blocked.remove(flow))) {
       makeReady(flow);
     }
   }
@@ -210,17 +219,18 @@ public final class AdmissionQueue {
       long deadlineNanos,
       Consumer<Reply> reply) {
     int weight = Math.min(weigh(edit), MAX_WINDOW_WEIGHT);
+    boolean isExcess = !isWithinShare(board, subject);
     leftInTurn--;
     open.increment();
     started.increment();
     subject.detector.onAdmitted(waitedNanos);
-    addOpenWeight(board, subject, weight);
+    addOpenWeight(board, subject, weight, isExcess);
     handler.start(
         edit,
         deadlineNanos,
         given -> {
           open.add(-1);
-          addOpenWeight(board, subject, -weight);
+          addOpenWeight(board, subject, -weight, isExcess);
           if (!board.blocked.isEmpty()) {
             board.blocked.forEach(this::makeReady);
             board.blocked.clear();
@@ -230,8 +240,12 @@ public final class AdmissionQueue {
         });
   }
 
-  private void addOpenWeight(Board board, Subject subject, int weight) {
-    openWeight += weight;
+  private void addOpenWeight(Board board, Subject subject, int weight, boolean isExcess) {
+    if (isExcess) {
+      subject.excessWeight += weight;
+    } else {
+      sharedWeight += weight;
+    }
     board.openWeight += weight;
     subject.openWeight += weight;
   }
@@ -297,6 +311,9 @@ public final class AdmissionQueue {
 
     int openWeight;
     int waiting;
+
+    /** The part of the open weight that idle boards have started beyond this subject's share. */
+    int excessWeight;
 
     /** As in deficit round robin, an edit needs as many turns as it weighs. */
     int turnsSaved;

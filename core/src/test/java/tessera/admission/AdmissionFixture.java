@@ -127,6 +127,11 @@ final class AdmissionFixture {
     }
   }
 
+  /** The edits that are open now will never be answered. */
+  void abandonOpenEdits() {
+    withReplicas.clear();
+  }
+
   void passUntilOverloaded() {
     for (int millis = 0; metrics.value("overloaded") == 0; millis++) {
       assertThat(millis).isLessThan(10_000);

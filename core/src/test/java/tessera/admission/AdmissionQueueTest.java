@@ -243,6 +243,19 @@ final class AdmissionQueueTest {
   }
 
   @Test
+  void coldCodeHasThatSecondEvenIfItsEditsQueueForLong() {
+    ines.perMilli = CAPACITY - 1;
+
+    fixture.capacity = 1;
+    fixture.pass(1_000);
+    fixture.capacity = CAPACITY;
+    fixture.pass(3_000);
+
+    assertThat(ines.longestQueuedMillis).isGreaterThan(500);
+    assertThat(ines.refused).isZero();
+  }
+
+  @Test
   void belowItsCapacityNoEditWaits() {
     ines.perMilli = CAPACITY - 1;
 
@@ -291,7 +304,7 @@ final class AdmissionQueueTest {
   void aStalledBoardTakesAThirdOfTheWindowAndDoesNotDelayAnotherBoardOfTheSameSubject() {
     fixture.subject("ines", "sick").perMilli = 100;
     fixture.pass(3_000);
-    assertThat(fixture.started).hasSizeLessThanOrEqualTo(DEFAULT.window() / 3 + 1);
+    assertThat(fixture.started).hasSize(DEFAULT.window() / 3 + 1);
 
     ines.perMilli = 5;
     fixture.pass(1_000);
@@ -344,6 +357,36 @@ final class AdmissionQueueTest {
     fixture.pass(15);
 
     assertThat(ines.confirmed).isEqualTo(100);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 10000, 200", "1, 200, 65536", "3, 200, 65536"})
+  void stalledBoardsThatOutweighTheWindowLeaveRoomForAnotherSubject(
+      int subjects, int boards, int bytes) {
+    for (int i = 0; i < subjects; i++) {
+      Subject unlucky = fixture.subject("unlucky" + i, boards("sick" + i + "-", boards));
+      unlucky.bytes = bytes;
+      unlucky.send(boards);
+    }
+    fixture.pass(1_000);
+
+    ines.send(100);
+    fixture.pass(15);
+
+    assertThat(ines.confirmed).isEqualTo(100);
+  }
+
+  /** The slow edit stands for a multi-board edit whose other board does not answer. */
+  @Test
+  void aBoardThatWaitedForTheWindowDoesNotGoOnWaitingForItsOneSlowEdit() {
+    ines.send(1);
+    fixture.abandonOpenEdits();
+    fixture.subject("ines", boards("b", 5_000)).send(5_000);
+    ines.perMilli = 1;
+
+    fixture.pass(1_000);
+
+    assertThat(ines.confirmed).isGreaterThan(990);
   }
 
   @Test
