@@ -278,6 +278,27 @@ describe("resending", () => {
     expect(await Promise.all(outcomes)).toEqual([{ status: "confirmed", seqs: { north: 2 } }]);
   });
 
+  test("does not resend an expired edit to a board whose `seq` has gone back", async () => {
+    const disk = new ModelDisk(world);
+    const before = await world.connect("ines", { store: disk.open() });
+    cluster.fate = () => {
+      world.after(0, () => before.close());
+      return "unanswered";
+    };
+    before.edit({ board: "south", ops: [{ op: "equip", addBerths: ["B9"] }] });
+    await world.run(100);
+    script();
+    // The client had seen `seq` 100 before an operator accepted the loss of those edits.
+    for (const edit of disk.edits.values()) Object.assign(edit.name ?? {}, { after: [100] });
+    ines.close();
+    await world.run(3_600_000);
+
+    const after = await world.connect("ines", { store: disk.open() });
+    const outcomes = after.unanswered.current().map(outcomeOf);
+
+    expect(await Promise.all(outcomes)).toMatchObject([{ status: "unknown" }]);
+  });
+
   test("states the name in the current token, cut to fit", async () => {
     let name = "Omar";
     const omar = await world.connect("u7", { token: () => world.token("u7", 8_000, name) });

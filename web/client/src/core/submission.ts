@@ -135,8 +135,11 @@ async function searchHistory(
   for (const [index, board] of edit.boards.entries()) {
     const head = await fleet.askWithRetries<Snapshot>(board, { type: "read", board });
     if (head.status !== "ok") return cannotTell(head);
+    const start = name.after[index] ?? 0;
+    // After an accepted loss `seq`s are reused, so the edit may lie before the start.
+    if (head.seq < start) return ended("unknown", why);
     let found: Applied<unknown> | undefined;
-    for (let after = name.after[index] ?? 0; found === undefined && after < head.seq; ) {
+    for (let after = start; found === undefined && after < head.seq; ) {
       const request = { type: "history", board, after } as const;
       const page = await fleet.askWithRetries<{ events: Applied<unknown>[] }>(board, request);
       if (page.status !== "ok") return cannotTell(page);
