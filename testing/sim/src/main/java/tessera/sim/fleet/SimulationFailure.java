@@ -1,5 +1,7 @@
 package tessera.sim.fleet;
 
+import static java.util.Objects.requireNonNullElse;
+
 import tessera.sim.world.Trace;
 
 /** The failure of a simulation, together with the events that led to it. */
@@ -9,7 +11,7 @@ public final class SimulationFailure extends AssertionError {
         "at "
             + trace.now()
             + " s, "
-            + cause.getMessage()
+            + requireNonNullElse(cause.getMessage(), cause.toString())
             + "\nthe latest faults:\n  "
             + String.join("\n  ", trace.recentFaults()),
         cause);
