@@ -13,57 +13,56 @@ that the patches still apply and compile.
 
 ## Results
 
-The random simulator caught all 42 bugs at `40e2c81`, just after the tree was reorganised. Each hunt ended at its first
+The random simulator caught all 43 bugs at `2a5a43b0`. Each hunt ended at its first
 failure (`FAILURES=1`), and each of these seeds passes without the bug. Any change to the core or the faults moves the seeds.
 
 | Bug | First seed | The check that failed |
 | --- | ---: | --- |
-| `majority-of-view` | 1 | promise 1, a confirmed edit is on a majority of disks and never lost |
+| `ack-before-sync` | 1 | promise 1, a confirmed edit is on a majority of disks and never lost |
+| `read-without-round` | 1 | edits and default reads are linearizable |
 | `serve-before-catching-up` | 1 | promise 6, a server that comes back catches up before it answers |
-| `commit-leaves-clock` | 2 | a read of several boards is a cut of the one order |
-| `fence-at-own-vote` | 2 | a read of several boards is a cut of the one order |
+| `skip-recheck` | 1 | promise 2, all replicas apply one order |
+| `snapshot-forgets-outcomes` | 1 | an edit takes effect at most once, and has one outcome |
 | `read-past-holds` | 2 | no default read shows half a move |
+| `snapshot-forgets-holds` | 2 | all replicas of a board have the same holds |
+| `half-made-change-dropped` | 3 | promise 5, only a majority of the roster makes a view |
 | `judge-by-uninstalled` | 3 | a roster that is taken for installed is installed |
-| `no-joint-majority` | 3 | a roster is installed by a majority of both |
-| `resend-after-pass` | 4 | a multicast is delivered at most once |
-| `snapshot-forgets-holds` | 4 | all replicas of a board have the same holds |
+| `no-tombstone` | 3 | a server remembers that a roster is over |
+| `commit-leaves-clock` | 4 | promise 4, multi-board edits fit one order with no cycle |
+| `keep-stale-suffix` | 4 | promise 2, all replicas apply one order |
 | `trust-restarted-disk` | 4 | promise 2, all replicas apply one order |
-| `ack-before-sync` | 7 | promise 1, a confirmed edit is on a majority of disks and never lost |
+| `unaligned-batches` | 5 | promise 2, all replicas apply one order |
+| `voter-aborts-alone` | 6 | progress |
 | `floor-never-falls` | 7 | a request is invalid only for a true reason |
-| `keep-stale-suffix` | 7 | invariant: each entry follows the one that it was ordered after |
-| `snapshot-forgets-outcomes` | 7 | a wrong state never spreads or wins |
+| `resend-after-pass` | 7 | a multicast is delivered at most once |
 | `apply-out-of-turn` | 8 | promise 4, multi-board edits fit one order with no cycle |
-| `read-without-round` | 10 | edits and default reads are linearizable |
-| `survey-omits-working` | 12 | accept-loss is refused for a board that works |
+| `fence-at-own-vote` | 8 | a read of several boards is a cut of the one order |
+| `no-joint-majority` | 12 | a roster is installed by a majority of both |
+| `stamp-after-stall` | 13 | an edit takes effect at most once, and has one outcome |
 | `forgotten-is-given-up` | 14 | progress |
 | `reuse-group-numbers` | 14 | promise 5, only a majority of the roster makes a view |
-| `no-tombstone` | 15 | a server remembers that a roster is over |
-| `half-made-change-dropped` | 21 | promise 5, only a majority of the roster makes a view |
-| `stamp-after-stall` | 26 | an edit takes effect at most once, and has one outcome |
-| `unaligned-batches` | 28 | promise 2, all replicas apply one order |
-| `second-change-early` | 30 | a roster that is taken for installed is installed |
-| `snapshot-forgets-commits` | 32 | a server stops |
-| `voter-aborts-alone` | 38 | no default read shows half a move |
-| `cut-by-position` | 44 | once faults stop, the fleet recovers |
-| `forget-abort` | 76 | no default read shows half a move |
+| `survey-omits-working` | 15 | accept-loss is refused for a board that works |
+| `snapshot-forgets-commits` | 16 | the server throws an exception |
+| `majority-of-view` | 17 | promise 1, a confirmed edit is on a majority of disks and never lost |
+| `ack-while-wedged` | 22 | promise 2, all replicas apply one order |
+| `lost-order-returns` | 33 | an order that was lost does not come back |
+| `second-change-early` | 42 | a roster that is taken for installed is installed |
+| `count-empty-disk` | 51 | promise 2, all replicas apply one order |
+| `forget-abort` | 78 | no default read shows half a move |
+| `look-while-away` | 78 | all replicas of a board have the same holds |
 | `give-unvouched-state` | 118 | a wrong state never spreads or wins |
-| `log-unvouched-state` | 118 | a wrong state never spreads or wins |
-| `count-empty-disk` | 123 | promise 2, all replicas apply one order |
-| `lost-order-returns` | 123 | an order that was lost does not come back |
-| `ack-while-wedged` | 198 | once faults stop, the fleet recovers |
-| `look-while-away` | 252 | all replicas of a board have the same holds |
-| `commit-any-vote` | 428 | an edit takes effect at most once, and has one outcome |
-| `forget-without-trace` | 456 | an edit takes effect at most once, and has one outcome |
-| `adopt-from-mirrors-only` | 631 | a request is invalid only for a true reason |
-| `skip-recheck` | 863 | promise 2, all replicas apply one order |
-| `newcomer-erases-early` | 1,182 | a roster is installed by a majority of both |
-| `report-before-sync` | 1,553 | promise 2, all replicas apply one order |
-| `fence-past-holds` | 2,158 | no default read shows half a move |
-| `ignore-damage` | 2,939 | promise 2, all replicas apply one order |
+| `forget-without-trace` | 125 | an edit takes effect at most once, and has one outcome |
+| `report-before-sync` | 133 | once faults stop, the fleet recovers |
+| `commit-any-vote` | 278 | an edit takes effect at most once, and has one outcome |
+| `cut-by-position` | 283 | once faults stop, the fleet recovers |
+| `adopt-from-mirrors-only` | 339 | a request is invalid only for a true reason |
+| `newcomer-erases-early` | 405 | a roster is installed by a majority of both |
+| `log-unvouched-state` | 452 | a wrong state never spreads or wins |
+| `fence-past-holds` | 1,500 | no default read shows half a move |
+| `grant-without-round` | 2,030 | edits and default reads are linearizable |
+| `ignore-damage` | 2,263 | promise 2, all replicas apply one order |
 
-`grant-without-round` was added later, with [delegated reads](delegated-reads.md). Seed 609 caught it at `c696c5b`.
-
-**`look-while-away` has become much harder to catch.** It failed 3 of 18 seeds at `6a7a74d`, and now fails 1 of 700. We suspected
+**`look-while-away` has become much harder to catch.** It failed 3 of 18 seeds at `6a7a74d`, and 1 of 700 in a later hunt. We suspected
 a weaker checker, but the old failures were crashes. In the one that we traced, the planted bug led into a real one: `reconsider`,
 now in `ReadHandler`, was re-entered and read an empty queue. `731d549` fixed that, so now the bug must change a board's state to be seen.
 
