@@ -37,6 +37,18 @@ public final class AdmissionQueue {
     void start(Request.Edit edit, long deadlineNanos, Consumer<Reply> reply);
   }
 
+  /** A subject in overload, whose excess the gateway may refuse on this queue's behalf. */
+  public interface OverloadedSubject {
+    String name();
+
+    /** Returns how many more of its edits could wait now. */
+    int room();
+
+    Reply refusal();
+
+    void onTurnedAway(int edits);
+  }
+
   /** An edit has weight one, plus one for each this many bytes of operations. */
   private static final int BYTES_PER_WEIGHT = 1024;
 
@@ -60,13 +72,14 @@ public final class AdmissionQueue {
   /** The subjects that have a flow which is not known to be blocked, in the order of service. */
   private final Set<Subject> ready = new LinkedHashSet<>();
 
+  private final Set<Subject> overloaded = new LinkedHashSet<>();
+
   /** The weight of the open edits that were within their share when they started. */
   private int sharedWeight;
 
   private long arrivals;
   private long turnNanos = -1;
   private int leftInTurn;
-  private long overloadedUntilNanos;
 
   public AdmissionQueue(AdmissionSettings settings, Handler handler, Clock clock, Metrics metrics) {
     this.settings = settings;
@@ -81,14 +94,18 @@ public final class AdmissionQueue {
     metrics.gauge(
         "overloaded",
         "1 while the excess of edits is refused.",
-        () -> clock.nanos() < overloadedUntilNanos ? 1 : 0);
+        () -> overloaded.isEmpty() ? 0 : 1);
   }
 
   /** Starts the edit now or later, or refuses it while half of its time is still left. */
   public void submit(Request.Edit edit, long deadlineNanos, Consumer<Reply> reply) {
     Subject subject = subjects.computeIfAbsent(edit.subject(), Subject::new);
     Board board = boards.computeIfAbsent(edit.parts().get(0).board(), Board::new);
-    boolean hasBecomeOverloaded = subject.detector.onOffered(clock.nanos());
+    subject.detector.onOffered(clock.nanos());
+    boolean hasBecomeOverloaded = subject.detector.isOverloaded() && overloaded.add(subject);
+    if (!subject.detector.isOverloaded()) {
+      overloaded.remove(subject);
+    }
     if (ready.isEmpty()
         && !subject.flows.containsKey(board)
         && hasRoom(board, subject)
@@ -102,6 +119,10 @@ public final class AdmissionQueue {
     if (hasBecomeOverloaded) {
       List.copyOf(subject.flows.values()).forEach(Flow::refuseAll);
     }
+  }
+
+  public Set<? extends OverloadedSubject> overloadedSubjects() {
+    return overloaded;
   }
 
   /** Says that this turn has left some of the peers' datagrams unread, which take priority. */
@@ -139,8 +160,7 @@ public final class AdmissionQueue {
     if (subject.waiting >= settings.maxWaiting() - waiting.value()) {
       return false;
     }
-    return !subject.detector.isOverloaded()
-        || (subject.waiting < settings.maxWaitingInOverload() && hasRoom(board, subject));
+    return !subject.detector.isOverloaded() || (subject.room() > 0 && hasRoom(board, subject));
   }
 
   private void enqueue(
@@ -252,16 +272,8 @@ public final class AdmissionQueue {
 
   private void refuse(Board board, Subject subject, Consumer<Reply> reply) {
     refused.increment();
-    if (subject.detector.isOverloaded()) {
-      overloadedUntilNanos = clock.nanos() + OverloadDetector.INTERVAL_NANOS;
-    }
     forgetIfIdle(board, subject);
-    var refusal =
-        new Answer.Refused(
-            Answer.Refused.Reason.OVERLOADED,
-            "too many edits; send fewer",
-            subject.detector.retryAfterMillis());
-    reply.accept(new Reply(refusal, null));
+    reply.accept(subject.refusal());
   }
 
   private void forgetIfIdle(Board board, Subject subject) {
@@ -270,6 +282,7 @@ public final class AdmissionQueue {
     }
     if (subject.openWeight == 0 && subject.waiting == 0) {
       subjects.remove(subject.name);
+      overloaded.remove(subject);
     }
   }
 
@@ -296,7 +309,7 @@ public final class AdmissionQueue {
     }
   }
 
-  private final class Subject {
+  private final class Subject implements OverloadedSubject {
     final String name;
     final OverloadDetector detector = new OverloadDetector(settings.longWaitNanos(), clock.nanos());
 
@@ -320,6 +333,30 @@ public final class AdmissionQueue {
 
     Subject(String name) {
       this.name = name;
+    }
+
+    @Override
+    public String name() {
+      return name;
+    }
+
+    @Override
+    public int room() {
+      return settings.maxWaitingInOverload() - waiting;
+    }
+
+    @Override
+    public Reply refusal() {
+      var reason = Answer.Refused.Reason.OVERLOADED;
+      return new Reply(
+          new Answer.Refused(reason, "too many edits; send fewer", detector.retryAfterMillis()),
+          null);
+    }
+
+    @Override
+    public void onTurnedAway(int edits) {
+      refused.add(edits);
+      detector.onTurnedAway(edits);
     }
 
     void schedule(Flow flow) {

@@ -10,7 +10,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * <p>Intervals are counted rather than timed, so a pause of any length counts as one.
  */
 final class OverloadDetector {
-  static final long INTERVAL_NANOS = MILLISECONDS.toNanos(250);
+  private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(250);
 
   /** An excess must last for more than the second in which cold code gets compiled. */
   private static final int EXCESS_INTERVALS = 5;
@@ -35,15 +35,17 @@ final class OverloadDetector {
     this.intervalEndNanos = nowNanos + INTERVAL_NANOS;
   }
 
-  /** Counts an edit that has arrived, and returns whether overload has just been recognised. */
-  boolean onOffered(long nowNanos) {
-    boolean wasOverloaded = isOverloaded;
+  void onOffered(long nowNanos) {
     if (nowNanos >= intervalEndNanos) {
       endInterval();
       intervalEndNanos = nowNanos + INTERVAL_NANOS;
     }
     offered++;
-    return isOverloaded && !wasOverloaded;
+  }
+
+  /** Counts edits that were refused before they reached the queue. */
+  void onTurnedAway(int edits) {
+    offered += edits;
   }
 
   /** Only admitted edits count as having waited, so a stalled board is not taken for overload. */

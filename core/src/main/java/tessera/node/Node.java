@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
@@ -316,6 +317,10 @@ public final class Node {
   /** Says that this turn has left datagrams unread, so that it admits few of clients' edits. */
   public void yieldToReplication() {
     admission.yieldToReplication();
+  }
+
+  public Set<? extends AdmissionQueue.OverloadedSubject> overloadedSubjects() {
+    return admission.overloadedSubjects();
   }
 
   public Metrics metrics() {

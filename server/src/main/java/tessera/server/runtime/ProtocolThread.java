@@ -10,6 +10,8 @@ import java.util.function.Consumer;
 import org.jctools.queues.MpscArrayQueue;
 import org.jspecify.annotations.Nullable;
 import tessera.admission.BatchingPolicy;
+import tessera.api.Reply;
+import tessera.api.Request;
 import tessera.api.Service;
 import tessera.base.Metrics;
 import tessera.io.EventLoopHooks;
@@ -36,6 +38,10 @@ public final class ProtocolThread implements ServiceThread {
    */
   private static final long MAX_CALL_NANOS_PER_TURN = TimeUnit.MILLISECONDS.toNanos(5);
 
+  /** The gateway's interval during overload. It batches the refusals' system calls. */
+  private static final long OVERLOADED_PACING_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  private final OverloadGate gate = new OverloadGate();
   private final Queue<Consumer<Service>> calls = new MpscArrayQueue<>(MAX_WAITING_CALLS);
   private final List<Runnable> afterTurn = new ArrayList<>();
   private final BatchingPolicy batching = new BatchingPolicy(ProcessorTime.ofThisServer());
@@ -100,6 +106,7 @@ public final class ProtocolThread implements ServiceThread {
     public void afterOutput(long turnStartNanos, long turnEndNanos) {
       long beganNanos = System.nanoTime();
       worker.flush();
+      gate.renew(node.overloadedSubjects());
       int clientWakeUps = requests + (afterTurn.isEmpty() ? 0 : 1);
       afterTurn.forEach(Runnable::run);
       afterTurn.clear();
@@ -141,7 +148,12 @@ public final class ProtocolThread implements ServiceThread {
 
   @Override
   public long pacingNanos() {
-    return gatewayIntervalNanos;
+    return gate.isActive() ? OVERLOADED_PACING_NANOS : gatewayIntervalNanos;
+  }
+
+  @Override
+  public @Nullable Reply earlyRefusal(Request request) {
+    return request instanceof Request.Edit edit ? gate.refusalFor(edit.subject()) : null;
   }
 
   @Override

@@ -1,6 +1,9 @@
 package tessera.server.runtime;
 
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Reply;
+import tessera.api.Request;
 import tessera.api.Service;
 import tessera.base.Metrics;
 import tessera.server.audit.AuditLog;
@@ -15,6 +18,11 @@ public interface ServiceThread {
    * Any thread may call this.
    */
   long pacingNanos();
+
+  /** Returns the refusal of an edit that need not be offered, or null. Any thread may call this. */
+  default @Nullable Reply earlyRefusal(Request request) {
+    return null;
+  }
 
   /** Runs a client's call in a coming turn, or returns false if too many are waiting. */
   boolean offer(Consumer<Service> call);

@@ -114,6 +114,11 @@ public final class ServiceBridge {
    * one answer outstanding at a time.
    */
   public void submit(Request request, long timeoutMillis, Consumer<Reply> reply) {
+    Reply early = thread.earlyRefusal(request);
+    if (early != null) {
+      reply.accept(early);
+      return;
+    }
     PendingCall pendingCall = pendingCall(request, timeoutMillis, reply);
     Consumer<Reply> once = unlessAnswered(pendingCall, reply);
     Consumer<Reply> answer = given -> postCharged(ifAffordable(given), once);

@@ -217,8 +217,9 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
 
   private void submit(String ref, Request request, ClientRequest message) {
     long timeoutMillis = RequestValidator.timeoutMillis(message);
-    if (closing) {
-      sender.answer(ref, ConnectionDrainer.REFUSAL);
+    Reply early = closing ? ConnectionDrainer.REFUSAL : bridge.thread().earlyRefusal(request);
+    if (early != null) {
+      sender.answer(ref, early);
       return;
     }
     int bytes = message.bytes + REQUEST_OVERHEAD_BYTES;
