@@ -95,7 +95,7 @@ system as it is now, and explains its terms.
 - [Handling a server that is alive but slow](slow-servers.md). How such a server is detected and avoided, and four
   defences measured on and off.
 - [Reclaiming memory from stalled groups](sick-groups.md). How one stalled board is kept from blocking the others.
-- [One admission queue in the core](admission.md). Limits that follow latency, in place of six heuristics.
+- [One admission queue in the core](admission.md). One window and one test for overload, in place of six heuristics.
 - [Batching by how busy the core is](batching.md). Why a full one-core machine never batched, and what does now.
 - [Admission control under overload](overload.md). Where excess edits should wait, and when to refuse them.
 - [Graceful shutdown on SIGTERM](handing-over.md). Rolling restarts without a failover.

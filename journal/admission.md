@@ -1,6 +1,6 @@
 # One admission queue in the core
 
-**Decision:** One fair queue in the core admits clients' edits. It limits each board's open edits by their latency, and refuses an edit that has waited too long. **Commit:** admission: replace the load heuristics with one fair queue and one batching policy in the core. **Status:** still holds.
+**Decision:** One fair queue in the core admits clients' edits. Open edits share a fixed window, and only a lasting excess is refused at once. **Commit:** admission: replace the load heuristics with one fair queue and one batching policy in the core. **Status:** still holds as [simplified](#the-second-version). The sections before that one describe the first version.
 
 ## The problem
 
@@ -77,3 +77,27 @@ The new queue cannot meet the following. The figures are simulated, at a capacit
 The first two rows are real losses. So is the seventh, if an operator reads the gauge as a statement about the whole server.
 The old fixture's bottleneck was the thread that admits, and the new one's is the replicas. An admitted edit therefore waits about 205 ms more for its answer, which the old tests did not model.
 The old test that an overloaded subject may still read is not restored, because reads bypass the queue in `NodeService`, which the gateway's fixture replaces.
+
+## The second version
+
+The limits that followed latency, the rule for a late server, the short wait after one refusal, and the pauses in reading a WebSocket are gone. [tuning.md](../docs/tuning.md#admission-control) has the rules that remain.
+Rows 1 to 7 of the table above meet their old limits again, and row 10 does for the excess that `OverloadGate` refuses on the gateway's threads. Rows 8 and 9 do not.
+In `simulate starved`, the scenes `surge` and `power` confirm as much as before and clear their backlogs as soon, though `power` had 14 suspicions and 38 late views where it had none and 2.
+
+**We guessed that a refusal by the protocol thread was cheap enough.** Without the gate, `--workload overload` confirmed 44% of the best rate, and with it 58%, in runs of different lengths.
+With the gate and a generator that holds nothing back it [confirmed 76%](../docs/performance.md#on-one-machine-this-work-cost-speed), against 37% with no admission control.
+
+### What made one machine slow
+
+**We guessed that the queue caused the collapse at 75,000 edits a second, and it did not.** The simpler queue alone still had a p99 of 10 to 16 s in four runs.
+
+- The busiest board counted as heavy, so its members passed all their other tokens to the remaining servers, which were already nearly full. A server is now reserved only if that board is at least half of its load.
+  After that change two of three runs had a p99 under 300 ms.
+- The protocol thread spends 2 to 15% more on an edit than at `6a7a74d`, and is saturated at this rate. A profile showed no single cause. On a slower machine the p99 is therefore still 7 to 10 s.
+- Thrifty quorums cost the millisecond at 30,000 a second. Without them the p50 was 5.3 ms instead of 6.3, in one run each. They are kept for the sake of one-core machines.
+
+### Not solved: late answers from a starved server
+
+`./tessera torture` still breaks ANSWER_TIME when a surge confines three servers to a processor that other programs also use: 450 times in 330 s on a machine with a load average over 50.
+With that processor to themselves, the first version, the second and the code before either all kept it, in one run each. With two busy loops on it, all three broke it.
+Even answers that the gateway gives by itself came seconds late, mostly from a newly started server, and collections paused for up to 0.7 s. A request's timeout starts only when the gateway reads it.

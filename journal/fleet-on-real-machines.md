@@ -26,6 +26,5 @@ were still saturated. That commit also had [a defect in lazy messages](thrifty-o
   It was not traced. The view changes (2,400 at the cut, about 5,000 after the heal) and the clients' windows, which reopen slowly on a busy board, are the suspects.
 - **After a loss of power** the cold JVMs need 30 s or more to reach the offered rate, and about 20,000 views are installed. The backlog took 96 and 144 s.
 - **A simultaneous start of thousands of servers** [still swamps the seeds](directory-load.md) in the simulator. The margin at 800 is small.
-- **The new admission queue has no evidence in its favour,** and [misses limits that the old one met](admission.md). On one machine at 75,000 edits/s the code of this round
-  refuses load that the earlier code carried. One refusal shortens the allowed wait of a whole subject from 1 s to 50 ms, which may turn a backlog that would drain into a storm of retries.
+- **On one machine at 75,000 edits/s the code of this round is slower** than the earlier code. [The admission queue has since been simplified](admission.md#the-second-version), but was not the cause.
 - Replicas are not placed by load, and 800 machines have not been run.

@@ -62,4 +62,4 @@ A delay outside the server remains, as does a freeze that neither clock shows. [
 
 An independent review of the code found no way to apply an edit twice through a stall. An idle connection is refused only if it was open during a
 stall or a forward jump of over a minute, and then once, since it is closed. The changed checkers are as strict as before, and the longer wait in `WrongClockTest` is needed.
-One cost remains: the time for which pipelining held a connection back never resets, so such a connection is refused and closed after a minute of it in all.
+One cost remains: the time for which pipelining held an HTTP connection back never resets, so such a connection is refused and closed after a minute of it in all.
