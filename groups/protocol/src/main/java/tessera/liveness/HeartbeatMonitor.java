@@ -66,7 +66,7 @@ final class HeartbeatMonitor {
   private final ServerId server;
   private final ListeningClock listening;
   private final FlapDamper flapDamper = new FlapDamper();
-  private final LagDetector lag = new LagDetector();
+  private LagDetector lag = new LagDetector();
   private int monitors;
 
   /** When any datagram last arrived, or else when monitoring began. */
@@ -136,6 +136,8 @@ final class HeartbeatMonitor {
       return false;
     }
     flapDamper.forget(nowNanos);
+    // The lag is no longer sampled, so a complaint would be repeated in every answer for ever.
+    lag = new LagDetector();
     return true;
   }
 

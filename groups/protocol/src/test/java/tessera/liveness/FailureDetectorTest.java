@@ -55,6 +55,25 @@ final class FailureDetectorTest {
   }
 
   @Test
+  void aServerThatStopsMonitoringAnotherStopsComplainingOfIt() {
+    var c = new MonitoringServer(network, "c");
+    List<MonitoringServer> all = List.of(a, b, c);
+    all.forEach(one -> all.forEach(other -> one.server.links.greet(other.server.address)));
+    network.runMillis(100);
+    all.forEach(one -> all.forEach(other -> one.detector.monitor(other.id)));
+    network.blocked = datagram -> datagram.isTo(b.server) && datagram.bytes().length > 1_000;
+    a.server.send(b.server, 0, new byte[100_000]);
+    c.server.send(b.server, 0, new byte[100_000]);
+    network.runUntil(b.detector::isSwamped, 5_000);
+
+    a.detector.release(b.id);
+    network.blocked = datagram -> false;
+    network.runMillis(10_000);
+
+    assertThat(b.detector.isSwamped()).isFalse();
+  }
+
+  @Test
   void monitoringIsCountedAndItsEndSilencesTheLink() {
     a.detector.monitor(b.id);
     a.detector.monitor(b.id);
