@@ -39,17 +39,18 @@ final class CongestionWindow {
   /** The average decays to this about 320 datagrams after a single loss. */
   private static final double NEGLIGIBLE_LOSS_RATE = 0.0001;
 
+  /** A new link counts as lossy until about 45 datagrams have shown that it is not. */
+  private static final double INITIAL_LOSS_RATE = 2 * NEGLIGIBLE_LOSS_RATE;
+
   private long limitBytes = LIGHT_LOSS_FLOOR_BYTES;
   private long slowStartEndBytes = MAX_BYTES;
   private long inFlightBytes;
-
-  /** A new link counts as lossy until about 45 datagrams have shown that it is not. */
-  private double lossRate = 2 * NEGLIGIBLE_LOSS_RATE;
-
+  private double lossRate = INITIAL_LOSS_RATE;
   private long gapNanos;
   private long newestSent;
   private long newestAtDecrease;
   private long newestWhenInUse;
+  private long newestInSilence;
 
   boolean hasRoom() {
     return inFlightBytes < limitBytes;
@@ -108,9 +109,21 @@ final class CongestionWindow {
     }
   }
 
+  /**
+   * Forgets the loss rate and the pacing, because the peer has acknowledged nothing for long. What
+   * was lost before or during an outage says nothing about the path that has come back.
+   */
+  void onSilenceEnded() {
+    newestInSilence = newestSent;
+    lossRate = Math.min(lossRate, INITIAL_LOSS_RATE);
+    gapNanos = 0;
+  }
+
   void onLost(long number, int bytes) {
     inFlightBytes -= bytes;
-    lossRate += (1 - lossRate) / LOSS_RATE_DATAGRAMS;
+    if (number > newestInSilence) {
+      lossRate += (1 - lossRate) / LOSS_RATE_DATAGRAMS;
+    }
     // Decrease at most once per round trip, because datagrams sent before the last decrease do not
     // reflect it.
     if (number > newestAtDecrease) {

@@ -43,6 +43,9 @@ final class LossDetector {
   /** The longest time between two probes to a peer that nobody monitors. */
   private static final long MAX_DEFERRAL_NANOS = SECONDS.toNanos(8);
 
+  /** Even a very narrow or lossy path passes a probe within this time, so longer is an outage. */
+  private static final long SILENCE_NANOS = SECONDS.toNanos(1);
+
   private record SentDatagram(long number, long sentNanos, int bytes, List<Sent> frames) {}
 
   private final CongestionWindow window;
@@ -58,6 +61,7 @@ final class LossDetector {
   private final ArrayDeque<Sent> retransmissions = new ArrayDeque<>();
 
   private long highestAcked;
+  private long highestAckedNanos;
   private long lastSentNanos;
   private int lastSentBytes;
   private long ackDelayNanos;
@@ -100,7 +104,13 @@ final class LossDetector {
 
   void onAck(Ack ack, long nowNanos) {
     deferredUntilNanos = 0;
-    highestAcked = Math.max(highestAcked, ack.highest());
+    if (ack.highest() > highestAcked) {
+      if (nowNanos - highestAckedNanos >= SILENCE_NANOS) {
+        window.onSilenceEnded();
+      }
+      highestAcked = ack.highest();
+      highestAckedNanos = nowNanos;
+    }
     for (var each = inFlight.iterator(); each.hasNext(); ) {
       SentDatagram datagram = each.next();
       if (datagram.number() > ack.highest()) {

@@ -59,6 +59,32 @@ final class RetransmissionTest {
     return network.runUntil(() -> b.received.size() == 1, 1_000);
   }
 
+  /** A link that stays behind makes its peer count as slow, and refuse its clients' edits. */
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 0.5, 0.7})
+  void aHealedLinkIsNotSlowedByWhatWasLostBeforeOrDuringTheOutage(double lossBefore) {
+    network.loss = lossBefore;
+    trickle(3_000);
+    network.loss = 1;
+    trickle(5_000);
+
+    network.loss = 0;
+    int receivedBefore = b.received.size();
+    network.runUntil(() -> b.received.size() > receivedBefore, 1_000);
+    for (int i = 0; i < 300; i++) {
+      a.send(b, 1, new byte[1_000]);
+    }
+
+    network.runUntil(() -> b.received.size() == 800 + 300, 30);
+  }
+
+  private void trickle(int millis) {
+    for (int i = 0; i < millis / 10; i++) {
+      a.send(b, 0, new byte[100]);
+      network.runMillis(10);
+    }
+  }
+
   @Test
   void nothingIsResentWithoutLoss() {
     a.flood(b, 1, 5_000);
