@@ -25,6 +25,7 @@ import tessera.discovery.BoardResolver;
 import tessera.discovery.ServerRegistration;
 import tessera.group.api.Group;
 import tessera.group.api.Roster;
+import tessera.liveness.Liveness;
 import tessera.routing.MonitoredServers;
 import tessera.routing.Route;
 import tessera.routing.Router;
@@ -41,6 +42,7 @@ final class ClusterInspector {
   private final BoardResolver resolver;
   private final Router router;
   private final MonitoredServers monitoredServers;
+  private final Liveness liveness;
 
   ClusterInspector(
       ServerId self,
@@ -50,7 +52,8 @@ final class ClusterInspector {
       BoardTable boards,
       BoardResolver resolver,
       Router router,
-      MonitoredServers monitoredServers) {
+      MonitoredServers monitoredServers,
+      Liveness liveness) {
     this.self = self;
 
     this.registration = registration;
@@ -60,11 +63,18 @@ final class ClusterInspector {
     this.resolver = resolver;
     this.router = router;
     this.monitoredServers = monitoredServers;
+    this.liveness = liveness;
   }
 
-  /** Whether this server has joined and caught up. */
+  /**
+   * Whether this server has joined and caught up. A server that is so far behind that it sends its
+   * clients elsewhere is not ready, or a rolling restart would stop the servers that it names.
+   */
   boolean isReady() {
-    return registration.hasJoined() && !registration.isRemoved() && lagging.isEmpty();
+    return registration.hasJoined()
+        && !registration.isRemoved()
+        && lagging.isEmpty()
+        && !liveness.isSwamped();
   }
 
   List<Report.Site> sites() {

@@ -227,7 +227,8 @@ public final class Node {
             boards,
             resolver,
             router,
-            monitoredServers);
+            monitoredServers,
+            liveness);
     var backupHandler =
         new BackupRequestHandler(config.apps(), mirror, directory, downReporter::serversDown);
     this.directoryRequests =

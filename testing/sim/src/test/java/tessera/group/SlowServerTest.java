@@ -127,6 +127,17 @@ final class SlowServerTest extends GroupScenario {
   }
 
   @Test
+  void itIsNotReadyWhileItSendsItsClientsElsewhere() {
+    beginWithNarrow(D);
+    network.heal();
+    assertThat(answerTo(attemptVia(D))).isInstanceOf(Answer.Refused.class);
+
+    fleet.runUntil(() -> fleet.server(D).service().isReady());
+
+    assertThat(answerTo(attemptVia(D))).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
   void nothingIsKeptInMemoryForIt() {
     beginWithNarrow(D);
 
