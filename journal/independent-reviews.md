@@ -1,0 +1,36 @@
+# Independent reviews of changed tests and protocols
+
+**Decision:** A test that was changed because it was wrong, and each risky change to a protocol, is checked by someone who did not write it. **Commit:** "docs: list the new promises and everything that is known to be broken". **Status:** still holds.
+
+## Replaced tests
+
+| test | how it was checked | verdict |
+| --- | --- | --- |
+| `StateTransferTest.aTailOfTwentyBatches…` (`e9ca78ff`) | The receiver was made never to enlarge its requests. | It is as strict. It failed on seeds 1 to 20, and passed on all of them without that bug. |
+| `ProgressTest.aTakerThatHasUsedTheToken…` (`e9ca78ff`) | The rule that it guards was removed from `isTokenStranded`. | It is as strict, with the same result. |
+| `AdmissionQueueTest` (`7b527dfe`) | Each changed limit was compared with the old one. | Five cases became stricter and two looser. The cold-code case no longer made edits queue for 500 ms, and a stalled board's share had lost its lower bound. Both are restored. |
+| `OverloadedGatewayTest` (`7b527dfe`) | By reading. | It is as strict. It only begins a new turn. |
+| `WebSocketApiTest` (`d6741516`) | By reading. | The old test required the pauses that were removed. Any pause would backdate the stamp that the new one checks. So would a stall of the test's server for over a second. |
+
+## Changes to the protocols
+
+| commit | verdict |
+| --- | --- |
+| `7b527dfe`, admission | **It had two defects, which are fixed.** Each idle board may start one edit, so one subject's 200 stalled boards with large edits filled the window, and everyone else's boards took one edit at a time. And a board that had once found the window full waited for its own open edit, even a slow multi-board one, after the window had emptied. |
+| `d6741516`, reading WebSockets | No defect was found. Memory stays bounded, but a client that ignores refusals now costs the gateway's processor time. |
+| `67dbf052`, a mirror in pieces | No defect was found. The random simulation never fills one piece, so it was run with pieces of 400 bytes, and seeds 7100001 to 7101200 passed. Old checkpoints still read. An older build cannot read one in pieces, which is allowed only because no release has been named. |
+| `e9ca78ff`, waiting for a spare | No defect was found. A flushing replica with a full disk no longer fetches from servers outside the view, but it could not log edits anyway. |
+| `603255b3` and `2a5a43b0`, greetings | **They widen a known weakness, which is not fixed.** In a trial, 100 empty servers greeted five seeds. Four were behind and ignored most greetings, and the fifth belonged to another cluster with the same secret. Many of the servers accepted that one. A stray seed normally stops itself, so this needs a wrong address in `--seeds`. Requiring a majority of the seeds would undo [the bounded cold start](cold-start.md). |
+| `739c7baf`, the last resort | No defect was found. |
+| `62f25750`, reserving a server | No defect was found. It affects only where tokens go. |
+
+## What the torture run found
+
+[The run](../docs/torture.md#the-latest-run) at `2a5a43b0` broke two checks. In both cases a server was refusing edits because its peers had complained that it lagged.
+
+- **REFUSALS_END.** A server had heavy packet loss just before a partition of 18 s. After the heal, its boards took 1.75 s to recover, and it was then found slow.
+  A link kept its loss rate and its pacing through an outage. In a test of one link, 300 kB took 1,220 ms after such a heal, against 8 ms after a clean one.
+  A link now forgets both after a second without an acknowledgement. The record does not show the links' state, so this cause is inferred.
+- **HAND_OVER.** A restarted server was cold and behind, but `/readyz` was 200, so the next server was stopped. A server that sends its clients elsewhere is no longer ready.
+- **A permanent stall.** With that change, seed 7200808 never became ready. A server that had stopped monitoring another never sampled its lag again, and repeated
+  its last complaint in every answer. The other server then refused its clients' edits for ever. No checker had noticed, because clients go elsewhere. The lag is now forgotten when monitoring ends.
