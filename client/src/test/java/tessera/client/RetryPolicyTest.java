@@ -58,11 +58,22 @@ final class RetryPolicyTest {
   }
 
   @Test
-  void aBacklogStaysInTheClientWhileAnswersAreSlow() {
+  void aBacklogDrainsInGrowingBatchesThoughAnswersAreLate() {
+    unordered(1_000);
+
+    for (int batch = 8; batch <= 256; batch *= 2) {
+      world.pass(300);
+      assertThat(world.requests).hasSize(batch);
+      takeAll().forEach(request -> request.confirm("east", 1));
+    }
+  }
+
+  @Test
+  void aBacklogStaysInTheClientWhileAnswersNearlyTimeOut() {
     unordered(1_000);
 
     for (int round = 0; round < 10; round++) {
-      world.pass(300);
+      world.pass(1_100);
       assertThat(world.requests).hasSize(8);
       takeAll().forEach(request -> request.confirm("east", 1));
     }

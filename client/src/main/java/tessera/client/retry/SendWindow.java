@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A failure shrinks the window to one edit, which probes the board while the others wait. Each
  * success opens it by one, so it doubles in each round trip. It grows beyond its usual size only
- * while edits are waiting and answers are quick. A backlog therefore stays in the client, and does
- * not time out in a server's queue.
+ * while edits are waiting and answers come well within an attempt's timeout. A backlog therefore
+ * drains in large batches, which cost a late server the least, and does not time out in its queue.
  *
  * <p>The owner bounds the number of edits, and calls {@link #poll} after every other call.
  *
@@ -22,7 +22,9 @@ public final class SendWindow<T> {
   public static final int USUAL_SIZE = 8;
 
   private static final int MAX_SIZE = 1_024;
-  private static final long QUICK_NANOS = MILLISECONDS.toNanos(100);
+
+  /** Half of the time that a server has for one attempt. */
+  private static final long QUICK_NANOS = MILLISECONDS.toNanos(1_000);
 
   private final ArrayDeque<T> waiting = new ArrayDeque<>(2);
   private int size = USUAL_SIZE;
