@@ -31,8 +31,8 @@ public final class BatchingPolicy {
   private static final double STRAINED_INTERVAL_NANOS = 1_000_000;
 
   // The interval and the gap of the links grow between these utilisations of the processors.
-  private static final double PROCESSORS_EASY = 0.45;
-  private static final double PROCESSORS_FULL = 0.8;
+  private static final double PROCESSORS_EASY = 0.35;
+  private static final double PROCESSORS_FULL = 0.7;
   private static final double FULL_INTERVAL_NANOS = 3_000_000;
   private static final double FULL_GAP_NANOS = 5_000_000;
 

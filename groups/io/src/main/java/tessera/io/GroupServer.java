@@ -43,8 +43,11 @@ public final class GroupServer implements Executor, AutoCloseable {
   private static final int MAX_TASKS_PER_TURN = 4096;
   private static final int MAX_DATAGRAMS_PER_TURN = 256;
 
-  /** Nothing is sent while a turn reads, so a server that read for long would seem to be dead. */
-  private static final long MAX_READING_NANOS = MILLISECONDS.toNanos(10);
+  /**
+   * Nothing is sent while a turn reads, so a server that read for long would seem to be dead. But a
+   * turn on a saturated core sends for tens of milliseconds, and must be able to read for as long.
+   */
+  private static final long MAX_READING_NANOS = MILLISECONDS.toNanos(40);
 
   private static final long MAX_SLEEP_NANOS = MINUTES.toNanos(1);
 
@@ -81,8 +84,8 @@ public final class GroupServer implements Executor, AutoCloseable {
     }
     var server = new GroupServer(new InetSocketAddress(address.host(), address.port()));
     try {
-      var config =
-          new GroupNodeConfig(name, address, secret, LogSettings.DEFAULT, GroupSettings.DEFAULT);
+      var settings = GroupSettings.forProcessors(Runtime.getRuntime().availableProcessors());
+      var config = new GroupNodeConfig(name, address, secret, LogSettings.DEFAULT, settings);
       Map<ServerId, Address> addresses = Map.copyOf(servers);
       server
           .recover(config, folder, server.network(), server::fail)

@@ -243,7 +243,7 @@ final class ServerCommand implements Runnable {
             secret.bytes(),
             AppLoader.with(appJars),
             LogSettings.DEFAULT,
-            GroupSettings.DEFAULT,
+            GroupSettings.forProcessors(Runtime.getRuntime().availableProcessors()),
             new FleetSettings(
                 SECONDS.toNanos(replaceAfterSeconds), SECONDS.toNanos(spreadAfterSeconds)));
     Network network =

@@ -17,6 +17,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  *     is subject to load balancing
  * @param workPerFlush how many routine steps, or the equivalent in other work, run before the links
  *     and the log are flushed
+ * @param catchUps how many replicas may catch up in the background at once
  */
 public record GroupSettings(
     int checkpointBytes,
@@ -25,12 +26,24 @@ public record GroupSettings(
     int longestTail,
     long unstableBytes,
     int busyEntries,
-    int workPerFlush) {
-  public static final GroupSettings DEFAULT =
-      new GroupSettings(64 << 10, SECONDS.toNanos(4), 32 << 10, 20_000, 20 << 20, 100, 1024);
+    int workPerFlush,
+    int catchUps) {
+  private static final int MAX_PROCESSORS = 32;
+
+  public static final GroupSettings DEFAULT = forProcessors(MAX_PROCESSORS);
+
+  /**
+   * Returns the limits for a server of this size. Its peers are assumed to be no larger, so a small
+   * server asks them for little at a time, and thus for less when they answer late.
+   */
+  public static GroupSettings forProcessors(int processors) {
+    int catchUps = 2 * Math.min(processors, MAX_PROCESSORS);
+    return new GroupSettings(
+        64 << 10, SECONDS.toNanos(4), 32 << 10, 20_000, 20 << 20, 100, 1024, catchUps);
+  }
 
   /** Returns limits so small that a short simulation reaches all of them. */
   public static GroupSettings small() {
-    return new GroupSettings(2 << 10, MILLISECONDS.toNanos(20), 512, 24, 8 << 10, 3, 4);
+    return new GroupSettings(2 << 10, MILLISECONDS.toNanos(20), 512, 24, 8 << 10, 3, 4, 2);
   }
 }

@@ -57,7 +57,6 @@ import tessera.runtime.Clock;
  * its group.
  */
 public final class ReplicaManager {
-  private static final int MAX_CATCH_UPS = 64;
 
   private final Links links;
   private final Clock clock;
@@ -100,7 +99,7 @@ public final class ReplicaManager {
             random,
             new GroupCounters(metrics),
             memory,
-            new CatchUpLimiter(MAX_CATCH_UPS, clock),
+            new CatchUpLimiter(settings.catchUps(), clock),
             BurstLimiter.ofViewChanges(),
             BurstLimiter.ofEvictions(),
             BurstLimiter.ofTokenReturns(),

@@ -20,7 +20,7 @@ import tessera.node.Node;
  */
 final class CostedEventLoop {
   private static final int MAX_DATAGRAMS_PER_TURN = 256;
-  private static final long MAX_READING_NANOS = 10 * MILLIS;
+  private static final long MAX_READING_NANOS = 40 * MILLIS;
   private static final long MAX_REQUEST_NANOS_PER_TURN = 5 * MILLIS;
   static final long COLD_NANOS = 30 * SECONDS;
 
