@@ -32,7 +32,7 @@ public final class BatchingPolicy {
 
   // The interval and the gap of the links grow between these utilisations of the processors.
   private static final double PROCESSORS_EASY = 0.35;
-  private static final double PROCESSORS_FULL = 0.7;
+  private static final double PROCESSORS_FULL = 0.85;
   private static final double FULL_INTERVAL_NANOS = 3_000_000;
   private static final double FULL_GAP_NANOS = 5_000_000;
 

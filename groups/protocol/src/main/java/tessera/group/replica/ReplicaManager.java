@@ -57,7 +57,6 @@ import tessera.runtime.Clock;
  * its group.
  */
 public final class ReplicaManager {
-
   private final Links links;
   private final Clock clock;
   private final GroupResources resources;
