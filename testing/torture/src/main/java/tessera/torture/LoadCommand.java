@@ -38,6 +38,11 @@ final class LoadCommand implements Callable<Integer> {
   List<String> urls = List.of();
 
   @Option(
+      names = "--sample",
+      description = "The URLs are only some of the servers. Pins every board to those.")
+  boolean isSample;
+
+  @Option(
       names = "--secret-file",
       required = true,
       paramLabel = "FILE",
@@ -57,7 +62,7 @@ final class LoadCommand implements Callable<Integer> {
     var workload = options.workload();
     var folder = options.newFolder();
     var tokens = new Launcher(options.launcher, secretFile).tokens();
-    var target = new Target(namedUrls(tokens.reader()), tokens);
+    var target = new Target(namedUrls(tokens.reader()), tokens, isSample);
     try (var recorder = new Recorder(folder, options.seed, List.copyOf(target.urls().keySet()));
         var load = new Load(target, workload, target.urls().size(), recorder)) {
       Torture.closeOnExit(recorder::close);

@@ -51,7 +51,7 @@ final class BoardCreator {
     servers.removeAll(spared);
     int replicas = Math.min(maxReplicas, REPLICAS.get(count % REPLICAS.size()));
     var settings = Json.object().put("app", app).put("replicas", replicas).set("init", init);
-    if (count % 3 == 2) {
+    if (count % 3 == 2 && !clients.target.isSample()) {
       settings.put("affinity", prefix);
     } else {
       Collections.shuffle(servers, clients.random);

@@ -26,7 +26,11 @@ final class Inspector {
         PERIOD_MS,
         () -> {
           clients.servers.forEach(server -> ask(server, "/v1/replicas", this::onReplicas));
-          ask(clients.any(clients.servers), "/v1/placement", this::onPlacement);
+          // A large fleet's placement is megabytes long, and pinned boards do not move.
+          if (!clients.target.isSample()
+              || clients.boards.stream().anyMatch(board -> board.roster.isEmpty())) {
+            ask(clients.any(clients.servers), "/v1/placement", this::onPlacement);
+          }
         });
   }
 

@@ -15,9 +15,15 @@ public final class Target {
   public record Tokens(String admin, Map<String, String> planners, String reader) {}
 
   private final Map<String, URI> urls;
+  private final boolean isSample;
   private volatile Tokens tokens;
 
   public Target(Map<String, URI> urls, Tokens tokens) {
+    this(urls, tokens, false);
+  }
+
+  public Target(Map<String, URI> urls, Tokens tokens, boolean isSample) {
+    this.isSample = isSample;
     this.urls = urls;
     this.tokens = tokens;
   }
@@ -38,6 +44,11 @@ public final class Target {
 
   Map<String, String> planners() {
     return tokens.planners;
+  }
+
+  /** Whether these are only some servers of a large fleet, to which all boards must be pinned. */
+  boolean isSample() {
+    return isSample;
   }
 
   String reader() {
