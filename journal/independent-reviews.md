@@ -8,9 +8,10 @@
 | --- | --- | --- |
 | `StateTransferTest.aTailOfTwentyBatches…` (`e9ca78ff`) | The receiver was made never to enlarge its requests. | It is as strict. It failed on seeds 1 to 20, and passed on all of them without that bug. |
 | `ProgressTest.aTakerThatHasUsedTheToken…` (`e9ca78ff`) | The rule that it guards was removed from `isTokenStranded`. | It is as strict, with the same result. |
-| `AdmissionQueueTest` (`7b527dfe`) | Each changed limit was compared with the old one. | Five cases became stricter and two looser. The cold-code case no longer made edits queue for 500 ms, and a stalled board's share had lost its lower bound. Both are restored. |
+| `AdmissionQueueTest` (`7b527dfe`) | Each changed limit was compared with the old one. | Six cases became stricter and two looser. The cold-code case no longer made edits queue for 500 ms, and a stalled board's share had lost its lower bound. Both are restored. |
 | `OverloadedGatewayTest` (`7b527dfe`) | By reading. | It is as strict. It only begins a new turn. |
 | `WebSocketApiTest` (`d6741516`) | By reading. | The old test required the pauses that were removed. Any pause would backdate the stamp that the new one checks. So would a stall of the test's server for over a second. |
+| `RetryPolicyTest` (`3a85d312`) | The threshold was raised, and the window was made never to shrink. | The rule changed on purpose, and the new case is as strict for it. No case noticed a window that never shrinks, and growth was tested only at 300 ms. Both gaps are closed. |
 
 ## Changes to the protocols
 

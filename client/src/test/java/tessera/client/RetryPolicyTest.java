@@ -62,10 +62,27 @@ final class RetryPolicyTest {
     unordered(1_000);
 
     for (int batch = 8; batch <= 256; batch *= 2) {
-      world.pass(300);
+      world.pass(900);
       assertThat(world.requests).hasSize(batch);
       takeAll().forEach(request -> request.confirm("east", 1));
     }
+  }
+
+  @Test
+  void aGrownWindowShrinksAgainWhenAnswersNearlyTimeOut() {
+    unordered(1_000);
+    for (int batch = 8; batch <= 64; batch *= 2) {
+      world.pass(2);
+      takeAll().forEach(request -> request.confirm("east", 1));
+    }
+
+    for (int round = 0; round < 3; round++) {
+      world.pass(1_100);
+      takeAll().forEach(request -> request.confirm("east", 1));
+    }
+
+    world.pass(2);
+    assertThat(world.requests).hasSize(8);
   }
 
   @Test
