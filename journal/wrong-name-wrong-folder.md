@@ -27,3 +27,8 @@ We also considered holding back group messages until the directory had told the 
 buffer for every stream, and makes a wiped server useless whenever the directory lacks a majority.
 The price of what we chose is smaller, but real: a wiped server that reaches no seed at all stays
 out of its groups until it does.
+
+**The id is saved with the first replica.** At first a server saved it only when its mirror arrived. In seed 7137462 a wiped seed server
+rejoined two boards while it could get no mirror, and then the other two seeds were wiped. After a restart no seed could name the
+cluster, so all three refused every other server for good, and every group that needed one of them stalled. A server now saves the id that its seeds
+name as soon as it opens a replica (`ClusterIdTest`).

@@ -28,6 +28,7 @@ public final class BoardTable {
   private final ReplicaStatusCounts statusCounts;
   private final Map<GroupId, Board> byId = new LinkedHashMap<>();
   private final List<Consumer<Board>> listeners = new ArrayList<>();
+  private final List<Runnable> openListeners = new ArrayList<>();
   private final List<Consumer<GroupId>> closeListeners = new ArrayList<>();
 
   public BoardTable(
@@ -56,6 +57,7 @@ public final class BoardTable {
     var board = new Board(group, resources, this::tellListeners);
     invariant(byId.put(group.id(), board) == null, "a server has one replica of a group");
     statusCounts.note(group.id(), Group.Status.CATCHING_UP);
+    openListeners.forEach(Runnable::run);
     return board;
   }
 
@@ -86,6 +88,11 @@ public final class BoardTable {
    */
   public void addListener(Consumer<Board> listener) {
     listeners.add(listener);
+  }
+
+  /** The listener is called when a replica opens, before it has taken any part in its group. */
+  public void addOpenListener(Runnable listener) {
+    openListeners.add(listener);
   }
 
   /** The listener is called after a board has left the table. */

@@ -99,14 +99,31 @@ public final class ServerRegistration implements DirectoryMirror.Listener {
   @Override
   public void onAdvanced(Event event) {
     long cluster = mirror.directory().cluster();
-    if (cluster != 0 && identity.cluster() == 0) {
-      identity.join(cluster);
-      links.setCluster(cluster);
+    if (identity.cluster() == 0) {
+      join(cluster);
     } else if (cluster != 0 && identity.cluster() != cluster) {
       fatal.accept("the data folder belongs to another cluster than the seeds do");
     }
     if (!joined) {
       poller.setWithin(0);
+    }
+  }
+
+  /**
+   * Records the cluster that the seeds name, because this server holds one of its replicas. The
+   * mirror may come much later, and a server that restarts without an id meets no member of any
+   * group until a seed names the cluster again.
+   */
+  public void onReplicaChanged() {
+    if (identity.cluster() == 0) {
+      join(links.clusterOfSeeds());
+    }
+  }
+
+  private void join(long cluster) {
+    if (cluster != 0) {
+      identity.join(cluster);
+      links.setCluster(cluster);
     }
   }
 

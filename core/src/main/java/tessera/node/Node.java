@@ -165,6 +165,9 @@ public final class Node {
     var registration =
         new ServerRegistration(
             entry, identity, seeds, links, mirror, directory, clock, stack::stop);
+    boards.addOpenListener(registration::onReplicaChanged);
+    // A replica that was recovered from disk opens before any seed has answered.
+    boards.addListener(unused -> registration.onReplicaChanged());
     this.seedBootstrap = new SeedBootstrap(name, identity, seeds, groups, boards);
     this.mirrorPublisher = new MirrorPublisher(mirror, clock, metrics);
     this.excerptPublisher = new ExcerptPublisher(name, mirror, clock, metrics);

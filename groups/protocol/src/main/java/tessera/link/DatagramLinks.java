@@ -167,6 +167,11 @@ public final class DatagramLinks implements Links {
     linkTable.lookUp(peer);
   }
 
+  /** Returns the one cluster that a server without a cluster id would meet now, or else zero. */
+  public long clusterOfSeeds() {
+    return seeds.acceptedCluster();
+  }
+
   /** Returns whether the server that answered at a seed address belonged to any cluster. */
   public boolean isFounded(Address address) {
     SeedProber.Occupant occupant = seeds.occupantOf(address);

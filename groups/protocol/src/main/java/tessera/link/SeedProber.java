@@ -189,6 +189,14 @@ final class SeedProber {
         || (inFavour > against && clock.nanos() >= GRACE_NANOS && hasAskedAll());
   }
 
+  /** Returns the cluster that the seeds name by {@link #acceptsCluster that rule}, or else zero. */
+  long acceptedCluster() {
+    return clusters.values().stream()
+        .filter(cluster -> cluster != 0 && !seeds.isEmpty() && acceptsCluster(cluster))
+        .findAny()
+        .orElse(0L);
+  }
+
   private boolean hasAskedAll() {
     return isInHurry
         || turnsTaken > seeds.size()
