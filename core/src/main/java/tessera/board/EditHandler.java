@@ -107,6 +107,9 @@ final class EditHandler {
     if (board.isSealed() && machine.decisions().find(edit.id()) == null) {
       return BoardRefusals.sealed();
     }
+    if (resources.majorityClock().cannotJudge(edit.atMillis(), board.group().roster())) {
+      return BoardRefusals.unknownAge();
+    }
     if (!pendingRequests.hasRoom()) {
       resources.counters().overloads().increment();
       return BoardRefusals.overloaded("too many edits await this board, or its disks are full");

@@ -27,8 +27,19 @@ final class MajorityClock {
    * servers, are known.
    */
   long floorMillis(Roster roster) {
-    long ownMillis = Math.max(0, clock.wallMillis() - DedupTable.RESEND_WINDOW_MILLIS);
-    return Math.min(ownMillis, majorityFloorMillis(roster));
+    return Math.min(ownFloorMillis(), majorityFloorMillis(roster));
+  }
+
+  /**
+   * Returns whether an edit is too old by this server's clock, while too few other clocks are known
+   * to confirm or deny that. A roster of one has no other clock to wait for.
+   */
+  boolean cannotJudge(long atMillis, Roster roster) {
+    return atMillis < ownFloorMillis() && roster.size() > 1 && majorityFloorMillis(roster) == 0;
+  }
+
+  private long ownFloorMillis() {
+    return Math.max(0, clock.wallMillis() - DedupTable.RESEND_WINDOW_MILLIS);
   }
 
   /** As {@link #floorMillis}, but this server's own clock counts only as one of the roster's. */

@@ -127,7 +127,21 @@ class ExactlyOnceTest {
 
     assertThat(brief(replica.ask(honest))).isEqualTo("confirmed 1");
     replica.clocks.skewMillis.keySet().retainAll(List.of(A));
+    assertThat(brief(replica.ask(alsoHonest))).isEqualTo("catching_up");
+    replica.clocks.skewMillis.put(B, -year);
     assertThat(brief(replica.ask(alsoHonest))).isEqualTo("confirmed 2");
+  }
+
+  @Test
+  void anOldEditIsNotAppliedWhileTheOtherClocksAreUnknown() {
+    Request.Edit old = replica.edit(1, "1");
+    replica.pass(ofMinutes(10));
+    replica.clocks.skewMillis.keySet().retainAll(List.of(A));
+
+    assertThat(brief(replica.ask(old))).isEqualTo("catching_up");
+    assertThat(brief(replica.ask(replica.edit(2, "1")))).isEqualTo("confirmed 1");
+    replica.clocks.skewMillis.put(B, 0L);
+    assertThat(brief(replica.ask(old))).isEqualTo("expired");
   }
 
   @Test

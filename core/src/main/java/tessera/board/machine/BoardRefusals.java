@@ -67,6 +67,10 @@ public final class BoardRefusals {
     return catchingUp("is being deleted", LATER_MILLIS);
   }
 
+  public static Answer unknownAge() {
+    return catchingUp("hears too few clocks to tell whether the edit has expired", LATER_MILLIS);
+  }
+
   public static Answer closed() {
     return catchingUp("has been dissolved", SOON_MILLIS);
   }
