@@ -31,7 +31,7 @@ because the stamping clock was fast. The simulator now stamps when the server re
 | The accept queue | A stall is over only after four punctual ticks in which the listener left no connection waiting. Connections accepted before then count as old. |
 | One stalled thread | A tick visits all event loops in turn (`StallTicker`). |
 | A suspended machine | Time counts if either clock says that it passed. |
-| Behind pipelined HTTP requests | The time for which reading was off is added to that connection's bound. A WebSocket is always read. |
+| Behind pipelined HTTP requests | The time for which reading was off is added to that connection's bound, until it has been read through five punctual ticks. A WebSocket is always read. |
 | After the stamp: the queue to the protocol thread, a lookup, a retry through another member | Before each attempt, the server compares the stamp with its own wall clock. |
 | A link | The [echo](exactly-once.md) must be under a minute old, and from after the recipient's last suspension. |
 
@@ -62,4 +62,4 @@ A delay outside the server remains, as does a freeze that neither clock shows. [
 
 An independent review of the code found no way to apply an edit twice through a stall. An idle connection is refused only if it was open during a
 stall or a forward jump of over a minute, and then once, since it is closed. The changed checkers are as strict as before, and the longer wait in `WrongClockTest` is needed.
-One cost remains: the time for which pipelining held an HTTP connection back never resets, so such a connection is refused and closed after a minute of it in all.
+One cost remains: an HTTP connection that pipelines for a minute with no break of 2.5 s is refused and closed, because the server cannot tell its new requests from a backlog.

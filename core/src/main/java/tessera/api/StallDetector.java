@@ -55,6 +55,9 @@ public final class StallDetector {
 
   private int punctualTicks;
 
+  /** Counts every tick that was not late. */
+  private long punctualTicksInAll;
+
   /** Incremented by every tick that finds the stalls too long, up to the tick that recovers. */
   private long generation;
 
@@ -76,6 +79,9 @@ public final class StallDetector {
     stalledMillis += lateMillis;
     if (stalledMillis > maxWaitMillis) {
       generation++;
+    }
+    if (lateMillis == 0) {
+      punctualTicksInAll++;
     }
     if (lateMillis > 0 || isBacklogged) {
       punctualTicks = 0;
@@ -121,16 +127,38 @@ public final class StallDetector {
    */
   public final class Stamper {
     private final long acceptedInGeneration;
+    private boolean isReading = true;
+
+    // The state when reading was last turned on or off.
+    private long switchedNanos;
+    private long switchedAtTick;
     private long heldBackNanos;
+
     private boolean hasRefused;
 
     private Stamper(long acceptedInGeneration) {
       this.acceptedInGeneration = acceptedInGeneration;
     }
 
-    /** Records that the server deliberately did not read this connection for that long. */
-    public void onHeldBack(long nanos) {
-      heldBackNanos += nanos;
+    /** Records whether the server reads this connection from now on, or deliberately does not. */
+    public void setReading(boolean isReading, long nanos) {
+      if (isReading != this.isReading) {
+        heldBackNanos = heldBackNanosAt(nanos);
+        switchedNanos = nanos;
+        switchedAtTick = punctualTicksInAll;
+        this.isReading = isReading;
+      }
+    }
+
+    /** What waited in the socket counts as read by the same rule as after a stall. */
+    private long heldBackNanosAt(long nanos) {
+      if (!isReading) {
+        return heldBackNanos + nanos - switchedNanos;
+      }
+      boolean hasRecovered =
+          punctualTicksInAll - switchedAtTick > TICKS_TO_RECOVER
+              && NANOSECONDS.toMillis(heldBackNanos) <= maxWaitMillis;
+      return hasRecovered ? 0 : heldBackNanos;
     }
 
     /**
@@ -138,7 +166,9 @@ public final class StallDetector {
      */
     public OptionalLong stamp(long nanos, long wallMillis) {
       long waitMillis =
-          NANOSECONDS.toMillis(heldBackNanos) + stalledMillis + lateMillis(nanos, wallMillis);
+          NANOSECONDS.toMillis(heldBackNanosAt(nanos))
+              + stalledMillis
+              + lateMillis(nanos, wallMillis);
       hasRefused |= waitMillis > maxWaitMillis || generation != acceptedInGeneration;
       return hasRefused ? OptionalLong.empty() : OptionalLong.of(wallMillis - waitMillis);
     }

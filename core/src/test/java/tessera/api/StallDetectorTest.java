@@ -103,13 +103,48 @@ class StallDetectorTest {
 
   @Test
   void timeForWhichAConnectionWasHeldBackCountsForItAlone() {
-    established.onHeldBack(MILLISECONDS.toNanos(MAX_WAIT_MILLIS));
+    holdBack(MAX_WAIT_MILLIS);
     assertThat(stamp(established)).hasValue(wallMillis - MAX_WAIT_MILLIS);
 
-    established.onHeldBack(MILLISECONDS.toNanos(1));
+    holdBack(1);
 
     assertThat(stamp(established)).isEmpty();
     assertThat(stamp(detector.newStamper())).hasValue(wallMillis);
+  }
+
+  @Test
+  void heldBackTimeIsForgottenOnceTheConnectionHasBeenReadForAWhile() {
+    for (int round = 0; round < 3; round++) {
+      holdBack(40_000);
+      run(RECOVERY_MILLIS - TICK_MILLIS);
+      assertThat(stamp(established)).hasValue(wallMillis - 40_000);
+
+      run(TICK_MILLIS);
+      assertThat(stamp(established)).hasValue(wallMillis);
+    }
+  }
+
+  @Test
+  void aStallDoesNotCountAsTimeInWhichAHeldBackConnectionWasRead() {
+    holdBack(40_000);
+    pass(30_000);
+    detector.tick(nanos, wallMillis, false);
+
+    assertThat(stamp(established)).isEmpty();
+  }
+
+  @Test
+  void aConnectionThatWasHeldBackTooLongDoesNotRecover() {
+    holdBack(LONG_MILLIS);
+    run(LONG_MILLIS);
+
+    assertThat(stamp(established)).isEmpty();
+  }
+
+  private void holdBack(long millis) {
+    established.setReading(false, nanos);
+    run(millis);
+    established.setReading(true, nanos);
   }
 
   private OptionalLong stamp(Stamper stamper) {
@@ -123,7 +158,7 @@ class StallDetectorTest {
 
   private void run(long millis) {
     for (long left = millis; left > 0; left -= TICK_MILLIS) {
-      pass(TICK_MILLIS);
+      pass(Math.min(left, TICK_MILLIS));
       detector.tick(nanos, wallMillis, false);
     }
   }

@@ -106,9 +106,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   /** The memory held by the requests that are waiting or being served. */
   private long arrivedBytes;
 
-  /** When reading was last turned off, because pipelined requests were waiting. */
-  private long heldBackSinceNanos;
-
   private boolean inputEnded;
   private boolean leaving;
 
@@ -238,14 +235,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
 
   /** While reading is off, the client's later requests wait in the socket. */
   private void setReading(ChannelHandlerContext context, boolean isReading) {
-    if (isReading && context.channel().config().isAutoRead()) {
-      return;
-    }
-    long nowNanos = System.nanoTime();
-    if (!context.channel().config().isAutoRead()) {
-      stamper.onHeldBack(nowNanos - heldBackSinceNanos);
-    }
-    heldBackSinceNanos = nowNanos;
+    stamper.setReading(isReading, System.nanoTime());
     context.channel().config().setAutoRead(isReading);
   }
 
@@ -307,7 +297,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
         new DefaultFullHttpRequest(
             head.protocolVersion(), head.method(), head.uri(), Unpooled.EMPTY_BUFFER);
     request.headers().set(head.headers());
-    context.channel().config().setAutoRead(true);
+    setReading(context, true);
     context.pipeline().remove(IdleStateHandler.class);
     context.pipeline().remove(this).addLast(webSocket.get());
     new WebSocketServerHandshaker13(HttpRoutes.WEBSOCKET_PATH, null, false, 0) {
