@@ -56,6 +56,7 @@ test("planners sign in, see each other's names, and cannot use another's", async
     }),
   });
   expect(forged.status).toBe(400);
+  expect(await forged.text()).toContain("1 to 64 characters");
 
   // Signing out ends the sign-in in every tab and at the provider, and the history keeps the name.
   const second = await ines.page.context().newPage();

@@ -332,7 +332,7 @@ final class AdmissionQueueTest {
 
     fixture.pass(3_000);
 
-    assertThat(fixture.metrics.value("edits_admitted")).isGreaterThan(2_048);
+    assertThat(fixture.metrics.value("edits_admitted")).isGreaterThan(DEFAULT.window() * 49 / 100);
     assertThat(ines.refused).isZero();
     assertThat(ines.longestQueuedMillis).isLessThanOrEqualTo(1);
   }

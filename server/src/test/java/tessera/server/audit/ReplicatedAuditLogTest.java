@@ -139,7 +139,12 @@ final class ReplicatedAuditLogTest {
   void aServerThatCannotWriteActsOnceTwoOthersHaveItsEntry() throws IOException {
     Files.delete(a.folder);
     for (String board : List.of("north", "south")) {
+      c.process.paused = true;
       a.delete(board, DONE);
+      network.runMillis(300);
+      assertThat(a.started).doesNotContain(board);
+
+      c.process.paused = false;
       network.runUntil(() -> a.started.contains(board), 400);
       assertThat(b.requestedTargets()).contains(board);
       assertThat(c.requestedTargets()).contains(board);
@@ -194,6 +199,8 @@ final class ReplicatedAuditLogTest {
 
     assertThat(a.answers).singleElement().isInstanceOf(Answer.Refused.class);
     assertThat(taken).isBetween(500, 1_024);
+    network.runMillis(1_100);
+    assertThat(a.started.size()).isEqualTo(taken - 1);
   }
 
   /** Each server loses its disk or crashes in the middle of a stream of actions. */

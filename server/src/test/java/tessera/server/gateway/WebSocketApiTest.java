@@ -245,7 +245,7 @@ final class WebSocketApiTest {
       socket.send(edit(ref, "[]"));
     }
     Await.until("the service has them all", () -> server.requests.size() == 2_048);
-    socket.ask("{'type':'ping','ref':0}");
+    assertThat(socket.ask("{'type':'ping','ref':0}").path("status").asString()).isEqualTo("ok");
     server.requests.clear();
 
     long sentMillis = System.currentTimeMillis();

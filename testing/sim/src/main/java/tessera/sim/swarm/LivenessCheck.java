@@ -99,7 +99,7 @@ final class LivenessCheck {
           request.apply(fleet.planner("prober").settling().withAttempts(1).via(random.pick(hubs)));
       fleet.runUntil(attempt::isAnswered);
       fleet.runFor(POLL);
-      if (fleet.world().nanos() >= limitNanos && isRightlyInDoubt(board, attempt)) {
+      if (fleet.world().nanos() >= limitNanos && isRightlyInDoubt(board, hubs, attempt)) {
         return;
       }
       require(
@@ -118,7 +118,7 @@ final class LivenessCheck {
    * Returns whether a read was refused for a move whose decider the faults have put out of reach. A
    * move that was sent before the workload stopped can make its hold after the probe has begun.
    */
-  private boolean isRightlyInDoubt(SimulatedBoard board, Submission attempt) {
+  private boolean isRightlyInDoubt(SimulatedBoard board, List<ServerId> hubs, Submission attempt) {
     return attempt.request() instanceof Request.Read
         && attempt.lastAnswer() instanceof Answer.Refused refused
         && refused.reason() == Answer.Refused.Reason.IN_DOUBT
@@ -127,6 +127,7 @@ final class LivenessCheck {
             .anyMatch(
                 other ->
                     board.replicas().stream()
+                        .filter(replica -> hubs.contains(replica.copy().server()))
                         .anyMatch(replica -> replica.doubts().contains(other.name())));
   }
 }
