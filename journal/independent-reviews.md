@@ -12,6 +12,10 @@
 | `OverloadedGatewayTest` (`7b527dfe`) | By reading. | It is as strict. It only begins a new turn. |
 | `WebSocketApiTest` (`d6741516`) | By reading. | The old test required the pauses that were removed. Any pause would backdate the stamp that the new one checks. So would a stall of the test's server for over a second. |
 | `RetryPolicyTest` (`3a85d312`) | The threshold was raised, and the window was made never to shrink. | The rule changed on purpose, and the new case is as strict for it. No case noticed a window that never shrinks, and growth was tested only at 300 ms. Both gaps are closed. |
+| `LivenessCheck` (`3ddfe1ea`) | By reading, and with seed 7029728. | The old check was wrong, since the contract lets a board in doubt refuse default reads. The excuse was too wide, because the doubt of a paused or cut-off replica counted. Now only the servers that could lead the board count. |
+| `ReplicatedAuditLogTest` (`99a1573d`) | By reading. | The old test required refusals that the design gave up. The new ones did not show that a server which cannot write waits for its second peer, or that a refused action never starts. Both are restored. |
+| `IdentityProviderTest` and `sign-in.spec.ts` (`28316cba`) | By reading. | The old tests were wrong, since the contract allows any 64 characters. Each forgery is still tried. The browser test had come to accept any 400, and now checks the message too. |
+| `AdmissionQueueTest`, `OverloadedGatewayTest` and `WebSocketApiTest` again (`0106aaa` to `0f1f6f0b`) | A second reader compared every changed line. | Two more losses are restored. The case of 100 stalled boards compared with the old window's size, so it no longer showed that they had filled their share. The ping behind 2,048 open requests no longer had to succeed. One stalled board may now hold 2,731 edits instead of 32, which is the design's change and is tested exactly. |
 
 ## Changes to the protocols
 

@@ -79,3 +79,10 @@ behind, on folders that the old build had disabled, and in a cluster restored fr
 The limit of 1,024 above counts tombstones, not clients: a client leaves up to eight, and each `expired` answer leaves one.
 The review found the changed checkers and tests right. `HonestErrors` is more lenient in one way, as stated above: after ten monotonic minutes
 it excuses `expired` even for an `at` that is still in the future. That is twice the time that the contract promises.
+
+**An unknown time is not an early one.** A replica that heard fewer than a majority of the clocks sent a floor of zero, which expires nothing. We had assumed that such a replica is
+stalled. But a member that hears only its sequencer takes edits, and confirmed one that was ten minutes old (`StaleEditTest`). Surges on a starved processor broke EXPIRY in two runs, once each.
+The run whose record was kept shows an edit of that age that was rejected as `held`. No edit could be applied twice in this way, because tombstones do not depend on the floor.
+Such a replica now refuses an edit that is too old by its own clock, and another member judges it. If its own clock alone decided, one fast clock could expire edits.
+The cost is that a replica whose clock is over five minutes fast refuses every edit while it hears too few others. `oneClockAYearAheadExpiresNothing` expected a confirmation
+there, but that replica cannot tell its case from an old edit. The test now expects a refusal, and the confirmation as soon as a second clock is heard.
