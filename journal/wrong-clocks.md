@@ -86,3 +86,4 @@ The run whose record was kept shows an edit of that age that was rejected as `he
 Such a replica now refuses an edit that is too old by its own clock, and another member judges it. If its own clock alone decided, one fast clock could expire edits.
 The cost is that a replica whose clock is over five minutes fast refuses every edit while it hears too few others. `oneClockAYearAheadExpiresNothing` expected a confirmation
 there, but that replica cannot tell its case from an old edit. The test now expects a refusal, and the confirmation as soon as a second clock is heard.
+One run of the same surges after the fix kept EXPIRY, which proves little at that rate. It broke ANSWER_TIME, and REFUSALS_END because a new server was slow.
