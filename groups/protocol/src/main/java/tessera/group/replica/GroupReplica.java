@@ -480,10 +480,9 @@ final class GroupReplica implements Group, StepTrigger.Steppable {
 
     @Override
     public void part(GroupPeer peer) {
-      // A peer that is gone needs no notice, because it sends its status first if it returns.
-      if (!peer.isGone()) {
-        owner.sendNotice(peer.server(), id);
-      }
+      // A peer that is gone may only be paused. As an idle follower it would wake with nothing to
+      // say, and would take itself for a member for ever.
+      owner.sendNotice(peer.server(), id);
       peer.close();
     }
   }
