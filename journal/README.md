@@ -239,4 +239,4 @@ system as it is now, and explains its terms.
 - [A busy token that moved behind a slow link](distant-token-taker.md). Why the balancer skips a server with a long round trip.
 - [Waiting for a spare segment](waiting-for-a-spare.md). Why a burst that outruns the log is not reported as a full disk.
 - [Checkpoints of a large directory](large-checkpoints.md). Why views changed when the log first reached its budget, and why a mirror is written in pieces.
-- [Independent reviews of changed tests and protocols](independent-reviews.md). Their verdicts, and the five defects that they and a torture run found.
+- [Independent reviews of changed tests and protocols](independent-reviews.md). Their verdicts, and the six defects that they and two torture runs found.

@@ -29,9 +29,9 @@
 | `739c7baf`, the last resort | No defect was found. |
 | `62f25750`, reserving a server | No defect was found. It affects only where tokens go. |
 
-## What the torture run found
+## What the torture runs found
 
-[The run](../docs/torture.md#the-latest-run) at `2a5a43b0` broke two checks. In both cases a server was refusing edits because its peers had complained that it lagged.
+[The first run](../docs/torture.md#the-latest-run) at `2a5a43b0` broke two checks. In both cases a server was refusing edits because its peers had complained that it lagged.
 
 - **REFUSALS_END.** A server had heavy packet loss just before a partition of 18 s. After the heal, its boards took 1.75 s to recover, and it was then found slow.
   A link kept its loss rate and its pacing through an outage. In a test of one link, 300 kB took 1,220 ms after such a heal, against 8 ms after a clean one.
@@ -39,3 +39,10 @@
 - **HAND_OVER.** A restarted server was cold and behind, but `/readyz` was 200, so the next server was stopped. A server that sends its clients elsewhere is no longer ready.
 - **A permanent stall.** With that change, seed 7200808 never became ready. A server that had stopped monitoring another never sampled its lag again, and repeated
   its last complaint in every answer. The other server then refused its clients' edits for ever. No checker had noticed, because clients go elsewhere. The lag is now forgotten when monitoring ends.
+
+The second run, with those fixes, met two other faults.
+
+- **A second permanent stall.** A member of the directory was paused soon after a partition, and was replaced. Its peers sent no notice to a server that was gone, because they expected it to send its status
+  when it returned. But it woke as an idle follower with nothing new to say, and its peers' last statuses had been stuck behind full links. Its mirror was fed by that replica, so it never learned of another board.
+  The notice is now always sent, and waits in memory for a server that stays dead. The simulator stalled in 45% of the runs that were shaped like this episode, and in none of 91 after the fix (`PausedDirectoryMemberTest`).
+- **ANSWER_TIME.** In a surge, two servers on the busy machine answered four requests 0.26 to 0.41 s after their timeouts. [That is not solved](admission.md#not-solved-late-answers-from-a-starved-server).
