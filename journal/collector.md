@@ -89,3 +89,27 @@ server made edits wait 5.8 s. Both of those also had cards of 128 bytes, and a n
 
 **A larger one may be better**, since pauses that take under 1% of the time do not show in a p99. With 512 MiB and eight threads, one run of 14 s each,
 the p99 was 9.5 ms against 11.1 and 16.9 at 30,000 edits/s, and 13.7 against 15.8 at 50,000. It is not the default yet: memory over five minutes was not measured.
+
+## What the compiler options cost
+
+With `-XX:PerMethodTrapLimit=0` the compiler does not inline `Unsafe.allocateInstance`, so creating a capturing lambda is a call into the JVM.
+We hoped to drop the option. These are nine unpinned servers on 32 cores, after 22 s of warm-up. The calm figures are single runs of 10 s at 75,000 edits/s.
+The pauses are runs of `--workload pause`, cut to 11 s, on another machine. A star marks a run whose host was badly short of processors.
+
+| | protocol thread, user µs per edit | calm p50 and p99, ms | longest wait when a server pauses, s |
+| --- | ---: | --- | --- |
+| the launcher's options (**kept**) | 101 | 21, 177 | 1.9 · 10.2\* |
+| the JVM's own trap limits | 88 | 11, 73 | 4.5 · 8.5\* |
+| trap limits of 1 | 86 | 10, 292 | over 10\* |
+| the JVM's own inlining | not run | not run | 1.9 |
+| the JVM's own trap limits and inlining | 80 | 10, 73 | never caught up, in two runs, one of them\* |
+
+**The options cost a fifth of the protocol thread, and they stay,** because without them a failover took twice as long or did not end within the run.
+No run met the target of 1 s. An operator who prefers calm speed can set `TESSERA_JAVA_OPTS="-XX:PerMethodTrapLimit=100 -XX:PerBytecodeTrapLimit=4"`.
+Instead we removed five capturing lambdas, which were a third of those that the protocol thread created. That gain was not measured by itself, and is probably 1 or 2 µs.
+
+**Two pinned cores are worse than none.** With the JVM's own trap limits, the p50 and p99 were 24 and 74 ms at 75,000/s against 11 and 73 unpinned, and 6.4 and 24 ms at 30,000/s against 6.0 and 17.
+A server on two cores uses no worker or sender thread, and `BatchingPolicy` sees full processors and delays its datagrams. So `./tessera bench` now pins only
+if each server gets three cores. Whether three are better than none is not known: nine such servers left the generator too few.
+Ignoring the processors' load on two cores, with the JVM's own options, gave a p50 of 4.9 ms at 30,000/s but a p99 of 421 ms at 75,000/s, so we left the policy alone.
+One run without thrifty quorums, on a noisy host, showed no gain (a p50 of 6.8 ms against 6.0).

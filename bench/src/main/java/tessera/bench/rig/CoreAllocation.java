@@ -8,8 +8,8 @@ import java.util.List;
 
 /** Divides this machine's cores: each local server gets some, and the generator gets the rest. */
 public final class CoreAllocation {
-  /** With fewer, the protocol thread could not have a core to itself. */
-  private static final int MIN_AUTOMATIC = 2;
+  /** With fewer, a server uses no worker or sender thread, and is slower than an unpinned one. */
+  private static final int MIN_AUTOMATIC = 3;
 
   /** A server has no more busy threads than this. */
   private static final int MAX_AUTOMATIC = 6;

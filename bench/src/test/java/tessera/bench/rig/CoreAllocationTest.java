@@ -7,7 +7,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 final class CoreAllocationTest {
   @ParameterizedTest
-  @CsvSource({"32, 9, 2", "32, 3, 6", "8, 3, 2", "16, 9, 0", "32, 36, 0", "1, 3, 0"})
+  @CsvSource({"32, 9, 0", "32, 3, 6", "12, 3, 3", "16, 9, 0", "32, 36, 0", "1, 3, 0"})
   void serversGetCoresOfTheirOwnOnlyIfThereAreEnough(int cores, int servers, int each) {
     assertThat(CoreAllocation.automaticCoresEach(cores, servers)).isEqualTo(each);
   }
