@@ -83,14 +83,22 @@ final class Equipment {
    * slot}.
    */
   boolean canServe(Call call, int slot) {
+    IntPredicate ignored = new SameSlot(slot);
     for (int i = 0; i < call.needs(kind); i++) {
       int piece = pieces.find(call.piece(kind, i));
-      if (piece == NONE
-          || firstHolder(piece, call.start(), call.end(), other -> other == slot) != NONE) {
+      if (piece == NONE || firstHolder(piece, call.start(), call.end(), ignored) != NONE) {
         return false;
       }
     }
     return true;
+  }
+
+  /** This is not a lambda, because those are slow to create. See journal/collector.md. */
+  private record SameSlot(int slot) implements IntPredicate {
+    @Override
+    public boolean test(int other) {
+      return other == slot;
+    }
   }
 
   private int firstHolder(int piece, long start, long end, IntPredicate ignored) {

@@ -108,11 +108,11 @@ public final class BoardStateMachine {
   }
 
   private Answer apply(BoardMessage.Edit edit, long position) {
+    var rejection = content.apply(new EditPart(edit.id(), edit.opsJson(), List.of(), position));
     EditOutcome outcome =
-        content
-            .apply(new EditPart(edit.id(), edit.opsJson(), List.of(), position))
-            .map(rejection -> EditOutcome.of(content.toAnswer(rejection)))
-            .orElseGet(() -> EditOutcome.appliedAt(content.seq()));
+        rejection.isPresent()
+            ? EditOutcome.of(content.toAnswer(rejection.get()))
+            : EditOutcome.appliedAt(content.seq());
     dedupTable.remember(edit.id(), edit.atMillis(), edit.settled(), outcome);
     timestampQueue.applyInTurn();
     return outcome.toAnswer(content.name());

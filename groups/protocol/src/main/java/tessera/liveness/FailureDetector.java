@@ -291,7 +291,12 @@ public final class FailureDetector implements Liveness {
   }
 
   private HeartbeatMonitor neighbour(ServerId server) {
-    return known.computeIfAbsent(server, unused -> new HeartbeatMonitor(server, listening));
+    HeartbeatMonitor monitor = known.get(server);
+    if (monitor == null) {
+      monitor = new HeartbeatMonitor(server, listening);
+      known.put(server, monitor);
+    }
+    return monitor;
   }
 
   private void announce(ServerId server) {

@@ -122,7 +122,7 @@ public final class OrderedMulticast {
       repair.step();
     }
     stability.step();
-    quorum.step(stability::syncedBy);
+    quorum.step(stability);
     return ordered;
   }
 

@@ -3,7 +3,6 @@ package tessera.group.order;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.Arrays;
-import java.util.function.IntToLongFunction;
 import tessera.base.Counter;
 import tessera.group.message.LogEntry;
 import tessera.group.peer.ViewMembers;
@@ -69,13 +68,13 @@ final class ThriftyQuorum {
   }
 
   /** Asks a majority for the newly ordered entries, and everyone for those that are overdue. */
-  void step(IntToLongFunction syncedBy) {
+  void step(StabilityTracker stability) {
     if (askedThrough < orderedThrough) {
       askedThrough = orderedThrough;
       if (hedgePolicy.onOrdered(trigger.nowNanos())) {
         broadcastThrough = orderedThrough;
       } else {
-        askMajority(syncedBy);
+        askMajority(stability);
       }
     }
     if (timedPosition != 0 && groupLog.isSafe(timedPosition)) {
@@ -83,7 +82,7 @@ final class ThriftyQuorum {
       hedgeTimer.cancel();
       timedPosition = 0;
     } else if (timedPosition != 0 && !hedgeTimer.isSet()) {
-      hedge(syncedBy);
+      hedge(stability);
       timedPosition = 0;
     }
     if (timedPosition == 0 && isWithholding()) {
@@ -130,10 +129,10 @@ final class ThriftyQuorum {
     return false;
   }
 
-  private void askMajority(IntToLongFunction syncedBy) {
+  private void askMajority(StabilityTracker stability) {
     for (int memberIndex = 0; memberIndex < asked.length; memberIndex++) {
       long trailing =
-          orderedThrough - Math.max(askedOf(memberIndex), syncedBy.applyAsLong(memberIndex));
+          orderedThrough - Math.max(askedOf(memberIndex), stability.syncedBy(memberIndex));
       // An entry is not kept for a member that may be dead, or when memory is short.
       boolean isKept = viewMembers.isPresent(memberIndex) && !memory.isSpent();
       if (memberIndex == viewMembers.own() || !isKept || trailing >= MAX_TRAILING_ENTRIES) {
@@ -183,12 +182,11 @@ final class ThriftyQuorum {
     return Math.max(viewMembers.neighbour(memberIndex).avoidedUntilNanos(), trigger.nowNanos());
   }
 
-  private void hedge(IntToLongFunction syncedBy) {
+  private void hedge(StabilityTracker stability) {
     hedges.increment();
     hedgePolicy.onMajorityLate();
     for (int memberIndex = 0; memberIndex < asked.length; memberIndex++) {
-      if (asked[memberIndex] >= timedPosition
-          && syncedBy.applyAsLong(memberIndex) < timedPosition) {
+      if (asked[memberIndex] >= timedPosition && stability.syncedBy(memberIndex) < timedPosition) {
         viewMembers.neighbour(memberIndex).avoidUntil(trigger.nowNanos() + AVOID_NANOS);
       }
     }
