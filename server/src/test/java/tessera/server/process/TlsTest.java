@@ -185,7 +185,8 @@ final class TlsTest {
       assertThat(new String(socket.getInputStream().readAllBytes(), ISO_8859_1))
           .contains(
               "\ntessera_certificate_expiry_time_seconds "
-                  + (double) served.getNotAfter().toInstant().getEpochSecond());
+                  + served.getNotAfter().toInstant().getEpochSecond()
+                  + "\n");
     }
   }
 
