@@ -93,7 +93,7 @@ With the gate and a generator that holds nothing back it [confirmed 76%](../docs
 
 - The busiest board counted as heavy, so its members passed all their other tokens to the remaining servers, which were already nearly full. A server is now reserved only if that board is at least half of its load.
   After that change two of three runs had a p99 under 300 ms.
-- The protocol thread spends 2 to 15% more on an edit than at `6a7a74d`, and is saturated at this rate. A profile showed no single cause. On a slower machine the p99 is therefore still 7 to 10 s.
+- The protocol thread spends 2 to 15% more on an edit than at `6a7a74d`, and is saturated at this rate. A profile showed no single cause. With each server pinned to two cores, and so without its worker thread, the p99 was 7 to 10 s. Unpinned it is 169 to 871 ms, against 52 to 65 at `6a7a74d`.
 - Thrifty quorums cost the millisecond at 30,000 a second. Without them the p50 was 5.3 ms instead of 6.3, in one run each. They are kept for the sake of one-core machines.
 
 ### Not solved: late answers from a starved server
