@@ -142,7 +142,8 @@ system as it is now, and explains its terms.
 
 ### The directory and the fleet
 
-- [What the changes for the fleet bought on real machines](fleet-on-real-machines.md). Four runs on 99 one-core machines, and what is left.
+- [What the changes for the fleet bought on real machines](fleet-on-real-machines.md). Four runs on 99 one-core machines.
+- [Recovering on one core](one-core-recovery.md). Limits that shrank under lateness held the backlog, and what 800 machines showed.
 - [The directory of boards, and creating a board exactly once](directory-and-founding.md). How any server finds any
   board.
 - [The directory after it has lost edits](directory-eras.md). Why no group number repeats, and how forgotten boards

@@ -35,7 +35,7 @@ one seed, so the p99 mostly shows how soon that server adapts. We ran them befor
 | 4 ms | 4 ms | 60 to 90% | 72, 86 | 8 | 243 | 0 |
 | 2 ms | 3 ms | 45 to 80% | 70, 92 | 8 | 31 | 0 |
 
-The interval matters more than the gap, and an early start matters most. We chose 3 ms, 5 ms and 45 to 80%. The price is a few milliseconds at the median.
+The interval matters more than the gap, and an early start matters most. We chose 3 ms, 5 ms and 45 to 80%. The price is a few milliseconds at the median. Real machines [later moved the ramp](one-core-recovery.md) to between 35 and 85%.
 
 With spare cores the processors stay below 45%, and the interval is the old one: 0.4 to 1 ms by the protocol thread's utilisation. It begins at 5.6 inputs for each
 interval, which is the old 14,000 a second at 0.4 ms.

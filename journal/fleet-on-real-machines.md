@@ -4,7 +4,7 @@
 
 ## The runs
 
-Each ran once on 99 one-core machines at the full load per server. [performance.md](../docs/performance.md#on-99-separate-one-core-machines) has the whole table.
+Each ran once on 99 one-core machines at the full load per server. [performance.md](../docs/performance.md#on-separate-one-core-machines) has more figures.
 
 | commit | what it adds | calm p99 of quiet, busy, moves (ms) | datagrams per edit | views |
 | --- | --- | --- | --- | --- |
@@ -20,7 +20,9 @@ were still saturated. That commit also had [a defect in lazy messages](thrifty-o
 
 **Java is the smaller part of the cost.** Before the changes, the protocol thread took 15 to 18% of a core, and the network's tunnel about 30%. Packets, syncs and wake-ups decide the load.
 
-## What is left
+## What was left
+
+[A later entry](one-core-recovery.md) takes these up.
 
 - **A zone that is cut off or healed** delays some edits by 8 to 10 s. The longest wait grows by a second each second on some boards, while others recover within 4 s.
   It was not traced. The view changes (2,400 at the cut, about 5,000 after the heal) and the clients' windows, which reopen slowly on a busy board, are the suspects.

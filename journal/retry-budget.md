@@ -22,6 +22,7 @@ These were reasoned from the limits on waiting, and checked against scripted ser
   The cost is that the floor of five a second is multiplied by the sessions: about 40 a second for each server at 6,000 sessions and 800 servers.
 - **The window grows beyond 8 only while answers are quick.** A fixed window of 8 would limit one session to 4,000 edits a second at 2 ms.
   Plain slow start would let the hundred planners of a busy board put their whole backlog on its sequencer, where attempts time out.
+  "Quick" first meant 100 ms, which [held a cold fleet's backlog in the clients](one-core-recovery.md). It now means a second.
 - **A move has its own window.** Otherwise a move to a board that is down would become the probe of its healthy board, and block it.
 - **A late ping is judged with the other sessions' evidence.** A timeout that doubles after each false suspicion would make a server that
   pauses again and again cost more each time.
