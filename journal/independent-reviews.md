@@ -16,6 +16,13 @@
 | `ReplicatedAuditLogTest` (`99a1573d`) | By reading. | The old test required refusals that the design gave up. The new ones did not show that a server which cannot write waits for its second peer, or that a refused action never starts. Both are restored. |
 | `IdentityProviderTest` and `sign-in.spec.ts` (`28316cba`) | By reading. | The old tests were wrong, since the contract allows any 64 characters. Each forgery is still tried. The browser test had come to accept any 400, and now checks the message too. |
 | `AdmissionQueueTest`, `OverloadedGatewayTest` and `WebSocketApiTest` again (`0106aaa` to `0f1f6f0b`) | A second reader compared every changed line. | Two more losses are restored. The case of 100 stalled boards compared with the old window's size, so it no longer showed that they had filled their share. The ping behind 2,048 open requests no longer had to succeed. One stalled board may now hold 2,731 edits instead of 32, which is the design's change and is tested exactly. |
+| `ExactlyOnceTest.oneClockAYearAheadExpiresNothing` (`0f7672c9`) | By reading. | The old test was wrong. It required a confirmation from a replica that cannot tell its own fast clock from an old edit, which EXPIRY forbids. The new one still fails if one clock expires an edit, and requires the confirmation once a second clock is heard. |
+| `StallDetectorTest` (`312af827`) | By reading. | It is as strict. The limit is still tested to the millisecond, and the changed helper moves no other case's time. |
+| `ClusterIdTest` (`42dd8c47`) | By reading, and not by undoing the fix. | It is new, and replaces nothing. It asserts that the wiped server has no replica of the directory, but only its timing keeps a mirror away. |
+| `RetryPolicyTest` again (`d4eb0247`) | By reading. | It is stricter. The window must grow at 900 ms instead of 300 ms, and must shrink. |
+| The five restored tests and checks (`0a95fa24`) | By reading. | Each gains an assertion, raises a bound or narrows an excuse. The audit case now allows 700 ms in all, which is still less than the second after which an action starts without its peers. |
+| `TlsTest` (`3995af89`) | By reading. | The old test expected the number format that `8b2657c1` replaced. The new one is stricter, since it matches the whole line. |
+| `torture load --sample` (`421267c4`) | By reading. | No rule of the checker changed, and nothing changes without the flag. With it the run covers less: it makes no boards with an affinity, sees no server outside the sample, and sees no later change of placement. `bench/fleet` uses it above 100 servers. |
 
 ## Changes to the protocols
 
@@ -28,6 +35,16 @@
 | `603255b3` and `2a5a43b0`, greetings | **They widen a known weakness, which is not fixed.** In a trial, 100 empty servers greeted five seeds. Four were behind and ignored most greetings, and the fifth belonged to another cluster with the same secret. Many of the servers accepted that one. A stray seed normally stops itself, so this needs a wrong address in `--seeds`. Requiring a majority of the seeds would undo [the bounded cold start](cold-start.md). |
 | `739c7baf`, the last resort | No defect was found. |
 | `62f25750`, reserving a server | No defect was found. It affects only where tokens go. |
+| `0f7672c9`, unknown clocks | No new defect was found. **One exception to EXPIRY remains.** A roster of one, which `accept-loss` can leave, has a floor of zero and is exempt from the refusal. Until it grows, it applies an edit of any age that it has never seen. Tombstones still keep an edit from being applied twice. |
+| `42dd8c47`, saving the cluster's id | No new defect was found. The id comes from the seeds' present answers, and not from the peer that sent the replica. So it is still not saved if the last seed that named it is wiped, and answers again, between that peer's handshake and its first status. That is the known case in which all seeds were wiped. |
+| `c045ea1c`, notices to a server that is gone | No defect was found. A notice is built when it is sent, and later statuses follow it in the same stream, so it cannot undo a readmission. |
+| `c26bad8d`, links after an outage | No defect was found. A second of idleness counts as an outage too, so losses in the first burst after it shrink the window but do not raise the loss rate. |
+| `bf8508c0`, forgetting a lag | No defect was found. |
+| `0f5f5139`, readiness | No defect was found. A server is also unready when it lags but has nobody to send its clients to. After a first episode one peer's complaint is enough, so one narrow link can take a server out of a load balancer. |
+| `5f0a63cc`, one core | No wrong answer or permanent stall was found. A catch-up keeps its permit for as long as its donor has more. So two busy boards that a one-core server cannot overtake delay all its other background catch-ups until their load eases, where it took 64 before. Fetches for a flush from the view's members need no permit. |
+| `a86f4236`, fewer lambdas | It does not change behaviour. |
+
+The last eight commits were reviewed by reading alone, and the cases that their rows describe were not reproduced.
 
 ## What the torture runs found
 
@@ -46,3 +63,9 @@ The second run, with those fixes, met two other faults.
   when it returned. But it woke as an idle follower with nothing new to say, and its peers' last statuses had been stuck behind full links. Its mirror was fed by that replica, so it never learned of another board.
   The notice is now always sent, and waits in memory for a server that stays dead. The simulator stalled in 45% of the runs that were shaped like this episode, and in none of 91 after the fix (`PausedDirectoryMemberTest`).
 - **ANSWER_TIME.** In a surge, two servers on the busy machine answered four requests 0.26 to 0.41 s after their timeouts. [That is not solved](admission.md#not-solved-late-answers-from-a-starved-server).
+
+The last run, at `3995af89` on a nearly quiet machine, kept every check but one.
+
+- **ANSWER_TIME again.** All servers were killed at 45.5 s and listened again at 47.6 s, and a surge lasted from 51.3 to 60.3 s. In it, s3 refused 28 edits on WebSockets as `overloaded`, 0.26 to 0.49 s after their timeouts.
+  The recorder was not late during any of them. So the fault does not need a busy machine: a surge on servers that have just started is enough. The record does not say which three servers shared the processor,
+  so it is inferred that s3 was one of them.
