@@ -82,6 +82,7 @@ Nine servers on a quiet machine, one run each; the options were the generator's 
 
 So our earlier finding of no gain was noise. The first row was the first run on its machine, which is often the worst; but another run as it was gave
 2,212 ms. Low priority needs an option that warns unless the server is root, and would starve the compiler on one core.
+One-core machines [later got the low priority after all](one-core-recovery.md), and a saturated one does starve its compiler.
 
 **A smaller young generation is a trap.** With 64 MiB and eight threads, pauses fell from 8.8 to 5.5 ms at 50,000 edits/s, and the p99 from
 15.5 to 13.6. But a backlog then outlives a collection: at 100,000/s pauses took 23 ms, five times a second, and the p99 was 14 s, and a paused

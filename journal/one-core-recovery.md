@@ -37,7 +37,7 @@ In "hogs", a real-time process took a quarter of every sixth machine.
 - **The windows** were the large gain: from more than 120 s in a run before them, on other machines, to 53 s. The client's and the server's changed together.
 - **Pacing** has one direct comparison, with hogs: 1.8 s against 4.3 s. It does not separate the catch-ups from the reading, and the limit on bytes was dropped without a trial of its own.
 - **The first tier alone** recovers from a loss of power in half the time, but its protocol thread needs 18 to 20% of the core instead of 12 to 15%, and the calm p99 was up to 70% higher. The calm is the main job, so we kept both tiers.
-- **The low priority** had the shortest waits at a zone's cut and return. But on a server that stays saturated, the compiler gets as little as 1.4% of the core, so the code stays slow. It may well have prolonged the collapse below, and needs a trial against the default on the same machines and boards.
+- **The low priority** had the shortest waits at a zone's cut and return. But on a server that stays saturated, the compiler gets as little as 1.4% of the core, so the code stays slow, as [an earlier entry](collector.md) had predicted. It may well have prolonged the collapse below, and needs a trial against the default on the same machines and boards.
 - **Batching** began at 45% of the processor, which gave 6.1 datagrams an edit on the fast machines B. With a ramp from 35 to 70%, C had 5.5, but a median of 17 ms. We settled on 35 to 85%, which gave 5.9 at 800 servers. The median on C was 17 ms with that ramp too, so we had wrongly blamed the ramp.
 - On C the board with 2,000 edits a second had the long waits. Its servers are short of time for each edit, which no pacing mends.
 
