@@ -169,7 +169,7 @@ final class LockstepCluster implements AutoCloseable {
             log.lingerNanos(),
             log.reclaimPauseNanos(),
             log.retryNanos()),
-        GroupSettings.DEFAULT,
+        GroupSettings.forProcessors(1),
         FleetSettings.DEFAULT.withKeepers(plan.keepers()));
   }
 
