@@ -45,7 +45,7 @@ is about 150 of its 240 bytes; the rest is its hash, indexes and room to spare.
   make a lookup walk 10,000 cells.
 - **Strings stay UTF-8** where they lie (`Utf8Text`), from the request to the hash.
 - **Two quick paths never say no.** `PlainInput` gives up on whatever is wrong or odd, and Jackson
-  starts again; `SingleCallFastPath` gives up on any obstacle, and a `Draft` finds the reason. So errors and
+  starts again; `SingleCallEdit` gives up on any obstacle, and a `Draft` finds the reason. So errors and
   rejections have one source each, and a quick path need only be right when it says yes.
 
 ## The steps
@@ -56,7 +56,7 @@ Each row is a comparison within one run, in µs an edit.
 | --- | ---: | ---: | --- |
 | tables, `Utf8Text` and `PlainInput` (means) | 10.3 | 3.5 | yes |
 | a call whose new window meets its old one keeps its place on timelines (means) | 3.0 | 2.8 | yes |
-| `SingleCallFastPath`, which also saves 800 bytes | 3.4 | 2.6 | yes |
+| `SingleCallEdit`, which also saves 800 bytes | 3.4 | 2.6 | yes |
 | reading ahead only the arrays' headers (means) | 2.8 | 3.0 | no |
 | `Prefetch`: every line of the short arrays (best iterations: 2.2 and 2.0) | 2.6 | 2.5 | yes |
 | comparing and hashing names eight bytes at once (means of two runs) | 2.8 | 2.6 | no |

@@ -11,7 +11,7 @@ import tessera.app.StateHash;
 
 /**
  * The state of one berth plan, with its indexes, hash and size. It is always valid, and is changed
- * only by a {@link Draft} or the {@link SingleCallFastPath}.
+ * only by a {@link Draft} or the {@link SingleCallEdit}.
  */
 final class BerthPlan implements State {
   private final Calls calls = new Calls();
@@ -44,11 +44,19 @@ final class BerthPlan implements State {
   }
 
   Optional<Rejection> apply(List<Op> ops, long seq) {
-    if (holds == null && tryFastPath(ops, seq)) {
-      return Optional.empty();
+    SingleCallEdit single = SingleCallEdit.check(this, ops, seq);
+    if (single != null) {
+      Optional<Rejection> held = holds == null ? Optional.empty() : collision(single.footprint());
+      if (held.isEmpty()) {
+        single.commit(this);
+      }
+      return held;
     }
     var draft = new Draft(this);
-    Optional<Rejection> rejection = judge(ops, seq, draft);
+    Optional<Rejection> rejection = draft.evaluate(ops, seq);
+    if (holds != null) {
+      rejection = judge(EditFootprint.of(ops, draft), rejection);
+    }
     if (rejection.isEmpty()) {
       draft.commit();
     }
@@ -60,31 +68,39 @@ final class BerthPlan implements State {
     prefetch();
     // The array is copied because the operations point into it and outlive this call.
     List<Op> ops = Parser.ops(opsJson.clone());
-    var draft = new Draft(this);
     // The part's seq is not known yet, so reserve room for the longest possible version.
-    Optional<Rejection> rejection = judge(ops, Limits.MAX_INTEGER, draft);
+    SingleCallEdit single = SingleCallEdit.check(this, ops, Limits.MAX_INTEGER);
+    if (single != null) {
+      return hold(ops, single.footprint(), Optional.empty());
+    }
+    var draft = new Draft(this);
+    Optional<Rejection> own = draft.evaluate(ops, Limits.MAX_INTEGER);
+    return hold(ops, EditFootprint.of(ops, draft), own);
+  }
+
+  private HoldAttempt hold(List<Op> ops, EditFootprint footprint, Optional<Rejection> own) {
+    Optional<Rejection> rejection = judge(footprint, own);
     if (rejection.isPresent()) {
       return rejection.get();
     }
     if (holds == null) {
       holds = new Holds();
     }
-    return new HeldPart(ops, EditFootprint.of(ops, draft), holds);
+    return new HeldPart(ops, footprint, holds);
   }
 
   private void prefetch() {
     prefetched = calls.prefetch() + berths.prefetch() + cranes.prefetch();
   }
 
-  private boolean tryFastPath(List<Op> ops, long seq) {
-    return ops.size() == 1
-        && ops.get(0) instanceof Op.OnCall op
-        && SingleCallFastPath.apply(this, op, seq);
+  /** A collision with a hold outranks the reason that the edit itself gives. */
+  private Optional<Rejection> judge(EditFootprint footprint, Optional<Rejection> own) {
+    Optional<Rejection> held = collision(footprint);
+    return held.isPresent() ? held : own;
   }
 
-  private Optional<Rejection> judge(List<Op> ops, long seq, Draft draft) {
-    Optional<Rejection> own = draft.evaluate(ops, seq);
-    return holds == null ? own : holds.collision(EditFootprint.of(ops, draft), this).or(() -> own);
+  private Optional<Rejection> collision(EditFootprint footprint) {
+    return holds == null ? Optional.empty() : holds.collision(footprint, this);
   }
 
   @Override
@@ -154,7 +170,9 @@ final class BerthPlan implements State {
     @Override
     public void apply(long seq) {
       release();
-      if (tryFastPath(ops, seq)) {
+      SingleCallEdit single = SingleCallEdit.check(BerthPlan.this, ops, seq);
+      if (single != null) {
+        single.commit(BerthPlan.this);
         return;
       }
       var draft = new Draft(BerthPlan.this);

@@ -38,7 +38,7 @@ public final class BerthPlanApp implements App {
     return true;
   }
 
-  /** Builds a plan one call at a time, so that each call takes the {@link SingleCallFastPath}. */
+  /** Builds a plan one call at a time, so that each call is a {@link SingleCallEdit}. */
   private static State build(Parser.Contents contents) {
     var plan = new BerthPlan();
     plan.calls().reserveFor(contents.calls());

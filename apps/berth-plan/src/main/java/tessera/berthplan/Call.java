@@ -31,8 +31,8 @@ record Call(
   /** Returns the total length of its strings in bytes, without the operator's fields. */
   int textBytes() {
     int bytes = id.length() + vessel.length() + berth.length() + note.length();
-    for (Utf8Text crane : cranes) {
-      bytes += crane.length();
+    for (int i = 0; i < cranes.size(); i++) {
+      bytes += cranes.get(i).length();
     }
     return bytes;
   }

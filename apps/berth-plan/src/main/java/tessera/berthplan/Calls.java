@@ -176,8 +176,8 @@ final class Calls {
     Bytes.putShort(bytes, value + CRANE_COUNT, call.cranes().size());
     int at = putName(bytes, value + TEXTS, call.vessel());
     at = putName(bytes, at, call.berth());
-    for (Utf8Text crane : call.cranes()) {
-      at = putName(bytes, at, crane);
+    for (int i = 0; i < call.cranes().size(); i++) {
+      at = putName(bytes, at, call.cranes().get(i));
     }
     bytes[value + FIELD_COUNT] = (byte) call.fields().size();
     for (int i = 0; i < call.fields().size(); i++) {

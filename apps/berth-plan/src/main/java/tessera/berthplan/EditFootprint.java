@@ -25,7 +25,9 @@ record EditFootprint(
     static List<Piece> neededBy(Call call) {
       var pieces = new ArrayList<Piece>(1 + call.cranes().size());
       pieces.add(new Piece(EquipmentKind.BERTH, call.berth()));
-      call.cranes().forEach(crane -> pieces.add(new Piece(EquipmentKind.CRANE, crane)));
+      for (Utf8Text crane : call.cranes()) {
+        pieces.add(new Piece(EquipmentKind.CRANE, crane));
+      }
       return pieces;
     }
 

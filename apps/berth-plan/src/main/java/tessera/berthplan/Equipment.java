@@ -5,7 +5,6 @@ import static tessera.berthplan.Arena.NONE;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import tessera.app.StateHash;
 
@@ -75,38 +74,14 @@ final class Equipment {
    */
   int firstHolder(Utf8Text name, long start, long end, BitSet ignored) {
     int piece = pieces.find(name);
-    return piece == NONE ? NONE : firstHolder(piece, start, end, ignored::get);
-  }
-
-  /**
-   * Returns whether every piece that a call needs exists and is free, ignoring the call in {@code
-   * slot}.
-   */
-  boolean canServe(Call call, int slot) {
-    IntPredicate ignored = new SameSlot(slot);
-    for (int i = 0; i < call.needs(kind); i++) {
-      int piece = pieces.find(call.piece(kind, i));
-      if (piece == NONE || firstHolder(piece, call.start(), call.end(), ignored) != NONE) {
-        return false;
-      }
+    if (piece == NONE) {
+      return NONE;
     }
-    return true;
-  }
-
-  /** This is not a lambda, because those are slow to create. See journal/collector.md. */
-  private record SameSlot(int slot) implements IntPredicate {
-    @Override
-    public boolean test(int other) {
-      return other == slot;
-    }
-  }
-
-  private int firstHolder(int piece, long start, long end, IntPredicate ignored) {
     int value = pieces.valueAt(piece);
     int limit = endOfTimeline(value);
     for (int at = firstEndingAfter(value, start); at < limit; at += ENTRY_BYTES) {
-      int call = Bytes.getShort(pieces.bytes(), at);
-      if (!ignored.test(call)) {
+      int call = callAt(at);
+      if (!ignored.get(call)) {
         return calls.startOf(call) < end ? call : NONE;
       }
       if (calls.endOf(call) >= end) {
@@ -114,6 +89,34 @@ final class Equipment {
       }
     }
     return NONE;
+  }
+
+  /**
+   * Returns whether every piece that a call needs exists and is free, ignoring the call in {@code
+   * slot}.
+   */
+  boolean canServe(Call call, int slot) {
+    for (int i = 0; i < call.needs(kind); i++) {
+      int piece = pieces.find(call.piece(kind, i));
+      if (piece == NONE || !isFree(piece, call, slot)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean isFree(int piece, Call call, int ignoredSlot) {
+    int value = pieces.valueAt(piece);
+    int limit = endOfTimeline(value);
+    int at = firstEndingAfter(value, call.start());
+    if (at < limit && callAt(at) == ignoredSlot) {
+      at += ENTRY_BYTES;
+    }
+    return at == limit || calls.startOf(callAt(at)) >= call.end();
+  }
+
+  private int callAt(int entry) {
+    return Bytes.getShort(pieces.bytes(), entry);
   }
 
   /** Removes a call from each timeline on which its new version does not keep the same position. */

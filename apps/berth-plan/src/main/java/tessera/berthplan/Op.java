@@ -37,25 +37,30 @@ sealed interface Op {
       @Nullable Utf8Text timeZone)
       implements Op {}
 
-  /** The fields of a call that were given. */
+  /**
+   * The fields of a call that were given. Any other is null, or {@link #ABSENT} if it is a number.
+   */
   record Fields(
       @Nullable Utf8Text id,
       @Nullable Utf8Text vessel,
       @Nullable Utf8Text berth,
       @Nullable List<Utf8Text> cranes,
-      @Nullable Long start,
-      @Nullable Long end,
+      long start,
+      long end,
       @Nullable Utf8Text note,
       @Nullable List<CustomField> fields,
-      @Nullable Long version) {
+      long version) {
+    /** This is outside the range of {@link Limits#MAX_INTEGER}, so no edit can give it. */
+    static final long ABSENT = Long.MIN_VALUE;
+
     Call over(Call call, long seq) {
       return new Call(
           call.id(),
           requireNonNullElse(vessel, call.vessel()),
           requireNonNullElse(berth, call.berth()),
           requireNonNullElse(cranes, call.cranes()),
-          start == null ? call.start() : start,
-          end == null ? call.end() : end,
+          start == ABSENT ? call.start() : start,
+          end == ABSENT ? call.end() : end,
           requireNonNullElse(note, call.note()),
           fields == null ? call.fields() : fields,
           seq);

@@ -50,11 +50,16 @@ final class PackedHashTable {
   int find(Utf8Text name) {
     int tag = tagOf(name.hashCode());
     for (int i = wrap(tag); cells[i] != EMPTY; i = wrap(i + 1)) {
-      if (tagOf(cells[i]) == tag && nameOf(slotOf(cells[i])).equals(name)) {
+      if (tagOf(cells[i]) == tag && hasName(slotOf(cells[i]), name)) {
         return slotOf(cells[i]);
       }
     }
     return NONE;
+  }
+
+  private boolean hasName(int slot, Utf8Text name) {
+    int at = arena.offsetOf(slot);
+    return bytes()[at] == name.length() && name.isAt(bytes(), at + 1);
   }
 
   int[] slots() {
@@ -83,7 +88,7 @@ final class PackedHashTable {
 
   /** Resizes a value, keeping as much of its contents as fits. */
   void resize(int slot, int valueBytes) {
-    arena.resize(slot, 1 + nameOf(slot).length() + valueBytes);
+    arena.resize(slot, valueAt(slot) - arena.offsetOf(slot) + valueBytes);
   }
 
   /**

@@ -1,6 +1,7 @@
 package tessera.berthplan;
 
 import static java.util.Objects.requireNonNullElse;
+import static tessera.berthplan.Op.Fields.ABSENT;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -167,12 +168,12 @@ final class Parser {
         required(in, "end", given.end()),
         requireNonNullElse(given.note(), Utf8Text.EMPTY),
         requireNonNullElse(given.fields(), List.of()),
-        requireNonNullElse(given.version(), 0L));
+        given.version() == ABSENT ? 0 : given.version());
   }
 
   private static Op.Fields amendment(JsonInput in) {
     Op.Fields set = fields(in);
-    if (set.id() != null || set.version() != null) {
+    if (set.id() != null || set.version() != ABSENT) {
       throw in.error("can change neither 'id' nor 'version'; leave them out");
     }
     return set;
@@ -183,11 +184,11 @@ final class Parser {
     Utf8Text vessel = null;
     Utf8Text berth = null;
     List<Utf8Text> cranes = null;
-    Long start = null;
-    Long end = null;
+    long start = ABSENT;
+    long end = ABSENT;
     Utf8Text note = null;
     List<CustomField> custom = null;
-    Long version = null;
+    long version = ABSENT;
     in.beginObject();
     for (JsonKeyword field = in.nextField(); field != null; field = in.nextField()) {
       switch (field) {
@@ -238,6 +239,13 @@ final class Parser {
       case 2 -> names.get(0).equals(names.get(1));
       default -> new HashSet<>(names).size() < names.size();
     };
+  }
+
+  private static long required(JsonInput in, String field, long value) {
+    if (value == ABSENT) {
+      throw in.error("needs '" + field + "'");
+    }
+    return value;
   }
 
   private static <T> T required(JsonInput in, String field, @Nullable T value) {

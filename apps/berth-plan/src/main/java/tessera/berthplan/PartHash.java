@@ -3,6 +3,7 @@ package tessera.berthplan;
 import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hasher128;
 import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.Arrays;
 import tessera.app.StateHash;
 
 /**
@@ -31,33 +32,36 @@ final class PartHash {
   private static final Utf8Text FIELD = Utf8Text.of("field");
   private static final Utf8Text TIME_ZONE = Utf8Text.of("timeZone");
 
-  private final byte[] encoded;
+  /**
+   * Each thread reuses one encoder, whose buffer would otherwise be a sixth of an edit's garbage.
+   */
+  private static final ThreadLocal<PartHash> ENCODERS = ThreadLocal.withInitial(PartHash::new);
+
+  private byte[] encoded = new byte[512];
   private int length;
 
-  private PartHash(int fields, int textBytes) {
-    encoded = new byte[fields * Long.BYTES + textBytes];
+  private PartHash() {}
+
+  private static PartHash begin(Utf8Text noun) {
+    PartHash part = ENCODERS.get();
+    part.length = 0;
+    return part.string(noun);
   }
 
   static StateHash of(EquipmentKind kind, Utf8Text previous, Utf8Text name) {
-    Utf8Text noun = Utf8Text.of(kind.toString());
-    var part = new PartHash(3, noun.length() + previous.length() + name.length());
-    return part.string(noun).string(previous).string(name).finish();
+    return begin(Utf8Text.of(kind.toString())).string(previous).string(name).finish();
   }
 
   static StateHash ofTimeZone(Utf8Text name) {
-    return new PartHash(2, TIME_ZONE.length() + name.length())
-        .string(TIME_ZONE)
-        .string(name)
-        .finish();
+    return begin(TIME_ZONE).string(name).finish();
   }
 
   /** Returns the sum of the hashes of the call and its custom fields. */
   static StateHash of(Call call) {
-    var part = new PartHash(9 + call.cranes().size(), CALL.length() + call.textBytes());
-    part.string(CALL).string(call.id()).string(call.vessel());
+    PartHash part = begin(CALL).string(call.id()).string(call.vessel());
     part.string(call.berth()).number(call.cranes().size());
-    for (Utf8Text crane : call.cranes()) {
-      part.string(crane);
+    for (int i = 0; i < call.cranes().size(); i++) {
+      part.string(call.cranes().get(i));
     }
     part.number(call.start()).number(call.end()).string(call.note()).number(call.version());
     StateHash hash = part.finish();
@@ -68,19 +72,26 @@ final class PartHash {
   }
 
   private static StateHash of(Utf8Text call, CustomField field) {
-    var part = new PartHash(4, FIELD.length() + call.length() + field.textBytes());
-    return part.string(FIELD).string(call).string(field.name()).string(field.value()).finish();
+    return begin(FIELD).string(call).string(field.name()).string(field.value()).finish();
   }
 
   private PartHash number(long value) {
+    makeRoom(Long.BYTES);
     length = Bytes.putLong(encoded, length, value);
     return this;
   }
 
   private PartHash string(Utf8Text value) {
     number(value.length());
+    makeRoom(value.length());
     length = value.copyTo(encoded, length);
     return this;
+  }
+
+  private void makeRoom(int bytes) {
+    if (length + bytes > encoded.length) {
+      encoded = Arrays.copyOf(encoded, 2 * (length + bytes));
+    }
   }
 
   private StateHash finish() {

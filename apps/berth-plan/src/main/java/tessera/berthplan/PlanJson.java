@@ -73,8 +73,8 @@ final class PlanJson {
 
   static int bytesOf(Call call) {
     int bytes = CALL_FRAME_BYTES + 2 * JsonStrings.bytesOf(call.id());
-    for (Utf8Text crane : call.cranes()) {
-      bytes += bytesOfEquipment(crane);
+    for (int i = 0; i < call.cranes().size(); i++) {
+      bytes += bytesOfEquipment(call.cranes().get(i));
     }
     bytes -= call.cranes().isEmpty() ? 0 : ",".length();
     bytes += JsonStrings.bytesOf(call.vessel()) + JsonStrings.bytesOf(call.berth());

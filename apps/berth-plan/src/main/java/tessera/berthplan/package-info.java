@@ -4,9 +4,9 @@
  *
  * <p>An edit is parsed into {@link tessera.berthplan.Op}s, which run against a {@link
  * tessera.berthplan.Draft}. Only a draft that passes every check changes the {@link
- * tessera.berthplan.BerthPlan}. A valid edit of a single call takes the {@link
- * tessera.berthplan.SingleCallFastPath}. For each call and piece of equipment that it names, an
- * edit examines O(log n) of the plan's calls. {@link tessera.berthplan.PartHash} defines the hash.
+ * tessera.berthplan.BerthPlan}. A valid edit of a single call needs no draft: see {@link
+ * tessera.berthplan.SingleCallEdit}. For each call and piece of equipment that it names, an edit
+ * examines O(log n) of the plan's calls. {@link tessera.berthplan.PartHash} defines the hash.
  *
  * <p>A server has thousands of plans, and nearly all of them are outside its CPU caches. A plan is
  * therefore a few arrays that are updated in place: {@link tessera.berthplan.Calls} and {@link
