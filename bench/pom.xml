@@ -81,6 +81,31 @@
   </build>
 
   <profiles>
+    <!-- The limit program needs Java 25, so its own script compiles it. It is formatted here. -->
+    <profile>
+      <id>lint</id>
+      <activation>
+        <property>
+          <name>!quick</name>
+        </property>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <groupId>com.diffplug.spotless</groupId>
+            <artifactId>spotless-maven-plugin</artifactId>
+            <configuration>
+              <java>
+                <includes>
+                  <include>src/**/*.java</include>
+                  <include>limit/src/**/*.java</include>
+                </includes>
+              </java>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- Every build compiles the JMH benchmarks. With -Dquick -Pjmh they can also be run. -->
     <profile>
       <id>jmh</id>

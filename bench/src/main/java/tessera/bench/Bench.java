@@ -11,7 +11,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
@@ -20,9 +19,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tessera.bench.report.LoadCurves;
 import tessera.bench.report.Phase;
 import tessera.bench.report.PhaseTable;
-import tessera.bench.report.RateSteps;
 import tessera.bench.report.Report;
 import tessera.bench.report.RequirementChecks;
 import tessera.bench.report.RunLog;
@@ -125,17 +124,26 @@ public final class Bench implements Callable<Integer> {
     }
   }
 
-  @Command(name = "plot", description = "Plots p99 against load, for runs that climbed a ladder.")
+  @Command(name = "plot", description = "Plots p99 against load, and prints the medians as CSV.")
   void plot(
       @Option(names = "--out", required = true, paramLabel = "FILE.SVG") Path out,
-      @Parameters(arity = "1..*", paramLabel = "DIR", description = "Its name labels its line.")
-          List<Path> dirs)
+      @Parameters(
+              arity = "1..*",
+              paramLabel = "DIR|FILE.CSV",
+              description =
+                  "A run that climbed a ladder, whose folder's name labels its line, or rows that this command printed.")
+          List<Path> inputs)
       throws IOException {
-    var runs = new LinkedHashMap<String, Report>();
-    for (Path dir : dirs) {
-      runs.put(dir.getFileName().toString(), Report.read(dir.resolve("report.json")));
+    var curves = new LoadCurves();
+    for (Path input : inputs) {
+      if (Files.isDirectory(input)) {
+        curves.addRun(input.getFileName().toString(), Report.read(input.resolve("report.json")));
+      } else {
+        curves.addCsv(Files.readString(input));
+      }
     }
-    Files.writeString(out, RateSteps.plot(runs));
+    Files.writeString(out, curves.svg());
+    System.out.print(curves.mediansAsCsv());
   }
 
   @Command(name = "merge", description = "Merges the reports of a run's load machines.")

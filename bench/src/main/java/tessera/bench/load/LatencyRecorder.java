@@ -52,6 +52,7 @@ final class LatencyRecorder implements OrderChecker.Listener {
     log.onDue(kind, dueNanos, nowNanos);
     Second second = tally.second(secondOf(dueNanos));
     second.waits().begin(1);
+    second.moves().begin(kind == Kind.MOVES ? 1 : 0);
     second.bystanders().begin(bystander ? 1 : 0);
     second.lateness().add(nowNanos - dueNanos);
     waits(kind, dueNanos).begin(1);
@@ -63,6 +64,9 @@ final class LatencyRecorder implements OrderChecker.Listener {
     log.onConfirmed(kind, dueNanos, nowNanos);
     Second second = tally.second(secondOf(dueNanos));
     second.waits().end(nowNanos - dueNanos);
+    if (kind == Kind.MOVES) {
+      second.moves().end(nowNanos - dueNanos);
+    }
     if (bystander) {
       second.bystanders().end(nowNanos - dueNanos);
     }

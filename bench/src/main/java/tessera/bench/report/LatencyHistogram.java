@@ -62,6 +62,13 @@ public final class LatencyHistogram {
     micros.add(other.micros);
   }
 
+  /** Returns the latencies that remain without some that this histogram includes. */
+  LatencyHistogram without(LatencyHistogram part) {
+    Histogram rest = micros.copy();
+    rest.subtract(part.micros);
+    return new LatencyHistogram(rest, begun - part.begun);
+  }
+
   public long count() {
     return begun;
   }

@@ -20,7 +20,14 @@ final class Plot {
           "#b8ad20");
 
   /** A value for each x. One that is not a number leaves a gap. */
-  record Line(String name, double[] ys) {}
+  record Line(String name, double[] ys, List<Dot> dots) {
+    Line(String name, double[] ys) {
+      this(name, ys, List.of());
+    }
+  }
+
+  /** A single measurement, which is drawn in its line's colour. */
+  record Dot(double x, double y) {}
 
   /** A shaded stretch of the x axis. */
   record Band(String name, double from, double to) {}
@@ -111,6 +118,9 @@ final class Plot {
       drawing = known;
     }
     add("<path stroke='%s' d='%s'/>", colour, path);
+    for (Dot dot : line.dots()) {
+      add("<circle fill='%s' cx='%.1f' cy='%.1f' r='2.5'/>", colour, across(dot.x()), up(dot.y()));
+    }
     add("<text x='%d' y='16'>%s</text>", legendAt + 22, Page.escaped(line.name()));
   }
 

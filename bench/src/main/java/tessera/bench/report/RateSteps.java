@@ -1,13 +1,11 @@
 package tessera.bench.report;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 
 /** Reports on each step of a run whose rate rises in steps (a workload's {@code ladder}). */
-public final class RateSteps {
+final class RateSteps {
   record Rung(double offered, double p50, double p99, double latenessP99, double cpuMicros) {
     String line() {
       return Text.format(
@@ -40,6 +38,34 @@ public final class RateSteps {
   }
 
   /**
+   * Returns a point for each step. Its latencies leave out the moves, which have a column of their
+   * own.
+   */
+  static List<LoadCurves.Point> points(String system, Report report) {
+    Setup setup = report.setup();
+    int length = setup.seconds("rungSeconds");
+    List<Rung> rungs = rungs(report);
+    var points = new ArrayList<LoadCurves.Point>();
+    for (int i = 0; i < rungs.size(); i++) {
+      Second step = report.between(i * length, (i + 1) * length);
+      LatencyHistogram edits = step.waits().without(step.moves());
+      double offered =
+          Double.parseDouble(setup.words("ladder").get(i)) * setup.scale() * setup.number("share");
+      points.add(
+          new LoadCurves.Point(
+              system,
+              offered,
+              (double) step.applied() / length,
+              edits.millisAt(50),
+              edits.millisAt(99),
+              edits.millisAt(99.9),
+              rungs.get(i).cpuMicros,
+              step.moves().millisAt(99)));
+    }
+    return points;
+  }
+
+  /**
    * Returns the rate of the highest step that met the latency limit, even if a lower step did not.
    */
   static double highestRate(Report report) {
@@ -48,28 +74,5 @@ public final class RateSteps {
         .mapToDouble(Rung::offered)
         .max()
         .orElse(0);
-  }
-
-  /** An SVG of p99 against load, with a line for each run. */
-  public static String plot(Map<String, Report> runs) {
-    var xs = new ArrayList<Double>();
-    runs.values().forEach(run -> rungs(run).forEach(rung -> xs.add(rung.offered)));
-    if (xs.isEmpty()) {
-      throw new IllegalArgumentException("none of these runs climbed a ladder");
-    }
-    var lines = new ArrayList<Plot.Line>();
-    int next = 0;
-    for (Map.Entry<String, Report> run : runs.entrySet()) {
-      var ys = new double[xs.size()];
-      Arrays.fill(ys, Double.NaN);
-      for (Rung rung : rungs(run.getValue())) {
-        ys[next++] = rung.p99;
-      }
-      lines.add(new Plot.Line(run.getKey(), ys));
-    }
-    double[] rates = xs.stream().mapToDouble(rate -> rate).toArray();
-    Axis load = Axis.plain(0, Arrays.stream(rates).max().orElseThrow(), "/s");
-    return Plot.stack(
-        Map.of("p99 against load", Plot.of(load, Page.millisAxis(lines), rates, lines, List.of())));
   }
 }

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
  */
 public final class Second {
   @JsonProperty private LatencyHistogram waits = LatencyHistogram.coarse();
+  @JsonProperty private LatencyHistogram moves = LatencyHistogram.coarse();
   @JsonProperty private LatencyHistogram bystanders = LatencyHistogram.coarse();
   @JsonProperty private LatencyHistogram lateness = LatencyHistogram.coarse();
   @JsonProperty private LatencyHistogram refusals = LatencyHistogram.coarse();
@@ -15,6 +16,11 @@ public final class Second {
 
   public LatencyHistogram waits() {
     return waits;
+  }
+
+  /** The latencies of the moves among those edits. */
+  public LatencyHistogram moves() {
+    return moves;
   }
 
   /** The latencies on boards that the workload's fault should not affect. */
@@ -41,6 +47,7 @@ public final class Second {
 
   void add(Second other) {
     waits.add(other.waits);
+    moves.add(other.moves);
     bystanders.add(other.bystanders);
     lateness.add(other.lateness);
     refusals.add(other.refusals);

@@ -105,7 +105,9 @@ final class RequirementChecksTest {
     assertThat(RateSteps.rungs(run).stream().limit(4).map(rung -> rung.p99() < 50))
         .containsExactly(true, false, true, false);
     assertFinding(run, Requirement.HIGHEST_RATE, 1, false);
-    assertThat(RateSteps.plot(Map.of("one", run))).contains("<path").doesNotContain("NaN");
+    var curves = new LoadCurves();
+    curves.addRun("one", run);
+    assertThat(curves.svg()).contains("<path").doesNotContain("NaN");
   }
 
   private void metric(String name, String server, IntUnaryOperator bySecond) {
