@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
  */
 final class PeakWorkload {
   static final int BOARDS_PER_SERVER = 25;
+  static final int FAR_MOVES_PERCENT = 20;
 
   private static final int REFERENCE_SERVERS = 800;
   private static final int REFERENCE_BOARDS = REFERENCE_SERVERS * BOARDS_PER_SERVER;
@@ -22,7 +23,6 @@ final class PeakWorkload {
   private static final double REFERENCE_RATE = 150_000;
   private static final double BUSIEST_RATE = 2_000;
   private static final double ZIPF = 0.99;
-  private static final int FAR_MOVES_PERCENT = 20;
 
   /** The replica counts 3, 5, 7 and 9, in the ratio 50:35:10:5. */
   private static final int[] REPLICAS = {
@@ -33,6 +33,7 @@ final class PeakWorkload {
   private final double[] cumulativeRates;
   private final int ports;
   private final RandomGenerator random;
+  private int farMovesPercent = FAR_MOVES_PERCENT;
 
   /**
    * With fewer than {@link #BOARDS_PER_SERVER}, the quietest boards and their edits are omitted.
@@ -77,6 +78,10 @@ final class PeakWorkload {
     Arrays.setAll(cumulativeRates, rank -> cumulativeRates[rank] + extra);
   }
 
+  void setFarMovesPercent(int percent) {
+    farMovesPercent = percent;
+  }
+
   double busiestRate() {
     return cumulativeRates[0];
   }
@@ -88,7 +93,7 @@ final class PeakWorkload {
 
   /** Picks the destination of a move, usually in the same port. It may return the same board. */
   BoardModel partnerOf(BoardModel board) {
-    boolean isFar = random.nextInt(100) < FAR_MOVES_PERCENT;
+    boolean isFar = random.nextInt(100) < farMovesPercent;
     int port = isFar ? (board.port + random.nextInt(1, ports)) % ports : board.port;
     return boards.get(port + ports * random.nextInt(boards.size() / ports));
   }

@@ -10,6 +10,8 @@ enum Scene {
   PAUSE,
   /** One datagram in a hundred is lost. */
   LOSS,
+  /** Random pairs of servers lose contact, in one direction or in both. */
+  LINKS,
   /** One zone is cut off from the others and from the clients, and then reconnected. */
   HEAL,
   /** All machines lose power, and then restart within 5 s of each other. */

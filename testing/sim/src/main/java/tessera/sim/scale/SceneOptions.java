@@ -1,13 +1,15 @@
 package tessera.sim.scale;
 
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
+import tessera.control.FleetSettings;
 
 /** The options of {@code ./tessera simulate starved}, which fully determine a run. */
 final class SceneOptions {
   @Option(
       names = "--scene",
-      description = "calm, kill, pause, loss, heal, power, surge, join or boards.")
+      description = "calm, kill, pause, loss, links, heal, power, surge, join or boards.")
   Scene scene = Scene.CALM;
 
   @Option(names = "--servers", description = "The size of the fleet.")
@@ -32,6 +34,19 @@ final class SceneOptions {
 
   @Option(names = "--idle-boards", description = "Further boards per server, which nobody edits.")
   int idleBoards;
+
+  @Option(
+      names = "--far-moves",
+      description = "The percentage of moves that go to another port, and so to unrelated servers.")
+  int farMovesPercent = PeakWorkload.FAR_MOVES_PERCENT;
+
+  @Option(names = "--keepers", description = "How many servers keep the whole directory.")
+  int keepers = FleetSettings.DEFAULT.keepers();
+
+  @Option(
+      names = "--broken-links",
+      description = "In links, how many pairs of servers lose contact. Half lose one direction.")
+  int brokenLinks = 10;
 
   @Option(names = "--clients", description = "How many clients create boards, each 512 at a time.")
   int clients = 26;
@@ -77,6 +92,12 @@ final class SceneOptions {
 
   @Option(names = "--every", description = "The seconds that one line of output covers.")
   int every = 5;
+
+  @Option(
+      names = "--metrics",
+      split = ",",
+      description = "Adds these metrics to each line, as the mean of a server in that interval.")
+  List<String> metrics = List.of();
 
   @Option(names = "--seed", description = "It decides the whole run.")
   long seed = 1;

@@ -11,7 +11,6 @@ import java.util.function.ToLongFunction;
 import tessera.api.Answer;
 import tessera.api.Request;
 import tessera.client.Counters;
-import tessera.control.FleetSettings;
 import tessera.sim.check.Violation;
 import tessera.sim.scale.SimulatedMachine.State;
 
@@ -38,6 +37,7 @@ final class SceneRun {
   private final PlannerSessions planners;
   private final OpenLoopClients load;
   private final BoardCreators creators;
+  private final MetricMeans metrics;
   private final List<Sample> samples = new ArrayList<>();
   private FleetGauges gauges;
   private OpenLoopClients.Latencies latencies;
@@ -54,6 +54,8 @@ final class SceneRun {
     this.output = output;
     this.workload =
         new PeakWorkload(options.servers, options.boardsEach, BUSIEST_REPLICAS, random.split());
+    workload.setFarMovesPercent(options.farMovesPercent);
+    this.metrics = new MetricMeans(fleet, options.metrics);
     this.planners = new PlannerSessions(fleet, options.pipelined, random.split());
     this.load = new OpenLoopClients(fleet.timeline(), workload, planners, random.split());
     this.creators = new BoardCreators(fleet, workload.boards());
@@ -72,7 +74,7 @@ final class SceneRun {
             0,
             options.seed,
             options.threads,
-            FleetSettings.DEFAULT.keepers());
+            options.keepers);
     try (var fleet = new LockstepCluster(plan, SEEDS, random.split())) {
       var run = new SceneRun(options, fleet, random, output);
       switch (options.scene) {
@@ -214,6 +216,11 @@ final class SceneRun {
         output.accept("The network begins to lose 1% of datagrams.");
         fleet.machines().forEach(machine -> machine.setLoss(LOSS));
       }
+      case LINKS ->
+          during(
+              options.brokenLinks + " links break.",
+              this::breakLinks,
+              () -> fleet.machines().forEach(SimulatedMachine::repairLinks));
       case HEAL -> during("A zone is cut off.", () -> cutOffZone(true), () -> cutOffZone(false));
       case POWER -> during("All machines lose power.", this::cutPower, this::restorePower);
       case SURGE ->
@@ -263,6 +270,17 @@ final class SceneRun {
         .forEach(machine -> machine.cutOff(isCutOff));
   }
 
+  private void breakLinks() {
+    List<SimulatedMachine> machines = fleet.machines();
+    for (int i = 0; i < options.brokenLinks; i++) {
+      int[] pair = random.ints(0, machines.size()).distinct().limit(2).toArray();
+      machines.get(pair[0]).breakLinkFrom(machines.get(pair[1]));
+      if (i % 2 == 0) {
+        machines.get(pair[1]).breakLinkFrom(machines.get(pair[0]));
+      }
+    }
+  }
+
   private void cutPower() {
     fleet.machines().forEach(machine -> machine.become(State.DEAD));
   }
@@ -298,6 +316,7 @@ final class SceneRun {
 
   private void startMeasuring() {
     output.accept(Sample.HEADING);
+    metrics.read();
     gauges = new FleetGauges(fleet);
     latencies = load.newLatencies();
   }
@@ -327,7 +346,7 @@ final class SceneRun {
             latencies);
     latencies = load.newLatencies();
     samples.add(sample);
-    output.accept(sample.toLine());
+    output.accept(sample.toLine() + metrics.read());
   }
 
   private long sum(ToLongFunction<Counters> counter) {

@@ -3,7 +3,9 @@ package tessera.sim.scale;
 import static tessera.sim.world.EventQueue.MILLIS;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -47,6 +49,7 @@ final class SimulatedMachine {
   private final List<Consumer<Service>> requests = new ArrayList<>();
   private final List<Runnable> output = new ArrayList<>();
   private final Function<Address, SimulatedMachine> peers;
+  private final Set<SimulatedMachine> unheard = new HashSet<>();
   private final SimulatedDisk disk;
   private final SplittableRandom faultRandom;
   private Node node;
@@ -149,6 +152,15 @@ final class SimulatedMachine {
   /** Machines that are cut off can reach each other, but neither the rest nor any client. */
   void cutOff(boolean isCutOff) {
     this.isCutOff = isCutOff;
+  }
+
+  /** Drops all datagrams from that machine to this one, until {@link #repairLinks}. */
+  void breakLinkFrom(SimulatedMachine sender) {
+    unheard.add(sender);
+  }
+
+  void repairLinks() {
+    unheard.clear();
   }
 
   /** Whether clients' packets reach the machine's kernel. */
@@ -350,6 +362,7 @@ final class SimulatedMachine {
     Address from = sender.config.advertised();
     if (state == State.DEAD
         || sender.isCutOff != isCutOff
+        || unheard.contains(sender)
         || (loss > 0 && faultRandom.nextDouble() < loss)) {
       return;
     }
