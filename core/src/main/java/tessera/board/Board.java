@@ -73,7 +73,12 @@ public final class Board implements Application, WatchedBoard, ParticipatingBoar
     this.edits = new EditHandler(this, pendingRequests, participant, resources);
     this.inDoubtResolver =
         new InDoubtResolver(
-            this, participant, resources.stepSender(), resources.counters(), resources.clock());
+            resources.self(),
+            this,
+            participant,
+            resources.stepSender(),
+            resources.counters(),
+            resources.clock());
     this.watchers = new BoardWatchers(this, history, resources.clock(), resources.counters());
     this.publisher = new ChangePublisher(lender, history, watchers, resources.counters());
     this.initializer =

@@ -1,5 +1,6 @@
 package tessera.board;
 
+import tessera.base.ServerId;
 import tessera.board.history.BoardCounters;
 import tessera.board.machine.AppRegistry;
 import tessera.board.multiboard.StepSender;
@@ -9,6 +10,7 @@ import tessera.runtime.Workers;
 
 /** The services that all boards on one server share. */
 record BoardResources(
+    ServerId self,
     AppRegistry apps,
     Log log,
     Clock clock,

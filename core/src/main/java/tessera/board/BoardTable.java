@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.app.App;
 import tessera.base.Metrics;
+import tessera.base.ServerId;
 import tessera.board.history.BoardCounters;
 import tessera.board.machine.AppRegistry;
 import tessera.board.multiboard.StepSender;
@@ -32,6 +33,7 @@ public final class BoardTable {
   private final List<Consumer<GroupId>> closeListeners = new ArrayList<>();
 
   public BoardTable(
+      ServerId self,
       List<App> apps,
       Log log,
       Liveness liveness,
@@ -42,6 +44,7 @@ public final class BoardTable {
     this.statusCounts = new ReplicaStatusCounts(metrics);
     this.resources =
         new BoardResources(
+            self,
             new AppRegistry(apps),
             log,
             clock,

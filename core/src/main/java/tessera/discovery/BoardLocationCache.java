@@ -16,6 +16,7 @@ import tessera.api.Report;
 import tessera.group.api.GroupId;
 import tessera.group.api.Roster;
 import tessera.routing.Route;
+import tessera.routing.TimeoutQueue;
 import tessera.runtime.Clock;
 
 /**
@@ -37,6 +38,7 @@ public final class BoardLocationCache {
   record CachedLocation(Route route, String app, long fetchedNanos) {}
 
   private final DirectoryForwarder directoryForwarder;
+  private final LookupCoalescer lookups;
   private final AddressDistributor addresses;
   private final Clock clock;
 
@@ -52,8 +54,12 @@ public final class BoardLocationCache {
   private final Set<String> refreshing = new HashSet<>();
 
   public BoardLocationCache(
-      DirectoryForwarder directoryForwarder, AddressDistributor addresses, Clock clock) {
+      DirectoryForwarder directoryForwarder,
+      AddressDistributor addresses,
+      Clock clock,
+      TimeoutQueue deadlines) {
     this.directoryForwarder = directoryForwarder;
+    this.lookups = new LookupCoalescer(this::lookUp, deadlines);
     this.addresses = addresses;
     this.clock = clock;
   }
@@ -65,18 +71,30 @@ public final class BoardLocationCache {
   /** Asks a keeper, and calls {@code found} or {@code failed} by the deadline. */
   void fetch(
       Command.Locate question, long deadlineNanos, Consumer<Route> found, Consumer<Answer> failed) {
-    directoryForwarder.refer(
+    lookups.ask(
         question,
         deadlineNanos,
         answer -> {
           if (answer instanceof Report.Location location) {
             found.accept(remember(question, location));
-            return;
+          } else {
+            failed.accept(answer);
           }
-          if (answer instanceof Answer.Invalid) {
+        });
+  }
+
+  /** Updates the cache even if the answer comes too late for those who asked. */
+  private void lookUp(Command.Locate question, long deadlineNanos, Consumer<Answer> done) {
+    directoryForwarder.refer(
+        question,
+        deadlineNanos,
+        answer -> {
+          if (answer instanceof Report.Location location) {
+            remember(question, location);
+          } else if (answer instanceof Answer.Invalid) {
             cache.remove(question.board());
           }
-          failed.accept(answer);
+          done.accept(answer);
         });
   }
 

@@ -209,10 +209,15 @@ public final class BoardResolver {
             failed.accept(failure);
           }
         };
-    if (mirror.isWhole() && clock.nanos() < nextVerifyNanos) {
-      resolve(name, deadlineNanos, found, failed);
-    } else if (mirror.isWhole()) {
+    // An excerpt is kept up to date like a whole mirror. Only a cached route is not.
+    if (mirror.isWhole() || mirror.directory().board(name) != null) {
+      if (clock.nanos() < nextVerifyNanos) {
+        resolve(name, deadlineNanos, found, failed);
+        return;
+      }
       nextVerifyNanos = clock.nanos() + VERIFY_NANOS;
+    }
+    if (mirror.isWhole()) {
       directory.catchUp(deadlineNanos, () -> onCaughtUp(name, found, failed), unlessKnown::accept);
     } else {
       locations.fetch(new Command.Locate(name, true), deadlineNanos, found, unlessKnown);
@@ -227,7 +232,7 @@ public final class BoardResolver {
     directory.catchUp(deadlineNanos, caughtUp, unused -> failed.run());
   }
 
-  /** Routes a request to the named board, and replies exactly once, by the deadline. */
+  /** Routes a request to the named board, and replies as {@link Router#submit} does. */
   public void submit(String name, Request request, long deadlineNanos, Consumer<Reply> reply) {
     resolve(
         name,

@@ -42,7 +42,7 @@ public final class DirectoryForwarder {
   }
 
   /**
-   * Forwards a request, and answers exactly once, by the deadline. It first tries the keeper that
+   * Forwards a request, and answers as {@link Router#submit} does. It first tries the keeper that
    * supplies this server's excerpt, which is known to be alive without an extra round trip.
    */
   public void refer(Request request, long deadlineNanos, Consumer<Answer> answer) {

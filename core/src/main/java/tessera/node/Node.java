@@ -134,7 +134,8 @@ public final class Node {
     ReplicaManager groups = stack.groups();
     RandomGenerator random = stack.random();
     List<App> apps = Stream.concat(config.apps().stream(), Stream.of(new DirectoryApp())).toList();
-    var boards = new BoardTable(apps, log, liveness, this::sendStep, workers, clock, metrics);
+    var boards =
+        new BoardTable(self.server(), apps, log, liveness, this::sendStep, workers, clock, metrics);
 
     var deadlines = new TimeoutQueue(clock);
     var monitoredServers = new MonitoredServers(liveness, clock);
@@ -209,7 +210,7 @@ public final class Node {
     mirror.addListener(new Rebalancer(config.fleet(), mirror, directory, boards, clock));
 
     mirror.addListener(new DirectoryRecovery(mirror, directory, boards, clock));
-    var locations = new BoardLocationCache(directoryForwarder, addresses, clock);
+    var locations = new BoardLocationCache(directoryForwarder, addresses, clock, deadlines);
     var resolver = new BoardResolver(mirror, directory, locations, boards, router, clock);
     var creations =
         new CreateBoardHandler(

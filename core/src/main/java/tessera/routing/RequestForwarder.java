@@ -1,10 +1,13 @@
 package tessera.routing;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
+import tessera.api.Command;
 import tessera.api.MultiBoardStep;
 import tessera.api.Reply;
 import tessera.api.Request;
@@ -28,6 +31,9 @@ final class RequestForwarder {
   static final int MAX_OPEN = 100_000;
 
   private static final int MAX_PEER_REFUSALS = 2;
+
+  /** How long after its deadline an answer that {@link #isUsefulLate} is still awaited. */
+  private static final long GRACE_NANOS = SECONDS.toNanos(10);
 
   private final ServerId self;
   private final LocalReplicaHandler replicas;
@@ -80,6 +86,17 @@ final class RequestForwarder {
   }
 
   /**
+   * Returns whether the attempt that is under way at the deadline may still finish. Its server is
+   * late, or else the failure detector would have ended the attempt. That server does the work in
+   * any case, and would be sent the same request again if its answer were dropped.
+   */
+  private static boolean isUsefulLate(Request request) {
+    return request instanceof MultiBoardStep
+        || (request instanceof Request.Referral referral
+            && referral.request() instanceof Command.Locate);
+  }
+
+  /**
    * One request, with one attempt in progress at a time. Retrying an edit elsewhere is safe,
    * because a board applies it only once. The subtle part is which answer may be given when all
    * attempts fail.
@@ -89,11 +106,12 @@ final class RequestForwarder {
     private final Request request;
     private final Consumer<Reply> reply;
     private final long deadlineNanos;
-    private final TimeoutQueue.Deadline deadline;
+    private TimeoutQueue.Deadline deadline;
     private @Nullable RosterIterator candidates;
     private OutstandingCalls.@Nullable Call call;
     private boolean isLocalUntried;
     private boolean withLocalReplica;
+    private boolean isPastDeadline;
     private boolean done;
     private int peerRefusals;
 
@@ -150,6 +168,10 @@ final class RequestForwarder {
     @Override
     public void run() {
       if (done) {
+        return;
+      }
+      if (isPastDeadline) {
+        onDeadline();
         return;
       }
       if (candidates == null) {
@@ -305,6 +327,11 @@ final class RequestForwarder {
     }
 
     private void onDeadline() {
+      if (!isPastDeadline && isUsefulLate(request) && (withLocalReplica || call != null)) {
+        isPastDeadline = true;
+        deadline = deadlines.after(GRACE_NANOS, this::onDeadline);
+        return;
+      }
       timedOut.increment();
       monitoredServers.stopAwaiting(this);
       inDoubt |= withLocalReplica || (call != null && !call.withdraw() && !isProbing);

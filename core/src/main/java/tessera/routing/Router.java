@@ -62,7 +62,11 @@ public final class Router {
     boards.addListener(localFeeds::onBoardChanged);
   }
 
-  /** Submits a request. It replies exactly once, by the deadline, and possibly within this call. */
+  /**
+   * Submits a request. It replies exactly once, by the deadline, and possibly within this call. The
+   * exceptions are a step of a multi-board edit and a lookup of a board: if a live server has taken
+   * one by the deadline, its answer is awaited for several seconds more.
+   */
   public void submit(Route route, Request request, long deadlineNanos, Consumer<Reply> reply) {
     forwarder.submit(route, request, deadlineNanos, reply);
   }

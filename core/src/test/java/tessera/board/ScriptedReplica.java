@@ -78,6 +78,7 @@ final class ScriptedReplica implements Group {
   void restart() {
     boards =
         new BoardTable(
+            A,
             List.of(new TallyApp()),
             notes,
             clocks,

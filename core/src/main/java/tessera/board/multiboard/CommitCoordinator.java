@@ -29,8 +29,8 @@ import tessera.board.machine.Vote;
  */
 public final class CommitCoordinator {
   /**
-   * This is longer than a voter's failover, and shorter than the time after which voters ask for an
-   * abort.
+   * The time in which a replica of each voter must take the request. This is longer than a voter's
+   * failover, and shorter than the time after which the other voters ask for an abort.
    */
   private static final long VOTE_NANOS = MILLISECONDS.toNanos(1_000);
 

@@ -11,7 +11,9 @@ import tessera.board.machine.AppRegistry;
 import tessera.board.machine.BoardMessage;
 import tessera.board.machine.BoardRefusals;
 import tessera.board.machine.BoardStateMachine;
+import tessera.board.machine.CommitRecord;
 import tessera.board.machine.PreparedEdit;
+import tessera.board.machine.Vote;
 
 /**
  * The participant's side of the commit protocol. It multicasts other boards' {@link
@@ -101,8 +103,8 @@ public final class CommitParticipant {
       return BoardRefusals.noMajority(board.group());
     }
     if (step instanceof MultiBoardStep.Remind remind) {
-
-      return isBeingDecided(remind) ? Answer.Verdict.WAIT : roomFor(false);
+      Answer.Verdict known = isBeingDecided(remind) ? Answer.Verdict.WAIT : commitOf(remind);
+      return known != null ? known : roomFor(false);
     }
     if (step instanceof MultiBoardStep.Ask ask) {
       Answer invalid = apps.validate(board.app(), ask.opsJson());
@@ -132,6 +134,16 @@ public final class CommitParticipant {
         && machine.decisions().find(remind.id()) == null
         && machine.outcomeOf(remind.id()) == null
         && !machine.dedupTable().isSettled(remind.id());
+  }
+
+  /** A commit that this replica has delivered is final, so telling it needs no multicast. */
+  private Answer.@Nullable Verdict commitOf(MultiBoardStep.Remind remind) {
+    CommitRecord commitRecord = board.machine().decisions().find(remind.id());
+    return remind.seq() == 0
+            && commitRecord != null
+            && commitRecord.votes().contains(new Vote(remind.voter(), remind.vote()))
+        ? Answer.Verdict.commitAt(commitRecord.timestamp())
+        : null;
   }
 
   /** Registers the waiter first, since delivering the commit may apply the edit at once. */

@@ -1,14 +1,18 @@
 package tessera.board.multiboard;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import tessera.api.Answer;
 import tessera.api.MultiBoardStep;
+import tessera.base.Member;
+import tessera.base.ServerId;
 import tessera.board.history.BoardCounters;
 import tessera.board.machine.BoardMessage;
 import tessera.board.machine.PreparedEdit;
@@ -16,15 +20,15 @@ import tessera.board.machine.TimestampQueue;
 import tessera.runtime.Clock;
 
 /**
- * Resolves prepared edits that stay open, which happens only after a failure. Its timer runs only
- * while there are any, and it escalates with their age:
+ * Resolves prepared edits that stay open, which happens after a failure or under overload. Its
+ * timer runs only while there are any, and it escalates with their age:
  *
  * <ul>
  *   <li>First, they are shown to watchers, and the sequencer sends reminders to their deciders.
  *   <li>Next, the reminders ask for an abort, and a fence whose reader has vanished is released.
- *   <li>Finally, every member sends reminders, and the board is <em>in doubt</em>. It may never
- *       abort unilaterally, as the decider may have committed, so it refuses requests that would
- *       only queue behind the prepared edit.
+ *   <li>Finally, the other members take turns at reminding, and the board is <em>in doubt</em>. It
+ *       may never abort unilaterally, as the decider may have committed, so it refuses requests
+ *       that would only queue behind the prepared edit.
  * </ul>
  *
  * <p>A board that is {@linkplain TimestampQueue#isStuck stuck} is in doubt as well.
@@ -34,8 +38,14 @@ public final class InDoubtResolver {
   private static final int NOTICED_TICKS = 1;
   private static final int OVERDUE_TICKS = 6;
   private static final int DOUBT_TICKS = 10;
-  private static final long REMINDER_NANOS = SECONDS.toNanos(1);
 
+  /**
+   * An applied edit blocks nothing, and waits only for the decider to record its {@code seq}. Its
+   * coordinator therefore gets much longer to see to that.
+   */
+  private static final int RECEIPT_TICKS = 25;
+
+  private final ServerId self;
   private final ParticipatingBoard board;
   private final CommitParticipant participant;
   private final StepSender stepSender;
@@ -46,17 +56,22 @@ public final class InDoubtResolver {
    * The logical clock at each recent tick. Votes only increase, so this gives the age of every
    * prepared edit.
    */
-  private final long[] clockTicksAgo = new long[DOUBT_TICKS + 1];
+  private final long[] clockTicksAgo = new long[RECEIPT_TICKS + 1];
 
-  private final Set<Long> underWay = new TreeSet<>();
+  /** There is one for each decider that has reminders due or under way. */
+  private final Map<String, ReminderSchedule> schedules = new HashMap<>();
+
+  private final Set<Long> releasing = new TreeSet<>();
   private boolean isInDoubt;
 
   public InDoubtResolver(
+      ServerId self,
       ParticipatingBoard board,
       CommitParticipant participant,
       StepSender stepSender,
       BoardCounters counters,
       Clock clock) {
+    this.self = self;
     this.board = board;
     this.participant = participant;
     this.stepSender = stepSender;
@@ -89,6 +104,7 @@ public final class InDoubtResolver {
       timer.setWithin(TICK_NANOS);
     } else if (timer.isSet()) {
       timer.cancel();
+      schedules.values().removeIf(schedule -> !schedule.isUnderWay());
       board.onHoldsChecked(false);
     }
   }
@@ -107,20 +123,14 @@ public final class InDoubtResolver {
 
   private void tick() {
     TimestampQueue timestampQueue = board.machine().timestampQueue();
-    System.arraycopy(clockTicksAgo, 0, clockTicksAgo, 1, DOUBT_TICKS);
+    System.arraycopy(clockTicksAgo, 0, clockTicksAgo, 1, RECEIPT_TICKS);
     clockTicksAgo[0] = timestampQueue.clock();
     if (!isInDoubt && hasEditInDoubt()) {
       setInDoubt(true);
       counters.doubts().increment();
     }
     if (board.canTakeEdits()) {
-      // Eventually every member sends reminders, because the sequencer may be the one that cannot
-      // reach a decider.
-      int ticks = board.group().isSequencer() ? NOTICED_TICKS : DOUBT_TICKS;
-      timestampQueue.all().stream()
-          .takeWhile(prepared -> isOlder(prepared, ticks))
-          .toList()
-          .forEach(this::resolve);
+      resolve();
     }
     board.onHoldsChecked(
         timestampQueue.pending().limit(1).anyMatch(prepared -> isOlder(prepared, NOTICED_TICKS)));
@@ -140,55 +150,69 @@ public final class InDoubtResolver {
     return prepared.vote() <= clockTicksAgo[ticks];
   }
 
-  private void resolve(PreparedEdit prepared) {
-    PreparedEdit.Decider decider = prepared.decider();
-    boolean isOverdue = isOlder(prepared, OVERDUE_TICKS);
-    boolean awaitsTurn = prepared.isCommitted() && prepared.seq() == 0;
-    if (awaitsTurn || (decider == null && !isOverdue) || !underWay.add(prepared.vote())) {
-      return;
+  private void resolve() {
+    int rank = rankAfterSequencer();
+    // Eventually the other members help, because the sequencer may be the one that cannot reach a
+    // decider.
+    int ticks = rank == 0 ? NOTICED_TICKS : DOUBT_TICKS;
+    var due = new LinkedHashMap<String, List<MultiBoardStep.Remind>>();
+    for (PreparedEdit prepared :
+        board.machine().timestampQueue().all().stream()
+            .takeWhile(prepared -> isOlder(prepared, ticks))
+            .toList()) {
+      PreparedEdit.Decider decider = prepared.decider();
+      if (decider == null) {
+        releaseIfAbandoned(prepared);
+      } else if (needsReminder(prepared)) {
+        due.computeIfAbsent(decider.board(), unused -> new ArrayList<>())
+            .add(reminderOf(prepared, decider));
+      }
     }
-    if (decider == null) {
+    schedules
+        .entrySet()
+        .removeIf(one -> !due.containsKey(one.getKey()) && !one.getValue().isUnderWay());
+    due.forEach(
+        (decider, reminders) -> {
+          var schedule = schedules.computeIfAbsent(decider, unused -> new ReminderSchedule());
+          if (schedule.beginsRound(rank, board.group().view().members().size())) {
+            new ReminderRound(board, participant, stepSender, counters, schedule).begin(reminders);
+          }
+        });
+  }
+
+  private int rankAfterSequencer() {
+    List<ServerId> members = board.group().view().members().stream().map(Member::server).toList();
+    ServerId sequencer = board.group().sequencer();
+    int distance = members.indexOf(self) - (sequencer == null ? -1 : members.indexOf(sequencer));
+    return board.group().isSequencer()
+        ? 0
+        : Math.max(1, distance < 0 ? distance + members.size() : distance);
+  }
+
+  private boolean needsReminder(PreparedEdit prepared) {
+    return !prepared.isCommitted() || (prepared.seq() != 0 && isOlder(prepared, RECEIPT_TICKS));
+  }
+
+  private MultiBoardStep.Remind reminderOf(PreparedEdit prepared, PreparedEdit.Decider decider) {
+    return new MultiBoardStep.Remind(
+        decider.board(),
+        prepared.part().id(),
+        decider.atMillis(),
+        board.name(),
+        prepared.vote(),
+        prepared.seq(),
+        isOlder(prepared, OVERDUE_TICKS) ? 0 : decider.view());
+  }
+
+  /** The entry is a fence, or this board's own part of an edit that it has committed. */
+  private void releaseIfAbandoned(PreparedEdit prepared) {
+    if (!prepared.isCommitted()
+        && isOlder(prepared, OVERDUE_TICKS)
+        && releasing.add(prepared.vote())) {
       counters.fencesAbandoned().increment();
-      take(prepared, new MultiBoardStep.Release(board.name(), prepared.vote()));
-      return;
+      participant.multicast(
+          new BoardMessage.Asked(new MultiBoardStep.Release(board.name(), prepared.vote())),
+          unused -> releasing.remove(prepared.vote()));
     }
-    counters.reminders().increment();
-    var remind =
-        new MultiBoardStep.Remind(
-            decider.board(),
-            prepared.part().id(),
-            decider.atMillis(),
-            board.name(),
-            prepared.vote(),
-            prepared.seq(),
-            isOverdue ? 0 : decider.view());
-    stepSender.send(remind, REMINDER_NANOS, given -> follow(prepared, asVerdict(given)));
-  }
-
-  /**
-   * Treats a deleted decider as a release. A decider is deleted only once all that it committed has
-   * been applied everywhere.
-   */
-  private static Answer asVerdict(Answer given) {
-    return given instanceof Answer.Invalid invalid
-            && invalid.reason() == Answer.Invalid.Reason.NO_SUCH_BOARD
-        ? Answer.Verdict.RELEASE
-        : given;
-  }
-
-  private void follow(PreparedEdit prepared, Answer given) {
-    if (!(given instanceof Answer.Verdict verdict) || verdict.equals(Answer.Verdict.WAIT)) {
-      underWay.remove(prepared.vote());
-    } else if (verdict.equals(Answer.Verdict.RELEASE)) {
-      counters.holdsDropped().add(prepared.isCommitted() ? 0 : 1);
-      take(prepared, new MultiBoardStep.Release(board.name(), prepared.vote()));
-    } else {
-      counters.commitsLearned().increment();
-      take(prepared, new MultiBoardStep.Commit(board.name(), prepared.vote(), verdict.timestamp()));
-    }
-  }
-
-  private void take(PreparedEdit prepared, MultiBoardStep step) {
-    participant.multicast(new BoardMessage.Asked(step), unused -> underWay.remove(prepared.vote()));
   }
 }

@@ -6,6 +6,10 @@ import tessera.api.MultiBoardStep;
 
 /** Sends a step of a multi-board edit to the board that it names, on whichever server that is. */
 public interface StepSender {
-  /** Answers exactly once, within the timeout, and possibly before this call returns. */
+  /**
+   * Answers exactly once, and possibly before this call returns. The timeout limits the search for
+   * a replica that takes the step. Once a live one has it, its answer is awaited for several
+   * seconds more, since giving up would only cause the same work again.
+   */
   void send(MultiBoardStep step, long timeoutNanos, Consumer<Answer> answer);
 }
