@@ -40,6 +40,7 @@ final class RequestForwarder {
   private final OutstandingCalls calls;
   private final MonitoredServers monitoredServers;
   private final ClientSpreader spreader;
+  private final CoordinatorRotation coordinators;
   private final Clock clock;
   private final TimeoutQueue deadlines;
   private final Counter open;
@@ -64,6 +65,7 @@ final class RequestForwarder {
     this.calls = calls;
     this.monitoredServers = monitoredServers;
     this.spreader = new ClientSpreader(self, monitoredServers);
+    this.coordinators = new CoordinatorRotation(deadlines);
     this.clock = clock;
     this.deadlines = deadlines;
     this.open = metrics.counter("requests_open", "Requests that await their answer");
@@ -135,7 +137,12 @@ final class RequestForwarder {
     void start() {
       // A server whose own disk has stalled skips its local replica and asks the others.
       isLocalUntried = route.roster().rankOf(self) >= 0 && !monitoredServers.isDown(self);
-      if (isLocalUntried && !(monitoredServers.isSlow(self) && needsOrdering())) {
+      ServerId coordinator = coordinators.coordinatorFor(request);
+      if (coordinator != null && !coordinator.equals(self)) {
+        int rank = Math.max(0, route.roster().rankOf(coordinator));
+        candidates = new RosterIterator(route.roster(), rank, self, monitoredServers);
+        run();
+      } else if (isLocalUntried && !(monitoredServers.isSlow(self) && needsOrdering())) {
         serveLocally();
       } else {
         run();
@@ -258,6 +265,7 @@ final class RequestForwarder {
       withLocalReplica = false;
       call = null;
       Answer answer = given.answer();
+      coordinators.onAnswer(request, answer, route.roster(), from);
       if (isProbing) {
         onProbed(from, answer);
       } else if (answer instanceof Answer.Unknown) {
