@@ -12,8 +12,8 @@ interface EventFeed {
   void onEvent(Event event);
 
   /**
-   * The last call. It means that the replica cannot serve, is unreachable, or is too far ahead of
-   * this server.
+   * The last call. It means that the replica cannot serve, has stalled, is unreachable, or is too
+   * far ahead of this server.
    */
   void onClosed();
 }

@@ -14,7 +14,8 @@ import tessera.group.api.GroupId;
 
 /**
  * The event feeds from this server's own replicas. A replica that has to catch up simply stops
- * producing events, so this class closes its feeds and their watchers move to another member.
+ * producing events, so this class closes its feeds and their watchers move to another member. It
+ * also closes a live feed when its replica stalls, because another member may still be live.
  */
 final class LocalFeeds {
   private final LocalReplicaHandler replicas;
@@ -33,18 +34,15 @@ final class LocalFeeds {
     if (board == null) {
       return null;
     }
-    var tap = new Tap(group, feed, board.watch(after, event -> pass(event, group, feed)));
+    var tap = new Tap(group, board, after, feed);
     taps.computeIfAbsent(group, unused -> new LinkedHashSet<>()).add(tap);
-    feed.onOpened(LocalReplicaHandler.isStalled(board));
+    feed.onOpened(tap.isStalled);
     return tap;
   }
 
-  private void pass(Event event, GroupId group, EventFeed feed) {
-    if (event instanceof Event.Ended) {
-      closeUnlessWatchable(group);
-    } else {
-      feed.onEvent(event);
-    }
+  boolean isStalled(GroupId group) {
+    Board board = replicas.watchable(group);
+    return board != null && LocalReplicaHandler.isStalled(board);
   }
 
   void onBoardChanged(Board board) {
@@ -56,8 +54,7 @@ final class LocalFeeds {
     if (open != null && replicas.watchable(group) == null) {
       for (Tap tap : new ArrayList<>(open)) {
         if (open.contains(tap)) {
-          tap.cancel();
-          tap.feed.onClosed();
+          tap.close();
         }
       }
     }
@@ -65,13 +62,35 @@ final class LocalFeeds {
 
   private final class Tap implements Service.Watch {
     private final GroupId group;
+    private final Board board;
     private final EventFeed feed;
     private final Service.Watch watch;
+    private boolean isStalled;
 
-    Tap(GroupId group, EventFeed feed, Service.Watch watch) {
+    Tap(GroupId group, Board board, OptionalLong after, EventFeed feed) {
       this.group = group;
+      this.board = board;
       this.feed = feed;
-      this.watch = watch;
+      this.isStalled = LocalReplicaHandler.isStalled(board);
+      this.watch = board.watch(after, this::pass);
+    }
+
+    private void pass(Event event) {
+      if (event instanceof Event.Ended) {
+        closeUnlessWatchable(group);
+      } else if (event instanceof Event.Stalled
+          && !isStalled
+          && LocalReplicaHandler.isStalled(board)) {
+        close();
+      } else {
+        isStalled &= !(event instanceof Event.Live);
+        feed.onEvent(event);
+      }
+    }
+
+    void close() {
+      cancel();
+      feed.onClosed();
     }
 
     @Override

@@ -25,6 +25,10 @@ import tessera.group.api.GroupId;
  * subscription that catches up with the board's leading subscription is merged into it. A board's
  * events thus cross the network once per server, however many watchers it has, and no buffering is
  * needed.
+ *
+ * <p>Watchers are told of a stall only after one pass over the roster has found no live feed. A
+ * replica also stalls while it waits to rejoin a working group, and reporting that would make a
+ * page read-only although its server can forward edits.
  */
 final class WatchSubscriptions {
   static final int MAX_WATCHERS = 1_000_000;
@@ -154,6 +158,7 @@ final class WatchSubscriptions {
     private Route route;
     private Service.@Nullable Watch feed;
     private boolean feedOpened;
+    private boolean acceptsStalledFeed;
     private @Nullable RosterIterator candidates;
     private TimeoutQueue.@Nullable Deadline nextSearch;
     private int searches;
@@ -167,7 +172,8 @@ final class WatchSubscriptions {
 
     /**
      * Looks for a feed. The local replica is tried first, unless the current feed is being dropped
-     * because it stalled.
+     * because it stalled. Only live feeds are accepted at first, unless the watchers already know
+     * of a stall.
      */
     void search() {
       boolean leavingStalledFeed = feed != null;
@@ -178,13 +184,18 @@ final class WatchSubscriptions {
         return;
       }
       route = now;
+      acceptsStalledFeed = cursor.isStalled();
       if (leavingStalledFeed || !openLocalFeed()) {
-        // Servers start at different ranks, so that a fleet's mirrors spread over the seeds.
-        int firstRank =
-            Math.floorMod(self.name().hashCode() + searches++, Math.max(1, route.roster().size()));
-        candidates = new RosterIterator(route.roster(), firstRank, self, monitoredServers);
-        run();
+        beginPass();
       }
+    }
+
+    private void beginPass() {
+      // Servers start at different ranks, so that a fleet's mirrors spread over the seeds.
+      int firstRank =
+          Math.floorMod(self.name().hashCode() + searches++, Math.max(1, route.roster().size()));
+      candidates = new RosterIterator(route.roster(), firstRank, self, monitoredServers);
+      run();
     }
 
     /** Subscribes to the next member, waits until one can be tried, or gives up for a while. */
@@ -198,6 +209,11 @@ final class WatchSubscriptions {
         feed = remoteFeeds.open(peer, route.group(), cursor.after(), this);
       } else if (!candidates.isOver()) {
         monitoredServers.awaitVerdict(this);
+      } else if (!acceptsStalledFeed) {
+        acceptsStalledFeed = true;
+        if (!openLocalFeed()) {
+          beginPass();
+        }
       } else if (!openLocalFeed()) {
         String reason = "none of " + route.roster().servers() + " can serve the board to " + self;
         everyWatcher().forEach(watcher -> watcher.refuseUnlessBegun(reason));
@@ -206,6 +222,9 @@ final class WatchSubscriptions {
     }
 
     private boolean openLocalFeed() {
+      if (!acceptsStalledFeed && localFeeds.isStalled(route.group())) {
+        return false;
+      }
       feed = localFeeds.open(route.group(), cursor.after(), this);
       boolean opened = feed != null;
       if (ended) {
@@ -216,6 +235,11 @@ final class WatchSubscriptions {
 
     @Override
     public void onOpened(boolean stalled) {
+      if (stalled && !acceptsStalledFeed) {
+        dropFeed();
+        run();
+        return;
+      }
       feedOpened = true;
       candidates = null;
       everyWatcher().forEach(watcher -> watcher.answer(new Answer.Watching()));
