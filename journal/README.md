@@ -199,6 +199,7 @@ system as it is now, and explains its terms.
 - [A budget for clients' retries](retry-budget.md). Backoff, a window and a token bucket that do not slow a failover.
 - [Optimistic edits in the browser client](optimistic-rebase.md). Showing an edit at once, in a copy that can still be
   verified.
+- [When a watcher is told of a stall](watch-status.md). Why a page turned read-only again just after a partition had healed.
 - [Presence: relaying cursors without ordering or storing them](presence.md). Four ways to relay cursors between
   servers.
 - [Drawing 2,000 ship visits in the browser while 2,000 edits a second arrive](chart-rendering.md). Why SVG was enough.
