@@ -236,6 +236,7 @@ test("a colleague's cursor and drag show through another server, and are not log
 
   await ada.page.keyboard.press("Escape");
   await expect(ben.page.locator(".peer-drag")).toHaveCount(0);
+  await expect(cursor, "the cursor outlasts the drag").toHaveText("Ada");
   await ada.page.close();
   await expect(ben.pane().getByRole("img", { name: "Ada" })).toHaveCount(0);
   await ben.expectCaughtUp(board, 1);

@@ -72,6 +72,7 @@ function drag(editor: RefObject<Editor>, home: Surface, grip: Grip, from: Point)
   const takenAt = spotOf(home, editor.current.view, from).time;
   let proposal: Proposal | undefined;
   let over = home;
+  let spot: ReturnType<typeof spotOf> | undefined;
   follow(from, {
     move(to) {
       const { surfaces, view, canEdit, setPreview } = editor.current;
@@ -82,7 +83,7 @@ function drag(editor: RefObject<Editor>, home: Surface, grip: Grip, from: Point)
       const next = (grip.part === "hull" && under) || home;
       if (next.board !== over.board) announce(over.board);
       over = next;
-      const spot = spotOf(over, view, to);
+      spot = spotOf(over, view, to);
       const shift = Math.round((spot.time - takenAt) / snapOf(view)) * snapOf(view);
       proposal = dragged(home.board, grip, over.board, spot, shift) ?? proposal;
       setPreview(proposal, true);
@@ -90,7 +91,8 @@ function drag(editor: RefObject<Editor>, home: Surface, grip: Grip, from: Point)
     },
     end(how) {
       editor.current.setPreview(undefined);
-      if (proposal) announce(over.board);
+      // Colleagues keep seeing a pointer that rests on the chart.
+      if (spot) announce(over.board, over.water.matches(":hover") ? spot : undefined);
       if (how === "click") editor.current.select(home.board, grip.call.id);
       else if (how === "drop" && proposal) editor.current.submit(proposal);
     },
