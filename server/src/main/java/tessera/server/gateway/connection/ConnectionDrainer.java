@@ -80,7 +80,7 @@ public final class ConnectionDrainer {
         && System.nanoTime() - deadlineNanos < 0) {
       Thread.sleep(POLL_MILLIS);
     }
-    // An answer stops counting as in flight in the turn that produces it, but reaches its event
+    // A read stops counting as in flight in the turn that answers it, but reaches its event
     // loop only when that turn ends.
     var handedOver = new CountDownLatch(1);
     thread.execute(() -> thread.afterTurn(handedOver::countDown));

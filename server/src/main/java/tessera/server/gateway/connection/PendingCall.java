@@ -11,7 +11,7 @@ import tessera.routing.TimeoutQueue;
  */
 public final class PendingCall {
   /** Is called on the event loop when the deadline passes. */
-  interface Expiry {
+  public interface Expiry {
     /** Unless {@code wasTaken}, the service has not seen the call and never will. */
     void onExpired(boolean wasTaken);
   }
@@ -22,6 +22,7 @@ public final class PendingCall {
   private static final long MAX_GRACE_MILLIS = 100;
 
   private final long issuedNanos = System.nanoTime();
+  private final long timeoutMillis;
   private final TimeoutQueue.Deadline deadline;
 
   /** Set by the service as it takes the call, or by the loop as it withdraws it. */
@@ -31,14 +32,21 @@ public final class PendingCall {
   private boolean answered;
 
   PendingCall(EventLoopTimeouts timeouts, long timeoutMillis, Expiry expiry) {
-    deadline =
-        timeouts.after(
-            issuedNanos,
-            timeoutMillis + Math.min(timeoutMillis / 20, MAX_GRACE_MILLIS),
-            () -> {
-              answered = true;
-              expiry.onExpired(claimed.getAndSet(true));
-            });
+    this.timeoutMillis = timeoutMillis;
+    long graceMillis = Math.min(timeoutMillis / 20, MAX_GRACE_MILLIS);
+    deadline = timeouts.after(issuedNanos, timeoutMillis + graceMillis, new Timeout(this, expiry));
+  }
+
+  private record Timeout(PendingCall call, Expiry expiry) implements Runnable {
+    @Override
+    public void run() {
+      call.answered = true;
+      expiry.onExpired(call.claimed.getAndSet(true));
+    }
+  }
+
+  long timeoutMillis() {
+    return timeoutMillis;
   }
 
   long waitedMillis() {

@@ -46,6 +46,7 @@ public final class ServiceBridge {
    */
   private @Nullable Encoded latest;
 
+  private final Runnable handOver = this::handOver;
   private final JsonWriter writer = new JsonWriter();
 
   private record Encoded(Event event, byte[] json) {}
@@ -75,12 +76,20 @@ public final class ServiceBridge {
 
   /** Runs {@code call} on the service's thread, or tells {@code refused} at once. */
   public void call(Consumer<Service> call, Consumer<Reply> refused) {
-    if (!thread.hasStarted()) {
-      refused.accept(
-          refusal(Answer.Refused.Reason.CATCHING_UP, "this server is still reading its log"));
-    } else if (!thread.offer(call)) {
-      refused.accept(overloaded("this server has too many requests waiting; try another"));
+    Reply refusal = offer(call);
+    if (refusal != null) {
+      refused.accept(refusal);
     }
+  }
+
+  /** Runs {@code call} on the service's thread and returns null, or else returns a refusal. */
+  public @Nullable Reply offer(Consumer<Service> call) {
+    if (!thread.hasStarted()) {
+      return refusal(Answer.Refused.Reason.CATCHING_UP, "this server is still reading its log");
+    }
+    return thread.offer(call)
+        ? null
+        : overloaded("this server has too many requests waiting; try another");
   }
 
   /**
@@ -88,16 +97,21 @@ public final class ServiceBridge {
    * on it.
    */
   public PendingCall pendingCall(Consumer<Reply> expired) {
-    return new PendingCall(
-        timeouts, RequestValidator.USUAL_MILLIS, wasTaken -> expired.accept(behind()));
+    return pendingCall(RequestValidator.USUAL_MILLIS, wasTaken -> expired.accept(behind()));
   }
 
-  public PendingCall pendingCall(Request request, long timeoutMillis, Consumer<Reply> expired) {
-    boolean onlyReads = onlyReads(request);
-    return new PendingCall(
-        timeouts,
-        timeoutMillis,
-        wasTaken -> expired.accept(wasTaken && !onlyReads ? NO_OUTCOME : behind()));
+  public PendingCall pendingCall(long timeoutMillis, PendingCall.Expiry expiry) {
+    return new PendingCall(timeouts, timeoutMillis, expiry);
+  }
+
+  private PendingCall pendingCall(Request request, long timeoutMillis, Consumer<Reply> expired) {
+    return pendingCall(
+        timeoutMillis, wasTaken -> expired.accept(replyAtDeadline(request, wasTaken)));
+  }
+
+  /** Returns what a client is told of a request that the service has not answered in time. */
+  public Reply replyAtDeadline(Request request, boolean wasTaken) {
+    return wasTaken && !onlyReads(request) ? NO_OUTCOME : behind();
   }
 
   private static boolean onlyReads(Request request) {
@@ -122,7 +136,7 @@ public final class ServiceBridge {
     PendingCall pendingCall = pendingCall(request, timeoutMillis, reply);
     Consumer<Reply> once = unlessAnswered(pendingCall, reply);
     Consumer<Reply> answer = given -> postCharged(ifAffordable(given), once);
-    call(service -> submitInTime(service, request, timeoutMillis, pendingCall, answer), once);
+    call(service -> submitInTime(service, request, pendingCall, answer), once);
   }
 
   /** Like {@link #submit}, but the request is first recorded in the audit log. */
@@ -138,8 +152,7 @@ public final class ServiceBridge {
                 .record(
                     action,
                     answer,
-                    recording ->
-                        submitInTime(service, request, timeoutMillis, pendingCall, recording)),
+                    recording -> submitInTime(service, request, pendingCall, recording)),
         once);
   }
 
@@ -204,19 +217,29 @@ public final class ServiceBridge {
   /** From the service's thread: runs {@code delivery} on the loop, in the order posted. */
   public void post(Runnable delivery) {
     if (batch.isEmpty()) {
-      thread.afterTurn(this::handOver);
+      thread.afterTurn(handOver);
     }
     batch.add(delivery);
   }
 
   private void handOver() {
-    List<Runnable> deliveries = batch;
-    batch = new ArrayList<>();
-    loop.execute(
-        () -> {
-          orCrash(() -> deliveries.forEach(Runnable::run));
-          latest = null;
-        });
+    loop.execute(new Batch(batch));
+    batch = new ArrayList<>(batch.size());
+  }
+
+  /** What one turn has posted. */
+  private final class Batch implements Runnable {
+    private final List<Runnable> deliveries;
+
+    Batch(List<Runnable> deliveries) {
+      this.deliveries = deliveries;
+    }
+
+    @Override
+    public void run() {
+      deliveries.forEach(ServiceBridge::orCrash);
+      latest = null;
+    }
   }
 
   /**
@@ -232,16 +255,17 @@ public final class ServiceBridge {
     }
   }
 
-  /** Encodes an object. It must be called on the loop. */
-  public byte[] encode(Consumer<JsonWriter> fields) {
-    return writer.object(fields);
+  /** Returns the loop's writer, which only the loop may use. */
+  public JsonWriter writer() {
+    return writer;
   }
 
   /** Encodes an event once for all of this loop's watchers. It must be called on the loop. */
   @SuppressWarnings("ReferenceEquality")
   public byte[] encode(Event event) {
     if (latest == null || latest.event() != event) {
-      latest = new Encoded(event, writer.object(json -> ResponseJson.event(json, event)));
+      ResponseJson.event(writer.begin(), event);
+      latest = new Encoded(event, writer.finish());
     }
     return latest.json();
   }
@@ -257,11 +281,8 @@ public final class ServiceBridge {
    * elsewhere, and the queue drains.
    */
   public void submitInTime(
-      Service service,
-      Request request,
-      long timeoutMillis,
-      PendingCall pendingCall,
-      Consumer<Reply> reply) {
+      Service service, Request request, PendingCall pendingCall, Consumer<Reply> reply) {
+    long timeoutMillis = pendingCall.timeoutMillis();
     long waitedMillis = pendingCall.waitedMillis();
     if (waitedMillis > timeoutMillis / 2 || !pendingCall.take()) {
       reply.accept(behind());

@@ -20,6 +20,8 @@ final class WriteFlusher {
   private final Queue<WebSocketWriteBuffer> soon = new ArrayDeque<>();
   private final Queue<WebSocketWriteBuffer> later = new ArrayDeque<>();
 
+  private final Runnable flushAllSoon = this::flushAllSoon;
+
   /** How many of {@link #later} have waited for a whole round by the end of this one. */
   private int due;
 
@@ -32,7 +34,7 @@ final class WriteFlusher {
   /** Flushes the buffer after the current task, which may add more messages. */
   void flushSoon(WebSocketWriteBuffer writeBuffer) {
     if (soon.isEmpty()) {
-      loop.execute(this::flushAllSoon);
+      loop.execute(flushAllSoon);
     }
     soon.add(writeBuffer);
   }

@@ -5,7 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import tessera.app.StateHash;
 import tessera.base.ServerId;
 import tools.jackson.core.io.JsonStringEncoder;
 
@@ -16,16 +19,29 @@ import tools.jackson.core.io.JsonStringEncoder;
 public final class JsonWriter {
   private static final int INITIAL_BYTES = 512;
   private static final int MAX_KEPT_BYTES = 64 << 10;
+  private static final int MAX_DIGITS = Long.toString(Long.MAX_VALUE).length();
+  private static final byte[] HEX_DIGITS = "0123456789abcdef".getBytes(US_ASCII);
 
+  private final BiConsumer<String, Long> numberField = this::field;
   private byte[] out = new byte[INITIAL_BYTES];
   private int size;
   private boolean needsComma;
 
   /** One object, with the fields that {@code fields} writes. The writer can then be used again. */
   public byte[] object(Consumer<JsonWriter> fields) {
+    fields.accept(begin());
+    return finish();
+  }
+
+  /** Discards whatever was written, and opens an object. */
+  public JsonWriter begin() {
     size = 0;
     needsComma = false;
-    fields.accept(beginObject());
+    return beginObject();
+  }
+
+  /** Closes the object that {@link #begin} opened, and returns it. */
+  public byte[] finish() {
     endObject();
     byte[] object = Arrays.copyOf(out, size);
     if (out.length > MAX_KEPT_BYTES) {
@@ -62,7 +78,37 @@ public final class JsonWriter {
   }
 
   public JsonWriter field(String name, long value) {
-    return name(name).literal(Long.toString(value));
+    if (value < 0) {
+      return name(name).literal(Long.toString(value));
+    }
+    name(name).beforeValue();
+    makeRoom(MAX_DIGITS);
+    int first = size + MAX_DIGITS;
+    long rest = value;
+    do {
+      out[--first] = (byte) ('0' + rest % 10);
+      rest /= 10;
+    } while (rest > 0);
+    int digits = size + MAX_DIGITS - first;
+    System.arraycopy(out, first, out, size, digits);
+    size += digits;
+    return this;
+  }
+
+  /** Writes a hash as {@link StateHash#toString} does. */
+  JsonWriter field(String name, StateHash hash) {
+    name(name).beforeValue();
+    put('"');
+    putHex(hash.high());
+    putHex(hash.low());
+    put('"');
+    return this;
+  }
+
+  JsonWriter field(String name, Map<String, Long> numbers) {
+    name(name).beginObject();
+    numbers.forEach(numberField);
+    return endObject();
   }
 
   JsonWriter field(String name, List<ServerId> servers) {
@@ -87,7 +133,9 @@ public final class JsonWriter {
   /** A value that is already JSON, in ASCII. */
   public JsonWriter literal(String json) {
     beforeValue();
-    put(json.getBytes(US_ASCII));
+    if (!putIfPlain(json)) {
+      put(json.getBytes(US_ASCII));
+    }
     return this;
   }
 
@@ -116,6 +164,13 @@ public final class JsonWriter {
     }
     size += length;
     return true;
+  }
+
+  private void putHex(long bits) {
+    makeRoom(Long.SIZE / 4);
+    for (int shift = Long.SIZE - 4; shift >= 0; shift -= 4) {
+      out[size++] = HEX_DIGITS[(int) (bits >>> shift) & 0xf];
+    }
   }
 
   private void put(char ascii) {

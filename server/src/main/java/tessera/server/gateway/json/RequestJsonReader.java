@@ -201,8 +201,17 @@ public final class RequestJsonReader {
   }
 
   private void skip() {
-    json.skipValue(
-        MAX_DEPTH, () -> flaw("the JSON is nested too deeply: at most " + MAX_DEPTH + " levels"));
+    json.skipValue(MAX_DEPTH, new TooDeep(message));
+  }
+
+  /** This is not a lambda, because those are slow to create. See journal/collector.md. */
+  private record TooDeep(ClientRequest message) implements Runnable {
+    @Override
+    public void run() {
+      message.flaw(
+          RequestDeniedException.malformed(
+              "the JSON is nested too deeply: at most " + MAX_DEPTH + " levels"));
+    }
   }
 
   private void mistyped(String name, String kind) {

@@ -53,9 +53,7 @@ public final class ResponseJson {
   public static void reply(JsonWriter json, Reply reply) {
     Answer answer = reply.answer();
     if (answer instanceof Answer.Confirmed confirmed) {
-      json.field("status", "confirmed").name("seqs").beginObject();
-      confirmed.seqs().forEach((board, seq) -> json.field(board, seq));
-      json.endObject();
+      json.field("status", "confirmed").field("seqs", confirmed.seqs());
     } else if (answer instanceof Answer.Rejected rejected) {
       error(json, "rejected", rejected.reason(), rejected.message());
       if (rejected.isWorthRetrying()) {
@@ -117,10 +115,12 @@ public final class ResponseJson {
   public static void event(JsonWriter json, Event event) {
     if (event instanceof Event.Edit edit) {
       json.field("type", "edit").field("board", edit.board()).field("seq", edit.seq());
-      json.field("hash", edit.hash().toString()).field("view", edit.view());
+      json.field("hash", edit.hash()).field("view", edit.view());
       json.field("client", edit.client()).field("n", edit.n()).field("subject", edit.subject());
       json.rawField("ops", edit.opsJson()).name("with").beginArray();
-      edit.with().forEach(json::string);
+      for (int i = 0; i < edit.with().size(); i++) {
+        json.string(edit.with().get(i));
+      }
       json.endArray();
     } else if (event instanceof Event.Snapshot snapshot) {
       board(json.field("type", "snapshot"), snapshot);
@@ -149,7 +149,7 @@ public final class ResponseJson {
 
   private static void board(JsonWriter json, Event.Snapshot snapshot) {
     json.field("board", snapshot.board()).field("seq", snapshot.seq());
-    json.field("hash", snapshot.hash().toString()).field("view", snapshot.view());
+    json.field("hash", snapshot.hash()).field("view", snapshot.view());
     pending(json.rawField("state", snapshot.stateJson()), snapshot.pending());
   }
 
@@ -180,7 +180,7 @@ public final class ResponseJson {
       } else {
         json.field("sequencer", replica.sequencer().name());
       }
-      json.field("seq", replica.seq()).field("hash", replica.hash().toString());
+      json.field("seq", replica.seq()).field("hash", replica.hash());
       json.field("pending", replica.pending()).field("status", replica.status()).endObject();
     }
     json.endArray();

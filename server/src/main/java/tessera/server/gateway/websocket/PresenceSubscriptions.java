@@ -97,7 +97,8 @@ final class PresenceSubscriptions {
       if (channel.isWritable() && sender.hasRoomForBoard()) {
         byte[] data = presence.dataJson();
         long bytes = ResponseJson.ENVELOPE_BYTES + (data == null ? 0L : data.length);
-        sender.post(bytes, () -> !left, () -> bridge.encode(json -> write(json, presence)));
+        sender.post(
+            bytes, () -> !left, () -> bridge.writer().object(json -> write(json, presence)));
       }
     }
 

@@ -32,7 +32,6 @@ import tessera.server.auth.Rights;
 import tessera.server.gateway.connection.ConnectionDrainer;
 import tessera.server.gateway.connection.ConnectionMemoryBudget;
 import tessera.server.gateway.connection.GatewayResources;
-import tessera.server.gateway.connection.PendingCall;
 import tessera.server.gateway.connection.RequestValidator;
 import tessera.server.gateway.connection.SecurityConfig;
 import tessera.server.gateway.connection.ServiceBridge;
@@ -72,6 +71,7 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
   private final ConnectionWatches watches;
   private final PresenceSubscriptions presenceSubscriptions;
   private final StallDetector.Stamper stamper;
+  private final Consumer<ClientRequest> onMessage = this::onMessage;
   private @Nullable RequestValidator bearer;
   private String token = "";
   private int hellosFailed;
@@ -98,7 +98,7 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
   @Override
   protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
     if (frame instanceof TextWebSocketFrame) {
-      RequestJsonReader.readFrame(ByteBufUtil.getBytes(frame.content()), this::onMessage);
+      RequestJsonReader.readFrame(ByteBufUtil.getBytes(frame.content()), onMessage);
     } else if (frame instanceof PingWebSocketFrame && channel.isWritable()) {
       channel.writeAndFlush(new PongWebSocketFrame(frame.content().retain()));
     } else if (frame instanceof CloseWebSocketFrame) {
@@ -227,27 +227,7 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
       sender.answer(ref, bridge.overloaded("too many requests are in flight; wait for answers"));
       return;
     }
-    inFlight.charge(bytes);
-    PendingCall pendingCall =
-        bridge.pendingCall(request, timeoutMillis, late -> sender.answer(ref, late));
-    Consumer<Reply> postAnswer =
-        reply -> {
-          inFlight.release(bytes);
-          sender.postAnswer(ref, pendingCall, reply);
-        };
-    bridge.call(
-        service -> {
-          if (!(request instanceof Request.Edit) && !sender.hasRoomForBoard()) {
-            postAnswer.accept(sender.backlogged());
-          } else {
-            bridge.submitInTime(service, request, timeoutMillis, pendingCall, postAnswer);
-          }
-        },
-        refusal -> {
-          pendingCall.claimAnswer();
-          inFlight.release(bytes);
-          sender.answer(ref, refusal);
-        });
+    new SubmittedRequest(bridge, sender, inFlight, bytes, ref, request, timeoutMillis).submit();
   }
 
   /**

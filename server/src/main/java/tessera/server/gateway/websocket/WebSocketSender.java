@@ -68,22 +68,24 @@ final class WebSocketSender {
   }
 
   void ok(String ref, Consumer<JsonWriter> fields) {
-    send(json -> fields.accept(head(json, ref).field("status", "ok")));
+    JsonWriter json = beginAnswer(ref);
+    fields.accept(json.field("status", "ok"));
+    send(json.finish());
   }
 
   /** A message about the connection itself. */
   void announce(String type) {
-    send(json -> json.field("type", type));
+    send(bridge.writer().begin().field("type", type).finish());
   }
 
   void answer(@Nullable String ref, Reply reply) {
-    send(json -> ResponseJson.reply(head(json, ref), reply));
+    send(encodeAnswer(ref, reply));
   }
 
-  private void send(Consumer<JsonWriter> fields) {
+  private void send(byte[] json) {
     if (unsent.hasRoomFor(ResponseJson.ENVELOPE_BYTES)) {
       unsent.charge(ResponseJson.ENVELOPE_BYTES);
-      writeBuffer.add(ResponseJson.ENVELOPE_BYTES, bridge.encode(fields));
+      writeBuffer.add(ResponseJson.ENVELOPE_BYTES, json);
       writeBuffer.flushSoon();
     } else {
       tooSlow();
@@ -101,8 +103,7 @@ final class WebSocketSender {
       bridge.post(
           () -> {
             if (pendingCall.claimAnswer()) {
-              writeBuffer.add(
-                  charge, bridge.encode(json -> ResponseJson.reply(head(json, ref), sent)));
+              writeBuffer.add(charge, encodeAnswer(ref, sent));
               writeBuffer.flushSoon();
             } else {
               unsent.release(charge);
@@ -112,7 +113,7 @@ final class WebSocketSender {
   }
 
   void postEvent(Event event, BooleanSupplier wanted) {
-    post(ResponseJson.bytes(event), wanted, () -> bridge.encode(event));
+    post(ResponseJson.bytes(event), wanted, new EventJson(bridge, event));
   }
 
   /**
@@ -120,7 +121,25 @@ final class WebSocketSender {
    */
   void post(long charge, BooleanSupplier wanted, Supplier<byte[]> json) {
     if (tryCharge(charge)) {
-      bridge.post(() -> deliver(charge, wanted, json));
+      bridge.post(new Delivery(this, charge, wanted, json));
+    }
+  }
+
+  // These two are not lambdas, because those are slow to create. See journal/collector.md.
+
+  private record EventJson(ServiceBridge bridge, Event event) implements Supplier<byte[]> {
+    @Override
+    public byte[] get() {
+      return bridge.encode(event);
+    }
+  }
+
+  private record Delivery(
+      WebSocketSender sender, long charge, BooleanSupplier wanted, Supplier<byte[]> json)
+      implements Runnable {
+    @Override
+    public void run() {
+      sender.deliver(charge, wanted, json);
     }
   }
 
@@ -161,7 +180,14 @@ final class WebSocketSender {
     }
   }
 
-  private static JsonWriter head(JsonWriter json, @Nullable String ref) {
-    return json.field("type", "answer").name("ref").literal(ref == null ? "null" : ref);
+  private byte[] encodeAnswer(@Nullable String ref, Reply reply) {
+    JsonWriter json = beginAnswer(ref);
+    ResponseJson.reply(json, reply);
+    return json.finish();
+  }
+
+  private JsonWriter beginAnswer(@Nullable String ref) {
+    JsonWriter json = bridge.writer().begin().field("type", "answer");
+    return json.name("ref").literal(ref == null ? "null" : ref);
   }
 }
