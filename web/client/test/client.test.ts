@@ -428,6 +428,17 @@ describe("a server that is about to stop", () => {
 });
 
 describe("a live copy", () => {
+  test("pings a late server only twice a second", async () => {
+    cluster.watchLagMillis = 10_000;
+    cluster.tamper = (message) =>
+      message.status === "confirmed" ? { ...message, ref: 0 } : message;
+    north.edit(book(AURORA));
+    await world.run(1_000);
+    const before = cluster.requests("ping").length;
+    await world.run(2_000);
+    expect(cluster.requests("ping").length - before).toBe(4);
+  });
+
   test("leaves a silent server without ever going read-only", async () => {
     const readOnly: boolean[] = [];
     north.subscribe(() => readOnly.push(north.current().readOnly));

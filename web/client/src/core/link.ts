@@ -4,7 +4,7 @@ import type { Answer, Denial, Event, Message, Request } from "./wire.ts";
 
 const TICK_MILLIS = 100;
 /** Idle ticks before a ping, for a link with only watches and for one with pending requests. */
-const QUIET_TICKS = { watching: 10, awaitingAnswer: 2 };
+const QUIET_TICKS = { watching: 10, awaitingAnswer: 2, awaitingLateAnswer: 5 };
 /** Servers answer within 5 s. A server that does not, but still answers pings, is stuck. */
 const OVERDUE_TICKS = 100;
 /** How long a silent or unused link stays open. */
@@ -57,6 +57,8 @@ export class Link {
   #cancelTick: () => void;
   #ticks = 0;
   #heardTick = 0;
+  /** How long the server took for its latest answer, or is known to have taken so far. */
+  #answerTicks = 0;
   #usedTick = 0;
   /** The tick at which the unanswered ping, or the first hello, was sent. */
   #pingedTick: number | undefined = 0;
@@ -179,6 +181,9 @@ export class Link {
     const call = this.#calls.get(message.ref);
     this.#hellos.delete(message.ref);
     this.#calls.delete(message.ref);
+    this.#answerTicks = call
+      ? this.#ticks - call.sinceTick
+      : Math.max(this.#answerTicks, this.#oldestCallTicks());
     if (token !== undefined) {
       this.#onHello(token, message);
     } else if (message.status === "invalid" && message.reason === "unauthorized") {
@@ -214,13 +219,12 @@ export class Link {
   readonly #onTick = (): void => {
     this.#cancelTick = this.#environment.after(TICK_MILLIS, this.#onTick);
     const now = ++this.#ticks;
-    const [oldest] = this.#calls.values();
     if (this.#watchers.size > 0) this.#usedTick = now;
 
-    if (now - this.#usedTick > LINGER_TICKS || now - (oldest?.sinceTick ?? now) > OVERDUE_TICKS) {
+    if (now - this.#usedTick > LINGER_TICKS || this.#oldestCallTicks() > OVERDUE_TICKS) {
       this.close();
     } else if (this.#pingedTick === undefined) {
-      if (now - this.#heardTick >= QUIET_TICKS[oldest ? "awaitingAnswer" : "watching"]) {
+      if (now - this.#heardTick >= this.#ticksBeforePing()) {
         this.#pingedTick = now;
         this.tell({ type: "ping" });
       }
@@ -230,6 +234,22 @@ export class Link {
       else this.close();
     }
   };
+
+  #oldestCallTicks(): number {
+    const [oldest] = this.#calls.values();
+    return oldest ? this.#ticks - oldest.sinceTick : 0;
+  }
+
+  /**
+   * A silence is worth a ping once it is twice as long as the server's answers take. With a fixed
+   * delay, a late server would get more pings than requests.
+   */
+  #ticksBeforePing(): number {
+    const { watching, awaitingAnswer, awaitingLateAnswer } = QUIET_TICKS;
+    if (this.#calls.size === 0) return watching;
+    // The quickest answer may span one tick, so that tick does not count.
+    return Math.max(awaitingAnswer, Math.min(awaitingLateAnswer, 2 * (this.#answerTicks - 1)));
+  }
 
   #giveUp(health: "silent" | "closed", reason: string, message: string): void {
     // Requests that were queued until the hello's answer were never sent, so they had no effect.

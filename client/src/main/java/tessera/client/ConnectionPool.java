@@ -105,18 +105,19 @@ final class ConnectionPool implements ServerLink.Owner {
   }
 
   /**
-   * Returns a link to one of the board's followers if it can, which spares the sequencer the
-   * events. Watches leave half of the session's connections for edits.
+   * Returns a link to one of the board's members if it can. The sequencer is among them, or the
+   * loss of one of three members would put all watchers on one server. Watches leave half of the
+   * session's connections for edits.
    */
   @Nullable ServerLink linkForWatch(String board) {
     if (pinned == null) {
-      for (ServerHealth follower : routes.followersOf(board, environment.nanos())) {
-        ServerLink link = open.get(follower);
+      for (ServerHealth member : routes.membersOf(board, environment.nanos())) {
+        ServerLink link = open.get(member);
         if (link != null && !link.isSilent()) {
           link.onChosen(environment.nanos());
           return link;
         } else if (link == null && hasRoomForWatches() && mayConnect()) {
-          return connect(follower);
+          return connect(member);
         }
       }
     }

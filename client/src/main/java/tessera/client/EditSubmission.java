@@ -132,12 +132,25 @@ final class EditSubmission extends RetryingRequest {
   @Override
   void onOutcome(ServerLink link, ServerMessage answer) {
     if (!answer.status.equals("invalid")) {
+      leaveIfOverloaded(link);
       freeSlot(true);
     }
     switch (answer.status) {
       case "confirmed" -> finish(new Outcome.Confirmed(n, answer.seqs));
       case "rejected" -> onRejected(answer);
       default -> onInvalid(link, answer);
+    }
+  }
+
+  /**
+   * A saturated member refuses nothing, because the window shrinks first. Its sessions would keep
+   * their backlog while other members had time to spare. A multi-board edit says little about one
+   * server, since it also waits for its other boards.
+   */
+  private void leaveIfOverloaded(ServerLink link) {
+    long nowNanos = pool.environment.nanos();
+    if (window != null && window.isHeldBackBy(nowNanos - sentNanos) && boards().size() == 1) {
+      pool.routes.leaveOverloaded(board, link.server(), nowNanos);
     }
   }
 

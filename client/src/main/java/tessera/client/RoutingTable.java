@@ -63,12 +63,10 @@ final class RoutingTable {
     return route == null || route.roster.isEmpty() ? all : route.roster;
   }
 
-  /** Returns the members other than the likely sequencer, or none if the roster is unknown. */
-  List<ServerHealth> followers(String board) {
+  /** Returns the board's roster, or no servers if it is unknown. */
+  List<ServerHealth> members(String board) {
     Route route = routes.get(board);
-    return route == null || route.roster.isEmpty()
-        ? List.of()
-        : route.roster.subList(1, route.roster.size());
+    return route == null ? List.of() : route.roster;
   }
 
   /**

@@ -21,6 +21,7 @@ final class ServerHealth {
   private volatile boolean suspected;
   private volatile long suspectedAtNanos;
   private volatile boolean leaving;
+  private volatile boolean inQuestion;
 
   ServerHealth(URI url) {
     this.url = url;
@@ -36,6 +37,15 @@ final class ServerHealth {
     leaving = false;
   }
 
+  /** Asks the other connections to ping now, since what they hear decides about a suspicion. */
+  void question() {
+    inQuestion = true;
+  }
+
+  boolean isInQuestion() {
+    return inQuestion;
+  }
+
   /** Suspects a server that is stopping. Its answers do not clear this suspicion. */
   void onLeaving(long nowNanos) {
     leaving = true;
@@ -48,6 +58,9 @@ final class ServerHealth {
     // line.
     if (suspected && !leaving) {
       suspected = false;
+    }
+    if (inQuestion) {
+      inQuestion = false;
     }
     if (!heard || nowNanos - heardAtNanos > HEARD_RESOLUTION_NANOS) {
       heardAtNanos = nowNanos;

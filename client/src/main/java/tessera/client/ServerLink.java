@@ -21,7 +21,7 @@ final class ServerLink implements Environment.Listener {
   static final long TICK_MILLIS = 50;
   static final String UNREACHABLE = "unreachable";
 
-  /** A link that carries only watches is pinged after this long; one with calls, after one tick. */
+  /** The longest silence before a ping. A link that carries only watches waits for all of it. */
   private static final int IDLE_TICKS = 10;
 
   private static final int SILENT_TICKS = 4;
@@ -87,6 +87,9 @@ final class ServerLink implements Environment.Listener {
   private long avoidUntilNanos;
   private long ticks;
   private int quietTicks;
+
+  /** How long the server took for its latest answer, or is known to have taken so far. */
+  private long answerTicks;
 
   /** Ticks since the ping or the hello that is still unanswered, or -1. */
   private int pingedTicks;
@@ -195,7 +198,10 @@ final class ServerLink implements Environment.Listener {
     } else {
       Waiting waiting = calls.remove(message.ref);
       if (waiting != null) {
+        answerTicks = ticks - waiting.sinceTick();
         waiting.call().onAnswer(this, message);
+      } else {
+        answerTicks = Math.max(answerTicks, oldestCallTicks());
       }
     }
     if (leaving && !closed && calls.isEmpty()) {
@@ -300,12 +306,24 @@ final class ServerLink implements Environment.Listener {
     keepTicking();
   }
 
-  /** A link with only watches has no reason to hurry, unless another link suspects its server. */
-  private int ticksBeforePing() {
-    return calls.isEmpty() && !server.isSuspected(environment.nanos()) ? IDLE_TICKS : 1;
+  /**
+   * A silence is worth a ping once it is twice as long as the server's answers take, as with TCP's
+   * retransmission timeout. With a fixed delay, a late server would get more pings than requests. A
+   * link with only watches has no reason to hurry, unless another link suspects its server.
+   */
+  private long ticksBeforePing() {
+    long nowNanos = environment.nanos();
+    if (server.isSuspected(nowNanos) || (!calls.isEmpty() && server.isInQuestion())) {
+      return 1;
+    }
+    // The quickest answer may span one tick, so that tick does not count.
+    return calls.isEmpty() ? IDLE_TICKS : Math.max(1, Math.min(IDLE_TICKS, 2 * (answerTicks - 1)));
   }
 
   private void awaitPong() {
+    if (!server.wasHeardWithin(SILENT_TICKS * TICK_MILLIS / 2, environment.nanos())) {
+      server.question();
+    }
     if (++pingedTicks >= DEAD_TICKS) {
       onClosed("silent for too long");
     } else if (pingedTicks >= SILENT_TICKS) {
@@ -321,7 +339,11 @@ final class ServerLink implements Environment.Listener {
   }
 
   private boolean isOverdue() {
-    return !calls.isEmpty() && ticks - calls.values().iterator().next().sinceTick() > OVERDUE_TICKS;
+    return oldestCallTicks() > OVERDUE_TICKS;
+  }
+
+  private long oldestCallTicks() {
+    return calls.isEmpty() ? 0 : ticks - calls.values().iterator().next().sinceTick();
   }
 
   /**

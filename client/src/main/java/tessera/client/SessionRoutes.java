@@ -62,12 +62,12 @@ final class SessionRoutes {
     return route.server;
   }
 
-  /** Returns the board's followers that seem to be up, in this session's order of preference. */
-  List<ServerHealth> followersOf(String board, long nowNanos) {
-    var followers = new ArrayList<>(table.followers(board));
-    followers.removeIf(server -> server.isSuspected(nowNanos));
-    Collections.rotate(followers, offset);
-    return followers;
+  /** Returns the board's members that seem to be up, in this session's order of preference. */
+  List<ServerHealth> membersOf(String board, long nowNanos) {
+    var members = new ArrayList<>(table.members(board));
+    members.removeIf(server -> server.isSuspected(nowNanos));
+    Collections.rotate(members, offset);
+    return members;
   }
 
   /** Switches the board to its next server. Requests that fail together switch it only once. */

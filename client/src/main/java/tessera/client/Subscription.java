@@ -40,7 +40,7 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
   private boolean probing;
   private boolean ended;
 
-  /** Whether to use the board's route, which finds the majority, instead of any follower. */
+  /** Whether to use the board's route, which finds the majority, instead of any member. */
   private boolean followsRoute;
 
   Subscription(

@@ -37,7 +37,7 @@ final class LeavingTest {
     watch.socket().say(LEAVING);
 
     ScriptedEnvironment.Request moved = world.next();
-    assertThat(moved.server()).isEqualTo("s2");
+    assertThat(moved.server()).isNotEqualTo(watch.server());
     assertThat(moved.number("after")).isEqualTo(4);
     assertThat(world.millis - before).isLessThan(ServerLink.TICK_MILLIS);
   }

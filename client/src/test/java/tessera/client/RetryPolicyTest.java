@@ -244,7 +244,7 @@ final class RetryPolicyTest {
   }
 
   @Test
-  void watchesAreSpreadOverTheFollowers() {
+  void watchesAreSpreadOverAllMembers() {
     var servers = new HashSet<String>();
 
     for (int i = 0; i < 20; i++) {
@@ -254,7 +254,72 @@ final class RetryPolicyTest {
       servers.add(watch.server());
     }
 
-    assertThat(servers).containsExactlyInAnyOrder("s2", "s3");
+    assertThat(servers).containsExactlyInAnyOrder("s1", "s2", "s3");
+  }
+
+  @Test
+  void aBacklogLeavesAMemberThatAnswersLate() {
+    var unused = unordered(20);
+    Request first = world.next();
+    takeAll();
+    world.pass(600);
+
+    first.confirm("east", 1);
+
+    assertThat(world.next().server()).isEqualTo("s2");
+  }
+
+  @Test
+  void aLateAnswerAloneMovesNoSession() {
+    var unused = session.editUnordered(EAST);
+    Request first = world.next();
+    world.pass(600);
+    first.confirm("east", 1);
+
+    unused = session.editUnordered(EAST);
+
+    assertThat(world.next().server()).isEqualTo("s1");
+  }
+
+  @Test
+  void aLateServerIsPingedOnlyTwiceASecond() {
+    var unused = session.edit(EAST);
+    Request request = world.next();
+    world.pass(1_000);
+    int pings = request.socket().pings;
+
+    world.pass(2_000);
+
+    assertThat(request.socket().pings - pings).isBetween(3, 4);
+  }
+
+  @Test
+  void aLateServerThatFallsSilentIsLeftWithinASecond() {
+    var unused = session.edit(EAST);
+    world.next();
+    world.pass(2_000);
+    long pausedMillis = world.millis;
+    world.server("s1").paused = true;
+
+    assertThat(world.next().server()).isEqualTo("s2");
+    assertThat(world.millis - pausedMillis).isLessThan(800);
+  }
+
+  @Test
+  void onePromptAnswerMakesFailoverQuickAgain() {
+    var unused = session.edit(EAST);
+    Request late = world.next();
+    world.pass(2_000);
+    late.confirm("east", 1);
+    unused = session.edit(EAST);
+    world.next().confirm("east", 2);
+    unused = session.edit(EAST);
+    world.next();
+    long pausedMillis = world.millis;
+    world.server("s1").paused = true;
+
+    assertThat(world.next().server()).isEqualTo("s2");
+    assertThat(world.millis - pausedMillis).isLessThan(350);
   }
 
   @Test

@@ -49,6 +49,7 @@ final class ScriptedEnvironment implements Environment {
     final FakeServer server;
     final Listener listener;
     boolean stuck;
+    int pings;
 
     Socket(FakeServer server, Listener listener) {
       this.server = server;
@@ -59,6 +60,7 @@ final class ScriptedEnvironment implements Environment {
     public void send(String json) {
       var request = new Request(this, json);
       if (request.is("ping")) {
+        pings++;
         schedule(1, () -> answerUnlessPaused(request.number("ref"), "'status':'ok'"));
       } else if (!request.is("unwatch")) {
         requests.add(request);

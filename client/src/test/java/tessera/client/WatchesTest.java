@@ -27,7 +27,7 @@ final class WatchesTest {
     resumed.socket().say("'type':'edit','board':'east','seq':6");
 
     assertThat(world.millis).isLessThan(1_000);
-    assertThat(resumed.server()).isEqualTo("s2");
+    assertThat(resumed.server()).isNotEqualTo(old.server.name);
     assertThat(resumed.number("after")).isEqualTo(5);
     assertThat(told).containsExactly("Snapshot", "5", "View", "6");
   }

@@ -61,6 +61,11 @@ public final class SendWindow<T> {
     }
   }
 
+  /** Whether edits are waiting, and answers that take this long will soon stop the growth. */
+  public boolean isHeldBackBy(long latencyNanos) {
+    return !waiting.isEmpty() && latencyNanos > QUICK_NANOS / 2;
+  }
+
   /**
    * Shrinks the window because an edit must be resent. Returns true if that edit keeps its slot, as
    * the probe. Otherwise it needs {@link #addAgain} after its backoff.
