@@ -238,7 +238,8 @@ public final class AdmissionQueue {
       long waitedNanos,
       long deadlineNanos,
       Consumer<Reply> reply) {
-    int weight = Math.min(weigh(edit), MAX_WINDOW_WEIGHT);
+    int stepsWeight = (edit.parts().size() - 1) * settings.weightPerFurtherBoard();
+    int weight = Math.min(weigh(edit) + stepsWeight, MAX_WINDOW_WEIGHT);
     boolean isExcess = !isWithinShare(board, subject);
     leftInTurn--;
     open.increment();

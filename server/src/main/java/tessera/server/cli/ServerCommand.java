@@ -18,6 +18,7 @@ import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import tessera.admission.AdmissionSettings;
 import tessera.base.Address;
 import tessera.base.ServerId;
 import tessera.base.UnknownFormatException;
@@ -234,6 +235,7 @@ final class ServerCommand implements Runnable {
 
   private Node recover(Secret secret, GroupServer groupServer, ProtocolThread protocol)
       throws IOException {
+    int processors = Runtime.getRuntime().availableProcessors();
     var config =
         new NodeConfig(
             new ServerId(name),
@@ -243,7 +245,8 @@ final class ServerCommand implements Runnable {
             secret.bytes(),
             AppLoader.with(appJars),
             LogSettings.DEFAULT,
-            GroupSettings.forProcessors(Runtime.getRuntime().availableProcessors()),
+            GroupSettings.forProcessors(processors),
+            AdmissionSettings.forProcessors(processors),
             new FleetSettings(
                 SECONDS.toNanos(replaceAfterSeconds), SECONDS.toNanos(spreadAfterSeconds)));
     Network network =
