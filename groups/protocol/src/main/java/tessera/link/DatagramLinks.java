@@ -17,7 +17,7 @@ import tessera.runtime.Network;
  * dispatch, and calls {@link #flush} at the end of each turn.
  */
 public final class DatagramLinks implements Links {
-  /** An edit crosses about three links, so gaps add at most 15 ms to its latency. */
+  /** An edit crosses about three links, so gaps add at most 15 ms while queues are short. */
   static final long MAX_GAP_NANOS = 5_000_000;
 
   private final Clock clock;
@@ -127,7 +127,8 @@ public final class DatagramLinks implements Links {
   /**
    * Sets the least time between two datagrams of each link, so that busy links send fewer and
    * fuller ones. Peers are told, and keep the same gap towards this server. Signals, probes and
-   * acknowledgements that are due are sent regardless.
+   * acknowledgements that are due are sent regardless. A link with a long round trip stretches the
+   * gap.
    */
   public void setGap(long nanos) {
     endpoint.gapNanos = Math.min(nanos, MAX_GAP_NANOS);

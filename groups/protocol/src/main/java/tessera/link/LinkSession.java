@@ -35,6 +35,9 @@ final class LinkSession {
    */
   private static final long BEHIND_NANOS = MILLISECONDS.toNanos(150);
 
+  /** Beyond this round trip, a gap grows in proportion to the round trip. */
+  private static final long STRETCHING_ROUND_TRIP_NANOS = 4 * DatagramLinks.MAX_GAP_NANOS;
+
   /**
    * A lazy message does not wait beyond this long after the last signal. Steady traffic then keeps
    * the heartbeats punctual even if all of it is lazy, and so keeps the shorter failure timeout.
@@ -233,7 +236,7 @@ final class LinkSession {
   void flush(long nowNanos) {
     boolean isPrompt = scheduler.isPrompt() || lossDetector.hasRetransmissions();
     if (isPrompt) {
-      gapEndNanos = sentNanos + Math.max(endpoint.gapNanos, peersGapNanos);
+      gapEndNanos = sentNanos + gapNanos();
     } else if (!scheduler.isIdle()) {
       lazyDueNanos = Math.min(lazyDueNanos, lazyDeadlineNanos(nowNanos));
     }
@@ -266,6 +269,17 @@ final class LinkSession {
       begin(nowNanos);
       send(List.of(), AckUrgency.LAZY, nowNanos);
     }
+  }
+
+  /**
+   * Returns the least time between two datagrams. The queues of a saturated machine lengthen the
+   * round trip, and the gap grows with it, so that a backlog travels in fewer and fuller datagrams.
+   * The longest gap is a quarter of the round trip, so it adds little to the delay that caused it.
+   */
+  private long gapNanos() {
+    long askedNanos = Math.max(endpoint.gapNanos, peersGapNanos);
+    long stretchedNanos = askedNanos * lossDetector.roundTripNanos() / STRETCHING_ROUND_TRIP_NANOS;
+    return Math.max(askedNanos, stretchedNanos);
   }
 
   private SessionCipher cipherOf(byte[] datagram) {

@@ -80,6 +80,10 @@ final class LossDetector {
     return inFlight.isEmpty() ? Clock.NEVER : inFlight.getFirst().sentNanos() + ackDelayNanos;
   }
 
+  long roundTripNanos() {
+    return rtt.smoothedNanos();
+  }
+
   long highestAcked() {
     return highestAcked;
   }

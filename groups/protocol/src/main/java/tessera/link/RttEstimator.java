@@ -32,6 +32,10 @@ final class RttEstimator {
     }
   }
 
+  long smoothedNanos() {
+    return smoothedNanos;
+  }
+
   /** Returns the age at which a datagram counts as lost if a later one has been acknowledged. */
   long lossDelayNanos() {
     return Math.max(Math.max(smoothedNanos, latestNanos) * 9 / 8, GRANULARITY_NANOS);

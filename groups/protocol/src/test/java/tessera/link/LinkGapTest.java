@@ -45,6 +45,31 @@ class LinkGapTest {
   }
 
   @Test
+  void theGapGrowsWithTheRoundTripAndShrinksWithIt() {
+    hub.links.setGap(GAP_NANOS);
+    network.delayNanos = datagram -> 40_000_000;
+    chatterForASecond();
+
+    chatterForASecond();
+    assertThat(network.sent).filteredOn(it -> it.isFrom(hub)).hasSizeLessThan(BUDGET * 3 / 10);
+    assertThat(network.sent).filteredOn(it -> it.isTo(hub)).hasSizeLessThan(BUDGET * 3 / 10);
+
+    network.delayNanos = datagram -> TestNetwork.ONE_WAY_NANOS;
+    chatterForASecond();
+    network.runUntil(() -> hub.received.size() == 3 * 8 * 1_000, 5);
+  }
+
+  @Test
+  void aLongRoundTripAloneMakesNoGap() {
+    network.delayNanos = datagram -> 40_000_000;
+    chatterForASecond();
+
+    chatterForASecond();
+
+    network.runUntil(() -> hub.received.size() == 2 * 8 * 1_000, 41);
+  }
+
+  @Test
   void withoutAGapNothingWaits() {
     chatterForASecond();
 
