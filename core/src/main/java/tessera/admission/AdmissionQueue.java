@@ -238,8 +238,7 @@ public final class AdmissionQueue {
       long waitedNanos,
       long deadlineNanos,
       Consumer<Reply> reply) {
-    int stepsWeight = (edit.parts().size() - 1) * settings.weightPerFurtherBoard();
-    int weight = Math.min(weigh(edit) + stepsWeight, MAX_WINDOW_WEIGHT);
+    int weight = Math.min(weigh(edit), MAX_WINDOW_WEIGHT);
     boolean isExcess = !isWithinShare(board, subject);
     leftInTurn--;
     open.increment();

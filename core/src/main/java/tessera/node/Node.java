@@ -11,6 +11,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.admission.AdmissionQueue;
+import tessera.admission.AdmissionSettings;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Event;
@@ -258,7 +259,7 @@ public final class Node {
             resolver.submit(edit.parts().get(0).board(), edit, deadlineNanos, reply);
           }
         };
-    this.admission = new AdmissionQueue(config.admission(), edits, clock, metrics);
+    this.admission = new AdmissionQueue(AdmissionSettings.DEFAULT, edits, clock, metrics);
     this.service =
         new NodeService(
             name,

@@ -1,7 +1,6 @@
 package tessera.node;
 
 import java.util.List;
-import tessera.admission.AdmissionSettings;
 import tessera.app.App;
 import tessera.base.Address;
 import tessera.base.ServerId;
@@ -28,7 +27,6 @@ public record NodeConfig(
     List<App> apps,
     LogSettings log,
     GroupSettings groups,
-    AdmissionSettings admission,
     FleetSettings fleet) {
 
   public NodeConfig {
@@ -45,17 +43,7 @@ public record NodeConfig(
       List<App> apps,
       LogSettings log,
       GroupSettings groups) {
-    this(
-        name,
-        advertised,
-        zone,
-        seeds,
-        secret,
-        apps,
-        log,
-        groups,
-        AdmissionSettings.DEFAULT,
-        FleetSettings.DEFAULT);
+    this(name, advertised, zone, seeds, secret, apps, log, groups, FleetSettings.DEFAULT);
   }
 
   /** Returns the settings that the group layer needs. */
@@ -64,7 +52,6 @@ public record NodeConfig(
   }
 
   public NodeConfig with(FleetSettings other) {
-    return new NodeConfig(
-        name, advertised, zone, seeds, secret, apps, log, groups, admission, other);
+    return new NodeConfig(name, advertised, zone, seeds, secret, apps, log, groups, other);
   }
 }

@@ -49,7 +49,6 @@ final class AdmissionFixture {
     private int sent;
     int perMilli;
     int bytes = 200;
-    int boardsPerEdit = 1;
     long timeoutMillis = 5_000;
     int confirmed;
     int refused;
@@ -68,11 +67,7 @@ final class AdmissionFixture {
       long sentNanos = clock.nanos();
       for (int i = 0; i < edits; i++) {
         var part = new Request.Part(boards[sent++ % boards.length], ops);
-        var parts = new ArrayList<>(List.of(part));
-        while (parts.size() < boardsPerEdit) {
-          parts.add(new Request.Part("~further" + parts.size(), ops));
-        }
-        var edit = new Request.Edit(name, "c", sent, 0, 0, parts);
+        var edit = new Request.Edit(name, "c", sent, 0, 0, List.of(part));
         onStart.put(edit, () -> onStarted(sentNanos));
         queue.submit(
             edit,

@@ -144,21 +144,6 @@ final class AdmissionQueueTest {
   }
 
   @Test
-  void aBacklogOfMovesWaitsInTheQueueAndNotBetweenServers() {
-    ines.boardsPerEdit = 2;
-    ines.send(2_000);
-    fixture.capacity = 0;
-    fixture.pass(100);
-    int weight = 1 + DEFAULT.weightPerFurtherBoard();
-    assertThat(fixture.started).hasSize(DEFAULT.window() / 3 / weight + 1);
-
-    fixture.capacity = CAPACITY;
-    fixture.pass(1_000);
-
-    assertThat(ines.confirmed).isEqualTo(2_000);
-  }
-
-  @Test
   void aFailoverRefusesNothingAndKeepsTheOrder() {
     ines.perMilli = 2;
     fixture.pass(1_000);

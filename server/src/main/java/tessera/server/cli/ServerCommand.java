@@ -18,7 +18,6 @@ import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import tessera.admission.AdmissionSettings;
 import tessera.base.Address;
 import tessera.base.ServerId;
 import tessera.base.UnknownFormatException;
@@ -235,7 +234,6 @@ final class ServerCommand implements Runnable {
 
   private Node recover(Secret secret, GroupServer groupServer, ProtocolThread protocol)
       throws IOException {
-    int processors = Runtime.getRuntime().availableProcessors();
     var config =
         new NodeConfig(
             new ServerId(name),
@@ -245,8 +243,7 @@ final class ServerCommand implements Runnable {
             secret.bytes(),
             AppLoader.with(appJars),
             LogSettings.DEFAULT,
-            GroupSettings.forProcessors(processors),
-            AdmissionSettings.forProcessors(processors),
+            GroupSettings.forProcessors(Runtime.getRuntime().availableProcessors()),
             new FleetSettings(
                 SECONDS.toNanos(replaceAfterSeconds), SECONDS.toNanos(spreadAfterSeconds)));
     Network network =

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
-import tessera.admission.AdmissionSettings;
 import tessera.base.Address;
 import tessera.base.ServerId;
 import tessera.berthplan.BerthPlanApp;
@@ -64,7 +63,6 @@ public record FleetLayout(int servers, int seeds, boolean small, FleetSettings f
         List.of(new ObservedApp(new BerthPlanApp())),
         small ? LogSettings.small() : ordinaryLog(),
         small ? GroupSettings.small() : GroupSettings.DEFAULT,
-        small ? AdmissionSettings.forProcessors(1) : AdmissionSettings.DEFAULT,
         fleet);
   }
 

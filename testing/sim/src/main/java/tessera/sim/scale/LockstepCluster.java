@@ -17,7 +17,6 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
-import tessera.admission.AdmissionSettings;
 import tessera.base.Address;
 import tessera.base.ServerId;
 import tessera.berthplan.BerthPlanApp;
@@ -171,7 +170,6 @@ final class LockstepCluster implements AutoCloseable {
             log.reclaimPauseNanos(),
             log.retryNanos()),
         GroupSettings.forProcessors(1),
-        AdmissionSettings.forProcessors(1),
         FleetSettings.DEFAULT.withKeepers(plan.keepers()));
   }
 
