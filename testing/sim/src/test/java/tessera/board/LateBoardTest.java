@@ -5,32 +5,31 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.Ops.book;
 import static tessera.sim.fleet.SimulatedFleet.D;
-import static tessera.sim.fleet.SimulatedFleet.G;
 
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tessera.api.Answer;
-import tessera.control.FleetSettings;
-import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.Submission;
 
-/** Tests that a board or a keeper which is late or unreachable is not sent more work. */
+/** Tests that a board which is late or unreachable is not sent more work. */
 final class LateBoardTest extends MoveScenario {
   @Test
   void aMoveGoesOnWhileItsVoterIsLateButAlive() {
     begin();
     confirm(east.part(), west.part());
     // The delay grows in steps, so that nobody is suspected.
-    for (int millis = 25; millis <= 300; millis += 25) {
-      delay(west, west, millis);
-      delay(east, west, millis / 2);
-      delay(west, east, millis / 2);
+    for (int millis = 25; millis <= 150; millis += 25) {
+      delay(east, west, millis);
+      delay(west, east, millis);
       fleet.runFor(ofMillis(500));
     }
 
     var move = onceVia(D).withTimeout(ofSeconds(5)).submit(east.part(), west.part());
+    stallDisks(west, true);
+    fleet.runFor(ofMillis(950));
+    stallDisks(west, false);
 
     assertThat(answerTo(move)).isInstanceOf(Answer.Confirmed.class);
     recover();
@@ -61,26 +60,14 @@ final class LateBoardTest extends MoveScenario {
     recover();
   }
 
-  @Test
-  void requestsForOneUnknownBoardShareALookup() {
-    begin(FleetLayout.of(9).with(FleetSettings.DEFAULT.withKeepers(3)));
-    fleet.runFor(AGES);
-    long before = fleet.server(G).metric("referrals_total");
-    north.roster().forEach(keeper -> network.delay(keeper, G, MOMENT.toNanos()));
-
-    List<Submission> reads = IntStream.range(0, 20).mapToObj(i -> onceVia(G).read(east)).toList();
-
-    reads.forEach(this::found);
-    assertThat(fleet.server(G).metric("referrals_total") - before).isEqualTo(1);
-    recover();
-  }
-
   private void delay(SimulatedBoard from, SimulatedBoard to, int millis) {
     for (var sender : from.roster()) {
-      to.roster().stream()
-          .filter(receiver -> !receiver.equals(sender))
-          .forEach(receiver -> network.delay(sender, receiver, ofMillis(millis).toNanos()));
+      to.roster().forEach(receiver -> network.delay(sender, receiver, ofMillis(millis).toNanos()));
     }
+  }
+
+  private void stallDisks(SimulatedBoard board, boolean stalled) {
+    board.roster().forEach(server -> fleet.server(server).stallDisk(stalled));
   }
 
   private long total(String metric) {

@@ -60,6 +60,22 @@ class ExcerptTest extends FleetScenario {
   }
 
   @Test
+  void requestsForOneUnknownBoardShareALookup() {
+    beginWithSixKeepers(1);
+    var board = fleet.createBoard("north", D, E, F);
+    fleet.runFor(Duration.ofSeconds(1));
+    long before = fleet.server(G).metric("referrals_total");
+    Stream.of(A, B, C, D, E, F).forEach(keeper -> fleet.network().delay(keeper, G, 50_000_000));
+
+    List<Submission> reads =
+        Stream.generate(() -> fleet.planner("ines").via(G).read(board)).limit(20).toList();
+    await(() -> reads.stream().allMatch(Submission::isFinal));
+
+    assertThat(reads).allMatch(read -> read.outcome() instanceof Answer.Found);
+    assertThat(fleet.server(G).metric("referrals_total") - before).isEqualTo(1);
+  }
+
+  @Test
   void aNewServerThatReachesNoKeeperTurnsToTheSeedsOnlyAfterAWhile() {
     begin(9, 7, 6, G);
     await(() -> Stream.of(D, E, F).allMatch(server -> fleet.server(server).service().isReady()));
