@@ -1,6 +1,5 @@
 package tessera.api;
 
-import java.util.Comparator;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 
@@ -9,11 +8,6 @@ import tessera.base.Encoder;
  * every board.
  */
 public record EditId(String subject, String client, long n) implements Comparable<EditId> {
-  private static final Comparator<EditId> ORDER =
-      Comparator.comparing(EditId::client)
-          .thenComparing(EditId::subject)
-          .thenComparingLong(EditId::n);
-
   public static EditId read(Decoder in) {
     return new EditId(in.string(), in.string(), in.number());
   }
@@ -24,6 +18,10 @@ public record EditId(String subject, String client, long n) implements Comparabl
 
   @Override
   public int compareTo(EditId other) {
-    return ORDER.compare(this, other);
+    int order = client.compareTo(other.client);
+    if (order == 0) {
+      order = subject.compareTo(other.subject);
+    }
+    return order != 0 ? order : Long.compare(n, other.n);
   }
 }

@@ -49,11 +49,12 @@ final class TickHistory {
     if (nowNanos >= periodEndNanos) {
       samples.add(new Sample(periodEndNanos, latestTick));
       periodEndNanos = (nowNanos / PERIOD_NANOS + 1) * PERIOD_NANOS;
+      // The age is a whole number of periods, so a sample reaches it only when a period ends.
+      while (!samples.isEmpty() && nowNanos - samples.element().reachedByNanos() >= AGE_NANOS) {
+        agedTick = samples.remove().tick();
+      }
     }
     latestTick = tick;
-    while (!samples.isEmpty() && nowNanos - samples.element().reachedByNanos() >= AGE_NANOS) {
-      agedTick = samples.remove().tick();
-    }
   }
 
   /**

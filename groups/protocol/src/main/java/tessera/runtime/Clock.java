@@ -1,7 +1,5 @@
 package tessera.runtime;
 
-import java.util.TreeSet;
-
 /**
  * The current time, as last set by the event loop, and the timers that are scheduled against it.
  */
@@ -10,12 +8,7 @@ public final class Clock {
 
   private static final long SUSPENSION_MILLIS = 60_000;
 
-  private final TreeSet<Timer> armed =
-      new TreeSet<>(
-          (a, b) ->
-              a.dueNanos != b.dueNanos
-                  ? Long.compare(a.dueNanos, b.dueNanos)
-                  : Long.compare(a.order, b.order));
+  private final TimerHeap armed = new TimerHeap();
   private long nanos;
   private long wallMillis;
   private long resumedNanos;
@@ -54,7 +47,7 @@ public final class Clock {
   /** Runs the timers that are due. One that is set meanwhile waits for the next call. */
   public void runDueTimers() {
     long setBefore = timersSet;
-    while (nextDueNanos() <= nanos && armed.first().order < setBefore) {
+    while (nextDueNanos() <= nanos && armed.firstOrder() < setBefore) {
       Timer timer = armed.first();
       timer.cancel();
       timer.action.run();
@@ -62,14 +55,16 @@ public final class Clock {
   }
 
   public long nextDueNanos() {
-    return armed.isEmpty() ? NEVER : armed.first().dueNanos;
+    return armed.isEmpty() ? NEVER : armed.firstDueNanos();
   }
 
   /** An action that runs once each time that it is set and falls due. */
   public final class Timer {
     private final Runnable action;
     private long dueNanos = NEVER;
-    private long order;
+
+    /** The timer's place in the {@link TimerHeap}, while it is set. */
+    int slot;
 
     private Timer(Runnable action) {
       this.action = action;
@@ -79,8 +74,9 @@ public final class Clock {
     public void setAfter(long delayNanos) {
       cancel();
       dueNanos = nanos + Math.max(0, delayNanos);
-      order = timersSet++;
-      armed.add(this);
+      if (isSet()) {
+        armed.add(this, dueNanos, timersSet++);
+      }
     }
 
     /** Schedules the timer, unless it is already due sooner. */

@@ -19,7 +19,12 @@ public sealed interface LogEntry {
 
   /** Returns the viewstamp that a log must contain for this entry to follow it. */
   default Viewstamp previous() {
-    return new Viewstamp(viewNumber(), position() - 1);
+    return new Viewstamp(previousView(), position() - 1);
+  }
+
+  /** Returns the view of the entry before this one. */
+  default long previousView() {
+    return viewNumber();
   }
 
   default int weight() {
@@ -75,11 +80,6 @@ public sealed interface LogEntry {
     @Override
     public long viewNumber() {
       return view.number();
-    }
-
-    @Override
-    public Viewstamp previous() {
-      return new Viewstamp(previousView, position - 1);
     }
 
     @Override

@@ -58,7 +58,7 @@ final class MutablePrefixSummary {
 
   void advance(LogEntry entry) {
     invariant(
-        entry.position() == position + 1 && entry.previous().view() == viewNumber,
+        entry.position() == position + 1 && entry.previousView() == viewNumber,
         "each entry follows the one that it was ordered after");
     position++;
     if (entry instanceof LogEntry.ViewStart start) {

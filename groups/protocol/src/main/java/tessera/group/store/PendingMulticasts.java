@@ -56,7 +56,7 @@ public final class PendingMulticasts {
   }
 
   public boolean isEmpty() {
-    return messages.size() == 0;
+    return bytes == 0; // Even an empty message has a weight.
   }
 
   public long firstSeq() {
