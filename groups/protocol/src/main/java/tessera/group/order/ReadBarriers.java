@@ -1,5 +1,6 @@
 package tessera.group.order;
 
+import tessera.base.Prefetch;
 import tessera.group.store.RingBuffer;
 
 /**
@@ -38,5 +39,10 @@ public final class ReadBarriers {
     for (long last = waiting.last(); waiting.first() <= last; ) {
       waiting.removeFirst().stalled().run();
     }
+  }
+
+  /** See {@link Prefetch}. */
+  public void prefetch() {
+    Prefetch.of(waiting);
   }
 }

@@ -4,6 +4,7 @@ import static tessera.base.Invariants.invariant;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import tessera.base.Prefetch;
 import tessera.group.message.LogEntry;
 import tessera.group.message.Multicast;
 import tessera.group.message.OrderingMessage;
@@ -174,5 +175,9 @@ final class Sequencer {
   private boolean hasCopy(int memberIndex, LogEntry.Message message) {
     return message.sender() == memberIndex
         || (message.sender() != viewMembers.own() && message.multicast().isBulky());
+  }
+
+  void prefetch() {
+    Prefetch.of(announced, offers);
   }
 }

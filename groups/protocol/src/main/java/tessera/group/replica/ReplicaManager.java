@@ -2,6 +2,7 @@ package tessera.group.replica;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -308,8 +309,17 @@ public final class ReplicaManager {
     @Override
     public void onMessage(Member from, int stream, Decoder in) {
       NeighbourTable.Neighbour sender = neighbours.find(from.server());
+      var reports = new ArrayList<MemberProgress>();
       while (in.remaining() > 0) {
-        MemberProgress progress = MemberProgress.read(in);
+        reports.add(MemberProgress.read(in));
+      }
+      for (MemberProgress progress : reports) {
+        GroupReplica replica = replicas.get(progress.group());
+        if (replica != null) {
+          replica.prefetchOrdering();
+        }
+      }
+      for (MemberProgress progress : reports) {
         GroupReplica replica = replicas.get(progress.group());
         if (replica == null) {
           resources.counters().staleMessages.increment();
