@@ -16,7 +16,6 @@ import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.base.Formats;
 import tessera.base.Member;
-import tessera.base.Prefetch;
 import tessera.board.history.BoardWatchers;
 import tessera.board.history.EditHistory;
 import tessera.board.history.WatchedBoard;
@@ -232,13 +231,6 @@ public final class Board implements Application, WatchedBoard, ParticipatingBoar
   @Override
   public boolean isObserved() {
     return watchers.size() > 0 || reads.awaitHolds() || participant.awaitsTurns();
-  }
-
-  @Override
-  public void prefetch() {
-    watchers.prefetch();
-    reads.prefetch();
-    Prefetch.of(lender, participant);
   }
 
   /** Tells every present watcher that its stream has ended. */

@@ -8,7 +8,6 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Request;
-import tessera.base.Prefetch;
 import tessera.board.history.BoardCounters;
 import tessera.board.history.EditHistory;
 import tessera.board.machine.BoardRefusals;
@@ -175,9 +174,5 @@ final class ReadHandler {
     return new Answer.Invalid(
         Answer.Invalid.Reason.GONE,
         "edit " + (request.after() + 1) + " is no longer kept; read the board instead");
-  }
-
-  void prefetch() {
-    Prefetch.of(behindHolds);
   }
 }

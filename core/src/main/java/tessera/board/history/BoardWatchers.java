@@ -10,7 +10,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Event;
 import tessera.api.Service;
-import tessera.base.Prefetch;
 import tessera.group.api.Group;
 import tessera.runtime.Clock;
 
@@ -154,10 +153,5 @@ public final class BoardWatchers {
     List<BoardWatcher> last = all;
     all = List.of();
     last.forEach(BoardWatcher::close);
-  }
-
-  /** See {@link Prefetch}. */
-  public void prefetch() {
-    Prefetch.of(all);
   }
 }

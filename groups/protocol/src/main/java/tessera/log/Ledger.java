@@ -94,7 +94,4 @@ public interface Ledger {
 
   /** Drops everything, including the state. */
   void erase();
-
-  /** Prefetches what an append needs. See {@link tessera.base.Prefetch}. */
-  void prefetch();
 }

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import tessera.base.Prefetch;
 
 /**
  * Maps the indexes of one ledger's consecutive records to their frame locations. Records with
@@ -119,9 +118,5 @@ final class RecordIndex {
 
   private static int slotOf(long index) {
     return (int) (index % CHUNK);
-  }
-
-  void prefetch() {
-    Prefetch.of(lastChunk);
   }
 }

@@ -308,9 +308,4 @@ final class StoredLedger implements Ledger {
     LedgerOperation part = writer.add(key, kind, bounds, index, payload, length);
     contents.apply(part, writer.changeStart());
   }
-
-  @Override
-  public void prefetch() {
-    contents.records().prefetch();
-  }
 }

@@ -39,12 +39,6 @@ public interface Application {
     return true;
   }
 
-  /**
-   * Says that the replica is about to take a step. The application may read the objects that every
-   * step needs, so that their cache misses overlap, and must do nothing else.
-   */
-  default void prefetch() {}
-
   /** A message and its position in the group's order. */
   record Delivered(long position, byte[] message) {}
 

@@ -353,9 +353,4 @@ public final class WorkingPhase implements MembershipPhase {
     }
     return dueRoster() != null;
   }
-
-  /** See {@link tessera.base.Prefetch}. */
-  public void prefetch() {
-    multicast.prefetch();
-  }
 }

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import tessera.base.Prefetch;
 import tessera.group.message.LogEntry;
 import tessera.group.message.Multicast;
 import tessera.group.message.OrderingMessage;
@@ -160,9 +159,5 @@ final class HoldBackQueue {
   private void account(long change) {
     bytes += change;
     memory.add(change);
-  }
-
-  void prefetch() {
-    Prefetch.of(loggedSeq);
   }
 }

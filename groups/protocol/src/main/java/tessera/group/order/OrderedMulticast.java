@@ -3,7 +3,6 @@ package tessera.group.order;
 import static tessera.base.Invariants.invariant;
 
 import org.jspecify.annotations.Nullable;
-import tessera.base.Prefetch;
 import tessera.group.message.LogEntry;
 import tessera.group.message.MemberProgress;
 import tessera.group.message.OrderingMessage;
@@ -284,14 +283,5 @@ public final class OrderedMulticast {
       }
     }
     noticedThrough = groupLog.last();
-  }
-
-  /** See {@link Prefetch}. */
-  public void prefetch() {
-    Prefetch.of(sender, repair);
-    Prefetch.of(reads);
-    stability.prefetch();
-    sequencer.prefetch();
-    holdBackQueue.prefetch();
   }
 }

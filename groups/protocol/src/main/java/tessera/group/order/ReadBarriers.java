@@ -1,6 +1,5 @@
 package tessera.group.order;
 
-import tessera.base.Prefetch;
 import tessera.group.store.RingBuffer;
 
 /**
@@ -39,10 +38,5 @@ public final class ReadBarriers {
     for (long last = waiting.last(); waiting.first() <= last; ) {
       waiting.removeFirst().stalled().run();
     }
-  }
-
-  /** See {@link Prefetch}. */
-  public void prefetch() {
-    Prefetch.of(waiting);
   }
 }

@@ -4,7 +4,6 @@ import static tessera.base.Invariants.invariant;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import tessera.base.Prefetch;
 import tessera.group.message.LogEntry;
 import tessera.group.message.Multicast;
 import tessera.group.message.OrderingMessage;
@@ -175,9 +174,5 @@ final class Sequencer {
   private boolean hasCopy(int memberIndex, LogEntry.Message message) {
     return message.sender() == memberIndex
         || (message.sender() != viewMembers.own() && message.multicast().isBulky());
-  }
-
-  void prefetch() {
-    Prefetch.of(announced, offers);
   }
 }

@@ -3,7 +3,6 @@ package tessera.group.order;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import tessera.base.Encoder;
-import tessera.base.Prefetch;
 import tessera.group.message.MemberProgress;
 import tessera.group.peer.NeighbourTable;
 import tessera.group.peer.ProgressBatcher;
@@ -161,7 +160,6 @@ public final class StabilityTracker implements ProgressBatcher.Reporter {
    */
   @Override
   public void report(NeighbourTable.Neighbour reader, Encoder out) {
-    prefetch();
     int memberIndex = viewMembers.of(reader);
     if (memberIndex < 0) {
       return;
@@ -249,7 +247,6 @@ public final class StabilityTracker implements ProgressBatcher.Reporter {
   }
 
   private void onSynced(long position) {
-    prefetch();
     raise(viewMembers.own(), SYNCED, position);
     consider(position);
     announce();
@@ -292,13 +289,5 @@ public final class StabilityTracker implements ProgressBatcher.Reporter {
 
   private void raise(int memberIndex, int column, long position) {
     table[memberIndex * COLUMNS + column] = Math.max(get(memberIndex, column), position);
-  }
-
-  void prefetch() {
-    Prefetch.ofPositions(table);
-    Prefetch.of(trigger, divergenceDetector);
-    viewMembers.prefetch();
-    quorum.prefetch();
-    groupLog.prefetch();
   }
 }

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.Arrays;
 import tessera.base.Counter;
-import tessera.base.Prefetch;
 import tessera.group.message.LogEntry;
 import tessera.group.peer.ViewMembers;
 import tessera.group.schedule.GroupResources;
@@ -196,9 +195,5 @@ final class ThriftyQuorum {
 
   private void askAll() {
     Arrays.fill(asked, orderedThrough);
-  }
-
-  void prefetch() {
-    Prefetch.of(asked);
   }
 }

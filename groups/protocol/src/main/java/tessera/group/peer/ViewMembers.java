@@ -7,7 +7,6 @@ import java.util.Arrays;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Member;
-import tessera.base.Prefetch;
 import tessera.group.api.View;
 
 /**
@@ -187,10 +186,5 @@ public final class ViewMembers {
   private boolean hasRestarted(int memberIndex) {
     Member incarnation = peers[memberIndex].incarnation();
     return incarnation != null && incarnation.incarnation() != member(memberIndex).incarnation();
-  }
-
-  /** See {@link Prefetch}. */
-  public void prefetch() {
-    Prefetch.of(peers, neighbours);
   }
 }

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Member;
-import tessera.base.Prefetch;
 import tessera.base.ServerId;
 import tessera.group.api.Application;
 import tessera.group.api.Group;
@@ -157,8 +156,6 @@ final class GroupReplica implements Group, StepTrigger.Steppable {
   }
 
   void onTraffic(NeighbourTable.@Nullable Neighbour sender, OrderingMessage message) {
-    prefetchOrdering();
-    groupLog.prefetchLedger();
     WorkingPhase working = receiving();
     if (working != null && working.onMessage(sender, message)) {
       trigger.nudge();
@@ -238,21 +235,6 @@ final class GroupReplica implements Group, StepTrigger.Steppable {
   @Override
   public boolean isHighPriority() {
     return priority.isHighPriority();
-  }
-
-  @Override
-  public void prefetch() {
-    prefetchOrdering();
-    Prefetch.of(trafficMeter, stallEviction);
-    barriers.prefetch();
-    delivery.prefetch();
-  }
-
-  /** Prefetches what is needed to receive or send the messages of a settled view. */
-  void prefetchOrdering() {
-    if (routine != null) {
-      routine.prefetch();
-    }
   }
 
   @Override
@@ -357,7 +339,6 @@ final class GroupReplica implements Group, StepTrigger.Steppable {
     if (peer.isClosed()) {
       return null;
     }
-    prefetchOrdering();
     GroupMessage message = peer.pollTransfer();
     WorkingPhase working = working();
     if (message == null && working != null) {

@@ -2,7 +2,6 @@ package tessera.group.replica;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -309,17 +308,8 @@ public final class ReplicaManager {
     @Override
     public void onMessage(Member from, int stream, Decoder in) {
       NeighbourTable.Neighbour sender = neighbours.find(from.server());
-      var reports = new ArrayList<MemberProgress>();
       while (in.remaining() > 0) {
-        reports.add(MemberProgress.read(in));
-      }
-      for (MemberProgress progress : reports) {
-        GroupReplica replica = replicas.get(progress.group());
-        if (replica != null) {
-          replica.prefetchOrdering();
-        }
-      }
-      for (MemberProgress progress : reports) {
+        MemberProgress progress = MemberProgress.read(in);
         GroupReplica replica = replicas.get(progress.group());
         if (replica == null) {
           resources.counters().staleMessages.increment();

@@ -36,11 +36,6 @@ public final class StepScheduler {
 
   private static final long FLOOD_NANOS = SECONDS.toNanos(2);
 
-  /**
-   * The cache misses of this many replicas overlap, and their objects fit the first-level cache.
-   */
-  private static final int PREFETCHED_REPLICAS = 8;
-
   // A replica is in each queue at most once.
   private final ArrayDeque<StepTrigger> highPriority = new ArrayDeque<>();
   private final ArrayDeque<StepTrigger> lowPriority = new ArrayDeque<>();
@@ -108,25 +103,10 @@ public final class StepScheduler {
   }
 
   private void runHighPriority() {
-    int prefetched = 0;
-    for (int work = 0; work < workPerTurn && !highPriority.isEmpty(); prefetched--) {
-      if (prefetched == 0) {
-        prefetched = prefetchNext();
-      }
+    for (int work = 0; work < workPerTurn && !highPriority.isEmpty(); ) {
       StepTrigger next = highPriority.remove();
       work += next.isDisturbed() ? FULL_STEP_WORK : 1;
       next.step();
     }
-  }
-
-  /** Returns how many of the queue's first replicas it has prefetched. */
-  private int prefetchNext() {
-    int count = 0;
-    for (var queued = highPriority.iterator();
-        queued.hasNext() && count < PREFETCHED_REPLICAS;
-        count++) {
-      queued.next().prefetch();
-    }
-    return count;
   }
 }

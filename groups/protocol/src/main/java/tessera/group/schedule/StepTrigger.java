@@ -15,9 +15,6 @@ public final class StepTrigger {
   public interface Steppable {
     void step();
 
-    /** Loads what a step needs into the cache. See {@link tessera.base.Prefetch}. */
-    default void prefetch() {}
-
     /** Returns whether the replica has high priority because a request is waiting for it. */
     boolean isHighPriority();
   }
@@ -128,10 +125,6 @@ public final class StepTrigger {
   /** Returns a timer that nudges the replica, for a deadline that is usually cancelled. */
   public Clock.Timer newNudgeTimer() {
     return clock.timer(this::nudge);
-  }
-
-  void prefetch() {
-    replica.prefetch();
   }
 
   void step() {

@@ -6,7 +6,6 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.base.Counter;
-import tessera.base.Prefetch;
 import tessera.group.api.Application;
 import tessera.group.message.GroupSnapshot;
 import tessera.group.message.LogEntry;
@@ -228,11 +227,5 @@ public final class SafeDelivery {
       ownIndex = groupLog.deliveredView().members().indexOf(resources.self());
     }
     return ownIndex;
-  }
-
-  /** See {@link Prefetch}. */
-  public void prefetch() {
-    Prefetch.of(checkpointer, pendingMulticasts);
-    application.prefetch();
   }
 }

@@ -11,7 +11,6 @@ import tessera.base.Counter;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.base.Member;
-import tessera.base.Prefetch;
 import tessera.base.ServerId;
 import tessera.group.api.View;
 import tessera.group.message.GroupSnapshot;
@@ -390,17 +389,5 @@ public final class GroupLog {
 
   private static LogEntry entryOf(byte[] record) {
     return LogEntry.read(new Decoder(record));
-  }
-
-  /** See {@link Prefetch}. */
-  public void prefetch() {
-    Prefetch.of(logged, delivered);
-    Prefetch.of(spilled);
-    entries.prefetch();
-  }
-
-  /** See {@link Prefetch}. */
-  public void prefetchLedger() {
-    ledger.prefetch();
   }
 }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static tessera.base.Invariants.invariant;
 
 import org.jspecify.annotations.Nullable;
-import tessera.base.Prefetch;
 
 /**
  * A growable circular buffer of consecutively numbered items. Items are added at the end, and
@@ -92,9 +91,5 @@ public final class RingBuffer<T> {
       resized[(int) number & (capacity - 1)] = items[slot(number)];
     }
     items = resized;
-  }
-
-  void prefetch() {
-    Prefetch.of(items[slot(first)], items[slot(last())]);
   }
 }
