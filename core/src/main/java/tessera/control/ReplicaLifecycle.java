@@ -12,6 +12,7 @@ import tessera.board.Board;
 import tessera.board.BoardTable;
 import tessera.directory.BoardEntry;
 import tessera.directory.Directory;
+import tessera.directory.DirectoryApp;
 import tessera.directory.DirectoryMirror;
 import tessera.discovery.DeletedGroups;
 import tessera.discovery.DirectoryForwarder;
@@ -78,6 +79,15 @@ public final class ReplicaLifecycle implements ApplicationFactory, DirectoryMirr
       return mirror.seq() >= deleted.directorySeq() && mirror.directory().boardOf(id) != null;
     }
     return !mirror.directory().isOrphan(id);
+  }
+
+  /**
+   * The directory is busy only while many boards are created or moved. Its members would pass on
+   * the token of every new board, and those tokens would take minutes to return.
+   */
+  @Override
+  public boolean mayReserveServers(GroupId id) {
+    return !id.equals(DirectoryApp.GROUP);
   }
 
   @Override

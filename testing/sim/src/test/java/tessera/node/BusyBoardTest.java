@@ -10,6 +10,7 @@ import static tessera.sim.fleet.SimulatedFleet.E;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -101,6 +102,18 @@ class BusyBoardTest {
     }
 
     assertThat(quiet.hasSequencer(B)).isTrue();
+  }
+
+  @Test
+  void creatingManyBoardsAtOnceMovesNoneOfTheirTokens() {
+    var created = new ArrayList<SimulatedBoard>();
+    for (int i = 0; i < 1_500; i++) {
+      created.add(fleet.requestBoard("new" + i, 3, List.of(A, D, E)));
+      fleet.runFor(Duration.ofMillis(i % 4 == 0 ? 5 : 0));
+    }
+    fleet.runFor(Duration.ofSeconds(1));
+
+    assertThat(created.stream().filter(board -> board.hasSequencer(A)).count()).isEqualTo(1_500);
   }
 
   /** Offers this many edits a second to the busy board from now on, and lets some time pass. */

@@ -11,6 +11,15 @@ public interface ApplicationFactory {
   }
 
   /**
+   * Whether heavy traffic in the group makes its members pass the ordering tokens of other groups
+   * away. It should return false for a group whose traffic comes only in short bursts, because
+   * tokens leave at once and return slowly.
+   */
+  default boolean mayReserveServers(GroupId id) {
+    return true;
+  }
+
+  /**
    * Creates the application for a replica that was recovered from the log, founded, or created
    * because a peer's roster names this server. Until this method returns, only {@link Group#id} and
    * {@link Group#roster} may be called on the group.

@@ -91,7 +91,7 @@ final class GroupReplica implements Group, StepTrigger.Steppable {
     this.resources = resources;
     this.neighbours = neighbours;
     this.owner = owner;
-    this.trafficMeter = new TrafficMeter(resources.balancer());
+    this.trafficMeter = owner.newTrafficMeter(id);
     this.trigger = owner.newTrigger(this);
     this.hardState = new HardState(ledger, earlier);
     this.peers = new GroupPeers(hardState.roster(), resources.self(), new Contacts());

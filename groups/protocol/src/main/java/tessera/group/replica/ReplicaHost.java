@@ -8,12 +8,15 @@ import tessera.group.api.GroupId;
 import tessera.group.api.SetAsideCopy;
 import tessera.group.peer.MembershipBatcher;
 import tessera.group.schedule.StepTrigger;
+import tessera.group.schedule.TrafficMeter;
 import tessera.group.store.Tombstone;
 import tessera.link.Links;
 
 /** The services that a replica needs from the server that holds it. */
 interface ReplicaHost {
   StepTrigger newTrigger(StepTrigger.Steppable replica);
+
+  TrafficMeter newTrafficMeter(GroupId id);
 
   Application open(Group group);
 

@@ -42,6 +42,7 @@ import tessera.group.schedule.ScrubLimiter;
 import tessera.group.schedule.SequencerBalancer;
 import tessera.group.schedule.StepScheduler;
 import tessera.group.schedule.StepTrigger;
+import tessera.group.schedule.TrafficMeter;
 import tessera.group.store.HardState;
 import tessera.group.store.SetAsideCopies;
 import tessera.group.store.Tombstone;
@@ -245,6 +246,12 @@ public final class ReplicaManager {
     @Override
     public StepTrigger newTrigger(StepTrigger.Steppable replica) {
       return new StepTrigger(clock, scheduler, replica);
+    }
+
+    @Override
+    public TrafficMeter newTrafficMeter(GroupId id) {
+      return new TrafficMeter(
+          resources.balancer(), requireNonNull(applicationFactory).mayReserveServers(id));
     }
 
     @Override

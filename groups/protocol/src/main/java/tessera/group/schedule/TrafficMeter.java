@@ -10,13 +10,15 @@ import tessera.group.api.Group.Traffic;
  */
 public final class TrafficMeter {
   private final SequencerBalancer balancer;
+  private final boolean mayReserveServer;
   private long startNanos;
   private long startPosition;
   private long lastEntries;
   private Traffic traffic = Traffic.LIGHT;
 
-  public TrafficMeter(SequencerBalancer balancer) {
+  public TrafficMeter(SequencerBalancer balancer, boolean mayReserveServer) {
     this.balancer = balancer;
+    this.mayReserveServer = mayReserveServer;
   }
 
   public void onDelivered(long position, long nowNanos) {
@@ -27,7 +29,9 @@ public final class TrafficMeter {
       lastEntries = entries;
       startNanos = nowNanos;
       startPosition = position;
-      balancer.onTraffic(traffic, entries);
+      if (mayReserveServer) {
+        balancer.onTraffic(traffic, entries);
+      }
     }
   }
 

@@ -308,6 +308,11 @@ final class SimulatedProcess {
       }
 
       @Override
+      public boolean mayReserveServers(GroupId id) {
+        return applicationFactory.mayReserveServers(id);
+      }
+
+      @Override
       public Application open(Group group) {
         return observe(group, applicationFactory);
       }
