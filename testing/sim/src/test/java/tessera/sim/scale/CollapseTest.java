@@ -80,6 +80,19 @@ class CollapseTest {
     assertThat(samples.stream().mapToLong(Sample::resends).sum()).isLessThan(50_000);
   }
 
+  @Test
+  void aFleetThatIsSaturatedEverywhereKeepsItsGoodput() {
+    List<Sample> samples =
+        run(
+            "--scene surge --servers 12 --pipelined --busiest-rate 1000 --cost 2.3"
+                + " --fault-seconds 16 --seconds 0 --every 4");
+
+    Sample last = last(samples);
+    assertThat(last.waiting()).as("the surge exceeds the capacity").isGreaterThan(5_000);
+    assertThat(last.done() / last.seconds()).isGreaterThan(5_900);
+    assertThat(Sample.percentileMillis(last.latencies().onQuietBoards(), 99)).isLessThan(2_500);
+  }
+
   private static List<Sample> run(String options) {
     String all = options + " --threads 1 --seed " + ScenarioSeed.replacing(7);
     System.out.println("./tessera simulate starved " + all);
