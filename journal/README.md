@@ -234,6 +234,7 @@ system as it is now, and explains its terms.
   figures that would have misled.
 - [A simulator in which work takes time](cost-model.md). The cost model, how close it comes to real machines, and the collapses that the
   build keeps.
+- [A limit to measure against](limit-program.md). A program that does only the unavoidable work, the variants that lost, and what its figures do not mean.
 - [Making the load generator cheaper](generator-speed.md). What an edit costs the generator, and why it ran late.
 - [Measuring many phases of one run on a fleet](fleet-runs.md). Three distortions in the generator, and a log from which
   phases are cut afterwards.
