@@ -3,7 +3,7 @@ import { promisify } from "node:util";
 import { expect, type Page } from "@playwright/test";
 import { expectAccessible } from "./axe.ts";
 import { createQuay, expectCall, ISSUER, SECRET_FILE, tokenOf, urlOf } from "./cluster.ts";
-import { type Open, test } from "./planner.ts";
+import { type Open, type Planner, test } from "./planner.ts";
 import { CLIENT } from "./provider.ts";
 import { SocketProxy } from "./socket-proxy.ts";
 import { TESSERA } from "./start.ts";
@@ -28,6 +28,14 @@ async function signIn(open: Open, name: string, board: string) {
 }
 
 const notices = (page: Page) => page.getByRole("region", { name: "Notices" });
+
+/**
+ * A page turns read-only two seconds after it has lost its token. A test that did not wait for that
+ * could click "Save" just as the button is disabled.
+ */
+function expectReadOnly(planner: Planner): Promise<void> {
+  return expect(planner.pane().getByLabel("Connection")).toHaveText("Read-only");
+}
 
 function toProvider(path: string, fields: Record<string, string>): Promise<Response> {
   const body = new URLSearchParams({ client_id: CLIENT, ...fields });
@@ -117,6 +125,7 @@ test("when the provider ends a sign-in, the chart and the typing wait for a new 
   await toProvider("/token/revocation", { token: answers.at(-1)?.refresh_token ?? "" });
 
   await expect(notices(ines.page)).toContainText("Your sign-in has ended");
+  await expectReadOnly(ines);
   await expect(ines.ship("Petrel")).toBeVisible();
   await ines.page.context().clearCookies();
   const popup = ines.page.waitForEvent("popup");
@@ -142,6 +151,7 @@ test("when a pasted token is no longer taken, another replaces it without a relo
   await tap.spoil(tokenOf("ada"));
 
   await expect(notices(ada.page)).toContainText("Your sign-in has ended");
+  await expectReadOnly(ada);
   await expectAccessible(ada.page, "the notice");
   await ada.page.getByRole("button", { name: "Sign in again" }).click();
   await ada.page.getByLabel("Token").fill(fresh);
