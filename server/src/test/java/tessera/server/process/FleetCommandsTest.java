@@ -30,7 +30,8 @@ class FleetCommandsTest {
   void aBoardIsMadeResizedMovedDeletedAndRescued(@TempDir Path dir) throws Exception {
     try (var started = new ProcessCluster(dir, 4)) {
       cluster = started;
-      cluster.found();
+      // If its first request times out while the founding goes on, init finds the cluster founded.
+      String initOutcome = cluster.found().contains("founded already") ? "exists" : "done";
 
       assertThat(run("board create north --servers s1,s2,s4")).isEqualTo("north is made.\n");
       assertThat(edit("north", 1)).isOne();
@@ -58,7 +59,7 @@ class FleetCommandsTest {
       replaceTheDiskOfTheServerThatTookTheCommands();
       loseTwoOfThree();
       assertThat(edit("east", 4)).isEqualTo(2);
-      listWhatWasDone();
+      listWhatWasDone(initOutcome);
     }
   }
 
@@ -100,10 +101,10 @@ class FleetCommandsTest {
     Await.until("s1 has its journal again", () -> s1.http.get("/v1/audit").text().contains("east"));
   }
 
-  private void listWhatWasDone() throws Exception {
+  private void listWhatWasDone(String initOutcome) throws Exception {
     String operator = "operator:\\S+ +";
     assertThat(run("audit"))
-        .containsPattern("Z +" + operator + "init +- +done +s1")
+        .containsPattern("Z +" + operator + "init +- +" + initOutcome + " +s1")
         .containsPattern(
             operator + "create +north +done +s1 +app=berth-plan replicas=3 servers=s1,s2,s4")
         .containsPattern(operator + "drain +s9 +no_such_server")

@@ -113,8 +113,8 @@ final class ProcessCluster implements AutoCloseable {
     return servers.get(Integer.parseInt(name.substring(1)) - 1);
   }
 
-  /** Starts every server, and founds the cluster. */
-  void found() throws Exception {
+  /** Starts every server, founds the cluster, and returns what {@code init} printed. */
+  String found() throws Exception {
     for (Server server : servers) {
       server.start();
     }
@@ -123,6 +123,7 @@ final class ProcessCluster implements AutoCloseable {
     for (Server server : servers) {
       server.awaitReady();
     }
+    return init.out();
   }
 
   LaunchedProcess init() throws IOException {
